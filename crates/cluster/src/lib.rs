@@ -1,0 +1,1 @@
+//! Runs the replication protocol on storage and transport.

@@ -1,0 +1,1 @@
+//! Node configuration files and key generation.

@@ -1,0 +1,1 @@
+//! A local cluster of node processes with injected site delays.

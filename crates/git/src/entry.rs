@@ -1,0 +1,91 @@
+//! Compressed object entries: the unit that packs, the object store and replication exchange.
+
+use std::io;
+
+use bytes::Bytes;
+use refquorum_types::{ObjectFormat, ObjectId};
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ObjectKind {
+    Commit,
+    Tree,
+    Blob,
+    Tag,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delta {
+    pub base: ObjectId,
+    /// Length of the inflated delta instructions.
+    pub size: u64,
+    /// Number of deltas between this entry and a whole object, including this one, at validation.
+    pub depth: u16,
+}
+
+/// Describes one zlib stream that holds a whole object or a delta, without a pack entry header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryHeader {
+    pub kind: ObjectKind,
+    /// Length of the object after inflation and delta application.
+    pub size: u64,
+    pub delta: Option<Delta>,
+    pub compressed_size: u64,
+    /// CRC-32 of the zlib stream.
+    pub crc32: u32,
+}
+
+/// An entry in an [`EntrySource`]. Only the source interprets `file` and `offset`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredEntry {
+    pub oid: ObjectId,
+    pub header: EntryHeader,
+    pub file: u64,
+    pub offset: u64,
+}
+
+/// The objects of one repository. The set is closed under links and delta bases.
+pub trait EntrySource: Send + Sync {
+    fn get_object_format(&self) -> ObjectFormat;
+
+    fn find_entry(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>>;
+
+    /// Fills `buffer` from the zlib stream of `entry`, starting `start` bytes into it.
+    /// The entry stays readable for as long as its object is pinned, even if compaction moves it.
+    /// The caller verifies `entry.header.crc32`.
+    fn read_entry(&self, entry: &StoredEntry, start: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// Reports that the stored bytes of `entry` failed their checksum.
+    fn report_corruption(&self, entry: &StoredEntry);
+}
+
+/// The bytes of a pack. A file is deleted on drop unless the object store takes it over.
+#[derive(Debug)]
+pub enum PackData {
+    Memory(Bytes),
+    File(NamedTempFile),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PackEntry {
+    pub oid: ObjectId,
+    pub header: EntryHeader,
+    /// Start of the zlib stream in the pack data.
+    pub offset: u64,
+}
+
+/// The result of validating a pack. A replica stores the pack from this, without inflating it again.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PackManifest {
+    /// One entry per distinct oid. A delta whose base is in the pack comes after that base.
+    pub entries: Vec<PackEntry>,
+    /// Objects outside the pack that imply all of its outside links and delta bases.
+    pub prerequisites: Vec<ObjectId>,
+}
+
+#[derive(Debug)]
+pub struct IndexedPack {
+    pub manifest: PackManifest,
+    pub data: PackData,
+}

@@ -1,0 +1,1 @@
+//! The cluster map and the assignment of placement groups to nodes.

@@ -1,0 +1,1 @@
+//! Per-ref quorum replication as a state machine without I/O.

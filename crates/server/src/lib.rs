@@ -1,0 +1,1 @@
+//! Git smart HTTP and the JSON API.
