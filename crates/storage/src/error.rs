@@ -1,0 +1,50 @@
+//! The failures that callers handle.
+
+use std::io;
+use std::path::PathBuf;
+
+use refquorum_types::{ObjectId, RepositoryId};
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("data directory {0} is locked by another process")]
+    Locked(PathBuf),
+    /// Durable records are lost. The caller must erase the directory and rebuild from peers.
+    #[error("storage is corrupt: {0}")]
+    Corrupt(String),
+    #[error("data directory has format version {actual}, expected {expected}")]
+    UnsupportedFormat { expected: u16, actual: u16 },
+    #[error("cannot open storage: {0}")]
+    Io(#[source] io::Error),
+}
+
+impl From<io::Error> for OpenError {
+    /// Inside this crate, `InvalidData` always means that stored bytes failed a check.
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::InvalidData => Self::Corrupt(error.to_string()),
+            _ => Self::Io(error),
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum InsertError {
+    #[error("{} prerequisites of the pack are missing, starting with {}", .0.len(), .0[0])]
+    MissingPrerequisites(Vec<ObjectId>),
+    #[error("invalid pack manifest: {0}")]
+    InvalidManifest(String),
+    #[error("cannot store the pack: {0}")]
+    Io(#[from] io::Error),
+}
+
+/// Stored bytes that failed their checksum.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Corruption {
+    /// The bytes of one object. [`ObjectStore::repair_pack`](crate::ObjectStore::repair_pack) replaces them.
+    #[error("object {oid} of repository {repository:?} failed its checksum")]
+    Object { repository: RepositoryId, oid: ObjectId },
+    /// The index, so any state may be lost. The node must be rebuilt from peers.
+    #[error("the index is damaged: {detail}")]
+    Index { detail: String },
+}

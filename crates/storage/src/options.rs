@@ -1,0 +1,64 @@
+//! The settings and callbacks of a [`Storage`](crate::Storage).
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::Corruption;
+
+const MIB: u64 = 1 << 20;
+
+pub type FatalErrorCallback = Arc<dyn Fn(&io::Error) + Send + Sync>;
+pub type CorruptionCallback = Arc<dyn Fn(Corruption) + Send + Sync>;
+
+#[derive(Clone)]
+pub struct StorageOptions {
+    /// Created if it is absent. The storage owns everything in it.
+    pub data_directory: PathBuf,
+    /// Size of one log segment. The log of a new node starts with smaller segments and doubles them.
+    pub segment_bytes: u64,
+    /// Amount of log between two checkpoints of the index. It bounds the replay after a crash.
+    pub checkpoint_bytes: u64,
+    /// Longest time that a record stays unsynced when nobody waits for it.
+    pub lazy_sync_delay: Duration,
+    /// Bytes of appended but unindexed records from which the storage reports an overload.
+    pub max_backlog_bytes: u64,
+    /// Size at which a shared data file is sealed and becomes eligible for compaction.
+    pub data_file_bytes: u64,
+    /// Capacity of the cache of index blocks.
+    pub index_cache_bytes: u64,
+    /// Capacity of the cache of object entries.
+    pub entry_cache_bytes: u64,
+    /// Read rate of the scrub. Zero disables the background scrub.
+    pub scrub_bytes_per_second: u64,
+    /// Pause between two scrub passes.
+    pub scrub_interval: Duration,
+    /// Called once when a write or sync fails. No position becomes durable afterwards.
+    /// The default logs the error and aborts the process.
+    pub on_fatal_error: FatalErrorCallback,
+    /// Called for each failed checksum, on the thread that found it. It must not block. The default logs.
+    pub on_corruption: CorruptionCallback,
+}
+
+impl StorageOptions {
+    pub fn new(data_directory: impl Into<PathBuf>) -> Self {
+        Self {
+            data_directory: data_directory.into(),
+            segment_bytes: 32 * MIB,
+            checkpoint_bytes: 128 * MIB,
+            lazy_sync_delay: Duration::from_millis(20),
+            max_backlog_bytes: 256 * MIB,
+            data_file_bytes: 64 * MIB,
+            index_cache_bytes: 256 * MIB,
+            entry_cache_bytes: 64 * MIB,
+            scrub_bytes_per_second: 8 * MIB,
+            scrub_interval: Duration::from_secs(6 * 3600),
+            on_fatal_error: Arc::new(|error| {
+                tracing::error!(%error, "storage failed; aborting");
+                std::process::abort();
+            }),
+            on_corruption: Arc::new(|corruption| tracing::error!(%corruption, "storage is corrupt")),
+        }
+    }
+}
