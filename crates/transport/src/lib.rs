@@ -1,1 +1,24 @@
 //! Mutually authenticated connections between nodes.
+//!
+//! A node listens on one port. It opens two kinds of TLS connection to each peer: one lossy, ordered stream of
+//! [`Frame`]s and heartbeats for protocol messages, and a pool of HTTP/1.1 connections for bulk transfers and
+//! proxied requests, so that a large transfer never delays a frame.
+
+pub mod body;
+mod error;
+mod frame;
+mod handler;
+mod options;
+mod preamble;
+mod statistics;
+mod transport;
+
+pub use body::{Body, BodyError};
+pub use error::{RequestError, TransportError};
+pub use frame::{Frame, MAX_FRAME_LENGTH, MAX_HEARTBEAT_PAYLOAD_LENGTH};
+pub use futures_util::future::BoxFuture;
+pub use handler::PeerHandler;
+pub use options::{Credentials, Peer, TransportOptions};
+pub use preamble::{ConnectionKind, Preamble, PreambleError};
+pub use statistics::Statistics;
+pub use transport::Transport;

@@ -1,0 +1,47 @@
+//! The inputs of a transport.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+/// The PEM-encoded key material of one node.
+#[derive(Clone)]
+pub struct Credentials {
+    /// One or more CA certificates. A peer is trusted if any of them issued its certificate.
+    pub ca_bundle_pem: String,
+    /// The node certificate, with the node name as a DNS subject alternative name, then any intermediates.
+    pub certificate_chain_pem: String,
+    pub private_key_pem: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Peer {
+    pub name: String,
+    /// `host:port`. The host is resolved for each connection.
+    pub address: String,
+}
+
+#[derive(Clone)]
+pub struct TransportOptions {
+    pub node_name: String,
+    pub listen_address: SocketAddr,
+    pub credentials: Credentials,
+    pub heartbeat_interval: Duration,
+    /// After this long without a heartbeat echo from a peer, frames for it are dropped and its requests fail.
+    pub silence_timeout: Duration,
+    /// Limit on the queued frames of one peer. The frame that crosses the limit is still accepted.
+    pub max_queue_bytes: usize,
+}
+
+impl TransportOptions {
+    /// Returns options with a 50 ms heartbeat interval, a 1 s silence timeout and 32 MiB queues.
+    pub fn new(node_name: impl Into<String>, listen_address: SocketAddr, credentials: Credentials) -> Self {
+        Self {
+            node_name: node_name.into(),
+            listen_address,
+            credentials,
+            heartbeat_interval: Duration::from_millis(50),
+            silence_timeout: Duration::from_secs(1),
+            max_queue_bytes: 32 << 20,
+        }
+    }
+}
