@@ -1,1 +1,18 @@
-//! Node configuration files and key generation.
+//! The node configuration file, and the keys and certificates that it refers to.
+
+mod certificates;
+mod error;
+mod file;
+mod node;
+mod token_keys;
+pub mod units;
+mod validation;
+
+pub use certificates::{CertificateAuthority, KeyAndCertificate};
+pub use error::ConfigError;
+pub use file::{FileAccess, replace_file};
+pub use node::{
+    CacheConfig, HttpConfig, HttpsConfig, Limits, LogFormat, NodeConfig, PeerConfig, PeerNetworkConfig,
+};
+pub use token_keys::{TokenKey, TokenKeys};
+pub use validation::validate_name;

@@ -1,0 +1,229 @@
+//! The keys of the node configuration file and their defaults. `docs/configuration.md` lists them.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::Deserialize;
+
+use crate::units::{GIB, MIB, deserialize_duration, deserialize_size};
+use crate::{ConfigError, file, validation};
+
+/// The validated configuration of one node. Every path is absolute and every size is in bytes.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// Unique in the cluster, and the DNS name in the node's peer certificate.
+    pub name: String,
+    pub site: String,
+    pub data_directory: PathBuf,
+    /// Records the log position outside `data_directory`, so that the node detects a restored disk.
+    /// The default is `NAME.mark` beside the configuration file.
+    #[serde(default)]
+    pub mark_file: PathBuf,
+    /// See [`TokenKeys`](crate::TokenKeys).
+    pub token_key_file: PathBuf,
+    /// Capacity relative to the other nodes of the site.
+    #[serde(default = "get_default_weight")]
+    pub weight: u32,
+    /// Number of placement groups. It is fixed when the cluster is created.
+    #[serde(default = "get_default_group_count")]
+    pub group_count: u32,
+    /// Threads that serve requests. The default is the number of available cores.
+    #[serde(default = "get_default_worker_threads")]
+    pub worker_threads: usize,
+    /// How long objects are kept after they become unreachable.
+    #[serde(default = "get_default_retention", deserialize_with = "deserialize_duration")]
+    pub retention: Duration,
+    /// How long a node is unreachable before its seats move to other nodes.
+    #[serde(default = "get_default_replacement_timeout", deserialize_with = "deserialize_duration")]
+    pub replacement_timeout: Duration,
+    #[serde(default)]
+    pub log_format: LogFormat,
+    pub http: HttpConfig,
+    pub peer_network: PeerNetworkConfig,
+    /// The founding members, this node included. For a node that joins later, the members to contact.
+    pub peers: Vec<PeerConfig>,
+    #[serde(default)]
+    pub cache: CacheConfig,
+    #[serde(default)]
+    pub limits: Limits,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    Json,
+}
+
+/// The listener for clients.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HttpConfig {
+    pub listen_address: SocketAddr,
+    /// If set, the listener serves HTTPS only.
+    pub tls: Option<HttpsConfig>,
+    /// Permits plain HTTP on an address other than loopback, which sends tokens unencrypted.
+    #[serde(default)]
+    pub allow_plain_http: bool,
+}
+
+/// PEM files of the client listener.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HttpsConfig {
+    pub certificate_file: PathBuf,
+    pub key_file: PathBuf,
+}
+
+/// The listener for peers, and the PEM files for mutual TLS.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PeerNetworkConfig {
+    pub listen_address: SocketAddr,
+    /// The `HOST:PORT` that peers connect to. The default is this node's address in `peers` if it is
+    /// listed there, and otherwise `listen_address`.
+    #[serde(default)]
+    pub advertised_address: String,
+    /// One or more trusted CA certificates.
+    pub ca_file: PathBuf,
+    pub certificate_file: PathBuf,
+    pub key_file: PathBuf,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PeerConfig {
+    pub name: String,
+    pub site: String,
+    /// The peer's advertised `HOST:PORT`.
+    pub address: String,
+    #[serde(default = "get_default_weight")]
+    pub weight: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CacheConfig {
+    /// Blocks of the ref and object index.
+    #[serde(deserialize_with = "deserialize_size")]
+    pub index_size: u64,
+    /// Git objects.
+    #[serde(deserialize_with = "deserialize_size")]
+    pub object_size: u64,
+    /// Generated packs and advertisements.
+    #[serde(deserialize_with = "deserialize_size")]
+    pub response_size: u64,
+}
+
+impl Default for CacheConfig {
+    fn default() -> Self {
+        Self { index_size: 256 * MIB, object_size: 256 * MIB, response_size: 256 * MIB }
+    }
+}
+
+/// Limits on client requests.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// Size of a pushed pack.
+    #[serde(deserialize_with = "deserialize_size")]
+    pub max_pack_size: u64,
+    /// Inflated size of one object.
+    #[serde(deserialize_with = "deserialize_size")]
+    pub max_object_size: u64,
+    /// Objects in a pushed pack.
+    pub max_object_count: u32,
+    pub max_refs_per_push: usize,
+    /// Decompressed size of a request body, not counting a pack.
+    #[serde(deserialize_with = "deserialize_size")]
+    pub max_request_size: u64,
+    /// How long a client may send or receive nothing during a request.
+    #[serde(deserialize_with = "deserialize_duration")]
+    pub slow_client_timeout: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_pack_size: 16 * GIB,
+            max_object_size: 512 * MIB,
+            max_object_count: 20_000_000,
+            max_refs_per_push: 100_000,
+            max_request_size: 32 * MIB,
+            slow_client_timeout: Duration::from_secs(60),
+        }
+    }
+}
+
+fn get_default_weight() -> u32 {
+    100
+}
+
+fn get_default_group_count() -> u32 {
+    256
+}
+
+fn get_default_worker_threads() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
+}
+
+fn get_default_retention() -> Duration {
+    Duration::from_hours(14 * 24)
+}
+
+fn get_default_replacement_timeout() -> Duration {
+    Duration::from_mins(30)
+}
+
+impl NodeConfig {
+    pub fn load_file(path: &Path) -> Result<Self, ConfigError> {
+        Self::parse_toml(&file::read_text(path)?, path)
+    }
+
+    /// Parses and validates `text` as the contents of the file at `path`, which need not exist.
+    pub fn parse_toml(text: &str, path: &Path) -> Result<Self, ConfigError> {
+        let invalid_file = |reason| ConfigError::InvalidFile { path: path.into(), reason };
+        let mut config: Self = toml::from_str(text).map_err(|error| invalid_file(error.to_string()))?;
+        let absolute_path = std::path::absolute(path).map_err(|error| invalid_file(error.to_string()))?;
+        config.apply_derived_defaults();
+        config.resolve_paths(absolute_path.parent().unwrap_or(&absolute_path));
+        validation::validate_config(&config).map_err(|violation| violation.into_error(path))?;
+        Ok(config)
+    }
+
+    /// Returns this node's entry in `peers`, which only a founding member has.
+    pub fn find_own_peer_entry(&self) -> Option<&PeerConfig> {
+        self.peers.iter().find(|peer| peer.name == self.name)
+    }
+
+    fn apply_derived_defaults(&mut self) {
+        if self.mark_file.as_os_str().is_empty() {
+            self.mark_file = format!("{}.mark", self.name).into();
+        }
+        if self.peer_network.advertised_address.is_empty() {
+            self.peer_network.advertised_address = self
+                .find_own_peer_entry()
+                .map_or_else(|| self.peer_network.listen_address.to_string(), |peer| peer.address.clone());
+        }
+    }
+
+    fn resolve_paths(&mut self, base_directory: &Path) {
+        let https_paths =
+            self.http.tls.iter_mut().flat_map(|tls| [&mut tls.certificate_file, &mut tls.key_file]);
+        let paths = [
+            &mut self.data_directory,
+            &mut self.mark_file,
+            &mut self.token_key_file,
+            &mut self.peer_network.ca_file,
+            &mut self.peer_network.certificate_file,
+            &mut self.peer_network.key_file,
+        ];
+        for path in paths.into_iter().chain(https_paths) {
+            *path = base_directory.join(&path);
+        }
+    }
+}

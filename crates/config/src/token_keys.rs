@@ -1,0 +1,150 @@
+//! The HMAC keys that sign and verify access tokens.
+
+use std::fmt;
+use std::path::Path;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use ring::rand::SystemRandom;
+use serde::{Deserialize, Serialize};
+
+use crate::ConfigError;
+use crate::file::{FileAccess, create_file, read_text, replace_file};
+
+const SECRET_LENGTH: usize = 32;
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct TokenKey {
+    /// 1 to 32 letters, digits, hyphens and underscores.
+    pub id: String,
+    pub secret: [u8; SECRET_LENGTH],
+}
+
+impl fmt::Debug for TokenKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("TokenKey").field("id", &self.id).finish_non_exhaustive()
+    }
+}
+
+/// One or more keys with distinct ids. The first key signs, and every key verifies.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TokenKeys(Vec<TokenKey>);
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct KeyFile {
+    keys: Vec<KeyFileEntry>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct KeyFileEntry {
+    id: String,
+    secret: String,
+}
+
+fn generate_random_bytes<const LENGTH: usize>() -> [u8; LENGTH]
+where
+    [u8; LENGTH]: ring::rand::RandomlyConstructable,
+{
+    ring::rand::generate(&SystemRandom::new()).expect("the system random number generator failed").expose()
+}
+
+impl TokenKeys {
+    /// Generates one random key.
+    pub fn generate_new() -> Self {
+        let mut keys = Self(Vec::new());
+        keys.add_key();
+        keys
+    }
+
+    pub fn load_file(path: &Path) -> Result<Self, ConfigError> {
+        Self::parse_toml(&read_text(path)?)
+            .map_err(|reason| ConfigError::InvalidFile { path: path.into(), reason })
+    }
+
+    /// Errors never quote the text, because it contains secrets.
+    fn parse_toml(text: &str) -> Result<Self, String> {
+        let file: KeyFile = toml::from_str(text).map_err(|error| {
+            let offset = error.span().map_or(0, |span| span.start);
+            let line_number = 1 + text.bytes().take(offset).filter(|byte| *byte == b'\n').count();
+            format!("line {line_number}: expected [[keys]] tables with the strings id and secret")
+        })?;
+        let mut keys = Self(Vec::new());
+        for (key_number, KeyFileEntry { id, secret }) in (1..).zip(file.keys) {
+            let has_valid_characters =
+                id.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
+            if !has_valid_characters || !(1..=32).contains(&id.len()) {
+                return Err(format!(
+                    "id of key {key_number}: expected 1 to 32 letters, digits, hyphens and underscores"
+                ));
+            }
+            if keys.find_key(&id).is_some() {
+                return Err(format!("id {id:?} is listed twice"));
+            }
+            let secret = BASE64.decode(secret).ok().and_then(|bytes| bytes.try_into().ok());
+            let secret = secret
+                .ok_or_else(|| format!("secret of key {id:?}: expected {SECRET_LENGTH} bytes in base64"))?;
+            keys.0.push(TokenKey { id, secret });
+        }
+        if keys.0.is_empty() { Err("expected at least one key".into()) } else { Ok(keys) }
+    }
+
+    fn format_toml(&self) -> String {
+        let keys =
+            self.0.iter().map(|key| KeyFileEntry { id: key.id.clone(), secret: BASE64.encode(key.secret) });
+        toml::to_string(&KeyFile { keys: keys.collect() }).expect("tables of strings are valid TOML")
+    }
+
+    /// Writes a new file with mode 0600. Fails if `path` exists.
+    pub fn create_file(&self, path: &Path) -> Result<(), ConfigError> {
+        create_file(path, &self.format_toml(), FileAccess::Secret)
+    }
+
+    pub fn replace_file(&self, path: &Path) -> Result<(), ConfigError> {
+        replace_file(path, &self.format_toml(), FileAccess::Secret)
+    }
+
+    pub fn get_signing_key(&self) -> &TokenKey {
+        &self.0[0]
+    }
+
+    pub fn get_keys(&self) -> &[TokenKey] {
+        &self.0
+    }
+
+    pub fn find_key(&self, id: &str) -> Option<&TokenKey> {
+        self.0.iter().find(|key| key.id == id)
+    }
+
+    /// Appends a random key. It only verifies until it is promoted, so that every node can learn it first.
+    pub fn add_key(&mut self) -> &TokenKey {
+        let id = format!("{:016x}", u64::from_le_bytes(generate_random_bytes()));
+        self.0.push_mut(TokenKey { id, secret: generate_random_bytes() })
+    }
+
+    /// Makes the key `id` the signing key.
+    pub fn promote_key(&mut self, id: &str) -> Result<(), ConfigError> {
+        let index = self.find_index(id)?;
+        self.0[..=index].rotate_right(1);
+        Ok(())
+    }
+
+    /// Removes the key `id`, which invalidates the tokens that it signed.
+    pub fn remove_key(&mut self, id: &str) -> Result<(), ConfigError> {
+        match self.find_index(id)? {
+            0 => Err(ConfigError::SigningKeyRemoval { id: id.into() }),
+            index => {
+                self.0.remove(index);
+                Ok(())
+            }
+        }
+    }
+
+    fn find_index(&self, id: &str) -> Result<usize, ConfigError> {
+        self.0.iter().position(|key| key.id == id).ok_or_else(|| ConfigError::UnknownTokenKey {
+            id: id.into(),
+            known_ids: self.0.iter().map(|key| key.id.clone()).collect(),
+        })
+    }
+}
