@@ -36,6 +36,14 @@ pub struct EntryHeader {
     pub crc32: u32,
 }
 
+impl EntryHeader {
+    /// Describes the zlib `stream` of a whole object of `size` bytes.
+    pub(crate) fn describe_whole(kind: ObjectKind, size: usize, stream: &[u8]) -> Self {
+        let (size, compressed_size) = (size as u64, stream.len() as u64);
+        Self { kind, size, delta: None, compressed_size, crc32: crc32fast::hash(stream) }
+    }
+}
+
 /// An entry in an [`EntrySource`]. Only the source interprets `file` and `offset`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredEntry {

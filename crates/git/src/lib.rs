@@ -1,7 +1,43 @@
-//! Git objects, packs and the server side of the Git protocol.
+//! Git objects, packs and the server side of the Git protocol. Every function is synchronous.
+//!
+//! [`index_pack`] validates a pack for an object store, [`ObjectReader`] reads the store, and
+//! [`write_pack`] generates a pack from it. [`receive_pack`] and [`upload_pack`] are the wire protocol.
 
+#![allow(unused)]
+
+mod cache;
+mod commit_builder;
+pub mod delta;
 mod entry;
+mod error;
+mod generate;
+mod ingest;
+mod memory_source;
+pub mod object;
+mod pack;
+pub mod pkt_line;
+mod reachability;
+mod reader;
+pub mod receive_pack;
+pub mod upload_pack;
+mod zlib;
 
+pub use cache::{CacheKey, ObjectCache};
+pub use commit_builder::{BuiltCommit, CommitRequest, FileChange, build_commit};
 pub use entry::{
     Delta, EntryHeader, EntrySource, IndexedPack, ObjectKind, PackData, PackEntry, PackManifest, StoredEntry,
 };
+pub use error::{Error, Result, SyntaxError};
+pub use generate::{Filter, PackOptions, write_pack};
+pub use ingest::{Limits, index_pack};
+pub use memory_source::MemorySource;
+pub use object::{Object, hash_object};
+pub use pack::PackWriter;
+pub use reachability::ReachableSet;
+pub use reader::ObjectReader;
+
+/// Value of the `agent` capability.
+const AGENT: &str = concat!("refquorum/", env!("CARGO_PKG_VERSION"));
+
+type OidMap<V> = foldhash::HashMap<refquorum_types::ObjectId, V>;
+type OidSet = foldhash::HashSet<refquorum_types::ObjectId>;

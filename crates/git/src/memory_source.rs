@@ -1,0 +1,88 @@
+//! An in-memory object store for tests.
+
+use std::io;
+
+use bytes::Bytes;
+use gix_zlib::Compression;
+use parking_lot::{Mutex, RwLock};
+use refquorum_types::{ObjectFormat, ObjectId};
+
+use crate::zlib::deflate_bytes;
+use crate::{
+    EntryHeader, EntrySource, IndexedPack, ObjectKind, OidMap, PackData, Result, StoredEntry, hash_object,
+};
+
+/// An [`EntrySource`] that keeps the first entry of each oid. The caller keeps it closed under links.
+#[derive(Default)]
+pub struct MemorySource {
+    format: ObjectFormat,
+    entries: RwLock<OidMap<(EntryHeader, Bytes)>>,
+    corrupt_oids: Mutex<Vec<ObjectId>>,
+}
+
+impl MemorySource {
+    pub fn new(format: ObjectFormat) -> Self {
+        Self { format, ..Self::default() }
+    }
+
+    /// Stores a whole object without validating it.
+    pub fn insert_object(&self, kind: ObjectKind, data: &[u8]) -> Result<ObjectId> {
+        let oid = hash_object(self.format, kind, data)?;
+        let stream = deflate_bytes(data, Compression::DEFAULT);
+        let header = EntryHeader::describe_whole(kind, data.len(), &stream);
+        self.entries.write().entry(oid).or_insert((header, stream.into()));
+        Ok(oid)
+    }
+
+    pub fn insert_pack(&self, pack: &IndexedPack) -> io::Result<()> {
+        let data = match &pack.data {
+            PackData::Memory(data) => data.clone(),
+            PackData::File(file) => std::fs::read(file)?.into(),
+        };
+        let mut entries = self.entries.write();
+        for entry in &pack.manifest.entries {
+            let stream =
+                data.slice(entry.offset as usize..(entry.offset + entry.header.compressed_size) as usize);
+            entries.entry(entry.oid).or_insert((entry.header, stream));
+        }
+        Ok(())
+    }
+
+    pub fn remove_object(&self, oid: &ObjectId) {
+        self.entries.write().remove(oid);
+    }
+
+    pub fn list_objects(&self) -> Vec<ObjectId> {
+        self.entries.read().keys().copied().collect()
+    }
+
+    /// Returns the oids that were passed to [`EntrySource::report_corruption`].
+    pub fn list_corrupt_objects(&self) -> Vec<ObjectId> {
+        self.corrupt_oids.lock().clone()
+    }
+}
+
+impl EntrySource for MemorySource {
+    fn get_object_format(&self) -> ObjectFormat {
+        self.format
+    }
+
+    fn find_entry(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
+        Ok(self.entries.read().get(oid).map(|(header, _)| StoredEntry {
+            oid: *oid,
+            header: *header,
+            file: 0,
+            offset: 0,
+        }))
+    }
+
+    fn read_entry(&self, entry: &StoredEntry, start: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let entries = self.entries.read();
+        let (_, stream) = entries.get(&entry.oid).ok_or(io::ErrorKind::NotFound)?;
+        io::Read::read_exact(&mut stream.get(start as usize..).unwrap_or_default(), buffer)
+    }
+
+    fn report_corruption(&self, entry: &StoredEntry) {
+        self.corrupt_oids.lock().push(entry.oid);
+    }
+}

@@ -1,0 +1,118 @@
+//! Trees and the differences between two trees.
+
+use std::cmp::Ordering;
+use std::io::Write;
+
+use refquorum_types::{ObjectFormat, ObjectId};
+
+use crate::{ObjectKind, SyntaxError};
+
+/// The mode of a tree entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FileMode(pub u32);
+
+impl FileMode {
+    pub const TREE: Self = Self(0o40000);
+    pub const FILE: Self = Self(0o100644);
+    pub const EXECUTABLE: Self = Self(0o100755);
+    pub const SYMLINK: Self = Self(0o120000);
+    pub const GITLINK: Self = Self(0o160000);
+
+    /// Returns the canonical mode, such as `FILE` for 100664, or `None` for an unknown file type.
+    pub fn normalize_mode(self) -> Option<Self> {
+        match self.0 & !0o7777 {
+            0o100000 => Some(if self.0 & 0o100 == 0 { Self::FILE } else { Self::EXECUTABLE }),
+            file_type @ (0o40000 | 0o120000 | 0o160000) => Some(Self(file_type)),
+            _ => None,
+        }
+    }
+
+    pub fn is_tree(self) -> bool {
+        self.0 & !0o7777 == Self::TREE.0
+    }
+
+    /// Returns the kind of the linked object, or `None` for a gitlink, which is never followed.
+    pub fn get_link_kind(self) -> Option<ObjectKind> {
+        match self.normalize_mode()? {
+            Self::TREE => Some(ObjectKind::Tree),
+            Self::GITLINK => None,
+            _ => Some(ObjectKind::Blob),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TreeEntry<'a> {
+    pub mode: FileMode,
+    pub name: &'a [u8],
+    pub oid: ObjectId,
+}
+
+impl TreeEntry<'_> {
+    /// Compares in tree order, in which the name of a directory sorts as if it ended in `/`.
+    pub fn compare_order(&self, other: &TreeEntry<'_>) -> Ordering {
+        let length = self.name.len().min(other.name.len());
+        let get_next_byte =
+            |entry: &TreeEntry<'_>| entry.name.get(length).copied().or(entry.mode.is_tree().then_some(b'/'));
+        self.name[..length]
+            .cmp(&other.name[..length])
+            .then_with(|| get_next_byte(self).cmp(&get_next_byte(other)))
+    }
+}
+
+/// Iterates over the entries of a tree. It ends after the first error.
+#[derive(Clone)]
+pub struct TreeIterator<'a> {
+    data: &'a [u8],
+    oid_length: usize,
+}
+
+impl<'a> TreeIterator<'a> {
+    pub fn new(format: ObjectFormat, data: &'a [u8]) -> Self {
+        Self { data, oid_length: format.to_hash_kind().len_in_bytes() }
+    }
+
+    /// Returns the length of the next entry without parsing it.
+    fn get_entry_length(&self) -> Option<usize> {
+        Some(memchr::memchr(0, self.data)? + 1 + self.oid_length).filter(|length| *length <= self.data.len())
+    }
+
+    fn parse_entry(&mut self) -> Result<TreeEntry<'a>, SyntaxError> {
+        let length = self.get_entry_length().ok_or(SyntaxError("truncated tree entry"))?;
+        let (entry, remainder) = self.data.split_at(length);
+        let (text, oid) = entry.split_at(length - self.oid_length);
+        let mut mode = 0;
+        let mut index = 0;
+        while matches!(text[index], b'0'..=b'7') && mode <= 0o177777 {
+            mode = mode * 8 + u32::from(text[index] - b'0');
+            index += 1;
+        }
+        if index == 0 || text[index] != b' ' {
+            return Err(SyntaxError("malformed mode in tree entry"));
+        }
+        self.data = remainder;
+        let name = &text[index + 1..text.len() - 1];
+        Ok(TreeEntry { mode: FileMode(mode), name, oid: ObjectId::from_bytes_or_panic(oid) })
+    }
+}
+
+impl<'a> Iterator for TreeIterator<'a> {
+    type Item = Result<TreeEntry<'a>, SyntaxError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        (!self.data.is_empty()).then(|| self.parse_entry().inspect_err(|_| self.data = &[]))
+    }
+}
+
+/// Sorts `entries` in tree order and serializes them.
+pub fn encode_tree(entries: &mut [TreeEntry<'_>]) -> Vec<u8> {
+    entries.sort_by(|left, right| left.compare_order(right));
+    let mut data = Vec::with_capacity(entries.len() * 48);
+    for entry in entries {
+        write!(data, "{:o} ", entry.mode.0).expect("writing to a Vec cannot fail");
+        data.extend_from_slice(entry.name);
+        data.push(0);
+        data.extend_from_slice(entry.oid.as_slice());
+    }
+    data
+}
