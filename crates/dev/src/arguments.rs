@@ -1,0 +1,83 @@
+//! The command line of `refquorum dev`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+
+use crate::DevCluster;
+use crate::node_config::Setting;
+use crate::state::Sites;
+
+#[derive(clap::Args, Debug)]
+pub struct DevArguments {
+    /// Directory of the cluster's keys, configuration, data and logs
+    #[arg(long = "dir", value_name = "DIR", global = true, default_value = ".refquorum")]
+    directory: PathBuf,
+    #[command(subcommand)]
+    command: DevCommand,
+}
+
+#[derive(clap::Subcommand, Debug)]
+enum DevCommand {
+    /// Create or reopen a cluster, and run it until SIGINT or SIGTERM
+    Up(UpArguments),
+    /// Send SIGKILL to a node, which stays stopped
+    Kill { node: String },
+    /// Start a stopped node with whatever its data directory holds
+    Start { node: String },
+    /// Send SIGSTOP to a node
+    Pause { node: String },
+    /// Send SIGCONT to a node
+    Resume { node: String },
+    /// Stop peer traffic between these nodes and all others, replacing any earlier partition
+    Partition {
+        #[arg(value_name = "NODE,NODE...", value_delimiter = ',', required = true)]
+        nodes: Vec<String>,
+    },
+    /// End the partition
+    Heal,
+    /// Start an additional node that is not yet a member, and print its name
+    AddNode { site: String },
+}
+
+/// An omitted option keeps the value that an existing directory has stored.
+#[derive(clap::Args, Debug)]
+pub(crate) struct UpArguments {
+    /// Node counts per site [default: east=2,west=2,far=1]
+    #[arg(long, value_name = "SITE=COUNT,...")]
+    pub sites: Option<Sites>,
+    /// Round trip between two sites other than `far` [default: 1ms]
+    #[arg(long, value_name = "DURATION", value_parser = parse_round_trip)]
+    pub near_rtt: Option<Duration>,
+    /// Round trip between `far` and the other sites [default: 25ms]
+    #[arg(long, value_name = "DURATION", value_parser = parse_round_trip)]
+    pub far_rtt: Option<Duration>,
+    /// HTTP port of the first node of a new cluster; 0 picks free ports
+    #[arg(long, value_name = "PORT", default_value_t = 7101)]
+    pub base_port: u16,
+    /// Set a key in every node's configuration, such as limits.max_pack_size=1GiB
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    pub settings: Vec<Setting>,
+}
+
+fn parse_round_trip(text: &str) -> Result<Duration> {
+    let round_trip = humantime::parse_duration(text)?;
+    anyhow::ensure!(round_trip <= Duration::from_secs(60), "a round trip must be at most 60s");
+    Ok(round_trip)
+}
+
+/// Runs a `dev` command. `dev up` starts the nodes from the current executable.
+pub fn run_dev(arguments: DevArguments) -> Result<()> {
+    let cluster = DevCluster::new(&arguments.directory);
+    match arguments.command {
+        DevCommand::Up(up_arguments) => crate::up::run_cluster(&arguments.directory, &up_arguments),
+        DevCommand::Kill { node } => cluster.kill_node(&node),
+        DevCommand::Start { node } => cluster.start_node(&node),
+        DevCommand::Pause { node } => cluster.pause_node(&node),
+        DevCommand::Resume { node } => cluster.resume_node(&node),
+        DevCommand::Partition { nodes } => cluster.partition_nodes(&nodes),
+        DevCommand::Heal => cluster.heal_partition(),
+        DevCommand::AddNode { site } => cluster.add_node(&site).map(|node| println!("{}", node.name)),
+    }
+}

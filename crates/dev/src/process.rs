@@ -1,0 +1,29 @@
+//! Process creation and limits.
+
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command};
+
+use rustix::process::{
+    Resource, Rlimit, Signal, getpid, getppid, getrlimit, set_parent_process_death_signal, setrlimit,
+};
+
+/// Raises the soft limit on open descriptors to the hard limit, and returns it.
+pub fn raise_descriptor_limit() -> io::Result<u64> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    Ok(maximum.unwrap_or(u64::MAX))
+}
+
+/// Spawns `command` in a new process group. It receives `death_signal` when the calling thread exits.
+#[expect(unsafe_code, reason = "only the child can set its parent-death signal")]
+pub(crate) fn spawn_dependent_process(command: &mut Command, death_signal: Signal) -> io::Result<Child> {
+    let parent_pid = getpid();
+    let set_death_signal = move || {
+        set_parent_process_death_signal(Some(death_signal))?;
+        // The parent may have exited before the signal was set.
+        if getppid() == Some(parent_pid) { Ok(()) } else { Err(rustix::io::Errno::SRCH.into()) }
+    };
+    // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.
+    unsafe { command.pre_exec(set_death_signal) }.process_group(0).spawn()
+}
