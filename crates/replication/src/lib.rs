@@ -1,1 +1,42 @@
 //! Per-ref quorum replication as a state machine without I/O.
+//!
+//! A [`Replica`] holds one repository's registers on one node and plays every role for it: acceptor,
+//! coordinator and reader. The node and the simulation drive the same code through [`Host`], which
+//! supplies the time, the network, the log and the object store. `docs/protocol.md` states the rules.
+//!
+//! The caller serializes all calls on one replica, and after each call arms a timer for
+//! [`Replica::get_next_deadline`].
+
+mod acceptor;
+mod ballot;
+mod catch_up;
+mod command;
+mod committed;
+mod held_ballots;
+mod host;
+mod learner;
+mod maintenance;
+mod message;
+mod name_index;
+mod pending;
+mod promises;
+mod proposal;
+mod proposer;
+mod reader;
+mod recovery;
+mod registers;
+mod replica;
+mod seat_copy;
+mod settings;
+mod transaction;
+
+pub use ballot::{Ballot, BallotClock, Priority};
+pub use command::{Command, Guard, Rejection, UpdateOutcome, UpdateRequest};
+pub use host::{Cursor, FetchKind, FetchRequest, Host, Record, StoredState, Timestamp};
+pub use message::{Message, Vote};
+pub use reader::{ReadError, Selector};
+pub use registers::{Register, Registers, Sequence, StoredRegister, Value};
+pub use replica::Replica;
+pub use seat_copy::SeatCopy;
+pub use settings::Settings;
+pub use transaction::{Transaction, TransactionId, Write};

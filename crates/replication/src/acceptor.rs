@@ -1,0 +1,108 @@
+//! The acceptor role: promises and votes.
+
+use std::time::Duration;
+
+use refquorum_types::{LogPosition, NodeId, RefName};
+
+use crate::message::Promise;
+use crate::pending::OpenAccept;
+use crate::replica::{Nodes, UnsyncedMessage};
+use crate::{Ballot, Host, Message, Priority, Record, Replica, TransactionId, Vote};
+
+impl<H: Host> Replica<H> {
+    pub(crate) fn handle_prepare(
+        &mut self,
+        seat: usize,
+        ballot: Ballot,
+        names: &[RefName],
+        priority: Priority,
+        protection: Duration,
+    ) {
+        let coordinator = self.group.seats[seat].node;
+        self.host.get_ballot_clock().observe_round(ballot.round);
+        if !self.promises.allows_prepare(names, ballot, priority, self.now) {
+            return self.send_refusal(coordinator, ballot, None);
+        }
+        let votes = self.pending.collect_overlapping_votes(names);
+        if priority == Priority::Speculative && !votes.is_empty() {
+            return self.send_refusal(coordinator, ballot, None);
+        }
+        for name in names {
+            self.promises.raise_promise(name, ballot, priority, self.now + protection, self.now);
+        }
+        let overlapping = names.iter().flat_map(|name| self.committed.registers.iterate_overlapping(name));
+        let versions =
+            overlapping.map(|(name, register)| (name.clone(), register.version, register.transaction));
+        let promise = Promise { ballot, versions: versions.collect(), votes };
+        let ceiling_position = self.raise_ceiling(ballot);
+        self.send_when_durable(ceiling_position, coordinator, Message::Promise(promise));
+    }
+
+    /// Queues the Accept. [`Self::advance_transaction`] answers it once the transaction is ready and its
+    /// objects are present.
+    pub(crate) fn handle_accept(&mut self, seat: usize, vote: Vote, broadcast: bool) {
+        let Vote { ballot, transaction } = vote;
+        self.host.get_ballot_clock().observe_round(ballot.round);
+        let is_chosen = self.is_chosen(transaction.id, ballot);
+        let pending = self.pending.get_or_insert(&transaction, self.now);
+        pending.is_committed |= is_chosen;
+        if pending.open_accept.is_none_or(|other| other.ballot <= ballot) {
+            pending.open_accept =
+                Some(OpenAccept { ballot, coordinator: self.group.seats[seat].node, broadcast });
+        }
+        self.woken_transactions.insert(transaction.id);
+    }
+
+    /// Answers the Accept of a transaction that is ready and whose objects are present.
+    pub(crate) fn answer_accept(&mut self, accept: OpenAccept, vote: Vote) {
+        let (ballot, id) = (vote.ballot, vote.transaction.id);
+        if !self.promises.allows_ballot(vote.transaction.iterate_names(), ballot) {
+            return self.send_refusal(accept.coordinator, ballot, Some(id));
+        }
+        for name in vote.transaction.iterate_names() {
+            self.promises.raise_promise(name, ballot, Priority::Speculative, self.now, self.now);
+        }
+        // The ceiling precedes the vote in the log, so the vote's sync covers it.
+        self.raise_ceiling(ballot);
+        self.store_vote(vote);
+        let nodes =
+            if accept.broadcast { self.list_nodes() } else { Nodes::from_slice(&[accept.coordinator]) };
+        let message = Message::Accepted { ballot, transaction: id };
+        self.unlogged_messages.push(UnsyncedMessage { nodes, epoch: self.group.epoch, message });
+    }
+
+    /// Records `vote` in place of the votes that conflict with it.
+    pub(crate) fn store_vote(&mut self, vote: Vote) {
+        let id = vote.transaction.id;
+        for other_id in self.pending.ids_by_name.find_overlapping(vote.transaction.iterate_names()) {
+            if other_id != id {
+                self.discard_vote(other_id);
+            }
+        }
+        self.latest_sequence = self.host.allocate_sequence();
+        self.pending.set_vote(&vote, self.latest_sequence, self.now);
+        self.records.push(Record::Vote { transaction: id, vote: Some(vote) });
+    }
+
+    pub(crate) fn discard_vote(&mut self, id: TransactionId) {
+        if self.pending.remove_vote(id) {
+            self.records.push(Record::Vote { transaction: id, vote: None });
+        }
+    }
+
+    pub(crate) fn send_refusal(
+        &mut self,
+        coordinator: NodeId,
+        ballot: Ballot,
+        transaction: Option<TransactionId>,
+    ) {
+        let round = self.host.get_ballot_clock().get_round();
+        self.send_message(&[coordinator], Message::Refusal { ballot, transaction, round });
+    }
+
+    fn raise_ceiling(&self, ballot: Ballot) -> LogPosition {
+        self.host
+            .get_ballot_clock()
+            .raise_ceiling(ballot.round, |ceiling| self.host.append_ballot_ceiling(ceiling))
+    }
+}

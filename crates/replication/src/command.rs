@@ -1,0 +1,105 @@
+//! Update requests and their preconditions.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use refquorum_types::RefName;
+
+use crate::name_index::iterate_overlapping;
+use crate::{Registers, Value};
+
+/// One compare-and-swap. `None` means absent. Expected objects are compared by oid alone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Command {
+    pub name: RefName,
+    pub expected: Option<Value>,
+    pub new: Option<Value>,
+}
+
+/// A precondition on a register that is not written. Its name is a directory prefix of every command's.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Guard {
+    pub name: RefName,
+    pub expected: Option<Value>,
+}
+
+/// Commands with distinct names that take effect together or not at all. There is at least one.
+#[derive(Clone, Debug, Default)]
+pub struct UpdateRequest {
+    pub commands: Vec<Command>,
+    pub guard: Option<Guard>,
+    /// Set for a write of a directory name: it takes priority over updates in that directory.
+    pub is_exclusive: bool,
+    /// Deletes every register in the directories of the written names.
+    pub removes_descendants: bool,
+    /// Opaque bytes that travel with the Accept: the new objects, if they are small.
+    pub attachment: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Rejection {
+    Stale {
+        actual: Option<Value>,
+    },
+    /// The new ref and `other` cannot coexist, because one is a directory prefix of the other.
+    NameConflict {
+        other: RefName,
+    },
+    GuardFailed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum UpdateOutcome {
+    /// Durable on a majority, and applied on this replica.
+    Committed,
+    /// Did not happen and never will. Lists the failed commands by index.
+    Rejected(Vec<(usize, Rejection)>),
+    /// Did not happen and never will: no majority answered in time, or other updates held it up.
+    Refused,
+    /// May have happened, or may still happen.
+    Unknown,
+}
+
+fn is_same_value(actual: Option<&Value>, expected: Option<&Value>) -> bool {
+    match (actual, expected) {
+        (Some(Value::Object(actual)), Some(Value::Object(expected))) => actual.oid == expected.oid,
+        _ => actual == expected,
+    }
+}
+
+fn is_object(value: Option<&Value>) -> bool {
+    matches!(value, Some(Value::Object(_)))
+}
+
+impl UpdateRequest {
+    /// Returns the commands that fail against `registers`, by index. A failure may be reported to a
+    /// client only if `registers` came from a read that covers the names and began after the request.
+    pub fn find_rejections(&self, registers: &Registers) -> Vec<(usize, Rejection)> {
+        if let Some(guard) = &self.guard
+            && !is_same_value(registers.get_value(guard.name.as_str()), guard.expected.as_ref())
+        {
+            return (0..self.commands.len()).map(|index| (index, Rejection::GuardFailed)).collect();
+        }
+        let new_values: BTreeMap<RefName, Option<&Value>> =
+            self.commands.iter().map(|command| (command.name.clone(), command.new.as_ref())).collect();
+        let check_command = |command: &Command| {
+            let actual = registers.get_value(command.name.as_str());
+            if !is_same_value(actual, command.expected.as_ref()) {
+                return Some(Rejection::Stale { actual: actual.cloned() });
+            }
+            if is_object(actual) || !is_object(command.new.as_ref()) {
+                return None;
+            }
+            let remaining = registers
+                .iterate_overlapping(&command.name)
+                .filter(|(name, _)| !new_values.contains_key(*name))
+                .map(|(name, register)| (name, register.value.as_ref()));
+            let written = iterate_overlapping(&new_values, &command.name).map(|(name, value)| (name, *value));
+            let (other, _) =
+                remaining.chain(written).find(|(name, value)| **name != command.name && is_object(*value))?;
+            Some(Rejection::NameConflict { other: other.clone() })
+        };
+        let results = self.commands.iter().map(check_command).enumerate();
+        results.filter_map(|(index, rejection)| Some((index, rejection?))).collect()
+    }
+}

@@ -1,0 +1,84 @@
+//! The committed registers of a replica, indexed by sequence for catch-up.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::sync::Arc;
+
+use refquorum_types::RefName;
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
+
+use crate::{Record, Register, Registers, Sequence, StoredRegister, Value};
+
+#[derive(Debug, Default)]
+pub(crate) struct Committed {
+    pub registers: Registers,
+    pub statistics: Statistics,
+}
+
+/// State that is derived from the registers.
+#[derive(Debug, Default)]
+pub(crate) struct Statistics {
+    names_by_sequence: BTreeMap<Sequence, RefName>,
+    /// Equal on two replicas if their registers are equal.
+    pub digest: u128,
+    pub tombstone_count: usize,
+}
+
+impl Statistics {
+    fn add_register(&mut self, name: &RefName, stored: &StoredRegister) {
+        self.names_by_sequence.insert(stored.sequence, name.clone());
+        self.digest ^= hash_register(name, &stored.register);
+        self.tombstone_count += usize::from(stored.register.value.is_none());
+    }
+
+    fn remove_register(&mut self, name: &RefName, stored: &StoredRegister) {
+        self.names_by_sequence.remove(&stored.sequence);
+        self.digest ^= hash_register(name, &stored.register);
+        self.tombstone_count -= usize::from(stored.register.value.is_none());
+    }
+}
+
+fn hash_register(name: &RefName, register: &Register) -> u128 {
+    let value_bytes = match &register.value {
+        Some(Value::Object(target)) => target.oid.as_slice(),
+        Some(Value::Data(data)) => data,
+        None => &[],
+    };
+    xxh3_128_with_seed(name.as_str().as_bytes(), xxh3_64_with_seed(value_bytes, register.version))
+}
+
+impl Committed {
+    pub fn new(stored_registers: Vec<(RefName, StoredRegister)>) -> Self {
+        let mut committed = Self::default();
+        for (name, stored) in stored_registers {
+            committed.statistics.add_register(&name, &stored);
+            committed.registers.0.insert(name, Arc::new(stored));
+        }
+        committed
+    }
+
+    /// Inserts `registers` as one change, and appends the log records of that change to `records`.
+    pub fn insert_registers(
+        &mut self,
+        registers: Vec<(RefName, Register)>,
+        allocate_sequence: impl FnMut() -> Sequence,
+        records: &mut Vec<Record>,
+    ) {
+        self.registers.insert_registers(registers, allocate_sequence, |name, old, new| {
+            if let Some(old) = &old {
+                self.statistics.remove_register(name, old);
+            }
+            if let Some(new) = &new {
+                self.statistics.add_register(name, new);
+            }
+            records.push(Record::Register { name: name.clone(), old, new });
+        });
+    }
+
+    /// Returns the registers that changed after `cursor`.
+    pub fn collect_changes(&self, cursor: Sequence) -> Vec<(RefName, Register)> {
+        let names = self.statistics.names_by_sequence.range((Bound::Excluded(cursor), Bound::Unbounded));
+        let registers = self.registers.find_registers(names.map(|(_, name)| name.as_str()));
+        registers.map(|(name, register)| (name.clone(), register.clone())).collect()
+    }
+}

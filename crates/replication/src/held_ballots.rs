@@ -1,0 +1,65 @@
+//! Ballots whose Prepare and recovery are complete, so that an update needs only an Accept.
+
+use std::collections::BTreeMap;
+
+use refquorum_types::RefName;
+
+use crate::name_index::{iterate_covering_names, iterate_overlapping};
+use crate::{Ballot, Timestamp};
+
+/// A prepared ballot with the names that it covers. None of the names lies in the directory of another.
+#[derive(Clone, Debug)]
+pub(crate) struct PreparedBallot {
+    pub ballot: Ballot,
+    pub names: Vec<RefName>,
+    pub expires_at: Timestamp,
+}
+
+/// No two names here overlap, so a ballot that is taken for one transaction cannot be taken for a
+/// conflicting one until it is put back.
+#[derive(Debug, Default)]
+pub(crate) struct HeldBallots(BTreeMap<RefName, (Ballot, Timestamp)>);
+
+impl HeldBallots {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn insert_ballot(&mut self, prepared: PreparedBallot) {
+        for name in prepared.names {
+            let overlapping: Vec<RefName> =
+                iterate_overlapping(&self.0, &name).map(|(name, _)| name.clone()).collect();
+            for other in overlapping {
+                self.0.remove(&other);
+            }
+            self.0.insert(name, (prepared.ballot, prepared.expires_at));
+        }
+    }
+
+    /// Returns the unexpired ballot that covers all of `names`, if there is one.
+    pub fn find_ballot(&self, names: &[RefName], now: Timestamp) -> Option<PreparedBallot> {
+        let mut found: Option<PreparedBallot> = None;
+        for name in names {
+            let (held_name, &(ballot, expires_at)) =
+                iterate_covering_names(name.as_str()).find_map(|other| self.0.get_key_value(other))?;
+            let prepared = found.get_or_insert(PreparedBallot { ballot, names: Vec::new(), expires_at });
+            if prepared.ballot != ballot || expires_at <= now {
+                return None;
+            }
+            if prepared.names.last() != Some(held_name) {
+                prepared.names.push(held_name.clone());
+            }
+        }
+        found
+    }
+
+    pub fn remove_ballot(&mut self, prepared: &PreparedBallot) {
+        for name in &prepared.names {
+            self.0.remove(name);
+        }
+    }
+
+    pub fn remove_expired(&mut self, now: Timestamp) {
+        self.0.retain(|_, (_, expires_at)| *expires_at > now);
+    }
+}

@@ -1,0 +1,108 @@
+//! What a replica needs from the node that runs it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use refquorum_types::{Epoch, Group, LogPosition, NodeId, ObjectId, RefName, SEAT_COUNT};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BallotClock, Message, ReadError, Registers, Sequence, StoredRegister, TransactionId, UpdateOutcome, Vote,
+};
+
+/// Time since an arbitrary origin.
+pub type Timestamp = Duration;
+
+/// This replica has merged all changes up to `sequence` of the occupant that began in `since_epoch`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    pub since_epoch: Epoch,
+    pub sequence: Sequence,
+}
+
+/// One change to the [`StoredState`]. `None` removes the item.
+#[derive(Clone, Debug)]
+pub enum Record {
+    Register { name: RefName, old: Option<Arc<StoredRegister>>, new: Option<Arc<StoredRegister>> },
+    Vote { transaction: TransactionId, vote: Option<Vote> },
+    Cursor { seat: usize, cursor: Cursor },
+}
+
+/// The result of applying a prefix of a replica's record batches in order.
+#[derive(Clone, Debug, Default)]
+pub struct StoredState {
+    pub registers: Vec<(RefName, StoredRegister)>,
+    pub votes: Vec<Vote>,
+    pub cursors: [Cursor; SEAT_COUNT],
+}
+
+/// A replica has at most one fetch of each kind in progress.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FetchKind {
+    /// Objects of transactions that wait for a vote or for their application.
+    Transactions,
+    /// Objects of a peer's snapshot.
+    Merge,
+}
+
+#[derive(Clone, Debug)]
+pub struct FetchRequest {
+    pub kind: FetchKind,
+    pub source: NodeId,
+    pub wants: Vec<ObjectId>,
+    /// The local values of the refs that move to `wants`.
+    pub haves: Vec<ObjectId>,
+}
+
+/// The environment of one replica. No method may call back into the replica.
+pub trait Host {
+    /// Identifies a read to its caller.
+    type ReadToken;
+    /// Identifies an update to its caller.
+    type UpdateToken;
+
+    fn get_time(&self) -> Timestamp;
+
+    fn generate_random(&mut self) -> u64;
+
+    fn get_node_id(&self) -> NodeId;
+
+    /// Returns the durably adopted seats of the repository's group, or `None` unless this node votes in it.
+    fn get_group(&mut self) -> Option<Group>;
+
+    /// Returns an estimate of the round trip to a peer, or `None` if it is unresponsive.
+    fn get_round_trip(&self, peer: NodeId) -> Option<Duration>;
+
+    fn get_ballot_clock(&self) -> &BallotClock;
+
+    /// Returns a sequence greater than any that this node has allocated for any repository.
+    fn allocate_sequence(&mut self) -> Sequence;
+
+    /// Sends `message` to peers. It may be lost, duplicated or reordered. A receiving host stores the
+    /// objects of a non-empty `attachment`, if it can, before it delivers the message.
+    fn send_message(&mut self, peers: &[NodeId], epoch: Epoch, message: Message, attachment: Bytes);
+
+    /// Appends one atomic batch to the node's log. `digest` is set if the registers changed.
+    fn append_records(&mut self, records: Vec<Record>, digest: Option<u128>) -> LogPosition;
+
+    /// Appends the node's ballot ceiling to the same log.
+    fn append_ballot_ceiling(&self, round: u64) -> LogPosition;
+
+    fn get_durable_position(&self) -> LogPosition;
+
+    /// Asks for [`Replica::handle_sync`](crate::Replica::handle_sync) once the log is durable up to `position`.
+    fn request_sync(&mut self, position: LogPosition);
+
+    /// Returns whether the closure of every oid is in the local store, and precedes any record appended
+    /// later in the log. If so, a collection in progress treats the oids as roots.
+    fn touch_objects(&mut self, oids: &[ObjectId]) -> bool;
+
+    /// Copies from a peer those of the requested objects that it has. Whatever the result, the host then
+    /// calls [`Replica::handle_fetch_end`](crate::Replica::handle_fetch_end), with the objects pinned.
+    fn fetch_objects(&mut self, request: FetchRequest);
+
+    fn complete_read(&mut self, token: Self::ReadToken, result: Result<Registers, ReadError>);
+
+    fn complete_update(&mut self, token: Self::UpdateToken, outcome: UpdateOutcome);
+}

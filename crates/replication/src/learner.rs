@@ -1,0 +1,119 @@
+//! The learner role: counts votes, applies committed transactions, and wakes what waits for a change.
+
+use refquorum_types::{QUORUM_SIZE, RefName};
+
+use crate::proposal::ProposalId;
+use crate::transaction::Status;
+use crate::{Ballot, Host, Message, Register, Replica, Timestamp, TransactionId, Vote};
+
+/// A set of seat indexes.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct SeatSet(u8);
+
+impl SeatSet {
+    /// Returns whether `seat` was absent.
+    pub fn insert_seat(&mut self, seat: usize) -> bool {
+        let previous = self.0;
+        self.0 |= 1 << seat;
+        self.0 != previous
+    }
+
+    pub fn count_seats(self) -> usize {
+        self.0.count_ones() as usize
+    }
+}
+
+/// The votes for one transaction under one ballot.
+#[derive(Debug)]
+pub(crate) struct Tally {
+    pub voters: SeatSet,
+    pub created_at: Timestamp,
+    /// The local proposal that sent the Accept.
+    pub proposal: Option<ProposalId>,
+}
+
+impl<H: Host> Replica<H> {
+    pub(crate) fn get_tally_mut(&mut self, id: TransactionId, ballot: Ballot) -> &mut Tally {
+        let tally = Tally { voters: SeatSet::default(), created_at: self.now, proposal: None };
+        self.tallies.entry((id, ballot)).or_insert(tally)
+    }
+
+    pub(crate) fn is_chosen(&self, id: TransactionId, ballot: Ballot) -> bool {
+        self.tallies.get(&(id, ballot)).is_some_and(|tally| tally.voters.count_seats() >= QUORUM_SIZE)
+    }
+
+    pub(crate) fn handle_accepted(&mut self, seat: usize, ballot: Ballot, id: TransactionId) {
+        let tally = self.get_tally_mut(id, ballot);
+        if !tally.voters.insert_seat(seat) || tally.voters.count_seats() != QUORUM_SIZE {
+            return;
+        }
+        self.proposals.woken_ids.extend(self.tallies[&(id, ballot)].proposal);
+        if ballot.proposer == self.host.get_ballot_clock().get_proposer() {
+            self.send_message(&self.list_nodes(), Message::Commit { transaction: id });
+        }
+        self.mark_committed(id);
+    }
+
+    /// Notes that a transaction is committed. An unknown one is ignored: catch-up delivers its effect.
+    pub(crate) fn mark_committed(&mut self, id: TransactionId) {
+        if let Some(pending) = self.pending.by_id.get_mut(&id) {
+            pending.is_committed = true;
+            self.woken_transactions.insert(id);
+        }
+    }
+
+    /// Drops, applies or votes for a pending transaction, as far as the local state allows.
+    pub(crate) fn advance_transaction(&mut self, id: TransactionId) {
+        let Some(pending) = self.pending.by_id.get_mut(&id) else { return };
+        let transaction = pending.transaction.clone();
+        pending.lacks_objects = false;
+        match transaction.get_status(&self.committed.registers) {
+            Status::Superseded => {
+                if let Some(accept) = pending.open_accept
+                    && !pending.is_committed
+                {
+                    self.send_refusal(accept.coordinator, accept.ballot, Some(id));
+                }
+                self.discard_vote(id);
+                self.pending.remove_transaction(id);
+            }
+            _ if !pending.is_committed && pending.open_accept.is_none() => {}
+            Status::Ahead => self.schedule_catch_up(),
+            Status::Ready if !self.host.touch_objects(&transaction.collect_oids()) => {
+                pending.lacks_objects = true;
+                self.schedule_catch_up();
+            }
+            Status::Ready => {
+                // The coordinator may be waiting for this vote even if the others' votes reached this replica.
+                let (accept, is_committed) = (pending.open_accept.take(), pending.is_committed);
+                if let Some(accept) = accept {
+                    self.answer_accept(
+                        accept,
+                        Vote { ballot: accept.ballot, transaction: transaction.clone() },
+                    );
+                }
+                if is_committed {
+                    self.change_registers(transaction.compute_changes(&self.committed.registers));
+                }
+            }
+        }
+    }
+
+    /// Changes `committed`, by one whole transaction or one whole snapshot whose objects were touched.
+    pub(crate) fn change_registers(&mut self, registers: Vec<(RefName, Register)>) {
+        let names: Vec<RefName> = registers.iter().map(|(name, _)| name.clone()).collect();
+        let allocate_sequence = || {
+            self.latest_sequence = self.host.allocate_sequence();
+            self.latest_sequence
+        };
+        self.committed.insert_registers(registers, allocate_sequence, &mut self.records);
+        self.have_registers_changed |= !names.is_empty();
+        for name in &names {
+            self.promises.end_protection(name);
+        }
+        self.woken_transactions.extend(self.pending.ids_by_name.find_overlapping(&names));
+        self.proposals.wake_overlapping(&names);
+        self.prune_missing_registers(&names);
+        self.reads.should_check_blocked = true;
+    }
+}

@@ -1,0 +1,110 @@
+//! Background work that keeps a replica's state bounded: settling, expiry and the purge of tombstones.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use refquorum_types::{RefName, SEAT_COUNT, iterate_ancestors};
+
+use crate::name_index::compute_minimal_cover;
+use crate::proposal::Goal;
+use crate::transaction::Status;
+use crate::{Host, Priority, Replica, Transaction};
+
+/// Limits the settling proposals, which would otherwise multiply the load of an overloaded cluster.
+const MAX_SETTLE_COUNT: usize = 32;
+
+impl<H: Host> Replica<H> {
+    pub(crate) fn schedule_maintenance(&mut self) {
+        if self.maintenance_at.is_some() {
+            return;
+        }
+        let has_transient_state = !(self.pending.by_id.is_empty()
+            && self.tallies.is_empty()
+            && self.promises.is_empty()
+            && self.held_ballots.is_empty());
+        if self.own_seat.is_some()
+            && (has_transient_state || self.catch_up.has_unstored_cursors() || self.needs_purge())
+        {
+            self.maintenance_at = Some(self.now + self.settings.maintenance_interval);
+        }
+    }
+
+    pub(crate) fn run_maintenance(&mut self) {
+        let now = self.now;
+        if self.maintenance_at.take_if(|maintenance_at| *maintenance_at <= now).is_none() {
+            return;
+        }
+        self.store_cursors();
+        self.held_ballots.remove_expired(now);
+        self.promises.forget_promises(now.saturating_sub(2 * self.settings.ballot_lifetime));
+        self.tallies.retain(|_, tally| match tally.proposal {
+            Some(id) => self.proposals.by_id.contains_key(&id),
+            None => now < tally.created_at + self.settings.attempt_timeout,
+        });
+        let max_age = self.settings.request_timeout;
+        let old_pending =
+            self.pending.by_id.values().filter(|pending| now >= pending.first_seen_at + max_age);
+        let old_pending: Vec<_> =
+            old_pending.map(|pending| (pending.transaction.clone(), pending.blocks_reads())).collect();
+        for (transaction, blocks_reads) in old_pending {
+            if blocks_reads {
+                self.request_changes();
+                self.settle_transaction(&transaction, max_age);
+            } else if now >= self.pending.by_id[&transaction.id].first_seen_at + self.settings.ballot_lifetime
+            {
+                self.pending.remove_transaction(transaction.id);
+            }
+        }
+        self.purge_tombstones();
+    }
+
+    /// Starts to settle a transaction that has been undecided for `grace`, unless that is in progress.
+    pub(crate) fn settle_transaction(&mut self, transaction: &Arc<Transaction>, grace: Duration) {
+        let grace = grace + self.get_size_allowance(transaction.count_registers());
+        let is_due = match self.pending.by_id.get(&transaction.id) {
+            Some(pending) => !pending.is_committed && self.now >= pending.first_seen_at + grace,
+            None => transaction.get_status(&self.committed.registers) != Status::Superseded,
+        };
+        if !is_due || self.proposals.settle_count >= MAX_SETTLE_COUNT {
+            return;
+        }
+        let names = compute_minimal_cover(transaction.iterate_names().cloned());
+        if self
+            .proposals
+            .iterate_overlapping(&names)
+            .all(|other| !other.has_lock && !matches!(other.goal, Goal::Settle(_)))
+        {
+            self.proposals.settle_count += 1;
+            self.start_proposal(Goal::Settle(transaction.clone()), names, Priority::Normal);
+        }
+    }
+
+    pub(crate) fn needs_purge(&self) -> bool {
+        let tombstone_count = self.committed.statistics.tombstone_count;
+        let live_count = self.committed.registers.count_registers() - tombstone_count;
+        tombstone_count > self.settings.min_purge_count.max(live_count)
+    }
+
+    /// Purges the deepest directory that holds most of the tombstones. Updates there wait for the purge,
+    /// so a replica whose majority is far away leaves it to the others for longer.
+    fn purge_tombstones(&mut self) {
+        let is_near =
+            self.get_quorum_round_trip().is_some_and(|time| time <= self.settings.vote_broadcast_threshold);
+        let odds = if is_near { SEAT_COUNT as u64 } else { 16 * SEAT_COUNT as u64 };
+        if !self.needs_purge() || !self.host.generate_random().is_multiple_of(odds) {
+            return;
+        }
+        let tombstones =
+            self.committed.registers.iterate_prefix("").filter(|(_, register)| register.value.is_none());
+        let names: Vec<&RefName> = tombstones.map(|(name, _)| name).collect();
+        let (first, last) = (names[names.len() / 8], names[names.len() - 1 - names.len() / 8]);
+        let directories = iterate_ancestors(first.as_str()).map(RefName::from_trusted);
+        let Some(directory) = directories.filter(|directory| directory.covers(last.as_str())).last() else {
+            return;
+        };
+        let names = vec![directory.clone()];
+        if !self.proposals.iterate_overlapping(&names).any(|other| matches!(other.goal, Goal::Purge(_))) {
+            self.start_proposal(Goal::Purge(directory), names, Priority::Exclusive);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Messages between the replicas of one repository. The host adds the repository id and the epoch.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use refquorum_types::RefName;
+use serde::{Deserialize, Serialize};
+
+use crate::{Ballot, Priority, Register, Sequence, Transaction, TransactionId};
+
+/// A transaction that an acceptor has accepted and not yet seen superseded.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vote {
+    pub ballot: Ballot,
+    pub transaction: Arc<Transaction>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promise {
+    pub ballot: Ballot,
+    /// The version and last transaction of each register that overlaps a prepared name.
+    pub versions: Vec<(RefName, u64, TransactionId)>,
+    /// The votes whose writes overlap a prepared name.
+    pub votes: Vec<Vote>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BarrierRequest {
+    pub id: Sequence,
+    /// The sender has received the receiver's changes up to this sequence.
+    pub cursor: Sequence,
+    /// If set, the reply omits what earlier replies reported, although they may still be in flight.
+    pub is_incremental: bool,
+    /// The sender's digest. An equal digest makes the registers of a reply unnecessary.
+    pub digest: [u8; 16],
+}
+
+/// One snapshot of a replica, as the changes in the sequence range `(start, end]`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BarrierReply {
+    pub id: Sequence,
+    /// If not set, `votes` lists every vote, regardless of `start`.
+    pub is_incremental: bool,
+    pub start: Sequence,
+    pub end: Sequence,
+    pub registers: Vec<(RefName, Register)>,
+    pub votes: Vec<(Sequence, Arc<Transaction>)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// Asks for a promise on `names`, and for `protection` against Prepares of a lower priority.
+    Prepare {
+        ballot: Ballot,
+        names: Vec<RefName>,
+        priority: Priority,
+        protection: Duration,
+    },
+    Promise(Promise),
+    /// Asks for a vote. With `broadcast`, the acceptor sends its vote to every replica.
+    Accept {
+        vote: Vote,
+        broadcast: bool,
+    },
+    /// The sender's vote is durable, with the transaction's objects.
+    Accepted {
+        ballot: Ballot,
+        transaction: TransactionId,
+    },
+    /// Refuses a Prepare, or the Accept of `transaction`. `round` is the sender's ballot clock.
+    Refusal {
+        ballot: Ballot,
+        transaction: Option<TransactionId>,
+        round: u64,
+    },
+    Commit {
+        transaction: TransactionId,
+    },
+    Barrier(BarrierRequest),
+    BarrierReply(BarrierReply),
+}

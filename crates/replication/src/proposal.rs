@@ -1,0 +1,181 @@
+//! The state of the proposals that this node coordinates.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use refquorum_types::RefName;
+
+use crate::held_ballots::PreparedBallot;
+use crate::learner::SeatSet;
+use crate::name_index::NameIndex;
+use crate::{Ballot, Priority, Timestamp, Transaction, UpdateRequest, Vote};
+
+/// Increases in order of arrival.
+pub(crate) type ProposalId = u64;
+
+pub(crate) enum Goal<T> {
+    /// Commit a caller's commands. `has_barrier` is set once a read has made a rejection final.
+    Update { token: T, request: UpdateRequest, has_barrier: bool },
+    /// Make an undecided transaction superseded, by committing it or a no-op.
+    Settle(Arc<Transaction>),
+    /// Commit a no-op on a directory name, which drops the tombstones in it.
+    Purge(RefName),
+    /// Hold a ballot for an expected update.
+    Hold,
+}
+
+pub(crate) enum Phase {
+    /// Waits for the local lock, then starts an attempt.
+    Queued,
+    /// Waits for the read that confirms a rejection.
+    Confirming,
+    /// Waits for the end of the attempt timer, or for a change of its names.
+    Backoff,
+    /// Waits for a majority of promises, and then to catch up to the versions that they report.
+    Preparing { ballot: Ballot, promisers: SeatSet, versions: Vec<(RefName, u64)>, votes: Vec<Vote> },
+    /// Waits for the transactions that recovery selected to commit under the ballot.
+    Recovering { prepared: PreparedBallot, transactions: Vec<Arc<Transaction>> },
+    /// Waits for the proposal's own transaction to commit.
+    Accepting { prepared: PreparedBallot },
+}
+
+impl Phase {
+    pub fn get_ballot(&self) -> Option<Ballot> {
+        match self {
+            Self::Preparing { ballot, .. } => Some(*ballot),
+            Self::Recovering { prepared, .. } | Self::Accepting { prepared } => Some(prepared.ballot),
+            Self::Queued | Self::Confirming | Self::Backoff => None,
+        }
+    }
+}
+
+pub(crate) struct Proposal<T> {
+    pub id: ProposalId,
+    pub goal: Goal<T>,
+    pub priority: Priority,
+    /// The names to prepare: a minimal cover of the written names, widened by recovery.
+    pub names: Vec<RefName>,
+    pub phase: Phase,
+    /// The proposal's own transaction, from its first Accept until it is superseded.
+    pub transaction: Option<Arc<Transaction>>,
+    pub has_lock: bool,
+    pub attempt_count: u32,
+    pub refusers: SeatSet,
+    /// The number of registers that the proposal involves, which extends its timeouts.
+    pub register_count: usize,
+    /// When the current attempt or backoff ends. It is at most `deadline`.
+    pub timeout_at: Timestamp,
+    pub deadline: Timestamp,
+}
+
+impl<T> Proposal<T> {
+    /// Updates and purges queue behind each other. The others must not delay an update.
+    pub fn needs_lock(&self) -> bool {
+        matches!(self.goal, Goal::Update { .. } | Goal::Purge(_))
+    }
+}
+
+/// The proposals and their indexes. A proposal is taken out of `by_id` while it advances.
+pub(crate) struct Proposals<T> {
+    pub by_id: BTreeMap<ProposalId, Box<Proposal<T>>>,
+    pub ids_by_name: NameIndex<ProposalId>,
+    /// The proposals in [`Phase::Preparing`].
+    pub ids_by_ballot: BTreeMap<Ballot, ProposalId>,
+    pub timeouts: BTreeSet<(Timestamp, ProposalId)>,
+    pub woken_ids: BTreeSet<ProposalId>,
+    pub next_id: ProposalId,
+    pub settle_count: usize,
+}
+
+impl<T> Default for Proposals<T> {
+    fn default() -> Self {
+        Self {
+            by_id: BTreeMap::new(),
+            ids_by_name: NameIndex::default(),
+            ids_by_ballot: BTreeMap::new(),
+            timeouts: BTreeSet::new(),
+            woken_ids: BTreeSet::new(),
+            next_id: 0,
+            settle_count: 0,
+        }
+    }
+}
+
+impl<T> Proposals<T> {
+    pub fn has_updates(&self) -> bool {
+        self.by_id.values().any(|proposal| matches!(proposal.goal, Goal::Update { .. }))
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Timestamp> {
+        self.timeouts.first().map(|(time, _)| *time)
+    }
+
+    pub fn wake_overlapping(&mut self, names: &[RefName]) {
+        self.woken_ids.extend(self.ids_by_name.find_overlapping(names));
+    }
+
+    pub fn iterate_overlapping(&self, names: &[RefName]) -> impl Iterator<Item = &Proposal<T>> {
+        self.ids_by_name
+            .find_overlapping(names)
+            .into_iter()
+            .filter_map(|id| self.by_id.get(&id).map(Box::as_ref))
+    }
+
+    /// Takes the lock, unless an overlapping proposal has it or has waited for it longer.
+    pub fn acquire_lock(&self, proposal: &mut Proposal<T>) -> bool {
+        let is_ahead = |other: &Proposal<T>| {
+            other.has_lock
+                || (other.id < proposal.id && other.needs_lock() && matches!(other.phase, Phase::Queued))
+        };
+        proposal.has_lock = proposal.has_lock || !self.iterate_overlapping(&proposal.names).any(is_ahead);
+        proposal.has_lock
+    }
+
+    /// Gives up the lock, or the position in its queue.
+    pub fn release_lock(&mut self, proposal: &mut Proposal<T>) {
+        proposal.has_lock = false;
+        let queued =
+            self.iterate_overlapping(&proposal.names).filter(|other| matches!(other.phase, Phase::Queued));
+        let queued_ids: Vec<ProposalId> = queued.map(|other| other.id).collect();
+        self.woken_ids.extend(queued_ids);
+    }
+
+    /// Enters `phase`, which ends at `timeout_at` or at the proposal's deadline.
+    pub fn set_phase(&mut self, proposal: &mut Proposal<T>, phase: Phase, timeout_at: Timestamp) {
+        self.end_phase(proposal);
+        if let Phase::Preparing { ballot, .. } = phase {
+            self.ids_by_ballot.insert(ballot, proposal.id);
+        }
+        (proposal.phase, proposal.refusers) = (phase, SeatSet::default());
+        self.set_timeout(proposal, timeout_at);
+    }
+
+    pub fn set_timeout(&mut self, proposal: &mut Proposal<T>, timeout_at: Timestamp) {
+        self.timeouts.remove(&(proposal.timeout_at, proposal.id));
+        proposal.timeout_at = timeout_at.min(proposal.deadline);
+        self.timeouts.insert((proposal.timeout_at, proposal.id));
+    }
+
+    pub fn set_names(&mut self, proposal: &mut Proposal<T>, names: Vec<RefName>) {
+        self.ids_by_name.remove_key(&proposal.names, proposal.id);
+        self.ids_by_name.insert_key(&names, proposal.id);
+        proposal.names = names;
+    }
+
+    /// Removes a proposal that was taken out of `by_id` from the indexes.
+    pub fn remove_proposal(&mut self, proposal: &mut Proposal<T>) {
+        self.end_phase(proposal);
+        self.settle_count -= usize::from(matches!(proposal.goal, Goal::Settle(_)));
+        self.ids_by_name.remove_key(&proposal.names, proposal.id);
+        if proposal.needs_lock() {
+            self.release_lock(proposal);
+        }
+    }
+
+    fn end_phase(&mut self, proposal: &Proposal<T>) {
+        self.timeouts.remove(&(proposal.timeout_at, proposal.id));
+        if let Phase::Preparing { ballot, .. } = proposal.phase {
+            self.ids_by_ballot.remove(&ballot);
+        }
+    }
+}

@@ -1,0 +1,421 @@
+//! The coordinator role: Prepare, recovery and Accept.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use refquorum_types::{QUORUM_SIZE, RefName, SEAT_COUNT};
+
+use crate::held_ballots::PreparedBallot;
+use crate::learner::SeatSet;
+use crate::message::Promise;
+use crate::name_index::{compute_minimal_cover, is_covered};
+use crate::proposal::{Goal, Phase, Proposal, ProposalId};
+use crate::recovery::{collect_undecided_votes, select_votes};
+use crate::transaction::Status;
+use crate::{
+    Ballot, Host, Message, Priority, Replica, Selector, Timestamp, Transaction, TransactionId, UpdateOutcome,
+    UpdateRequest, Vote, Write,
+};
+
+type HostProposal<H> = Proposal<<H as Host>::UpdateToken>;
+
+/// `Some` ends the proposal. Only the outcome of an update is reported.
+type Progress = Option<UpdateOutcome>;
+
+impl<H: Host> Replica<H> {
+    /// Starts an update. The caller keeps its new objects pinned until [`Host::complete_update`].
+    pub fn start_update(&mut self, request: UpdateRequest, token: H::UpdateToken) {
+        assert!(!request.commands.is_empty(), "an update has at least one command");
+        self.run_step(|replica| {
+            let names = compute_minimal_cover(request.commands.iter().map(|command| command.name.clone()));
+            let priority = if request.is_exclusive { Priority::Exclusive } else { Priority::Normal };
+            replica.start_proposal(Goal::Update { token, request, has_barrier: false }, names, priority);
+        });
+    }
+
+    /// Tries once to hold a ballot for `name` and its directory, so that an update there needs no Prepare.
+    pub fn hold_ballot(&mut self, name: RefName, priority: Priority) {
+        self.run_step(|replica| {
+            let names = vec![name];
+            let is_unnecessary = priority == Priority::Speculative
+                && (replica.find_held_ballot(&names).is_some()
+                    || replica.proposals.iterate_overlapping(&names).next().is_some());
+            if !is_unnecessary {
+                replica.start_proposal(Goal::Hold, names, priority);
+            }
+        });
+    }
+
+    pub(crate) fn start_proposal(
+        &mut self,
+        goal: Goal<H::UpdateToken>,
+        names: Vec<RefName>,
+        priority: Priority,
+    ) {
+        let id = self.proposals.next_id;
+        self.proposals.next_id += 1;
+        let register_count = match (&goal, priority) {
+            (Goal::Settle(transaction), _) => transaction.count_registers(),
+            (_, Priority::Exclusive) => self.committed.registers.count_registers(),
+            _ => 2 * names.len(),
+        };
+        let deadline = self.now + self.settings.request_timeout + 4 * self.get_size_allowance(register_count);
+        self.proposals.ids_by_name.insert_key(&names, id);
+        self.proposals.timeouts.insert((deadline, id));
+        self.proposals.woken_ids.insert(id);
+        let proposal = Proposal {
+            id,
+            goal,
+            priority,
+            names,
+            phase: Phase::Queued,
+            transaction: None,
+            has_lock: false,
+            attempt_count: 0,
+            refusers: SeatSet::default(),
+            register_count,
+            timeout_at: deadline,
+            deadline,
+        };
+        self.proposals.by_id.insert(id, Box::new(proposal));
+    }
+
+    /// Runs `action` on a proposal, and ends the proposal if it returns an outcome.
+    fn modify_proposal(
+        &mut self,
+        id: ProposalId,
+        action: impl FnOnce(&mut Self, &mut HostProposal<H>) -> Progress,
+    ) {
+        let Some(mut proposal) = self.proposals.by_id.remove(&id) else { return };
+        let Some(outcome) = action(self, &mut proposal) else {
+            self.proposals.by_id.insert(id, proposal);
+            return;
+        };
+        self.proposals.remove_proposal(&mut proposal);
+        if let Goal::Update { token, .. } = proposal.goal {
+            self.host.complete_update(token, outcome);
+        }
+    }
+
+    pub(crate) fn handle_promise(&mut self, seat: usize, promise: Promise) {
+        let Some(&id) = self.proposals.ids_by_ballot.get(&promise.ballot) else { return };
+        self.modify_proposal(id, |replica, proposal| {
+            let Phase::Preparing { promisers, versions, votes, .. } = &mut proposal.phase else {
+                return None;
+            };
+            if promisers.count_seats() >= QUORUM_SIZE || !promisers.insert_seat(seat) {
+                return None;
+            }
+            for (name, version, transaction) in promise.versions {
+                if replica.committed.registers.get_version(name.as_str()) < version {
+                    replica.mark_committed(transaction);
+                    versions.push((name, version));
+                }
+            }
+            votes.extend(promise.votes);
+            if promisers.count_seats() == QUORUM_SIZE {
+                replica.proposals.woken_ids.insert(id);
+            }
+            None
+        });
+    }
+
+    pub(crate) fn handle_refusal(
+        &mut self,
+        seat: usize,
+        ballot: Ballot,
+        transaction: Option<TransactionId>,
+        round: u64,
+    ) {
+        self.host.get_ballot_clock().observe_round(round);
+        let id = match transaction {
+            Some(transaction) => self.tallies.get(&(transaction, ballot)).and_then(|tally| tally.proposal),
+            None => self.proposals.ids_by_ballot.get(&ballot).copied(),
+        };
+        let Some(id) = id else { return };
+        self.modify_proposal(id, |replica, proposal| {
+            if proposal.phase.get_ballot() != Some(ballot) || !proposal.refusers.insert_seat(seat) {
+                return None;
+            }
+            if proposal.refusers.count_seats() > SEAT_COUNT - QUORUM_SIZE {
+                return replica.end_attempt(proposal);
+            }
+            // The other acceptors can still form a majority, but one of those that remain may be down.
+            let allowance =
+                replica.settings.lag_timeout + replica.get_size_allowance(proposal.register_count);
+            let timeout_at = proposal.timeout_at.min(replica.now + replica.add_round_trips(allowance, 2));
+            replica.proposals.set_timeout(proposal, timeout_at);
+            None
+        });
+    }
+
+    /// Continues an update whose confirming read has ended.
+    pub(crate) fn handle_confirmation(&mut self, id: ProposalId, is_confirmed: bool) {
+        self.modify_proposal(id, |replica, proposal| {
+            if let Goal::Update { has_barrier, .. } = &mut proposal.goal {
+                *has_barrier |= is_confirmed;
+            }
+            replica.requeue_proposal(proposal)
+        });
+    }
+
+    pub(crate) fn expire_proposals(&mut self) {
+        while let Some(&(timeout_at, id)) = self.proposals.timeouts.first()
+            && timeout_at <= self.now
+        {
+            self.modify_proposal(id, |replica, proposal| match proposal.phase {
+                _ if proposal.deadline <= replica.now => abandon_proposal(proposal),
+                Phase::Backoff => replica.requeue_proposal(proposal),
+                _ => replica.end_attempt(proposal),
+            });
+        }
+    }
+
+    pub(crate) fn restart_proposals(&mut self) {
+        for id in self.proposals.by_id.keys().copied().collect::<Vec<_>>() {
+            self.modify_proposal(id, |replica, proposal| match proposal.phase {
+                Phase::Confirming => None,
+                _ => replica.requeue_proposal(proposal),
+            });
+        }
+    }
+
+    fn requeue_proposal(&mut self, proposal: &mut HostProposal<H>) -> Progress {
+        self.proposals.set_phase(proposal, Phase::Queued, Timestamp::MAX);
+        self.proposals.woken_ids.insert(proposal.id);
+        None
+    }
+
+    /// Discards the ballot after a refusal or a timeout, and waits for a random time.
+    fn end_attempt(&mut self, proposal: &mut HostProposal<H>) -> Progress {
+        if matches!(proposal.goal, Goal::Hold) {
+            return abandon_proposal(proposal);
+        }
+        let unit = self.add_round_trips(self.settings.backoff_unit, 1);
+        let max_backoff = (unit * proposal.attempt_count.min(8)).min(self.settings.attempt_timeout);
+        let backoff = max_backoff * (self.host.generate_random() % 1024) as u32 / 1024;
+        self.proposals.set_phase(proposal, Phase::Backoff, self.now + backoff + Duration::from_micros(1));
+        None
+    }
+
+    pub(crate) fn advance_proposal(&mut self, id: ProposalId) {
+        self.modify_proposal(id, |replica, proposal| {
+            if replica.own_seat.is_none() {
+                return abandon_proposal(proposal);
+            }
+            if let Some(outcome) =
+                replica.check_own_transaction(proposal).or_else(|| replica.check_goal(proposal))
+            {
+                return Some(outcome);
+            }
+            match proposal.phase {
+                Phase::Queued | Phase::Backoff => replica.start_attempt(proposal),
+                Phase::Preparing { .. } => replica.start_recovery(proposal),
+                Phase::Recovering { .. } => replica.finish_recovery(proposal),
+                Phase::Confirming | Phase::Accepting { .. } => None,
+            }
+        });
+    }
+
+    /// Determines the outcome of the proposal's own transaction once it is superseded.
+    fn check_own_transaction(&mut self, proposal: &mut HostProposal<H>) -> Progress {
+        let registers = &self.committed.registers;
+        let transaction =
+            proposal.transaction.take_if(|own| own.get_status(registers) == Status::Superseded)?;
+        if let Phase::Accepting { prepared } = &proposal.phase
+            && self.is_chosen(transaction.id, prepared.ballot)
+        {
+            self.held_ballots.insert_ballot(prepared.clone());
+            return Some(UpdateOutcome::Committed);
+        }
+        match transaction.infer_outcome(registers) {
+            Some(true) => Some(UpdateOutcome::Committed),
+            None => Some(UpdateOutcome::Unknown),
+            Some(false) => {
+                self.proposals.set_phase(proposal, Phase::Queued, Timestamp::MAX);
+                None
+            }
+        }
+    }
+
+    /// Ends a proposal that has become unnecessary or whose commands fail. Every rejection is a read.
+    fn check_goal(&mut self, proposal: &mut HostProposal<H>) -> Progress {
+        let registers = &self.committed.registers;
+        match &proposal.goal {
+            Goal::Settle(transaction) if transaction.get_status(registers) == Status::Superseded => {
+                Some(UpdateOutcome::Committed)
+            }
+            Goal::Purge(_) if !self.needs_purge() => Some(UpdateOutcome::Committed),
+            Goal::Update { request, has_barrier, .. }
+                if proposal.transaction.is_none() && !matches!(proposal.phase, Phase::Confirming) =>
+            {
+                let rejections = request.find_rejections(registers);
+                if rejections.is_empty() {
+                    return None;
+                }
+                if *has_barrier {
+                    return Some(UpdateOutcome::Rejected(rejections));
+                }
+                let selectors = request.commands.iter().map(|command| Selector::Name(command.name.clone()));
+                self.start_confirmation(selectors.collect(), proposal.id);
+                self.proposals.set_phase(proposal, Phase::Confirming, Timestamp::MAX);
+                self.proposals.release_lock(proposal);
+                None
+            }
+            _ => None,
+        }
+    }
+
+    fn find_held_ballot(&self, names: &[RefName]) -> Option<PreparedBallot> {
+        let prepared = self.held_ballots.find_ballot(names, self.now)?;
+        // Without a responsive majority an Accept would have an unknown outcome, where a Prepare is refused.
+        (self.promises.allows_ballot(names, prepared.ballot) && self.get_quorum_round_trip().is_some())
+            .then_some(prepared)
+    }
+
+    fn start_attempt(&mut self, proposal: &mut HostProposal<H>) -> Progress {
+        if proposal.needs_lock() && !self.proposals.acquire_lock(proposal) {
+            return None;
+        }
+        proposal.attempt_count += 1;
+        if proposal.priority == Priority::Normal
+            && proposal.needs_lock()
+            && proposal.transaction.is_none()
+            && let Some(prepared) = self.find_held_ballot(&proposal.names)
+        {
+            self.held_ballots.remove_ballot(&prepared);
+            return self.propose_own_transaction(proposal, prepared);
+        }
+        let priority = proposal.priority;
+        let ballot = self.host.get_ballot_clock().allocate_ballot(self.group.epoch, priority);
+        let protection = match priority {
+            Priority::Speculative => Duration::ZERO,
+            Priority::Reserved => self.add_round_trips(self.settings.lag_timeout, 3),
+            Priority::Normal | Priority::Exclusive => self.get_attempt_timeout(proposal),
+        };
+        let phase = Phase::Preparing {
+            ballot,
+            promisers: SeatSet::default(),
+            versions: Vec::new(),
+            votes: Vec::new(),
+        };
+        self.start_phase(proposal, phase);
+        let names = proposal.names.clone();
+        self.send_message(&self.list_nodes(), Message::Prepare { ballot, names, priority, protection });
+        None
+    }
+
+    fn get_attempt_timeout(&self, proposal: &HostProposal<H>) -> Duration {
+        self.add_round_trips(self.settings.attempt_timeout, 4)
+            + self.get_size_allowance(proposal.register_count)
+    }
+
+    fn start_phase(&mut self, proposal: &mut HostProposal<H>, phase: Phase) {
+        let timeout_at = self.now + self.get_attempt_timeout(proposal);
+        self.proposals.set_phase(proposal, phase, timeout_at);
+    }
+
+    /// With a majority of promises and the registers that they report, proposes what may be committed.
+    fn start_recovery(&mut self, proposal: &mut HostProposal<H>) -> Progress {
+        let Phase::Preparing { ballot, promisers, versions, votes } = &mut proposal.phase else {
+            return None;
+        };
+        if promisers.count_seats() < QUORUM_SIZE {
+            return None;
+        }
+        let registers = &self.committed.registers;
+        versions.retain(|(name, version)| registers.get_version(name.as_str()) < *version);
+        if !versions.is_empty() {
+            self.request_changes();
+            return None;
+        }
+        let (ballot, votes) = (*ballot, collect_undecided_votes(std::mem::take(votes), registers));
+        let written_names = || votes.iter().flat_map(|vote| vote.transaction.iterate_names());
+        if !written_names().all(|name| is_covered(&proposal.names, name)) {
+            let names = compute_minimal_cover(proposal.names.iter().chain(written_names()).cloned());
+            proposal.register_count +=
+                votes.iter().map(|vote| vote.transaction.count_registers()).sum::<usize>();
+            self.proposals.set_names(proposal, names);
+            return self.requeue_proposal(proposal);
+        }
+        let transactions: Vec<_> = select_votes(votes).into_iter().map(|vote| vote.transaction).collect();
+        for transaction in &transactions {
+            self.send_accept(proposal, ballot, transaction.clone());
+        }
+        let expires_at = self.now + self.settings.ballot_lifetime;
+        let prepared = PreparedBallot { ballot, names: proposal.names.clone(), expires_at };
+        self.start_phase(proposal, Phase::Recovering { prepared, transactions });
+        self.finish_recovery(proposal)
+    }
+
+    fn finish_recovery(&mut self, proposal: &mut HostProposal<H>) -> Progress {
+        let Phase::Recovering { prepared, transactions } = &proposal.phase else { return None };
+        if transactions
+            .iter()
+            .any(|recovered| recovered.get_status(&self.committed.registers) != Status::Superseded)
+        {
+            return None;
+        }
+        // A ballot stays usable only if everything that it carried is known to have committed under it.
+        if !transactions.iter().all(|recovered| self.is_chosen(recovered.id, prepared.ballot)) {
+            return self.end_attempt(proposal);
+        }
+        let prepared = prepared.clone();
+        self.propose_own_transaction(proposal, prepared)
+    }
+
+    fn propose_own_transaction(
+        &mut self,
+        proposal: &mut HostProposal<H>,
+        prepared: PreparedBallot,
+    ) -> Progress {
+        let registers = &self.committed.registers;
+        let build_no_op = |name: &RefName| {
+            (vec![Write { name: name.clone(), value: registers.get_value(name.as_str()).cloned() }], false)
+        };
+        let (writes, removes_descendants) = match &proposal.goal {
+            Goal::Update { request, .. } => {
+                let commands = request.commands.iter();
+                let writes =
+                    commands.map(|command| Write { name: command.name.clone(), value: command.new.clone() });
+                (writes.collect(), request.removes_descendants)
+            }
+            Goal::Settle(transaction) => build_no_op(&transaction.writes[0].name),
+            Goal::Purge(name) => build_no_op(name),
+            Goal::Hold => {
+                self.held_ballots.insert_ballot(prepared);
+                return Some(UpdateOutcome::Committed);
+            }
+        };
+        // A transaction that was sent may still commit, so it is proposed again under its own id.
+        let transaction = proposal.transaction.get_or_insert_with(|| {
+            let proposer = self.host.get_ballot_clock().get_proposer();
+            let id = TransactionId { proposer, counter: self.host.allocate_sequence().counter };
+            Arc::new(Transaction::new(id, writes, removes_descendants, registers))
+        });
+        let transaction = transaction.clone();
+        self.send_accept(proposal, prepared.ballot, transaction);
+        self.start_phase(proposal, Phase::Accepting { prepared });
+        None
+    }
+
+    fn send_accept(&mut self, proposal: &HostProposal<H>, ballot: Ballot, transaction: Arc<Transaction>) {
+        self.get_tally_mut(transaction.id, ballot).proposal = Some(proposal.id);
+        let attachment = match (&proposal.goal, &proposal.transaction) {
+            (Goal::Update { request, .. }, Some(own)) if own.id == transaction.id => {
+                request.attachment.clone()
+            }
+            _ => Bytes::new(),
+        };
+        let broadcast =
+            self.get_quorum_round_trip().is_some_and(|time| time > self.settings.vote_broadcast_threshold);
+        let message = Message::Accept { vote: Vote { ballot, transaction }, broadcast };
+        self.send_with_attachment(&self.list_nodes(), message, attachment);
+    }
+}
+
+/// Once an Accept has been sent, the absence of a result means "unknown", never a refusal.
+fn abandon_proposal<T>(proposal: &Proposal<T>) -> Progress {
+    Some(if proposal.transaction.is_some() { UpdateOutcome::Unknown } else { UpdateOutcome::Refused })
+}

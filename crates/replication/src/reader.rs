@@ -1,0 +1,362 @@
+//! The reader role: barriers, and reads that wait for what a barrier revealed.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use refquorum_types::{QUORUM_SIZE, RefName, SEAT_COUNT, iterate_ancestors};
+use smallvec::SmallVec;
+
+use crate::proposal::ProposalId;
+use crate::replica::lower_deadline;
+use crate::transaction::Status;
+use crate::{Host, Replica, Sequence, Timestamp, Transaction, TransactionId};
+
+/// Further reads wait for a reply or a retry when this many barriers are in flight.
+const MAX_BARRIER_COUNT: usize = 128;
+
+/// The registers that a read covers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Selector {
+    /// Every name that overlaps this one.
+    Name(RefName),
+    /// Every name that starts with these bytes, and the directories above them. Empty selects all names.
+    Prefix(Arc<str>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    #[error("no quorum: fewer than {QUORUM_SIZE} of {SEAT_COUNT} replicas answered")]
+    NoQuorum,
+    #[error("no quorum: an update of the requested refs is still undecided")]
+    Undecided,
+    #[error("this replica is catching up")]
+    Lagging,
+    #[error("this node is not a voting replica of the repository")]
+    NotVoter,
+}
+
+enum Waiter<T> {
+    /// With `waits_while_lagging` unset, the read fails early so that another replica can answer it.
+    Caller {
+        token: T,
+        waits_while_lagging: bool,
+    },
+    Proposal(ProposalId),
+}
+
+struct Read<T> {
+    waiter: Waiter<T>,
+    selectors: SmallVec<[Selector; 2]>,
+    deadline: Timestamp,
+}
+
+/// The reads that arrived before one barrier was sent.
+struct Barrier<T> {
+    id: Sequence,
+    reads: Vec<Read<T>>,
+    /// The sequence of each seat that has replied to this barrier or a later one, and of the own seat.
+    sequences: [Option<Sequence>; SEAT_COUNT],
+}
+
+/// A read whose barrier is complete.
+struct BlockedRead<T> {
+    read: Read<T>,
+    /// Versions that the local registers must reach.
+    versions: Vec<(RefName, u64)>,
+    /// Transactions that must be superseded.
+    transactions: Vec<Arc<Transaction>>,
+    check_at: Timestamp,
+}
+
+pub(crate) struct Reads<T> {
+    unsent: Vec<Read<T>>,
+    barriers: VecDeque<Barrier<T>>,
+    blocked: Vec<BlockedRead<T>>,
+    pub should_check_blocked: bool,
+    /// The earliest time for the next barrier.
+    send_at: Timestamp,
+    /// When the oldest barrier is repeated to all peers.
+    retry_at: Option<Timestamp>,
+    blocked_check_at: Option<Timestamp>,
+}
+
+impl<T> Default for Reads<T> {
+    fn default() -> Self {
+        Self {
+            unsent: Vec::new(),
+            barriers: VecDeque::new(),
+            blocked: Vec::new(),
+            should_check_blocked: false,
+            send_at: Timestamp::ZERO,
+            retry_at: None,
+            blocked_check_at: None,
+        }
+    }
+}
+
+impl<T> Reads<T> {
+    pub fn is_empty(&self) -> bool {
+        self.unsent.is_empty() && self.barriers.is_empty() && self.blocked.is_empty()
+    }
+
+    fn has_barrier_to_send(&self) -> bool {
+        !self.unsent.is_empty() && self.barriers.len() < MAX_BARRIER_COUNT
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Timestamp> {
+        let send_at = self.has_barrier_to_send().then_some(self.send_at);
+        [send_at, self.retry_at, self.blocked_check_at].into_iter().flatten().min()
+    }
+
+    /// Counts a reply of `seat` for the barrier `id` and all earlier ones.
+    pub fn record_reply(&mut self, seat: usize, id: Sequence, sequence: Sequence) {
+        for barrier in self.barriers.iter_mut().take_while(|barrier| barrier.id <= id) {
+            barrier.sequences[seat].get_or_insert(sequence);
+        }
+    }
+}
+
+impl<H: Host> Replica<H> {
+    /// Starts a linearizable read. Its snapshot is current for the selected registers only.
+    pub fn start_read(
+        &mut self,
+        selectors: SmallVec<[Selector; 2]>,
+        waits_while_lagging: bool,
+        token: H::ReadToken,
+    ) {
+        self.run_step(|replica| replica.queue_read(selectors, Waiter::Caller { token, waits_while_lagging }));
+    }
+
+    pub(crate) fn start_confirmation(&mut self, selectors: SmallVec<[Selector; 2]>, id: ProposalId) {
+        self.queue_read(selectors, Waiter::Proposal(id));
+    }
+
+    fn queue_read(&mut self, selectors: SmallVec<[Selector; 2]>, waiter: Waiter<H::ReadToken>) {
+        self.reads.unsent.push(Read {
+            waiter,
+            selectors,
+            deadline: self.now + self.settings.request_timeout,
+        });
+    }
+
+    fn finish_read(&mut self, read: Read<H::ReadToken>, result: Result<(), ReadError>) {
+        match read.waiter {
+            Waiter::Caller { token, .. } => {
+                self.host.complete_read(token, result.map(|()| self.committed.registers.clone()));
+            }
+            Waiter::Proposal(id) => self.handle_confirmation(id, result.is_ok()),
+        }
+    }
+
+    /// Discards the replies that were counted in the previous epoch.
+    pub(crate) fn restart_reads(&mut self) {
+        self.reads.unsent.extend(self.reads.barriers.drain(..).flat_map(|barrier| barrier.reads));
+        self.reads.unsent.extend(self.reads.blocked.drain(..).map(|blocked| blocked.read));
+        (self.reads.retry_at, self.reads.blocked_check_at) = (None, None);
+    }
+
+    /// Does one piece of work for the reads, and returns whether there was any.
+    pub(crate) fn advance_reads(&mut self) -> bool {
+        let is_complete =
+            |barrier: &mut Barrier<_>| barrier.sequences.iter().flatten().count() >= QUORUM_SIZE;
+        if self.own_seat.is_none() && !self.reads.unsent.is_empty() {
+            for read in std::mem::take(&mut self.reads.unsent) {
+                self.finish_read(read, Err(ReadError::NotVoter));
+            }
+        } else if let Some(barrier) = self.reads.barriers.pop_front_if(is_complete) {
+            self.complete_barrier(barrier);
+        } else if std::mem::take(&mut self.reads.should_check_blocked) && !self.reads.blocked.is_empty() {
+            self.release_blocked_reads();
+        } else if self.reads.has_barrier_to_send() && self.now >= self.reads.send_at {
+            self.send_barrier(false);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// Sends a barrier to the nearest peers, with one spare so that a paused peer costs no time.
+    fn send_barrier(&mut self, is_retry: bool) {
+        let Some(own_seat) = self.own_seat else { return };
+        let id = self.host.allocate_sequence();
+        let peers = self.list_responsive_peers();
+        let seats: SmallVec<[usize; SEAT_COUNT]> = match peers.get(..QUORUM_SIZE) {
+            Some(nearest) if !is_retry => nearest.iter().map(|(_, seat)| *seat).collect(),
+            _ => self.iterate_peer_seats().collect(),
+        };
+        for seat in seats {
+            self.send_barrier_request(seat, id);
+        }
+        let round_trip = peers.get(QUORUM_SIZE - 2).map(|(round_trip, _)| *round_trip).unwrap_or_default();
+        let settings = &self.settings;
+        self.reads.send_at =
+            self.now + (round_trip / 4).clamp(settings.min_barrier_interval, settings.max_barrier_interval);
+        let retry_delay = if is_retry { settings.lag_timeout } else { settings.barrier_hedge_delay };
+        lower_deadline(&mut self.reads.retry_at, self.now + retry_delay + 2 * round_trip);
+        if !self.reads.unsent.is_empty() {
+            let mut sequences = [None; SEAT_COUNT];
+            sequences[own_seat] = Some(self.latest_sequence);
+            self.reads.barriers.push_back(Barrier {
+                id,
+                reads: std::mem::take(&mut self.reads.unsent),
+                sequences,
+            });
+        }
+    }
+
+    fn complete_barrier(&mut self, barrier: Barrier<H::ReadToken>) {
+        self.reads.retry_at = None;
+        if !self.reads.barriers.is_empty() {
+            self.reads.retry_at = Some(self.now + self.add_round_trips(self.settings.barrier_hedge_delay, 2));
+        }
+        let check_at = self.now + self.add_round_trips(self.settings.lag_timeout, 2);
+        let is_lagging = self.is_lagging();
+        for read in barrier.reads {
+            let limit = if is_lagging && read.fails_while_lagging() { 1 } else { usize::MAX };
+            let versions = self.collect_missing_versions(&read.selectors, &barrier.sequences, limit);
+            if limit == 1 && !versions.is_empty() {
+                self.finish_read(read, Err(ReadError::Lagging));
+                continue;
+            }
+            let transactions = self.collect_undecided_transactions(&read.selectors, &barrier.sequences);
+            if versions.is_empty() && transactions.is_empty() {
+                self.finish_read(read, Ok(()));
+            } else {
+                self.reads.blocked.push(BlockedRead { read, versions, transactions, check_at });
+                lower_deadline(&mut self.reads.blocked_check_at, check_at);
+            }
+        }
+    }
+
+    /// Returns up to `limit` selected versions that a replying peer has and this replica lacks.
+    fn collect_missing_versions(
+        &self,
+        selectors: &[Selector],
+        sequences: &[Option<Sequence>; SEAT_COUNT],
+        limit: usize,
+    ) -> Vec<(RefName, u64)> {
+        let mut versions = Vec::new();
+        for (peer, _) in self.catch_up.peers.iter().zip(sequences).filter(|(_, sequence)| sequence.is_some())
+        {
+            let missing = &peer.missing_registers;
+            for selector in selectors.iter().filter(|_| !missing.is_empty()) {
+                let selected: Box<dyn Iterator<Item = _>> = match selector {
+                    Selector::Name(name) => Box::new(missing.iterate_overlapping(name)),
+                    Selector::Prefix(prefix) => Box::new(
+                        missing
+                            .find_registers(iterate_ancestors(prefix))
+                            .chain(missing.iterate_prefix(prefix)),
+                    ),
+                };
+                versions
+                    .extend(selected.take(limit).map(|(name, register)| (name.clone(), register.version)));
+            }
+        }
+        versions
+    }
+
+    /// Returns the selected transactions that a replying seat had voted for when it replied.
+    fn collect_undecided_transactions(
+        &self,
+        selectors: &[Selector],
+        sequences: &[Option<Sequence>; SEAT_COUNT],
+    ) -> Vec<Arc<Transaction>> {
+        if self.pending.by_id.is_empty() {
+            return Vec::new();
+        }
+        let mut ids = SmallVec::<[TransactionId; 4]>::new();
+        for selector in selectors {
+            match selector {
+                Selector::Name(name) => ids.extend(self.pending.ids_by_name.find_overlapping([name])),
+                Selector::Prefix(prefix) => ids.extend(self.pending.ids_by_name.iterate_prefix(prefix)),
+            }
+        }
+        ids.sort_unstable();
+        ids.dedup();
+        let undecided = ids.iter().map(|id| &self.pending.by_id[id]).filter(|pending| {
+            (0..SEAT_COUNT).any(|seat| {
+                let is_own = Some(seat) == self.own_seat;
+                let vote_sequence =
+                    if is_own { pending.get_vote_sequence() } else { pending.reported_sequences[seat] };
+                vote_sequence.zip(sequences[seat]).is_some_and(|(voted, replied)| voted <= replied)
+            })
+        });
+        undecided.map(|pending| pending.transaction.clone()).collect()
+    }
+
+    fn release_blocked_reads(&mut self) {
+        let (registers, pending) = (&self.committed.registers, &self.pending);
+        let is_superseded = |transaction: &mut Arc<Transaction>| {
+            !pending.by_id.contains_key(&transaction.id)
+                && transaction.get_status(registers) == Status::Superseded
+        };
+        let released = self.reads.blocked.extract_if(.., |blocked| {
+            while blocked
+                .versions
+                .pop_if(|(name, version)| registers.get_version(name.as_str()) >= *version)
+                .is_some()
+            {}
+            while blocked.versions.is_empty() && blocked.transactions.pop_if(is_superseded).is_some() {}
+            blocked.versions.is_empty() && blocked.transactions.is_empty()
+        });
+        for blocked in released.collect::<Vec<_>>() {
+            self.finish_read(blocked.read, Ok(()));
+        }
+        if self.reads.blocked.is_empty() {
+            self.reads.blocked_check_at = None;
+        }
+    }
+
+    pub(crate) fn expire_reads(&mut self) {
+        let now = self.now;
+        if self.reads.retry_at.take_if(|retry_at| *retry_at <= now).is_some() {
+            let barriers = self.reads.barriers.iter_mut();
+            let expired =
+                barriers.flat_map(|barrier| barrier.reads.extract_if(.., |read| read.deadline <= now));
+            for read in expired.collect::<Vec<_>>() {
+                self.finish_read(read, Err(ReadError::NoQuorum));
+            }
+            self.reads.barriers.retain(|barrier| !barrier.reads.is_empty());
+            if !self.reads.barriers.is_empty() {
+                self.send_barrier(true);
+            }
+        }
+        if self.reads.blocked_check_at.take_if(|check_at| *check_at <= now).is_some() {
+            self.check_blocked_reads();
+        }
+    }
+
+    /// Fails the blocked reads that cannot wait longer, and works toward the release of the others.
+    fn check_blocked_reads(&mut self) {
+        let interval = self.add_round_trips(self.settings.lag_timeout, 2);
+        let is_lagging = self.is_lagging();
+        for mut blocked in std::mem::take(&mut self.reads.blocked) {
+            if blocked.check_at <= self.now {
+                if is_lagging && blocked.read.fails_while_lagging() {
+                    self.finish_read(blocked.read, Err(ReadError::Lagging));
+                    continue;
+                }
+                if blocked.read.deadline <= self.now {
+                    let error =
+                        if blocked.versions.is_empty() { ReadError::Undecided } else { ReadError::Lagging };
+                    self.finish_read(blocked.read, Err(error));
+                    continue;
+                }
+                blocked.check_at = self.now + interval;
+                self.request_changes();
+                for transaction in &blocked.transactions {
+                    self.settle_transaction(transaction, self.settings.settle_grace);
+                }
+            }
+            // Checks are at least a quarter of the interval apart, so that each handles many reads.
+            lower_deadline(&mut self.reads.blocked_check_at, blocked.check_at.max(self.now + interval / 4));
+            self.reads.blocked.push(blocked);
+        }
+    }
+}
+
+impl<T> Read<T> {
+    fn fails_while_lagging(&self) -> bool {
+        matches!(self.waiter, Waiter::Caller { waits_while_lagging: false, .. })
+    }
+}

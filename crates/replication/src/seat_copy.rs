@@ -1,0 +1,55 @@
+//! The state that the new occupant of a seat copies before it votes.
+
+use refquorum_types::{ObjectId, QUORUM_SIZE, RefName};
+use serde::{Deserialize, Serialize};
+
+use crate::recovery::{collect_undecided_votes, select_votes};
+use crate::{Host, Register, Replica, Vote};
+
+/// One snapshot of a replica. The default stands for a voter that has no state for the repository.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeatCopy {
+    pub registers: Vec<(RefName, Register)>,
+    pub votes: Vec<Vote>,
+}
+
+impl<H: Host> Replica<H> {
+    /// The host calls this only as a voter that has durably adopted the epoch of the new occupant.
+    pub fn export_seat_copy(&self) -> SeatCopy {
+        SeatCopy {
+            registers: self.committed.registers.collect_registers(),
+            votes: self.pending.collect_all_votes(),
+        }
+    }
+
+    /// Adopts the copies of three distinct other seats, while this node does not vote yet. The host makes
+    /// the resulting records durable before it votes.
+    ///
+    /// If objects are absent, nothing changes and the error lists all that the result needs. The host
+    /// fetches them and calls again, with new copies if the sources no longer have them.
+    pub fn import_seat_copies(&mut self, copies: &[SeatCopy; QUORUM_SIZE]) -> Result<(), Vec<ObjectId>> {
+        self.run_step(|replica| {
+            let mut merged = replica.committed.registers.clone();
+            let mut votes = replica.pending.collect_all_votes();
+            for copy in copies {
+                merged.merge_registers(copy.registers.clone());
+                votes.extend(copy.votes.iter().cloned());
+            }
+            let votes = select_votes(collect_undecided_votes(votes, &merged));
+            let mut registers = merged.collect_registers();
+            replica.committed.registers.retain_newer(&mut registers);
+
+            let mut oids: Vec<ObjectId> =
+                registers.iter().filter_map(|(_, register)| register.get_oid()).collect();
+            oids.extend(votes.iter().flat_map(|vote| vote.transaction.collect_oids()));
+            if !replica.host.touch_objects(&oids) {
+                return Err(oids);
+            }
+            replica.change_registers(registers);
+            for vote in votes {
+                replica.store_vote(vote);
+            }
+            Ok(())
+        })
+    }
+}

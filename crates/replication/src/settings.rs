@@ -1,0 +1,55 @@
+//! Timing parameters. They affect speed only, never an answer.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// A read or update without a result after this long is refused, or has an unknown outcome.
+    pub request_timeout: Duration,
+    /// A Prepare or Accept without a majority after this long plus four round trips is retried.
+    pub attempt_timeout: Duration,
+    /// Extends the timeouts of a transaction for each register in its writes and read set.
+    pub timeout_per_register: Duration,
+    /// Unit of the randomized backoff after a refused ballot, added to the quorum round trip.
+    pub backoff_unit: Duration,
+    /// Barriers are spaced by a quarter of the quorum round trip, within these bounds.
+    pub min_barrier_interval: Duration,
+    pub max_barrier_interval: Duration,
+    /// A barrier is repeated to all peers after this long plus two round trips.
+    pub barrier_hedge_delay: Duration,
+    /// A replica waits this long for a message in flight before it asks its peers for missing state.
+    pub catch_up_delay: Duration,
+    /// A replica that is behind a peer for this long plus two round trips is lagging.
+    pub lag_timeout: Duration,
+    /// A transaction that blocks a read is settled once it has been undecided for this long.
+    pub settle_grace: Duration,
+    /// Acceptors send their votes to all replicas if the coordinator's quorum round trip exceeds this.
+    pub vote_broadcast_threshold: Duration,
+    /// A coordinator uses a ballot for this long. Acceptors keep each promise for twice as long.
+    pub ballot_lifetime: Duration,
+    /// Interval of the maintenance pass, while the replica has transient state.
+    pub maintenance_interval: Duration,
+    /// Tombstones are purged when they outnumber both this count and the live refs.
+    pub min_purge_count: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            request_timeout: Duration::from_millis(1500),
+            attempt_timeout: Duration::from_millis(200),
+            timeout_per_register: Duration::from_micros(50),
+            backoff_unit: Duration::from_millis(2),
+            min_barrier_interval: Duration::from_micros(250),
+            max_barrier_interval: Duration::from_millis(1),
+            barrier_hedge_delay: Duration::from_millis(5),
+            catch_up_delay: Duration::from_millis(3),
+            lag_timeout: Duration::from_millis(40),
+            settle_grace: Duration::from_millis(75),
+            vote_broadcast_threshold: Duration::from_millis(5),
+            ballot_lifetime: Duration::from_secs(15),
+            maintenance_interval: Duration::from_secs(1),
+            min_purge_count: 4096,
+        }
+    }
+}

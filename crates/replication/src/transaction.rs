@@ -1,0 +1,131 @@
+//! Transactions, and their relation to a snapshot of registers.
+
+use std::collections::BTreeMap;
+
+use refquorum_types::{ObjectId, RefName};
+use serde::{Deserialize, Serialize};
+
+use crate::name_index::iterate_covering_names;
+use crate::{Register, Registers, Value};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TransactionId {
+    /// Unique to one start of one node process.
+    pub proposer: u64,
+    pub counter: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    pub name: RefName,
+    /// `None` deletes the register's value.
+    pub value: Option<Value>,
+}
+
+/// An atomic change that is valid for exactly one state of the registers that overlap its writes.
+///
+/// A write also covers its directory: live descendants move to the new version, and tombstones there
+/// are dropped. A no-op write of a directory name is therefore a purge of its tombstones.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transaction {
+    pub id: TransactionId,
+    /// Greater than every version in `read_set`.
+    pub version: u64,
+    pub writes: Vec<Write>,
+    /// The version of every register that overlaps a written name, sorted by name.
+    pub read_set: Vec<(RefName, u64)>,
+    /// Drops the live descendants of the written names as well.
+    pub removes_descendants: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Status {
+    /// An overlapping register is newer than the read set: the transaction was applied or never will be.
+    Superseded,
+    Ready,
+    /// The read set is newer than the registers, so the replica must catch up.
+    Ahead,
+}
+
+impl Transaction {
+    pub(crate) fn new(
+        id: TransactionId,
+        writes: Vec<Write>,
+        removes_descendants: bool,
+        registers: &Registers,
+    ) -> Self {
+        let overlapping = writes.iter().flat_map(|write| registers.iterate_overlapping(&write.name));
+        let mut read_set: Vec<_> =
+            overlapping.map(|(name, register)| (name.clone(), register.version)).collect();
+        read_set.sort_unstable();
+        read_set.dedup();
+        let version = read_set.iter().map(|(_, version)| *version).max().unwrap_or(0) + 1;
+        Self { id, version, writes, read_set, removes_descendants }
+    }
+
+    pub fn iterate_names(&self) -> impl Iterator<Item = &RefName> {
+        self.writes.iter().map(|write| &write.name)
+    }
+
+    /// Returns the objects that a replica must hold to vote for or apply this transaction.
+    pub fn collect_oids(&self) -> Vec<ObjectId> {
+        self.writes.iter().filter_map(|write| write.value.as_ref()?.get_oid()).collect()
+    }
+
+    pub(crate) fn count_registers(&self) -> usize {
+        self.writes.len() + self.read_set.len()
+    }
+
+    /// Returns the version of `name` in the read set, by the rule of [`Registers::get_version`].
+    fn get_read_version(&self, name: &RefName) -> u64 {
+        let find_version = |name: &str| {
+            let index = self.read_set.binary_search_by(|(other, _)| other.as_str().cmp(name)).ok()?;
+            Some(self.read_set[index].1)
+        };
+        find_version(name.as_str())
+            .or_else(|| iterate_covering_names(name.as_str()).filter_map(find_version).max())
+            .unwrap_or(0)
+    }
+
+    pub(crate) fn get_status(&self, registers: &Registers) -> Status {
+        let mut overlapping = self.iterate_names().flat_map(|name| registers.iterate_overlapping(name));
+        if overlapping.any(|(name, register)| register.version > self.get_read_version(name)) {
+            Status::Superseded
+        } else if self.read_set.iter().any(|(name, version)| registers.get_version(name.as_str()) < *version)
+        {
+            Status::Ahead
+        } else {
+            Status::Ready
+        }
+    }
+
+    /// Returns whether a superseded transaction was applied, or `None` if later updates hide that.
+    pub(crate) fn infer_outcome(&self, registers: &Registers) -> Option<bool> {
+        let mut written = registers.find_registers(self.iterate_names().map(RefName::as_str));
+        if written.any(|(_, register)| register.transaction == self.id) {
+            Some(true)
+        } else if self.iterate_names().any(|name| registers.get_version(name.as_str()) <= self.version) {
+            Some(false)
+        } else {
+            None
+        }
+    }
+
+    /// Returns the registers that change when this transaction is applied to `registers`, where it is ready.
+    pub(crate) fn compute_changes(&self, registers: &Registers) -> Vec<(RefName, Register)> {
+        let mut changes = BTreeMap::new();
+        if !self.removes_descendants {
+            let descendants = self.iterate_names().flat_map(|name| registers.iterate_descendants(name));
+            for (name, register) in descendants.filter(|(_, register)| register.value.is_some()) {
+                changes.insert(name.clone(), Register { version: self.version, ..register.clone() });
+            }
+        }
+        for Write { name, value } in &self.writes {
+            changes.insert(
+                name.clone(),
+                Register { version: self.version, value: value.clone(), transaction: self.id },
+            );
+        }
+        changes.into_iter().collect()
+    }
+}
