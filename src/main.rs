@@ -1,1 +1,53 @@
-fn main() {}
+//! The `refquorum` command.
+
+mod keys;
+mod node;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Replicated Git storage with per-ref quorum commit
+#[derive(Parser)]
+#[command(name = "refquorum", version)]
+enum Command {
+    /// Run one storage node until SIGINT or SIGTERM
+    Node {
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Prepare a founding node's data directory; run once per node when creating a cluster
+    Init {
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Create certificates, token keys and admin tokens
+    #[command(subcommand)]
+    Keys(keys::KeysCommand),
+    /// Run and control a local cluster with injected site delays
+    Dev(refquorum_dev::DevArguments),
+    /// Generate load and check every answer
+    Bench(Box<refquorum_bench::BenchArguments>),
+}
+
+fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Node { config } => node::run_node(&config)?,
+        Command::Init { config } => node::initialize_node(&config)?,
+        Command::Keys(command) => keys::run_keys_command(command)?,
+        Command::Dev(arguments) => refquorum_dev::run_dev(arguments)?,
+        Command::Bench(arguments) => return refquorum_bench::run_bench(*arguments),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn main() -> ExitCode {
+    run_command(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}

@@ -1,0 +1,43 @@
+//! The `node` and `init` commands.
+
+use std::io::IsTerminal;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use refquorum_config::{LogFormat, NodeConfig};
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::EnvFilter;
+
+/// Logs to standard error, at the levels that `RUST_LOG` selects.
+fn initialize_logging(log_format: LogFormat) -> Result<()> {
+    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env();
+    let builder = tracing_subscriber::fmt()
+        .with_env_filter(filter.context("invalid RUST_LOG")?)
+        .with_writer(std::io::stderr);
+    match log_format {
+        LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => builder.json().init(),
+    }
+    Ok(())
+}
+
+pub fn run_node(config_file: &Path) -> Result<()> {
+    let config = NodeConfig::load_file(config_file)?;
+    initialize_logging(config.log_format)?;
+    refquorum_dev::raise_descriptor_limit().context("cannot raise the descriptor limit")?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(config.worker_threads)
+        .thread_name("worker")
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(async { anyhow::bail!("the server is not available yet") });
+    // Everything acknowledged is durable, so unfinished background work must not delay the exit.
+    runtime.shutdown_background();
+    result
+}
+
+pub fn initialize_node(config_file: &Path) -> Result<()> {
+    let config = NodeConfig::load_file(config_file)?;
+    println!("initialized {} in {}", config.name, config.data_directory.display());
+    Ok(())
+}
