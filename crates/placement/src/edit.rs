@@ -1,0 +1,166 @@
+//! Edits of the cluster map. Each returns the next version.
+
+use std::collections::BTreeSet;
+
+use refquorum_types::{Epoch, Group, GroupId, NodeId, SEAT_COUNT, Seat};
+
+use crate::map::has_duplicate;
+use crate::site::SiteSummary;
+use crate::{ClusterMap, Move, Node, NodeDescription, NodeState, PlacementError};
+
+impl ClusterMap {
+    fn create_next_version(&self) -> Self {
+        Self { version: self.version + 1, ..self.clone() }
+    }
+
+    fn find_node_index(&self, node: NodeId) -> Result<usize, PlacementError> {
+        self.node_indexes.get(&node).copied().ok_or(PlacementError::UnknownNode(node))
+    }
+
+    fn edit_node(&self, node: NodeId, edit: impl FnOnce(&mut Node)) -> Result<Self, PlacementError> {
+        let mut map = self.create_next_version();
+        edit(&mut map.nodes[self.find_node_index(node)?]);
+        Ok(map)
+    }
+
+    /// Makes `node` a new occupant of all its seats, after its disk was lost or rolled back.
+    ///
+    /// The epochs increase even if `storage_id` is unchanged.
+    pub fn replace_storage(&self, node: NodeId, storage_id: u64) -> Result<Self, PlacementError> {
+        let mut map = self.edit_node(node, |node| node.storage_id = storage_id)?;
+        for group in &mut map.groups {
+            if let Some(seat_index) = group.find_seat(node) {
+                begin_occupancy(group, seat_index, node);
+            }
+        }
+        Ok(map)
+    }
+
+    /// Adds an active node without seats to an existing site.
+    pub fn add_node(&self, description: NodeDescription, storage_id: u64) -> Result<Self, PlacementError> {
+        let node = Node::from_description(description, storage_id)?;
+        if !self.nodes.iter().any(|other| other.site == node.site) {
+            return Err(PlacementError::UnknownSite { site: node.site });
+        }
+        let mut map = self.create_next_version();
+        map.nodes.push(node);
+        map.index_nodes()?;
+        Ok(map)
+    }
+
+    /// Changes the peer address or weight.
+    pub fn update_node(&self, description: NodeDescription) -> Result<Self, PlacementError> {
+        let update = Node::from_description(description, 0)?;
+        if self.nodes[self.find_node_index(update.id)?].site != update.site {
+            return Err(PlacementError::InvalidNode { name: update.name, reason: "its site cannot change" });
+        }
+        self.edit_node(update.id, |node| {
+            (node.peer_address, node.weight) = (update.peer_address, update.weight)
+        })
+    }
+
+    /// Fails if the other nodes of the site cannot hold the seats of `node`.
+    pub fn drain_node(&self, node: NodeId) -> Result<Self, PlacementError> {
+        let map = self.edit_node(node, |node| node.state = NodeState::Draining)?;
+        SiteSummary::new(&map).get_site_of_node(map.find_node_index(node)?).validate_capacity()?;
+        Ok(map)
+    }
+
+    /// The node keeps its seats until its site has another node for them.
+    pub fn mark_node_dead(&self, node: NodeId) -> Result<Self, PlacementError> {
+        self.edit_node(node, |node| node.state = NodeState::Dead)
+    }
+
+    /// Reverses `drain_node` or `mark_node_dead`. The node stays the occupant of the seats that have not moved.
+    pub fn activate_node(&self, node: NodeId) -> Result<Self, PlacementError> {
+        self.edit_node(node, |node| node.state = NodeState::Active)
+    }
+
+    /// Fails while the node holds a seat or is dedicated to a group.
+    pub fn remove_node(&self, node: NodeId) -> Result<Self, PlacementError> {
+        let mut map = self.create_next_version();
+        let name = map.nodes.remove(self.find_node_index(node)?).name;
+        if let seat_count @ 1.. = self.iterate_groups_of_node(node).count() {
+            return Err(PlacementError::NodeHoldsSeats { name, seat_count });
+        }
+        if let Some((&group, _)) = self.dedicated_groups.iter().find(|(_, nodes)| nodes.contains(&node)) {
+            return Err(PlacementError::NodeIsDedicated { name, group });
+        }
+        map.index_nodes()?;
+        Ok(map)
+    }
+
+    /// Reserves `nodes` for `group`: its seats move to them, and their seats in undedicated groups move away.
+    ///
+    /// `nodes` must be active and, in any order, in the sites of the group's seats. Several groups may share them.
+    pub fn dedicate_group(
+        &self,
+        group: GroupId,
+        nodes: [NodeId; SEAT_COUNT],
+    ) -> Result<Self, PlacementError> {
+        let seats = self.get_group(group).ok_or(PlacementError::UnknownGroup(group))?.seats;
+        let mut map = self.create_next_version();
+        let (expected, actual) =
+            (self.get_sorted_sites(seats.map(|seat| seat.node))?, self.get_sorted_sites(nodes)?);
+        if expected != actual || has_duplicate(&nodes) {
+            return Err(PlacementError::SiteMismatch { group, expected, actual });
+        }
+        map.dedicated_groups.insert(group, nodes);
+        let summary = SiteSummary::new(&map);
+        for index in nodes.map(|node| map.node_indexes[&node]) {
+            let node = &map.nodes[index];
+            if node.state != NodeState::Active {
+                return Err(PlacementError::InvalidNode {
+                    name: node.name.clone(),
+                    reason: "it is not active",
+                });
+            }
+            summary.get_site_of_node(index).validate_capacity()?;
+        }
+        Ok(map)
+    }
+
+    fn get_sorted_sites(&self, nodes: [NodeId; SEAT_COUNT]) -> Result<Vec<String>, PlacementError> {
+        let sites = nodes.into_iter().map(|node| Ok(self.nodes[self.find_node_index(node)?].site.clone()));
+        let mut sites = sites.collect::<Result<Vec<_>, _>>()?;
+        sites.sort();
+        Ok(sites)
+    }
+
+    /// Reverses `dedicate_group`.
+    pub fn release_group(&self, group: GroupId) -> Result<Self, PlacementError> {
+        let mut map = self.create_next_version();
+        map.dedicated_groups.remove(&group).ok_or(PlacementError::GroupNotDedicated(group))?;
+        Ok(map)
+    }
+
+    /// Gives each seat its new occupant under a new epoch. Fails as a whole if any move does not fit this version.
+    pub fn apply_moves(&self, moves: &[Move]) -> Result<Self, PlacementError> {
+        let mut map = self.create_next_version();
+        let mut moved_groups = BTreeSet::new();
+        for &seat_move in moves {
+            let Move { group: group_id, seat_index, from, to } = seat_move;
+            let group =
+                map.groups.get_mut(group_id.0 as usize).ok_or(PlacementError::UnknownGroup(group_id))?;
+            let (source, destination) =
+                (&self.nodes[self.find_node_index(from)?], &self.nodes[self.find_node_index(to)?]);
+            let violations = [
+                (!moved_groups.insert(group_id), "the group has another move in this step"),
+                (group.find_seat(from) != Some(seat_index), "the source does not occupy the seat"),
+                (group.find_seat(to).is_some(), "the destination already has a seat in the group"),
+                (destination.state != NodeState::Active, "the destination is not active"),
+                (destination.site != source.site, "the destination is in another site"),
+            ];
+            if let Some((_, reason)) = violations.into_iter().find(|&(is_violated, _)| is_violated) {
+                return Err(PlacementError::InvalidMove { seat_move, reason });
+            }
+            begin_occupancy(group, seat_index, to);
+        }
+        Ok(map)
+    }
+}
+
+fn begin_occupancy(group: &mut Group, seat_index: usize, node: NodeId) {
+    group.epoch = Epoch(group.epoch.0 + 1);
+    group.seats[seat_index] = Seat { node, since_epoch: group.epoch };
+}

@@ -1,0 +1,156 @@
+//! The cluster map and its lookups.
+
+use std::collections::BTreeMap;
+
+use refquorum_types::{Epoch, Group, GroupId, NodeId, RepositoryName, SEAT_COUNT};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::PlacementError;
+use crate::encoding::EncodedMap;
+
+pub const DEFAULT_GROUP_COUNT: u32 = 4096;
+pub const MAX_GROUP_COUNT: u32 = 65536;
+/// The epoch of every group and seat of a new cluster.
+pub const INITIAL_EPOCH: Epoch = Epoch(1);
+
+/// What an operator states about a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeDescription {
+    pub name: String,
+    pub site: String,
+    /// `host:port`.
+    pub peer_address: String,
+    /// Relative capacity, at least 1. The nodes of a site hold seats in proportion to it.
+    pub weight: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeState {
+    Active,
+    /// The node still votes, and its seats move to other nodes.
+    Draining,
+    /// The node is presumed lost, and its seats are refilled from the other replicas.
+    Dead,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    pub id: NodeId,
+    pub name: String,
+    pub site: String,
+    pub peer_address: String,
+    pub weight: u32,
+    pub state: NodeState,
+    /// Identifies the current disk. It is 0 for the nodes that created the cluster.
+    pub storage_id: u64,
+}
+
+impl Node {
+    /// Returns an active node.
+    pub(crate) fn from_description(
+        description: NodeDescription,
+        storage_id: u64,
+    ) -> Result<Self, PlacementError> {
+        let NodeDescription { name, site, peer_address, weight } = description;
+        let violations = [
+            (name.is_empty(), "name is empty"),
+            (site.is_empty(), "site is empty"),
+            (peer_address.is_empty(), "peer_address is empty"),
+            (weight == 0, "weight is 0, expected at least 1"),
+        ];
+        if let Some((_, reason)) = violations.into_iter().find(|&(is_violated, _)| is_violated) {
+            return Err(PlacementError::InvalidNode { name, reason });
+        }
+        Ok(Self {
+            id: NodeId::from_name(&name),
+            name,
+            site,
+            peer_address,
+            weight,
+            state: NodeState::Active,
+            storage_id,
+        })
+    }
+}
+
+/// The nodes of a cluster and the seats of its placement groups. Change it only through its methods.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "EncodedMap", try_from = "EncodedMap")]
+pub struct ClusterMap {
+    /// A hash of the initial node names, sites and weights and of the group count.
+    pub cluster_id: u64,
+    /// Starts at 1 and increases by 1 with each edit.
+    pub version: u64,
+    /// Sorted by name.
+    pub nodes: Vec<Node>,
+    /// Indexed by `GroupId`. The length never changes.
+    pub groups: Vec<Group>,
+    /// The nodes that are reserved for a group. Its seats may not have moved to them yet.
+    pub dedicated_groups: BTreeMap<GroupId, [NodeId; SEAT_COUNT]>,
+    pub(crate) node_indexes: BTreeMap<NodeId, usize>,
+}
+
+impl ClusterMap {
+    /// Returns a map without groups.
+    pub(crate) fn from_nodes(
+        cluster_id: u64,
+        version: u64,
+        nodes: Vec<Node>,
+    ) -> Result<Self, PlacementError> {
+        let (dedicated_groups, node_indexes) = Default::default();
+        let mut map = Self { cluster_id, version, nodes, groups: Vec::new(), dedicated_groups, node_indexes };
+        map.index_nodes()?;
+        Ok(map)
+    }
+
+    /// Sorts `nodes` and rebuilds `node_indexes`.
+    pub(crate) fn index_nodes(&mut self) -> Result<(), PlacementError> {
+        self.nodes.sort_by(|left, right| left.name.cmp(&right.name));
+        self.node_indexes.clear();
+        for (index, node) in self.nodes.iter().enumerate() {
+            if self.node_indexes.insert(node.id, index).is_some() {
+                return Err(PlacementError::DuplicateNode { name: node.name.clone() });
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the group for `name`. It is the same in every version of the map.
+    pub fn get_group_for_name(&self, name: &RepositoryName) -> GroupId {
+        GroupId((xxh3_64(name.as_str().as_bytes()) % self.groups.len() as u64) as u32)
+    }
+
+    pub fn get_group(&self, group: GroupId) -> Option<&Group> {
+        self.groups.get(group.0 as usize)
+    }
+
+    pub fn get_node(&self, node: NodeId) -> Option<&Node> {
+        self.node_indexes.get(&node).map(|&index| &self.nodes[index])
+    }
+
+    pub fn iterate_groups(&self) -> impl Iterator<Item = (GroupId, &Group)> {
+        (0..).map(GroupId).zip(&self.groups)
+    }
+
+    /// Returns the groups in which `node` has a seat.
+    pub fn iterate_groups_of_node(&self, node: NodeId) -> impl Iterator<Item = (GroupId, &Group)> {
+        self.iterate_groups().filter(move |(_, group)| group.find_seat(node).is_some())
+    }
+
+    /// Returns the index in `nodes` of the occupant of each seat.
+    pub(crate) fn get_occupant_indexes(&self, group: &Group) -> [usize; SEAT_COUNT] {
+        group.seats.map(|seat| self.node_indexes[&seat.node])
+    }
+}
+
+pub(crate) fn validate_group_count(group_count: usize) -> Result<(), PlacementError> {
+    match (1..=MAX_GROUP_COUNT as usize).contains(&group_count) {
+        true => Ok(()),
+        false => Err(PlacementError::InvalidGroupCount { group_count }),
+    }
+}
+
+pub(crate) fn has_duplicate(nodes: &[NodeId; SEAT_COUNT]) -> bool {
+    (1..SEAT_COUNT).any(|index| nodes[..index].contains(&nodes[index]))
+}
