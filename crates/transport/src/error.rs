@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use refquorum_types::NodeId;
 
@@ -11,6 +12,11 @@ pub enum TransportError {
     Bind { address: SocketAddr, source: io::Error },
     #[error("invalid {input}: {reason}")]
     InvalidCredentials { input: &'static str, reason: String },
+    #[error(
+        "invalid heartbeat_interval={heartbeat_interval:?}: expected at least 1 ms and at most a quarter of \
+         silence_timeout={silence_timeout:?}"
+    )]
+    InvalidHeartbeatInterval { heartbeat_interval: Duration, silence_timeout: Duration },
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -1,4 +1,10 @@
 //! Frames and their wire format.
+//!
+//! The node that opened a frame connection writes records. A record is two little-endian `u32` lengths followed by
+//! two parts: the header and attachment of a frame or, if the first length has `HEARTBEAT_FLAG`, the timestamp and
+//! payload of a heartbeat. The other node writes only echoes.
+
+use std::io;
 
 use bytes::Bytes;
 
@@ -6,6 +12,12 @@ use bytes::Bytes;
 pub const MAX_FRAME_LENGTH: usize = 256 << 20;
 /// Limit on the result of `PeerHandler::build_heartbeat`. A longer payload is replaced by an empty one.
 pub const MAX_HEARTBEAT_PAYLOAD_LENGTH: usize = 64 << 10;
+
+const PREFIX_LENGTH: usize = 8;
+const HEARTBEAT_FLAG: u32 = 1 << 31;
+const TIMESTAMP_LENGTH: usize = 8;
+/// The decoder allocates at most this much for a part before its bytes arrive.
+const MAX_INITIAL_CAPACITY: usize = 512 << 10;
 
 /// One protocol message. Both parts are opaque, and may be shared between the frames for several peers.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -19,5 +31,186 @@ impl Frame {
     /// Returns a frame without an attachment.
     pub fn from_header(header: impl Into<Bytes>) -> Self {
         Self { header: header.into(), attachment: Bytes::new() }
+    }
+
+    pub(crate) fn get_length(&self) -> usize {
+        self.header.len() + self.attachment.len()
+    }
+}
+
+/// An encoded frame or heartbeat. It shares the buffers of its input.
+pub(crate) struct Record {
+    prefix: [u8; PREFIX_LENGTH],
+    parts: [Bytes; 2],
+}
+
+impl Record {
+    /// The length of `frame` must be at most `MAX_FRAME_LENGTH`.
+    pub fn from_frame(frame: Frame) -> Self {
+        Self::from_parts(0, [frame.header, frame.attachment])
+    }
+
+    pub fn from_heartbeat(timestamp: u64, payload: Bytes) -> Self {
+        Self::from_parts(HEARTBEAT_FLAG, [Bytes::copy_from_slice(&timestamp.to_le_bytes()), payload])
+    }
+
+    fn from_parts(flags: u32, parts: [Bytes; 2]) -> Self {
+        let prefix = u64::from(flags) | parts[0].len() as u64 | (parts[1].len() as u64) << 32;
+        Self { prefix: prefix.to_le_bytes(), parts }
+    }
+
+    pub fn get_slices(&self) -> [&[u8]; 3] {
+        [&self.prefix, &self.parts[0], &self.parts[1]]
+    }
+
+    pub fn get_length(&self) -> usize {
+        PREFIX_LENGTH + self.parts[0].len() + self.parts[1].len()
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Message {
+    Frame(Frame),
+    Heartbeat { timestamp: u64, payload: Bytes },
+}
+
+/// Decodes records incrementally. It copies each part once, into an allocation of exactly its length.
+#[derive(Default)]
+pub(crate) struct Decoder {
+    prefix: Vec<u8>,
+    parts: [Vec<u8>; 2],
+}
+
+impl Decoder {
+    /// Consumes `input` up to the end of the next record. Returns `None` if `input` ends first.
+    pub fn decode_message(&mut self, input: &mut &[u8]) -> io::Result<Option<Message>> {
+        fill_buffer(&mut self.prefix, PREFIX_LENGTH, input);
+        let Some(prefix) = self.prefix.first_chunk().map(|bytes| u64::from_le_bytes(*bytes)) else {
+            return Ok(None);
+        };
+        let is_heartbeat = prefix as u32 & HEARTBEAT_FLAG != 0;
+        let lengths = [(prefix as u32 & !HEARTBEAT_FLAG) as usize, (prefix >> 32) as usize];
+        let is_valid = match is_heartbeat {
+            true => lengths[0] == TIMESTAMP_LENGTH && lengths[1] <= MAX_HEARTBEAT_PAYLOAD_LENGTH,
+            false => lengths[0].saturating_add(lengths[1]) <= MAX_FRAME_LENGTH,
+        };
+        if !is_valid {
+            let message = format!("invalid record: lengths={lengths:?}, is_heartbeat={is_heartbeat}");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        for (part, length) in self.parts.iter_mut().zip(lengths) {
+            fill_buffer(part, length, input);
+            if part.len() < length {
+                return Ok(None);
+            }
+        }
+        self.prefix.clear();
+        let [mut header, attachment] = std::mem::take(&mut self.parts).map(Bytes::from);
+        Ok(Some(match is_heartbeat {
+            true => {
+                Message::Heartbeat { timestamp: bytes::Buf::get_u64_le(&mut header), payload: attachment }
+            }
+            false => Message::Frame(Frame { header, attachment }),
+        }))
+    }
+}
+
+/// Moves bytes from `input` to `buffer` until `buffer` has `length` bytes.
+fn fill_buffer(buffer: &mut Vec<u8>, length: usize, input: &mut &[u8]) {
+    let (consumed, remainder) = input.split_at(input.len().min(length - buffer.len()));
+    let required_capacity = buffer.len() + consumed.len();
+    if required_capacity > buffer.capacity() {
+        buffer.reserve_exact((2 * required_capacity).max(MAX_INITIAL_CAPACITY).min(length) - buffer.len());
+    }
+    buffer.extend_from_slice(consumed);
+    *input = remainder;
+}
+
+/// Confirms that the receiver of a frame connection is reading it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Echo {
+    /// The timestamp of the latest heartbeat, or `None` if that heartbeat is still behind a backlog of frames.
+    pub timestamp: Option<u64>,
+    /// Whether the receiver has the sender in its peer list and a connection for replies.
+    pub can_reply: bool,
+}
+
+impl Echo {
+    pub const LENGTH: usize = TIMESTAMP_LENGTH + 1;
+
+    pub fn encode(self) -> [u8; Self::LENGTH] {
+        let mut bytes = [u8::from(self.can_reply); Self::LENGTH];
+        bytes[..TIMESTAMP_LENGTH].copy_from_slice(&self.timestamp.unwrap_or(u64::MAX).to_le_bytes());
+        bytes
+    }
+
+    pub fn parse([timestamp @ .., can_reply]: [u8; Self::LENGTH]) -> Self {
+        let timestamp = Some(u64::from_le_bytes(timestamp)).filter(|&timestamp| timestamp != u64::MAX);
+        Self { timestamp, can_reply: can_reply != 0 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    fn generate_bytes(random: &mut StdRng) -> Bytes {
+        (0..random.random_range(0..40)).map(|_| random.random::<u8>()).collect()
+    }
+
+    fn generate_stream(random: &mut StdRng) -> (Vec<Message>, Vec<u8>) {
+        let (mut messages, mut stream) = (Vec::new(), Vec::new());
+        for _ in 0..10 {
+            let (message, record) = if random.random_bool(0.3) {
+                let (timestamp, payload) = (random.random(), generate_bytes(random));
+                (
+                    Message::Heartbeat { timestamp, payload: payload.clone() },
+                    Record::from_heartbeat(timestamp, payload),
+                )
+            } else {
+                let frame = Frame { header: generate_bytes(random), attachment: generate_bytes(random) };
+                (Message::Frame(frame.clone()), Record::from_frame(frame))
+            };
+            messages.push(message);
+            stream.extend(record.get_slices().concat());
+        }
+        (messages, stream)
+    }
+
+    fn decode_stream(decoder: &mut Decoder, stream: &[u8], chunk_length: usize) -> io::Result<Vec<Message>> {
+        let mut messages = Vec::new();
+        for mut chunk in stream.chunks(chunk_length) {
+            while let Some(message) = decoder.decode_message(&mut chunk)? {
+                messages.push(message);
+            }
+        }
+        Ok(messages)
+    }
+
+    #[test]
+    fn decodes_records_at_any_chunk_length() {
+        for seed in 1..300 {
+            let (expected, stream) = generate_stream(&mut StdRng::seed_from_u64(seed));
+            let actual = decode_stream(&mut Decoder::default(), &stream, seed as usize).unwrap();
+            assert_eq!(actual, expected, "seed={seed}");
+        }
+    }
+
+    #[test]
+    fn bounds_allocation_for_mutated_streams() {
+        let mut error_count = 0;
+        for seed in 0..5000 {
+            let mut random = StdRng::seed_from_u64(seed);
+            let (_, mut stream) = generate_stream(&mut random);
+            let index = random.random_range(0..stream.len());
+            stream[index] = random.random();
+            let mut decoder = Decoder::default();
+            error_count += usize::from(decode_stream(&mut decoder, &stream, 64).is_err());
+            assert!(decoder.parts.iter().all(|part| part.capacity() <= MAX_INITIAL_CAPACITY), "seed={seed}");
+        }
+        assert!(error_count > 0);
     }
 }

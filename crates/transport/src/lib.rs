@@ -5,12 +5,20 @@
 //! proxied requests, so that a large transfer never delays a frame.
 
 pub mod body;
+mod client;
+mod connector;
 mod error;
 mod frame;
 mod handler;
+mod link;
+mod liveness;
 mod options;
+mod outbox;
 mod preamble;
+mod server;
+mod shared;
 mod statistics;
+mod tls;
 mod transport;
 
 pub use body::{Body, BodyError};

@@ -1,77 +1,219 @@
 //! The public handle.
-#![allow(unused_variables)]
 
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use http::{Request, Response};
+use parking_lot::Mutex;
 use refquorum_types::NodeId;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio::task::AbortHandle;
+use tokio::time::Instant;
 
+use crate::client::send_request;
+use crate::link::{Link, run_link};
+use crate::outbox::Admission;
+use crate::server::run_server;
+use crate::shared::{Shared, TaskSet};
+use crate::tls::TlsContext;
 use crate::{
     Body, Credentials, Frame, Peer, PeerHandler, RequestError, Statistics, TransportError, TransportOptions,
 };
 
+const LISTEN_BACKLOG: u32 = 4096;
+
 /// A node's connections to its peers. Clones share the same connections. Every method may be called from any thread.
+///
+/// After `start`, the connections stay open until `shutdown`, even if every clone is dropped.
 #[derive(Clone)]
-pub struct Transport {}
+pub struct Transport {
+    shared: Arc<Shared>,
+    control: Arc<Control>,
+}
+
+struct Control {
+    node_name: String,
+    local_address: SocketAddr,
+    lifecycle: Mutex<Lifecycle>,
+}
+
+enum Lifecycle {
+    Bound { listener: TcpListener, peers: Vec<Peer> },
+    Started { handler: Arc<dyn PeerHandler>, link_tasks: HashMap<NodeId, AbortHandle> },
+    Stopped,
+}
 
 impl Transport {
     /// Validates the credentials and binds the peer port. All tasks of the transport run on the current runtime.
     pub async fn bind(options: TransportOptions) -> Result<Self, TransportError> {
-        todo!()
+        let TransportOptions {
+            node_name, listen_address: address, heartbeat_interval, silence_timeout, ..
+        } = options;
+        if !(Duration::from_millis(1)..=silence_timeout / 4).contains(&heartbeat_interval) {
+            return Err(TransportError::InvalidHeartbeatInterval { heartbeat_interval, silence_timeout });
+        }
+        let tls = TlsContext::from_credentials(&node_name, &options.credentials)?;
+        let (listener, local_address) =
+            bind_listener(address).map_err(|source| TransportError::Bind { address, source })?;
+        let shared = Shared {
+            node: NodeId::from_name(&node_name),
+            heartbeat_interval,
+            silence_timeout,
+            max_queue_bytes: options.max_queue_bytes,
+            start_time: Instant::now(),
+            tls: watch::Sender::new(Arc::new(tls)),
+            links: Default::default(),
+            pending_links: Default::default(),
+            counters: Default::default(),
+            tasks: TaskSet::new(Handle::current()),
+        };
+        let lifecycle = Mutex::new(Lifecycle::Bound { listener, peers: Vec::new() });
+        Ok(Self {
+            shared: Arc::new(shared),
+            control: Arc::new(Control { node_name, local_address, lifecycle }),
+        })
     }
 
-    /// Starts to accept and open connections. Panics if it is called twice.
+    /// Starts to accept and open connections. Panics if it is called twice or after `shutdown`.
     pub fn start(&self, handler: Arc<dyn PeerHandler>) {
-        todo!()
+        let mut lifecycle = self.control.lifecycle.lock();
+        let started = Lifecycle::Started { handler: handler.clone(), link_tasks: HashMap::default() };
+        let Lifecycle::Bound { listener, peers } = std::mem::replace(&mut *lifecycle, started) else {
+            panic!("the transport of node {} was already started or shut down", self.control.node_name);
+        };
+        self.update_links(&mut lifecycle, peers);
+        self.shared.tasks.spawn_task(run_server(self.shared.clone(), listener, handler));
     }
 
     /// Replaces the peer list, before or after `start`. An entry for this node is ignored.
+    ///
+    /// A peer whose entry is unchanged keeps its connections.
     pub fn set_peers(&self, peers: Vec<Peer>) {
-        todo!()
+        self.update_links(&mut self.control.lifecycle.lock(), peers);
     }
 
-    /// Uses `credentials` for new connections.
+    fn update_links(&self, lifecycle: &mut Lifecycle, new_peers: Vec<Peer>) {
+        let (handler, link_tasks) = match lifecycle {
+            Lifecycle::Bound { peers, .. } => return *peers = new_peers,
+            Lifecycle::Started { handler, link_tasks } => (handler, link_tasks),
+            Lifecycle::Stopped => return,
+        };
+        let mut peers: HashMap<_, _> =
+            new_peers.into_iter().map(|peer| (NodeId::from_name(&peer.name), peer)).collect();
+        peers.remove(&self.shared.node);
+        let mut links = self.shared.links.write();
+        for (node, _) in links.extract_if(|node, link| peers.get(node) != Some(&link.peer)) {
+            link_tasks.remove(&node).inspect(|task| task.abort());
+        }
+        for (node, peer) in peers {
+            links.entry(node).or_insert_with(|| {
+                let link = Arc::new(Link::new(peer, &self.shared));
+                let task = self.shared.tasks.spawn_task(run_link(
+                    self.shared.clone(),
+                    link.clone(),
+                    handler.clone(),
+                ));
+                link_tasks.extend(task.map(|task| (node, task)));
+                link
+            });
+        }
+    }
+
+    /// Replaces the credentials. On an error, the previous ones stay in use.
+    ///
+    /// Each frame connection is replaced once its successor is open, and requests in flight continue. Connections
+    /// with a peer that the new CA bundle does not trust close after 1 s. To replace a CA, reload all nodes three times:
+    /// with both CAs in the bundle, then with their new certificates, then without the old CA.
     pub fn reload_credentials(&self, credentials: &Credentials) -> Result<(), TransportError> {
-        todo!()
+        self.shared
+            .tls
+            .send_replace(Arc::new(TlsContext::from_credentials(&self.control.node_name, credentials)?));
+        Ok(())
     }
 
     pub fn get_local_address(&self) -> SocketAddr {
-        todo!()
+        self.control.local_address
     }
 
-    /// Queues `frame` and wakes a task that writes it. Returns false if the frame was dropped. It never blocks.
+    /// Queues `frame` and wakes a task that writes it. It never waits for the network.
+    ///
+    /// Returns false if the frame was dropped: `to` is not a connected peer, it is silent, its queue is full, or the
+    /// frame exceeds `MAX_FRAME_LENGTH`. A queued frame is still lost if the connection fails.
     pub fn send(&self, to: NodeId, frame: Frame) -> bool {
-        todo!()
+        self.push_frame(to, frame, |link| link.outbox.wake_writer())
     }
 
     /// Like `send`, but wakes no task: the caller calls `flush` after it has released its locks. This is faster.
     pub fn enqueue(&self, to: NodeId, frame: Frame) -> bool {
-        todo!()
+        self.push_frame(to, frame, |link| self.shared.pending_links.add_link(link))
+    }
+
+    fn push_frame(&self, to: NodeId, frame: Frame, schedule_write: impl FnOnce(&Arc<Link>)) -> bool {
+        let length = frame.get_length();
+        let links = self.shared.links.read();
+        let link = links.get(&to).filter(|link| !link.is_silent.load(Relaxed));
+        match link.map(|link| (link, link.outbox.push_frame(frame))) {
+            Some((link, Admission::NeedsFlush)) => schedule_write(link),
+            Some((_, Admission::Appended)) => {}
+            Some((_, Admission::Dropped)) | None => {
+                self.shared.counters.dropped.add_frames(1, length);
+                return false;
+            }
+        }
+        true
     }
 
     /// Writes the queued frames of all peers from the calling thread, without blocking. Cheap if nothing is queued.
     pub fn flush(&self) {
-        todo!()
+        self.shared.pending_links.flush();
     }
 
-    /// Returns the recent minimum round trip to `node`, or `None` if it is disconnected or unresponsive.
+    /// Returns the recent minimum round trip to `node`.
+    ///
+    /// Returns `None` unless frames flow in both directions: if either side is disconnected or does not list the
+    /// other, or if no heartbeat was echoed for three intervals and a round trip.
     pub fn get_round_trip(&self, node: NodeId) -> Option<Duration> {
-        todo!()
+        self.shared.links.read().get(&node)?.get_round_trip()
     }
 
-    /// Sends `request`, whose URI is a path and query, to a node in the peer list.
+    /// Sends `request`, whose URI is a path and query, to a node in the peer list. The transport must be started.
+    ///
+    /// The request and both bodies fail when the peer is unresponsive for the silence timeout. There is no other
+    /// timeout, so a responsive peer may take any time to answer.
     pub async fn request(&self, to: NodeId, request: Request<Body>) -> Result<Response<Body>, RequestError> {
-        todo!()
+        let Some(link) = self.shared.get_link(to) else {
+            let reason = "the node is not in the peer list, or the transport is not running".to_owned();
+            return Err(RequestError::NotSent { node: to, reason });
+        };
+        send_request(&self.shared, &link, request).await
     }
 
     pub fn get_statistics(&self) -> Statistics {
-        todo!()
+        self.shared.counters.get_statistics()
     }
 
     /// Closes the port and all connections, and releases the handler.
     pub async fn shutdown(&self) {
-        todo!()
+        let lifecycle = std::mem::replace(&mut *self.control.lifecycle.lock(), Lifecycle::Stopped);
+        drop(lifecycle);
+        let links = std::mem::take(&mut *self.shared.links.write());
+        self.shared.tasks.shutdown().await;
+        for link in links.values() {
+            link.outbox.disconnect();
+        }
     }
+}
+
+fn bind_listener(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    let local_address = socket.local_addr()?;
+    Ok((socket.listen(LISTEN_BACKLOG)?, local_address))
 }

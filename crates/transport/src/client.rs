@@ -1,0 +1,153 @@
+//! Outbound HTTP requests and their connection pool.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use http::{Request, Response};
+use hyper::client::conn::http1::{self, SendRequest};
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use tokio::io::BufReader;
+use tokio::time::timeout;
+
+use crate::body::box_body;
+use crate::connector::{MAX_HANDSHAKE_TIMEOUT_FACTOR, connect_socket, perform_handshake};
+use crate::link::Link;
+use crate::shared::Shared;
+use crate::tls::READ_BUFFER_LENGTH;
+use crate::{Body, ConnectionKind, RequestError};
+
+/// Limit on the pooled connections to one peer. Further concurrent requests open connections that are not reused.
+const MAX_POOL_LENGTH: usize = 256;
+const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The HTTP connections to one peer. A connection that leaves the pool closes after its current response.
+pub(crate) struct ConnectionPool {
+    state: Mutex<PoolState>,
+    silence_timeout: Duration,
+}
+
+struct PoolState {
+    /// Ordered by the time of the last response head. The response body may still be streaming.
+    senders: VecDeque<(Instant, SendRequest<Body>)>,
+    last_check_time: Instant,
+    last_clear_time: Instant,
+}
+
+impl ConnectionPool {
+    pub fn new(silence_timeout: Duration) -> Self {
+        Self {
+            state: Mutex::new(PoolState {
+                senders: VecDeque::new(),
+                last_check_time: Instant::now(),
+                last_clear_time: Instant::now(),
+            }),
+            silence_timeout,
+        }
+    }
+
+    /// Removes all connections, including those that are waiting for a response.
+    pub fn clear(&self) {
+        let mut state = self.state.lock();
+        state.senders.clear();
+        state.last_clear_time = Instant::now();
+    }
+
+    /// Must be called at every heartbeat interval.
+    pub fn remove_expired(&self) {
+        let mut state = self.state.lock();
+        let now = Instant::now();
+        // After a pause of this process, the peer may have closed the connections without this side knowing yet.
+        let was_paused = now - std::mem::replace(&mut state.last_check_time, now) > self.silence_timeout / 2;
+        while state.senders.pop_front_if(|(time, _)| was_paused || now - *time > POOL_IDLE_TIMEOUT).is_some()
+        {
+        }
+    }
+
+    fn take_sender(&self) -> Option<SendRequest<Body>> {
+        self.remove_expired();
+        let senders = &mut self.state.lock().senders;
+        let index = senders.iter().rposition(|(_, sender)| sender.is_ready())?;
+        senders.remove(index).map(|(_, sender)| sender)
+    }
+
+    fn add_sender(&self, sender: SendRequest<Body>, request_time: Instant) {
+        let PoolState { senders, last_clear_time, .. } = &mut *self.state.lock();
+        if request_time < *last_clear_time {
+            return;
+        }
+        if senders.len() == MAX_POOL_LENGTH {
+            senders.pop_front();
+        }
+        senders.push_back((Instant::now(), sender));
+    }
+}
+
+pub(crate) async fn send_request(
+    shared: &Shared,
+    link: &Arc<Link>,
+    mut request: Request<Body>,
+) -> Result<Response<Body>, RequestError> {
+    let (node, request_time) = (link.node, Instant::now());
+    let describe_failure =
+        |cause: &dyn std::fmt::Display| format!("{} at {}: {cause}", link.peer.name, link.peer.address);
+    loop {
+        if link.is_silent.load(Relaxed) {
+            return Err(RequestError::NotSent {
+                node,
+                reason: describe_failure(&"the peer is unresponsive"),
+            });
+        }
+        let (mut sender, is_pooled) = match link.pool.take_sender() {
+            Some(sender) => (sender, true),
+            None => match Box::pin(open_connection(shared, link)).await {
+                Ok(sender) => (sender, false),
+                Err(error) => return Err(RequestError::NotSent { node, reason: describe_failure(&error) }),
+            },
+        };
+        let mut error = match sender.try_send_request(request).await {
+            Ok(response) => {
+                link.pool.add_sender(sender, request_time);
+                return Ok(response.map(box_body));
+            }
+            Err(error) => error,
+        };
+        let reason = describe_failure(error.error());
+        request = match error.take_message() {
+            Some(unsent_request) if is_pooled => unsent_request,
+            Some(_) => return Err(RequestError::NotSent { node, reason }),
+            None => return Err(RequestError::MaybeSent { node, reason }),
+        };
+    }
+}
+
+/// Opens a connection that closes, failing its request and bodies, when the peer stops echoing heartbeats.
+async fn open_connection(shared: &Shared, link: &Arc<Link>) -> io::Result<SendRequest<Body>> {
+    let silence_timeout = shared.silence_timeout;
+    let handshake = async {
+        let socket = BufReader::with_capacity(READ_BUFFER_LENGTH, connect_socket(shared, link).await?);
+        perform_handshake(shared, link, socket, ConnectionKind::Http).await
+    };
+    let connection = tokio::select! {
+        result = timeout(silence_timeout * MAX_HANDSHAKE_TIMEOUT_FACTOR, handshake) => result??,
+        error = link.echoes.wait_for_silence(silence_timeout) => return Err(error),
+    };
+    let (sender, driver) =
+        http1::handshake(TokioIo::new(connection.stream)).await.map_err(io::Error::other)?;
+    let link = link.clone();
+    shared.tasks.spawn_task(async move {
+        let result = tokio::select! {
+            biased;
+            result = driver => result.map_err(io::Error::other),
+            error = link.echoes.wait_for_silence(silence_timeout) => Err(error),
+            error = connection.revocation => Err(error),
+        };
+        if let Err(error) = result {
+            tracing::debug!(peer = link.peer.name, %error, "outbound HTTP connection failed");
+        }
+    });
+    Ok(sender)
+}

@@ -1,0 +1,113 @@
+//! Opens outbound connections, and decides when a failed frame connection is attempted again.
+
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use rustls::pki_types::ServerName;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpStream, lookup_host};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::client::TlsStream;
+
+use crate::link::Link;
+use crate::shared::Shared;
+use crate::tls::wait_for_revocation;
+use crate::{ConnectionKind, Preamble};
+
+/// Delay after a refused or reset attempt.
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Delay after either side rejected the TLS handshake.
+pub(crate) const REJECTION_DELAY: Duration = Duration::from_secs(1);
+/// The handshake timeout doubles from the silence timeout up to this multiple of it.
+pub(crate) const MAX_HANDSHAKE_TIMEOUT_FACTOR: u32 = 16;
+
+pub(crate) struct Connection<S = TcpStream> {
+    pub stream: TlsStream<S>,
+    /// Completes if reloaded credentials no longer trust the peer.
+    pub revocation: BoxFuture<'static, io::Error>,
+}
+
+/// Connects to the first address of the peer that accepts within half the silence timeout.
+///
+/// The kernel would retransmit a lost SYN only after 1, 3 and 7 s, which is too late when a partition ends.
+pub(crate) async fn connect_socket(shared: &Shared, link: &Link) -> io::Result<TcpStream> {
+    let mut result = Err(io::Error::other("the host has no address"));
+    for address in lookup_host(&link.peer.address).await? {
+        result = timeout(shared.silence_timeout / 2, TcpStream::connect(address))
+            .await
+            .map_err(Into::into)
+            .flatten();
+        if result.is_ok() {
+            break;
+        }
+    }
+    let socket = result?;
+    socket.set_nodelay(true)?;
+    Ok(socket)
+}
+
+/// Sends the preamble and performs the TLS handshake.
+pub(crate) async fn perform_handshake<S: AsyncRead + AsyncWrite + Unpin>(
+    shared: &Shared,
+    link: &Link,
+    mut socket: S,
+    kind: ConnectionKind,
+) -> io::Result<Connection<S>> {
+    let server_name = ServerName::try_from(link.peer.name.clone())
+        .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+    let contexts = shared.tls.subscribe();
+    let connector = contexts.borrow().connector.clone();
+    socket.write_all(&Preamble { kind, source: shared.node }.encode()).await?;
+    let stream = connector.connect(server_name, socket).await?;
+    shared.counters.opened_connections.fetch_add(1, Relaxed);
+    let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
+    Ok(Connection { stream, revocation: wait_for_revocation(contexts, chain).boxed() })
+}
+
+/// Attempts a frame connection, first after `delay`, until one succeeds.
+///
+/// The kernel of a paused peer accepts the socket and leaves the handshake unanswered. That attempt stays open for
+/// a growing timeout, so few sockets accumulate in the peer's backlog and the last one completes when it resumes.
+pub(crate) async fn connect_frame_stream(shared: &Shared, link: &Link, mut delay: Duration) -> Connection {
+    let mut timeout_factor = 1;
+    loop {
+        if !delay.is_zero() {
+            let _ = timeout(delay, link.inbound_signal.notified()).await;
+        }
+        // Discard a signal from before this attempt.
+        link.inbound_signal.notified().now_or_never();
+        let attempt = async {
+            let socket = connect_socket(shared, link).await?;
+            let handshake = perform_handshake(shared, link, socket, ConnectionKind::Frames);
+            let result = timeout(shared.silence_timeout * timeout_factor, handshake).await;
+            timeout_factor =
+                if result.is_err() { MAX_HANDSHAKE_TIMEOUT_FACTOR.min(2 * timeout_factor) } else { 1 };
+            result?
+        };
+        // An inbound connection proves that the peer is reachable, so it restarts an attempt that has stalled.
+        let restart = async {
+            sleep(RETRY_DELAY).await;
+            link.inbound_signal.notified().await;
+        };
+        let result: io::Result<Connection> = tokio::select! {
+            biased;
+            result = attempt => result,
+            () = restart => Err(io::ErrorKind::TimedOut.into()),
+        };
+        delay = match result {
+            Ok(connection) => return connection,
+            Err(error) if error.kind() == io::ErrorKind::TimedOut => Duration::ZERO,
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                tracing::warn!(peer = link.peer.name, address = link.peer.address, %error, "peer handshake failed");
+                REJECTION_DELAY
+            }
+            Err(error) => {
+                tracing::trace!(peer = link.peer.name, address = link.peer.address, %error, "cannot connect to peer");
+                RETRY_DELAY
+            }
+        };
+    }
+}

@@ -1,0 +1,89 @@
+//! Certificate checks and rotation.
+
+use http_body_util::BodyExt;
+use refquorum_transport::body::{create_channel_body, create_empty_body};
+use refquorum_transport::{Credentials, Peer, Transport, TransportOptions};
+use refquorum_types::NodeId;
+
+use crate::credentials::Authority;
+use crate::fixture::{Node, create_options, start_pair, wait_until};
+
+#[tokio::test]
+async fn rejects_invalid_credentials() {
+    let (authority, other_authority) = (Authority::new("ca"), Authority::new("other"));
+    let options = create_options(&authority, "east-1");
+    let other = authority.issue_credentials("west-1", &[&authority]);
+    let cases = [
+        (Credentials { ca_bundle_pem: String::new(), ..options.credentials.clone() }, "invalid CA bundle"),
+        (
+            Credentials { private_key_pem: other.private_key_pem.clone(), ..options.credentials.clone() },
+            "invalid private key",
+        ),
+        (other, "no DNS name equals node_name=\"east-1\""),
+        (other_authority.issue_credentials("east-1", &[&authority]), "invalid node certificate"),
+    ];
+    for (credentials, expected) in cases {
+        let error = Transport::bind(TransportOptions { credentials, ..options.clone() }).await.err().unwrap();
+        assert!(error.to_string().contains(expected), "expected={expected}, actual={error}");
+    }
+}
+
+#[tokio::test]
+async fn rejects_a_client_of_another_authority() {
+    let (authority, other_authority) = (Authority::new("ca"), Authority::new("other"));
+    let server = Node::start(create_options(&authority, "east-1")).await;
+    let credentials = other_authority.issue_credentials("west-1", &[&authority, &other_authority]);
+    let client = Node::start(TransportOptions { credentials, ..create_options(&authority, "west-1") }).await;
+    client.transport.set_peers(vec![server.peer.clone()]);
+    assert!(client.post(&server, "/echo", create_empty_body()).await.is_err());
+}
+
+#[tokio::test]
+async fn rejects_a_source_that_differs_from_the_certificate() {
+    let (east, west, proxy) = start_pair(&Authority::new("ca")).await;
+    *proxy.source_override.lock() = Some(NodeId::from_name("far-1"));
+    assert!(east.post(&west, "/echo", create_empty_body()).await.is_err());
+    *proxy.source_override.lock() = None;
+    east.assert_echo(&west).await;
+}
+
+#[tokio::test]
+async fn rejects_a_server_with_another_name() {
+    let (east, west, _proxy) = start_pair(&Authority::new("ca")).await;
+    east.transport.set_peers(vec![Peer { name: "far-1".into(), ..west.peer.clone() }]);
+    let request = http::Request::new(create_empty_body());
+    let error = east.transport.request(NodeId::from_name("far-1"), request).await.unwrap_err();
+    assert!(!error.may_have_been_sent() && error.to_string().contains("certificate"), "{error}");
+}
+
+#[tokio::test]
+async fn rotates_the_authority_without_losing_reachability() {
+    let (old, new) = (Authority::new("old"), Authority::new("new"));
+    let (east, west, _proxy) = start_pair(&old).await;
+    for (issuer, trusted) in [(&old, &[&old, &new][..]), (&new, &[&old, &new]), (&new, &[&new])] {
+        let get_connection_counts =
+            || [&east, &west].map(|node| node.transport.get_statistics().opened_connections);
+        for (index, node) in [&east, &west].into_iter().enumerate() {
+            let previous_count = get_connection_counts()[index];
+            node.transport.reload_credentials(&issuer.issue_credentials(&node.peer.name, trusted)).unwrap();
+            wait_until("the frame connection is replaced", || {
+                assert!(east.can_reach(&west) && west.can_reach(&east));
+                get_connection_counts()[index] > previous_count
+            })
+            .await;
+            east.assert_echo(&west).await;
+        }
+    }
+    east.deliver_frame(&west, "after the rotation").await;
+}
+
+#[tokio::test]
+async fn closes_connections_of_a_removed_authority() {
+    let (old, new) = (Authority::new("old"), Authority::new("new"));
+    let (east, west, _proxy) = start_pair(&old).await;
+    let (_writer, body) = create_channel_body();
+    let response = east.post(&west, "/echo", body).await.unwrap();
+    west.transport.reload_credentials(&new.issue_credentials("west-1", &[&new])).unwrap();
+    assert!(response.into_body().collect().await.is_err());
+    wait_until("both nodes are disconnected", || !east.can_reach(&west) && !west.can_reach(&east)).await;
+}

@@ -1,0 +1,192 @@
+//! Nodes on loopback ports, and a proxy that injects network faults between them.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use http::{Request, Response};
+use http_body_util::BodyExt;
+use parking_lot::Mutex;
+use refquorum_transport::body::create_full_body;
+use refquorum_transport::*;
+use refquorum_types::NodeId;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use crate::credentials::Authority;
+
+/// Records what it receives. `/echo` returns the request body, and `/hold` stores it and never responds.
+#[derive(Default)]
+pub struct RecordingHandler {
+    pub frames: Mutex<Vec<(NodeId, Frame)>>,
+    pub heartbeat: Mutex<Option<(NodeId, Bytes)>>,
+    pub held_body: Mutex<Option<Body>>,
+}
+
+impl PeerHandler for RecordingHandler {
+    fn handle_frame(&self, from: NodeId, header: Bytes, attachment: Bytes) {
+        self.frames.lock().push((from, Frame { header, attachment }));
+    }
+
+    fn build_heartbeat(&self, to: NodeId) -> Bytes {
+        to.to_string().into()
+    }
+
+    fn handle_heartbeat(&self, from: NodeId, payload: Bytes) {
+        *self.heartbeat.lock() = Some((from, payload));
+    }
+
+    fn handle_request(&self, from: NodeId, request: Request<Body>) -> BoxFuture<'static, Response<Body>> {
+        if request.uri() == "/hold" {
+            *self.held_body.lock() = Some(request.into_body());
+            return Box::pin(std::future::pending());
+        }
+        let response = Response::builder().header("source", from.to_string()).body(request.into_body());
+        Box::pin(std::future::ready(response.unwrap()))
+    }
+}
+
+pub struct Node {
+    pub id: NodeId,
+    pub peer: Peer,
+    pub transport: Transport,
+    pub handler: Arc<RecordingHandler>,
+}
+
+pub fn create_options(authority: &Authority, name: &str) -> TransportOptions {
+    TransportOptions::new(name, ([127, 0, 0, 1], 0).into(), authority.issue_credentials(name, &[authority]))
+}
+
+impl Node {
+    pub async fn start(options: TransportOptions) -> Self {
+        let name = options.node_name.clone();
+        let transport = Transport::bind(options).await.unwrap();
+        let handler = Arc::new(RecordingHandler::default());
+        transport.start(handler.clone());
+        let address = transport.get_local_address().to_string();
+        Self { id: NodeId::from_name(&name), peer: Peer { name, address }, transport, handler }
+    }
+
+    pub fn can_reach(&self, other: &Self) -> bool {
+        self.transport.get_round_trip(other.id).is_some()
+    }
+
+    /// Sends frames to `other` until one arrives.
+    pub async fn deliver_frame(&self, other: &Self, header: &'static str) {
+        let expected = (self.id, Frame::from_header(header));
+        wait_until(header, || {
+            self.transport.send(other.id, expected.1.clone());
+            other.handler.frames.lock().contains(&expected)
+        })
+        .await;
+    }
+
+    pub async fn post(&self, other: &Self, path: &str, body: Body) -> Result<Response<Body>, RequestError> {
+        self.transport.request(other.id, Request::post(path).body(body).unwrap()).await
+    }
+
+    pub async fn assert_echo(&self, other: &Self) {
+        let response = self.post(other, "/echo", create_full_body("content")).await.unwrap();
+        assert_eq!(response.headers()["source"], self.id.to_string());
+        assert_eq!(response.into_body().collect().await.unwrap().to_bytes(), "content");
+    }
+}
+
+/// Starts two connected nodes. The first reaches the second through the proxy.
+pub async fn start_pair(authority: &Authority) -> (Node, Node, Arc<Proxy>) {
+    let east =
+        Node::start(TransportOptions { max_queue_bytes: 4 << 20, ..create_options(authority, "east-1") })
+            .await;
+    let west = Node::start(create_options(authority, "west-1")).await;
+    let (proxy, address) = Proxy::start(west.transport.get_local_address()).await;
+    east.transport
+        .set_peers(vec![east.peer.clone(), Peer { address: address.to_string(), ..west.peer.clone() }]);
+    west.transport.set_peers(vec![east.peer.clone(), west.peer.clone()]);
+    wait_until("both nodes are connected", || east.can_reach(&west) && west.can_reach(&east)).await;
+    (east, west, proxy)
+}
+
+pub async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(20);
+    while !condition() {
+        assert!(Instant::now() < deadline, "timeout: {description}");
+        sleep(Duration::from_millis(5)).await;
+    }
+}
+
+#[derive(Default)]
+pub struct Proxy {
+    pub connection_count: AtomicUsize,
+    /// Connections with a lower index forward nothing and never close.
+    pub first_forwarded_index: AtomicUsize,
+    /// While true, data waits as it does in the sockets of a paused process.
+    pub is_paused: watch::Sender<bool>,
+    /// Delay after each chunk of at most 16 KiB.
+    pub chunk_delay_milliseconds: AtomicU64,
+    /// Replaces the source in each preamble.
+    pub source_override: Mutex<Option<NodeId>>,
+}
+
+impl Proxy {
+    pub async fn start(target: SocketAddr) -> (Arc<Self>, SocketAddr) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let result = (Arc::new(Self::default()), listener.local_addr().unwrap());
+        let proxy = result.0.clone();
+        tokio::spawn(async move {
+            while let Ok((client, _)) = listener.accept().await {
+                tokio::spawn(proxy.clone().forward_connection(client, target));
+            }
+        });
+        result
+    }
+
+    async fn forward_connection(
+        self: Arc<Self>,
+        mut client: TcpStream,
+        target: SocketAddr,
+    ) -> std::io::Result<()> {
+        let index = self.connection_count.fetch_add(1, SeqCst);
+        let mut bytes = [0; Preamble::LENGTH];
+        client.read_exact(&mut bytes).await?;
+        let mut preamble = Preamble::parse(&bytes).unwrap();
+        preamble.source = self.source_override.lock().unwrap_or(preamble.source);
+        let mut server = TcpStream::connect(target).await?;
+        server.write_all(&preamble.encode()).await?;
+        let ((client_reader, client_writer), (server_reader, server_writer)) =
+            (client.into_split(), server.into_split());
+        tokio::select! {
+            result = self.forward_data(index, client_reader, server_writer) => result,
+            result = self.forward_data(index, server_reader, client_writer) => result,
+        }
+    }
+
+    async fn forward_data(
+        &self,
+        index: usize,
+        mut reader: OwnedReadHalf,
+        mut writer: OwnedWriteHalf,
+    ) -> std::io::Result<()> {
+        writer.as_ref().set_nodelay(true)?;
+        let mut buffer = vec![0; 16 << 10];
+        loop {
+            let length = reader.read(&mut buffer).await.unwrap_or(0);
+            drop(self.is_paused.subscribe().wait_for(|is_paused| !is_paused).await);
+            if index < self.first_forwarded_index.load(SeqCst) {
+                std::future::pending::<()>().await;
+            }
+            if length == 0 {
+                return Ok(());
+            }
+            writer.write_all(&buffer[..length]).await?;
+            if let delay @ 1.. = self.chunk_delay_milliseconds.load(SeqCst) {
+                sleep(Duration::from_millis(delay)).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,7 @@
+//! Tests of the transport over loopback sockets.
+
+mod authentication;
+mod credentials;
+mod fixture;
+mod frames;
+mod requests;
