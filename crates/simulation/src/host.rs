@@ -1,0 +1,156 @@
+//! The [`Host`] of a simulated node. It queues the replica's effects for the event loop.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::RngExt;
+use refquorum_replication::{
+    BallotClock, FetchRequest, Host, Message, ReadError, Record, Registers, Sequence, Timestamp,
+    UpdateOutcome,
+};
+use refquorum_types::{Epoch, Group, LogPosition, NodeId, ObjectId};
+
+use crate::disk::{Disk, Entry};
+use crate::objects::{ObjectSet, build_object_set};
+use crate::{Envelope, NODE_COUNT, OperationId, Random};
+
+pub(crate) enum Effect {
+    Send(Envelope),
+    Append { have_registers_changed: bool },
+    Sync(LogPosition),
+    Fetch(FetchRequest),
+    CompleteRead(OperationId, Result<Registers, ReadError>),
+    CompleteUpdate(OperationId, UpdateOutcome),
+}
+
+/// The state that a replica's host shares with the event loop.
+pub(crate) struct Machine {
+    pub node_id: NodeId,
+    pub local_time: Timestamp,
+    pub random: Random,
+    pub disk: Disk,
+    pub sequence: Sequence,
+    pub round_trips: [Option<Duration>; NODE_COUNT],
+    /// Set during a collection: the objects that were pinned, stored or touched since it began.
+    pub touched_objects: Option<ObjectSet>,
+    pub effects: Vec<Effect>,
+}
+
+impl Machine {
+    pub fn find_voting_seat(&self) -> Option<usize> {
+        self.disk.durable.find_voting_seat(self.node_id)
+    }
+
+    /// Stores the absent ones of `objects`, whose links the caller has found present.
+    pub fn store_objects(&mut self, objects: ObjectSet) {
+        self.record_touch(objects);
+        if objects & !self.disk.current.objects != 0 {
+            self.disk.append_entry(Entry::StoreObjects(objects));
+        }
+    }
+
+    fn record_touch(&mut self, objects: ObjectSet) {
+        if let Some(touched_objects) = &mut self.touched_objects {
+            *touched_objects |= objects;
+        }
+    }
+}
+
+pub(crate) struct SimulatedHost {
+    pub machine: Rc<RefCell<Machine>>,
+    pub ballot_clock: Rc<BallotClock>,
+}
+
+impl SimulatedHost {
+    fn queue_effect(&self, effect: Effect) {
+        self.machine.borrow_mut().effects.push(effect);
+    }
+}
+
+impl Host for SimulatedHost {
+    type ReadToken = OperationId;
+    type UpdateToken = OperationId;
+
+    fn get_time(&self) -> Timestamp {
+        self.machine.borrow().local_time
+    }
+
+    fn generate_random(&mut self) -> u64 {
+        self.machine.borrow_mut().random.random()
+    }
+
+    fn get_node_id(&self) -> NodeId {
+        self.machine.borrow().node_id
+    }
+
+    fn get_group(&mut self) -> Option<Group> {
+        let machine = self.machine.borrow();
+        machine.find_voting_seat().map(|_| machine.disk.durable.group)
+    }
+
+    fn get_round_trip(&self, peer: NodeId) -> Option<Duration> {
+        self.machine.borrow().round_trips[peer.0 as usize]
+    }
+
+    fn get_ballot_clock(&self) -> &BallotClock {
+        &self.ballot_clock
+    }
+
+    fn allocate_sequence(&mut self) -> Sequence {
+        let sequence = &mut self.machine.borrow_mut().sequence;
+        sequence.counter += 1;
+        *sequence
+    }
+
+    fn send_message(&mut self, peers: &[NodeId], epoch: Epoch, message: Message, attachment: Bytes) {
+        let sender = self.get_node_id().0 as usize;
+        for peer in peers {
+            let (message, attachment) = (message.clone(), attachment.clone());
+            let envelope = Envelope { sender, receiver: peer.0 as usize, epoch, message, attachment };
+            self.queue_effect(Effect::Send(envelope));
+        }
+    }
+
+    fn append_records(&mut self, records: Vec<Record>, digest: Option<u128>) -> LogPosition {
+        self.queue_effect(Effect::Append { have_registers_changed: digest.is_some() });
+        let mut machine = self.machine.borrow_mut();
+        let is_import = machine.find_voting_seat().is_none();
+        machine.disk.append_entry(Entry::Records { records, digest, is_import })
+    }
+
+    fn append_ballot_ceiling(&self, round: u64) -> LogPosition {
+        self.machine.borrow_mut().disk.append_entry(Entry::BallotCeiling(round))
+    }
+
+    fn get_durable_position(&self) -> LogPosition {
+        self.machine.borrow().disk.durable.position
+    }
+
+    fn request_sync(&mut self, position: LogPosition) {
+        self.queue_effect(Effect::Sync(position));
+    }
+
+    fn touch_objects(&mut self, oids: &[ObjectId]) -> bool {
+        let mut machine = self.machine.borrow_mut();
+        let objects = build_object_set(oids.iter().copied());
+        let are_present = objects & !machine.disk.current.objects == 0;
+        if are_present {
+            machine.record_touch(objects);
+        }
+        are_present
+    }
+
+    fn fetch_objects(&mut self, request: FetchRequest) {
+        self.queue_effect(Effect::Fetch(request));
+    }
+
+    fn complete_read(&mut self, token: OperationId, result: Result<Registers, ReadError>) {
+        self.queue_effect(Effect::CompleteRead(token, result));
+    }
+
+    fn complete_update(&mut self, token: OperationId, outcome: UpdateOutcome) {
+        self.queue_effect(Effect::CompleteUpdate(token, outcome));
+    }
+}

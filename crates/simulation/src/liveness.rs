@@ -1,0 +1,140 @@
+//! The checks of a healed cluster: requests succeed, replicas converge, and no transient state is left.
+
+use rand::RngExt;
+use refquorum_replication::{Replica, Selector, UpdateOutcome};
+use refquorum_types::SEAT_COUNT;
+
+use crate::model::NAMES;
+use crate::simulation::Event;
+use crate::{NODE_COUNT, OperationId, Outcome, Simulation, Violation};
+
+/// With arbitrary timeouts a request may expire before a blocking transaction is settled.
+const ARBITRARY_TIMEOUT_ATTEMPT_COUNT: usize = 200;
+
+impl Simulation {
+    /// Ends all faults and checks the cluster's recovery.
+    pub fn check_liveness(&mut self) -> Result<(), Violation> {
+        self.heal_cluster()?;
+        // Without early requests, the background work alone must settle what the faults have left.
+        if self.random.random() {
+            self.await_convergence()?;
+        }
+        for node in self.iterate_voters().collect::<Vec<_>>() {
+            self.probe_node(node, |simulation| {
+                simulation.start_read(node, Selector::Prefix("".into()), true)
+            })?;
+            let name = NAMES[self.random.random_range(1..NAMES.len())];
+            self.probe_node(node, |simulation| simulation.start_push(node, &[name]))?;
+        }
+        self.await_convergence()?;
+        self.check_durability();
+        self.checker.get_result()
+    }
+
+    fn heal_cluster(&mut self) -> Result<(), Violation> {
+        trace!(self, "the cluster heals");
+        self.check_durability();
+        let clock_regression = self.scenario.total_clock_regression;
+        self.scenario.heal_faults();
+        self.network.blocked_links = Default::default();
+        self.set_message_filter(|_| crate::Delivery::Deliver);
+        for node in 0..NODE_COUNT {
+            self.nodes[node].clock_offset += clock_regression;
+            self.start_node(node);
+            self.resume_node(node);
+        }
+        // Whatever is still delayed arrives now, in order.
+        for (node, event) in std::mem::take(&mut self.events).into_values() {
+            if let Event::Timer(_) = event {
+                self.nodes[node].get_process_mut().timer_at = None;
+            } else {
+                self.schedule_event(self.scenario.background_latency, node, event);
+            }
+        }
+        self.announce_group();
+        for node in 0..NODE_COUNT {
+            self.measure_round_trips(node);
+            self.call_replica(node, Replica::handle_timeout);
+        }
+        for id in 0..self.checker.operations.len() {
+            self.await_operation(id)?;
+        }
+        let is_complete = |simulation: &Self| {
+            let has_adopted = |node: &usize| {
+                simulation.nodes[*node].machine.borrow().disk.durable.group == simulation.group
+            };
+            simulation.iterate_voters().filter(has_adopted).count() == SEAT_COUNT
+        };
+        if !self.run_until(self.scenario.get_request_duration(), is_complete)? {
+            return Err(Violation("liveness: a new occupant does not vote".into()));
+        }
+        Ok(())
+    }
+
+    /// Requires the operation that `start_operation` starts to get a definite answer.
+    fn probe_node(
+        &mut self,
+        node: usize,
+        start_operation: impl Fn(&mut Self) -> OperationId,
+    ) -> Result<(), Violation> {
+        let attempt_count =
+            if self.scenario.has_arbitrary_timeouts { ARBITRARY_TIMEOUT_ATTEMPT_COUNT } else { 1 };
+        let mut outcome = None;
+        for _ in 0..attempt_count {
+            let id = start_operation(self);
+            outcome = self.await_operation(id)?.outcome.clone();
+            if let Some(
+                Outcome::Read(Ok(()))
+                | Outcome::Update(UpdateOutcome::Committed | UpdateOutcome::Rejected(_)),
+            ) = outcome
+            {
+                return Ok(());
+            }
+        }
+        Err(Violation(format!("liveness: {outcome:?} from n{node} in a healed cluster")))
+    }
+
+    fn await_convergence(&mut self) -> Result<(), Violation> {
+        let settings = self.scenario.settings.clone();
+        // A far replica starts a purge in one of 80 maintenance passes.
+        for _ in 0..500 {
+            if self.find_transient_state().is_none() {
+                return Ok(());
+            }
+            self.advance_time(settings.maintenance_interval + settings.ballot_lifetime / 4)?;
+        }
+        self.find_transient_state().map_or(Ok(()), |text| Err(Violation(format!("liveness: {text}"))))
+    }
+
+    /// Describes the first difference from an idle, converged cluster.
+    ///
+    /// A voter has a deadline while it has a pending transaction, a tally, a promise or a held ballot.
+    fn find_transient_state(&self) -> Option<String> {
+        let mut digests = Vec::new();
+        for (node, state) in self.nodes.iter().enumerate() {
+            let replica = state.get_replica().expect("a healed node keeps its replica loaded");
+            if replica.has_requests() || replica.get_next_deadline().is_some() {
+                return Some(format!("n{node} still has a request or a timer"));
+            }
+            if !self.iterate_voters().any(|voter| voter == node) {
+                continue;
+            }
+            let (registers, image) = (replica.get_registers(), &state.machine.borrow().disk.current);
+            let is_behind =
+                |name: &&str| registers.get_version(name) < self.checker.model.get_latest(name).version;
+            if let Some(name) = NAMES.into_iter().find(is_behind) {
+                return Some(format!("n{node} lacks the latest version of {name}"));
+            }
+            if !image.votes.is_empty() || replica.is_lagging() {
+                return Some(format!("n{node} still has a vote or is lagging"));
+            }
+            let live_count = NAMES.into_iter().filter(|name| registers.get_value(name).is_some()).count();
+            let tombstone_count = image.registers.len() - live_count;
+            if tombstone_count > self.scenario.settings.min_purge_count.max(live_count) {
+                return Some(format!("n{node} keeps {tombstone_count} tombstones"));
+            }
+            digests.extend([replica.get_digest(), image.digest]);
+        }
+        digests.iter().any(|digest| *digest != digests[0]).then(|| format!("digests differ: {digests:x?}"))
+    }
+}
