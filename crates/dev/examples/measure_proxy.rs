@@ -2,9 +2,12 @@
 //!
 //! Run with `cargo run --release -p refquorum-dev --example measure_proxy`.
 
+#[path = "../src/proxy/socket.rs"]
+mod socket;
+
 use std::collections::HashMap;
 use std::io::{self, BufReader, Read, Write};
-use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::net::{IpAddr, Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -12,6 +15,7 @@ use refquorum_dev::proxy::DelayProxy;
 use refquorum_transport::{ConnectionKind, Preamble};
 use refquorum_types::NodeId;
 
+const ANY_PORT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 const NODES: [&str; 5] = ["east-1", "east-2", "west-1", "west-2", "far-1"];
 const NEAR_RTT: Duration = Duration::from_millis(1);
 const FAR_RTT: Duration = Duration::from_millis(25);
@@ -21,7 +25,7 @@ const MESSAGE_LENGTH: usize = 200;
 const MESSAGE_INTERVAL: Duration = Duration::from_micros(200);
 
 fn start_echo_server() -> io::Result<SocketAddr> {
-    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let listener = TcpListener::bind(ANY_PORT)?;
     let address = listener.local_addr()?;
     thread::spawn(move || {
         for mut stream in listener.incoming().flatten() {
@@ -39,24 +43,50 @@ fn open_connection(source: &str, address: SocketAddr, kind: ConnectionKind) -> i
     let mut stream = TcpStream::connect(address)?;
     stream.set_nodelay(true)?;
     stream.write_all(&Preamble { kind, source: NodeId::from_name(source) }.encode())?;
-    stream.write_all(&[0])?;
-    stream.read_exact(&mut [0])?;
     Ok(stream)
 }
 
-/// Returns the sorted round trips of one message at a time.
-fn measure_round_trips(mut stream: TcpStream) -> io::Result<Vec<Duration>> {
-    let end_time = Instant::now() + PHASE_DURATION;
-    let mut round_trips = Vec::new();
-    while Instant::now() < end_time {
-        let send_time = Instant::now();
-        stream.write_all(&[0; MESSAGE_LENGTH])?;
-        stream.read_exact(&mut [0; MESSAGE_LENGTH])?;
-        round_trips.push(send_time.elapsed());
-        thread::sleep(Duration::from_millis(1));
+/// Both ends of a connection from east-1, which one thread uses alternately.
+struct Probe {
+    link_name: &'static str,
+    ends: [TcpStream; 2],
+}
+
+impl Probe {
+    /// Connects through the proxy to a new node in `site`, or directly if `site` is `None`.
+    fn connect_ends(proxy: &DelayProxy, link_name: &'static str, site: Option<&str>) -> io::Result<Self> {
+        let listener = TcpListener::bind(ANY_PORT)?;
+        let mut address = listener.local_addr()?;
+        if let Some(site) = site {
+            address = proxy.add_node(link_name, site, ANY_PORT, address)?;
+        }
+        let client = open_connection("east-1", address, ConnectionKind::Frames)?;
+        let (mut server, _) = listener.accept()?;
+        server.read_exact(&mut [0; Preamble::LENGTH])?;
+        socket::configure_socket(&client)?;
+        socket::configure_socket(&server)?;
+        Ok(Self { link_name, ends: [client, server] })
     }
-    round_trips.sort();
-    Ok(round_trips)
+
+    /// Returns sorted round trips, each leg from the write to the kernel's receive timestamp.
+    /// That leaves out the time to wake the receiving thread, which a real network adds too.
+    fn measure_round_trips(&self) -> io::Result<Vec<Duration>> {
+        let measure_leg = |mut sender: &TcpStream, receiver| -> io::Result<Duration> {
+            let send_time = Instant::now();
+            sender.write_all(&[0; MESSAGE_LENGTH])?;
+            let (_, age) = socket::read_with_age(receiver, &mut [0; MESSAGE_LENGTH])?;
+            Ok(send_time.elapsed().saturating_sub(age))
+        };
+        let [client, server] = &self.ends;
+        let end_time = Instant::now() + PHASE_DURATION;
+        let mut round_trips = Vec::new();
+        while Instant::now() < end_time {
+            round_trips.push(measure_leg(client, server)? + measure_leg(server, client)?);
+            thread::sleep(Duration::from_millis(1));
+        }
+        round_trips.sort();
+        Ok(round_trips)
+    }
 }
 
 /// Writes `length` bytes every `interval`, and returns the echoed bytes per second.
@@ -90,7 +120,7 @@ fn read_proxy_cpu_time() -> io::Result<Duration> {
 
 fn run_phase(
     name: &str,
-    probes: &[(&str, SocketAddr)],
+    probes: &[Probe],
     load: Vec<TcpStream>,
     length: usize,
     interval: Duration,
@@ -99,11 +129,9 @@ fn run_phase(
     thread::scope(|scope| {
         let generators: Vec<_> =
             load.iter().map(|stream| scope.spawn(|| generate_load(stream, length, interval))).collect();
-        let measure_link =
-            |address| measure_round_trips(open_connection("east-1", address, ConnectionKind::Frames)?);
         let measurements: Vec<_> = probes
             .iter()
-            .map(|&(link, address)| (link, scope.spawn(move || measure_link(address))))
+            .map(|probe| (probe.link_name, scope.spawn(|| probe.measure_round_trips())))
             .collect();
         println!("{name}");
         for (link, measurement) in measurements {
@@ -113,7 +141,7 @@ fn run_phase(
             println!("  {link:<10} round trip in us: p1 {p1}, p50 {p50}, p90 {p90}, p99 {p99}");
         }
         let rates = generators.into_iter().map(|generator| generator.join().expect("a generator panicked"));
-        let bytes_per_second = rates.sum::<io::Result<f64>>()?;
+        let bytes_per_second = rates.sum::<io::Result<f64>>()?.abs();
         let core_count = (read_proxy_cpu_time()? - initial_cpu_time).div_duration_f64(PHASE_DURATION);
         let (megabytes, message_count) = (bytes_per_second / 1e6, 2.0 * bytes_per_second / length as f64);
         println!(
@@ -131,13 +159,13 @@ fn main() -> io::Result<()> {
     let mut addresses = HashMap::new();
     for name in NODES {
         let site = name.trim_end_matches(['-', '1', '2']);
-        addresses.insert(name, proxy.add_node(name, site, ([127, 0, 0, 1], 0).into(), echo_address)?);
+        addresses.insert(name, proxy.add_node(name, site, ANY_PORT, echo_address)?);
     }
     let probes = [
-        ("no proxy", echo_address),
-        ("same site", addresses["east-2"]),
-        ("near", addresses["west-1"]),
-        ("far", addresses["far-1"]),
+        Probe::connect_ends(&proxy, "no proxy", None)?,
+        Probe::connect_ends(&proxy, "same site", Some("east"))?,
+        Probe::connect_ends(&proxy, "near", Some("west"))?,
+        Probe::connect_ends(&proxy, "far", Some("far"))?,
     ];
     run_phase("idle", &probes, Vec::new(), MESSAGE_LENGTH, MESSAGE_INTERVAL)?;
 

@@ -11,6 +11,7 @@ use mio::{Interest, Registry, Token};
 use refquorum_types::NodeId;
 
 use super::pipe::Pipe;
+use super::socket::configure_socket;
 
 const INTERESTS: Interest = Interest::READABLE.add(Interest::WRITABLE);
 
@@ -54,6 +55,7 @@ impl Connection {
     }
 
     pub fn register_source(&mut self, registry: &Registry, index: usize) -> io::Result<()> {
+        configure_socket(&self.source_socket)?;
         registry.register(&mut self.source_socket, Token(2 * index), INTERESTS)
     }
 
@@ -106,7 +108,7 @@ impl Connection {
 
     fn connect_destination(&mut self, registry: &Registry, index: usize) -> io::Result<()> {
         let mut socket = TcpStream::connect(self.route.node_address)?;
-        socket.set_nodelay(true)?;
+        configure_socket(&socket)?;
         registry.register(&mut socket, Token(2 * index + 1), INTERESTS)?;
         self.destination_socket = Some(socket);
         Ok(())

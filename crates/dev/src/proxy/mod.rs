@@ -6,6 +6,7 @@
 
 mod connection;
 mod pipe;
+mod socket;
 #[cfg(test)]
 mod tests;
 mod worker;
@@ -41,7 +42,7 @@ struct WorkerPool {
 
 impl WorkerPool {
     fn start_threads(thread_name: &str) -> io::Result<Self> {
-        let thread_count = (get_core_count() / 8).clamp(1, 8);
+        let thread_count = (get_core_count() / 4).clamp(1, 8);
         let workers =
             (0..thread_count).map(|_| WorkerHandle::start_thread(thread_name)).collect::<io::Result<_>>()?;
         Ok(Self { workers, connection_count: AtomicUsize::new(0) })
@@ -138,7 +139,6 @@ impl Network {
         stream.read_exact(&mut bytes).await?;
         let Preamble { kind, source } = Preamble::parse(&bytes).map_err(io::Error::other)?;
         let round_trip = self.find_round_trip(source, destination).ok_or(io::ErrorKind::NotFound)?;
-        stream.set_nodelay(true)?;
         let route = Route { source, destination, node_address, round_trip };
         let connection = Connection::new(mio::net::TcpStream::from_std(stream.into_std()?), route, &bytes);
         match kind {

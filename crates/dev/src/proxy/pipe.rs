@@ -1,14 +1,16 @@
 //! One direction of a proxied connection: a bounded queue of bytes with delivery deadlines.
 
 use std::collections::VecDeque;
-use std::io::{ErrorKind, IoSlice, Read, Write};
+use std::io::{ErrorKind, IoSlice, Write};
 use std::net::Shutdown;
 use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
 
-/// The time that the proxy itself adds to a delayed message: two thread wake-ups, a read and a write.
-const HOP_COST: Duration = Duration::from_micros(60);
+use super::socket::read_with_age;
+
+/// The time that the proxy itself adds to a delayed message: a timer wake-up and a write.
+const HOP_COST: Duration = Duration::from_micros(50);
 /// Chunks that are due within this period are delivered together, which saves timer wake-ups under load.
 const EARLY_DELIVERY_PERIOD: Duration = Duration::from_micros(20);
 /// The queue holds this many bytes per second of delay, which bounds the throughput of a connection.
@@ -89,19 +91,17 @@ impl Pipe {
     }
 
     /// Reads at most once, so that one connection cannot occupy its worker. An error ends the stream.
-    pub fn read_chunk(&mut self, mut source: &TcpStream, buffer: &mut [u8]) {
+    pub fn read_chunk(&mut self, source: &TcpStream, buffer: &mut [u8]) {
         if !self.can_read() {
             return;
         }
-        let result = source.read(buffer);
-        let arrival_time = Instant::now();
-        match result {
-            Ok(length) => {
+        match read_with_age(source, buffer) {
+            Ok((length, age)) => {
                 self.is_readable = length == buffer.len() || self.is_source_closing;
-                self.push_chunk(&buffer[..length], arrival_time);
+                self.push_chunk(&buffer[..length], Instant::now() - age.min(self.delay));
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_readable = false,
-            Err(_) => self.push_chunk(&[], arrival_time),
+            Err(_) => self.push_chunk(&[], Instant::now()),
         }
     }
 

@@ -21,6 +21,9 @@ use super::connection::{Connection, get_connection_index};
 const COMMAND_TOKEN: Token = Token(usize::MAX);
 const TIMER_TOKEN: Token = Token(usize::MAX - 1);
 const READ_BUFFER_SIZE: usize = 64 * 1024;
+/// A long sleep ends this much early and a short one follows, because an idle core takes long to wake.
+const EARLY_WAKE_PERIOD: Duration = Duration::from_micros(180);
+const LONG_SLEEP_TIME: Duration = Duration::from_millis(1);
 const MAX_EVENT_COUNT: usize = 256;
 
 pub(super) enum Command {
@@ -139,7 +142,12 @@ impl Worker {
             return Ok(Some(Duration::ZERO));
         }
         if self.timer_deadline != Some(deadline) {
-            let it_value = Timespec::try_from(remaining_time).map_err(io::Error::other)?;
+            let sleep_time = if remaining_time > LONG_SLEEP_TIME {
+                remaining_time - EARLY_WAKE_PERIOD
+            } else {
+                remaining_time
+            };
+            let it_value = Timespec::try_from(sleep_time).map_err(io::Error::other)?;
             // Setting the timer also clears its expiration count, so the timer is never read.
             timerfd_settime(
                 &self.timer,

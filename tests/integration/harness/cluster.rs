@@ -1,0 +1,127 @@
+//! Five-node clusters, shared between tests that inject no fault.
+
+use std::ops::Deref;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+
+use parking_lot::{Condvar, Mutex};
+use refquorum_dev::{ClusterDescription, ClusterProcess, DevCluster, NodeDescription};
+use tempfile::TempDir;
+
+use super::{EXECUTABLE, TIMEOUT, create_directory};
+
+pub const EAST_1: &str = "east-1";
+pub const EAST_2: &str = "east-2";
+pub const WEST_1: &str = "west-1";
+pub const WEST_2: &str = "west-2";
+pub const FAR_1: &str = "far-1";
+pub const NODES: [&str; 5] = [EAST_1, EAST_2, WEST_1, WEST_2, FAR_1];
+
+const LOG_TAIL_LINE_COUNT: usize = 15;
+
+static PRIVATE_CLUSTER_COUNT: Mutex<usize> = Mutex::new(0);
+static PRIVATE_CLUSTER_STOPPED: Condvar = Condvar::new();
+
+/// Bounds the number of private clusters that run at once.
+struct Permit;
+
+impl Permit {
+    fn acquire_permit() -> Self {
+        let max_count = (std::thread::available_parallelism().unwrap().get() / 4).clamp(1, 4);
+        let mut count = PRIVATE_CLUSTER_COUNT.lock();
+        PRIVATE_CLUSTER_STOPPED.wait_while(&mut count, |count| *count >= max_count);
+        *count += 1;
+        Self
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        *PRIVATE_CLUSTER_COUNT.lock() -= 1;
+        PRIVATE_CLUSTER_STOPPED.notify_one();
+    }
+}
+
+pub struct TestCluster {
+    pub process: ClusterProcess,
+    /// `cluster.json` as of the first start.
+    pub description: ClusterDescription,
+    directory: TempDir,
+    _permit: Option<Permit>,
+}
+
+/// The name makes the path too long for a Unix socket address, and needs quoting.
+fn get_cluster_directory(parent: &TempDir) -> PathBuf {
+    parent.path().join(format!("a cluster {}", "x".repeat(100)))
+}
+
+fn start_process(directory: &TempDir, arguments: &[&str]) -> ClusterProcess {
+    ClusterProcess::start_cluster(
+        Path::new(EXECUTABLE),
+        &get_cluster_directory(directory),
+        arguments,
+        TIMEOUT,
+    )
+    .unwrap()
+}
+
+impl TestCluster {
+    /// Returns the cluster that running tests share. It stops when the last of them ends.
+    pub fn get_shared() -> Arc<Self> {
+        static SHARED_CLUSTER: Mutex<Weak<TestCluster>> = Mutex::new(Weak::new());
+        let mut shared_cluster = SHARED_CLUSTER.lock();
+        shared_cluster.upgrade().unwrap_or_else(|| {
+            let cluster = Arc::new(Self::start_cluster(&[], None));
+            *shared_cluster = Arc::downgrade(&cluster);
+            cluster
+        })
+    }
+
+    /// Starts a cluster for one test, with additional `dev up` arguments.
+    pub fn start_private(arguments: &[&str]) -> Self {
+        Self::start_cluster(arguments, Some(Permit::acquire_permit()))
+    }
+
+    fn start_cluster(arguments: &[&str], permit: Option<Permit>) -> Self {
+        let directory = create_directory();
+        let process = start_process(&directory, &[&["--set", "worker_threads=2"], arguments].concat());
+        Self { description: process.read_description().unwrap(), process, directory, _permit: permit }
+    }
+
+    /// Runs `dev up` again in the same directory, after the previous one has ended.
+    pub fn reopen_cluster(&mut self) {
+        self.process = start_process(&self.directory, &[]);
+    }
+
+    pub fn get_node(&self, node_name: &str) -> &NodeDescription {
+        self.description.get_node(node_name).unwrap()
+    }
+
+    pub fn kill_nodes(&self, node_names: &[&str]) {
+        node_names.iter().for_each(|node_name| self.kill_node(node_name).unwrap());
+    }
+
+    /// Starts the nodes and waits until they are ready.
+    pub fn restart_nodes(&self, node_names: &[&str]) {
+        node_names.iter().for_each(|node_name| self.start_node(node_name).unwrap());
+        node_names.iter().for_each(|node_name| self.wait_until_ready(node_name, TIMEOUT).unwrap());
+    }
+
+    /// Prints the end of every node's log if the test is failing.
+    pub fn print_logs_on_panic(&self) {
+        for node in self.description.nodes.iter().filter(|_| std::thread::panicking()) {
+            let log = std::fs::read_to_string(&node.log_file).unwrap_or_default();
+            let lines: Vec<_> = log.lines().collect();
+            let tail = &lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..];
+            eprintln!("--- log of {}\n{}", node.name, tail.join("\n"));
+        }
+    }
+}
+
+impl Deref for TestCluster {
+    type Target = DevCluster;
+
+    fn deref(&self) -> &DevCluster {
+        &self.process
+    }
+}

@@ -1,0 +1,82 @@
+//! HTTP requests to a node.
+
+use serde_json::Value;
+use ureq::http::{HeaderMap, Request};
+
+use super::{TIMEOUT, TestCluster};
+
+#[derive(Debug)]
+pub struct Response {
+    pub status: u16,
+    pub headers: HeaderMap,
+    pub text: String,
+}
+
+impl Response {
+    #[track_caller]
+    pub fn expect_status(self, expected_status: u16) -> Self {
+        assert_eq!(self.status, expected_status, "{}", self.text);
+        self
+    }
+
+    #[track_caller]
+    pub fn expect_json(self, expected_status: u16) -> Value {
+        let text = self.expect_status(expected_status).text;
+        serde_json::from_str(&text).unwrap_or_else(|error| panic!("{error} in {text:?}"))
+    }
+
+    /// Checks the form of a JSON API error and returns its code.
+    #[track_caller]
+    pub fn expect_error(self, expected_status: u16) -> String {
+        let error = &self.expect_json(expected_status)["error"];
+        assert!(error["message"].as_str().is_some_and(|message| !message.is_empty()), "{error}");
+        error["code"].as_str().unwrap().to_owned()
+    }
+
+    /// Returns whether the request had no effect and may be retried.
+    pub fn is_refused(&self) -> bool {
+        matches!(self.status, 429 | 503)
+    }
+}
+
+impl TestCluster {
+    pub fn send_request(
+        &self,
+        node_name: &str,
+        method: &str,
+        path: &str,
+        headers: &[(&str, &str)],
+        body: &[u8],
+    ) -> Result<Response, ureq::Error> {
+        let config = ureq::Agent::config_builder().proxy(None).max_redirects(0).http_status_as_error(false);
+        let agent = ureq::Agent::from(config.timeout_global(Some(TIMEOUT)).build());
+        let request =
+            Request::builder().method(method).uri(format!("{}{path}", self.get_node(node_name).url));
+        let request = headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
+        let (parts, mut body) = if body.is_empty() && method == "GET" {
+            agent.run(request.body(())?)?.into_parts()
+        } else {
+            agent.run(request.body(body)?)?.into_parts()
+        };
+        let text = String::from_utf8_lossy(&body.read_to_vec()?).into_owned();
+        Ok(Response { status: parts.status.as_u16(), headers: parts.headers, text })
+    }
+
+    /// Calls `/api/v1/{path}`. A `body` of `Value::Null` sends no body.
+    pub fn call_api_with_token(
+        &self,
+        token: &str,
+        node_name: &str,
+        method: &str,
+        path: &str,
+        body: &Value,
+    ) -> Response {
+        let headers = [("Authorization", &*format!("Bearer {token}")), ("Content-Type", "application/json")];
+        let body = if body.is_null() { String::new() } else { body.to_string() };
+        self.send_request(node_name, method, &format!("/api/v1/{path}"), &headers, body.as_bytes()).unwrap()
+    }
+
+    pub fn call_api(&self, node_name: &str, method: &str, path: &str, body: &Value) -> Response {
+        self.call_api_with_token(&self.description.admin_token, node_name, method, path, body)
+    }
+}

@@ -1,0 +1,66 @@
+//! Clusters, HTTP requests and Git clients for the tests.
+
+mod cluster;
+mod git;
+mod http;
+mod remote;
+
+use std::process::{Command, Output};
+use std::time::{Duration, Instant};
+
+pub use cluster::{EAST_1, EAST_2, FAR_1, NODES, TestCluster, WEST_1, WEST_2};
+pub use git::GitRepository;
+pub use http::Response;
+pub use remote::Remote;
+
+pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_refquorum");
+/// Bounds every wait. It detects hangs and says nothing about speed.
+pub const TIMEOUT: Duration = Duration::from_secs(90);
+pub const MAIN: &str = "refs/heads/main";
+
+pub fn create_directory() -> tempfile::TempDir {
+    tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
+}
+
+pub fn create_command(arguments: &[&str]) -> Command {
+    let mut command = Command::new(EXECUTABLE);
+    command.args(arguments);
+    command
+}
+
+#[track_caller]
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let start_time = Instant::now();
+    while !condition() {
+        assert!(
+            start_time.elapsed() < TIMEOUT,
+            "timeout={TIMEOUT:?} exceeded while waiting until {description}"
+        );
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[track_caller]
+pub fn assert_contains(actual: &str, expected: &str) {
+    assert!(actual.contains(expected), "expected {expected:?} in:\n{actual}");
+}
+
+fn format_output(output: &Output) -> String {
+    String::from_utf8_lossy(&[&output.stdout[..], &output.stderr[..]].concat()).into_owned()
+}
+
+/// Returns the trimmed standard output of a command that must succeed.
+#[track_caller]
+pub fn expect_success(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{:?} failed:\n{}", command.get_args(), format_output(&output));
+    String::from_utf8_lossy(&output.stdout).trim().to_owned()
+}
+
+/// Returns all output of a command that must fail.
+#[track_caller]
+pub fn expect_failure(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(!output.status.success(), "{:?} succeeded:\n{}", command.get_args(), format_output(&output));
+    format_output(&output)
+}

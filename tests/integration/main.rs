@@ -1,0 +1,11 @@
+//! Runs the `refquorum` binary and the real `git` client against clusters of node processes.
+
+mod api;
+mod command_line;
+mod dev_cluster;
+mod failures;
+mod fetch;
+mod harness;
+mod invalid_push;
+mod push;
+mod tokens;

@@ -1,0 +1,139 @@
+//! Valid pushes.
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::harness::*;
+
+#[test]
+fn mirror_push_is_cloned_through_every_other_node() {
+    let cluster = TestCluster::get_shared();
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_with_history(1000));
+    local.run_git(&["push", "--mirror", &remote.get_url(EAST_1)]);
+    for node_name in [EAST_2, WEST_1, WEST_2, FAR_1] {
+        local.assert_mirrored_at(&remote.get_url(node_name));
+    }
+}
+
+#[test]
+fn accepts_thin_packs_through_every_node() {
+    let cluster = TestCluster::get_shared();
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let mut content: String = (0..2000_u64).map(|line| format!("{}\n", line.pow(5))).collect();
+    let mut old_oid = local.commit_file("file", &content);
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    for node_name in NODES.iter().cycle().take(10) {
+        content += node_name;
+        let new_oid = local.commit_file("file", &content);
+        assert!(local.create_pack(&[&new_oid, &format!("^{old_oid}")]).len() < 1000, "the pack is not thin");
+        local.run_git(&["push", "--thin", &remote.get_url(node_name), "main"]);
+        remote.assert_refs(&[(MAIN, &new_oid)]);
+        old_oid = new_oid;
+    }
+    local.assert_mirrored_at(&remote.get_url(WEST_1));
+}
+
+#[test]
+fn accepts_a_chunked_pack_larger_than_the_post_buffer() {
+    let cluster = TestCluster::get_shared();
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let mut content = vec![0; 12 << 20];
+    SmallRng::seed_from_u64(1).fill_bytes(&mut content);
+    local.commit_file("large", &content);
+    local.run_git(&["push", &remote.get_url(WEST_2), "main"]);
+    content[1000] ^= 1;
+    local.commit_file("large", &content);
+    local.run_git(&["push", &remote.get_url(FAR_1), "main"]);
+    local.assert_mirrored_at(&remote.get_url(EAST_2));
+}
+
+#[test]
+fn creates_and_deletes_branches_and_tags() {
+    let cluster = TestCluster::get_shared();
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let oid = local.commit_file("file", "1");
+    local.run_git(&["tag", "-m", "Version 1", "v1"]);
+    local.run_git(&["push", &remote.get_url(EAST_1), "main", "v1"]);
+    local.run_git(&["push", &remote.get_url(WEST_1), "main:refs/heads/a", "main:refs/tags/light"]);
+    let tag_oid = local.resolve_revision("v1");
+    remote.assert_refs(&[
+        (MAIN, &oid),
+        ("refs/heads/a", &oid),
+        ("refs/tags/light", &oid),
+        ("refs/tags/v1", &tag_oid),
+    ]);
+
+    local.run_git(&["push", &remote.get_url(FAR_1), "--delete", "a", "light", "v1"]);
+    remote.assert_refs(&[(MAIN, &oid)]);
+    local.run_git(&["push", &remote.get_url(EAST_2), "main:refs/heads/a/b"]);
+    remote.assert_refs(&[(MAIN, &oid), ("refs/heads/a/b", &oid)]);
+}
+
+#[test]
+fn forces_updates_with_and_without_a_lease() {
+    let cluster = TestCluster::get_shared();
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let [first_oid, second_oid, third_oid] =
+        ["1", "2", "3"].map(|content| local.commit_file("file", content));
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    let url = remote.get_url(WEST_1);
+    assert_contains(&local.run_failing_git(&["push", &url, "main~1:main"]), "non-fast-forward");
+    local.run_git(&["push", "--force", &url, "main~1:main"]);
+    remote.assert_refs(&[(MAIN, &second_oid)]);
+
+    let url = remote.get_url(FAR_1);
+    let stale_lease = format!("--force-with-lease=main:{third_oid}");
+    assert_contains(&local.run_failing_git(&["push", &stale_lease, &url, "main~2:main"]), "stale info");
+    local.run_git(&["push", &format!("--force-with-lease=main:{second_oid}"), &url, "main~2:main"]);
+    remote.assert_refs(&[(MAIN, &first_oid)]);
+}
+
+#[test]
+fn applies_an_atomic_push_entirely_or_not_at_all() {
+    let cluster = TestCluster::get_shared();
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let old_oid = local.commit_file("file", "1");
+    local.run_git(&["push", "--atomic", &remote.get_url(EAST_1), "main", "main:refs/heads/a"]);
+    let new_oid = local.commit_file("file", "2");
+    let url = remote.get_url(WEST_2);
+    assert_contains(
+        &local.run_failing_git(&["push", "--atomic", &url, "main", "main:refs/heads/a/b"]),
+        "remote rejected",
+    );
+    remote.assert_refs(&[(MAIN, &old_oid), ("refs/heads/a", &old_oid)]);
+
+    assert_contains(
+        &local.run_failing_git(&["push", &url, "main", "main:refs/heads/a/b"]),
+        "[remote rejected] main -> a/b",
+    );
+    remote.assert_refs(&[(MAIN, &new_oid), ("refs/heads/a", &old_oid)]);
+}
+
+#[test]
+fn concurrent_pushes_from_one_old_oid_have_one_winner() {
+    let cluster = TestCluster::get_shared();
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let mut old_oid = local.commit_file("file", "base");
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    for round in 0..3 {
+        let candidates = NODES.map(|node_name| {
+            let oid = local.run_git(&["commit-tree", "main^{tree}", "-p", &old_oid, "-m", node_name]);
+            (node_name, local.create_pack(&[&oid, &format!("^{old_oid}")]), oid)
+        });
+        let reports = std::thread::scope(|scope| {
+            let threads = candidates.each_ref().map(|(node_name, pack, oid)| {
+                scope
+                    .spawn(|| remote.send_raw_push(node_name, "", &[(MAIN, Some(&old_oid), Some(oid))], pack))
+            });
+            threads.map(|thread| thread.join().unwrap())
+        });
+        let count_reports = |text| reports.iter().filter(|report| report.contains(text)).count();
+        assert_eq!(
+            (count_reports("ok refs/heads/main"), count_reports("stale")),
+            (1, 4),
+            "round={round}: {reports:?}"
+        );
+        old_oid = candidates[reports.iter().position(|report| !report.contains("stale")).unwrap()].2.clone();
+        remote.assert_refs(&[(MAIN, &old_oid)]);
+    }
+}
