@@ -1,1 +1,39 @@
-//! Runs the replication protocol on storage and transport.
+//! Runs the replication protocol on a node's storage and transport.
+//!
+//! [`Cluster`] is one node's handle on the cluster. It resolves a name to a [`Repository`], whose reads
+//! and updates are linearizable. Everything else here keeps the replicas complete in the background.
+
+mod admission;
+mod anti_entropy;
+mod blocking;
+mod catalog;
+mod collection;
+mod error;
+mod history;
+mod inspection;
+mod listing;
+mod membership;
+mod metrics;
+mod node;
+mod peer;
+mod push;
+mod register;
+mod replicas;
+mod repository;
+mod rpc;
+mod snapshot;
+mod transfer;
+
+pub use catalog::RepositorySettings;
+pub use error::{Error, Result, StartError};
+pub use history::HistoryEntry;
+pub use inspection::{ReplicaDescription, ReplicaState};
+pub use listing::RepositoryPage;
+pub use membership::initialize_node;
+pub use node::Cluster;
+pub use peer::ProxyHandler;
+pub use push::{MAX_INLINE_PACK_SIZE, RefError, RefUpdate};
+pub use refquorum_replication::Selector;
+pub use refquorum_storage::Pin;
+pub use repository::Repository;
+pub use snapshot::RefSnapshot;

@@ -25,9 +25,9 @@ pub enum Selector {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
-    #[error("no quorum: fewer than {QUORUM_SIZE} of {SEAT_COUNT} replicas answered")]
+    #[error("fewer than {QUORUM_SIZE} of {SEAT_COUNT} replicas answered")]
     NoQuorum,
-    #[error("no quorum: an update of the requested refs is still undecided")]
+    #[error("an update of the requested refs is still undecided")]
     Undecided,
     #[error("this replica is catching up")]
     Lagging,

@@ -1,0 +1,201 @@
+//! Finds the repositories in which this node missed an update, at a cost that follows the change rate.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
+use refquorum_types::{LogPosition, NodeId, RepositoryId};
+use serde::{Deserialize, Serialize};
+use tokio::task::JoinHandle;
+
+use crate::Cluster;
+use crate::node::read_metadata;
+use crate::rpc::{Rpc, RpcResult, encode_value};
+
+const CURSOR_KEY_PREFIX: &[u8] = b"change_cursor/";
+const PAGE_SIZE: usize = 4096;
+/// The peers are polled in turn at this interval, and each at most once per `MIN_PEER_INTERVAL`.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MIN_PEER_INTERVAL: Duration = Duration::from_millis(500);
+const CONCURRENT_REPOSITORY_COUNT: usize = 64;
+/// After this long, one repository's catch-up no longer delays the next poll of the peer.
+const REPOSITORY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The log position that each peer last announced in a heartbeat.
+#[derive(Default)]
+pub(crate) struct AntiEntropy(Mutex<HashMap<NodeId, LogPosition>>);
+
+impl AntiEntropy {
+    pub fn record_position(&self, peer: NodeId, position: LogPosition) {
+        self.0.lock().insert(peer, position);
+    }
+}
+
+/// This node has merged the changes up to `position` in the log of a peer's disk `storage_id`.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ChangeCursor {
+    storage_id: u64,
+    position: LogPosition,
+}
+
+/// Lists the changed repositories in which the caller has a seat, as of `map_version` or later.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListChanges {
+    cursor: ChangeCursor,
+    map_version: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ChangePage {
+    digests: Vec<(RepositoryId, u128)>,
+    next_cursor: ChangeCursor,
+    has_more: bool,
+}
+
+impl Rpc for ListChanges {
+    const PATH: &'static str = "/changes";
+    type Response = ChangePage;
+
+    async fn execute(self, cluster: &Arc<Cluster>, caller: NodeId) -> RpcResult<ChangePage> {
+        let membership = &cluster.shared.membership;
+        let map = membership
+            .get_map()
+            .filter(|map| map.version >= self.map_version)
+            .ok_or("the cluster map is outdated")?;
+        let storage_id = membership.get_storage_id();
+        let start =
+            if self.cursor.storage_id == storage_id { self.cursor.position } else { LogPosition::default() };
+        let storage = cluster.shared.storage.clone();
+        let indexed_position = storage.get_indexed_position();
+        let changes = cluster.run_blocking(move || storage.list_changes(start, PAGE_SIZE)).await?;
+        let has_more = changes.len() == PAGE_SIZE;
+        let last_position = changes.last().map_or(start, |change| change.position);
+        let position = if has_more { last_position } else { last_position.max(indexed_position) };
+        let is_shared = |id: &RepositoryId| {
+            map.get_group(id.group).is_some_and(|group| group.find_seat(caller).is_some())
+        };
+        let digests = changes
+            .into_iter()
+            .map(|change| (change.repository, change.digest))
+            .filter(|(id, _)| is_shared(id));
+        Ok(ChangePage {
+            digests: digests.collect(),
+            next_cursor: ChangeCursor { storage_id, position },
+            has_more,
+        })
+    }
+}
+
+impl Cluster {
+    pub(crate) async fn run_anti_entropy(self: Arc<Self>) {
+        let mut polls: HashMap<NodeId, JoinHandle<Option<ChangeCursor>>> = HashMap::default();
+        loop {
+            let round_end = tokio::time::Instant::now() + MIN_PEER_INTERVAL;
+            let peers: Vec<NodeId> = self.anti_entropy.0.lock().keys().copied().collect();
+            for peer in peers {
+                if polls.get(&peer).is_some_and(|poll| !poll.is_finished()) {
+                    continue;
+                }
+                let cursor = match polls.remove(&peer) {
+                    Some(poll) => poll.await.ok().flatten(),
+                    None => None,
+                };
+                polls.insert(peer, tokio::spawn(self.clone().poll_peer(peer, cursor)));
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+            tokio::time::sleep_until(round_end).await;
+        }
+    }
+
+    /// Merges the changes of `peer` after `cursor`, and returns the new cursor. `None` means the stored one.
+    async fn poll_peer(self: Arc<Self>, peer: NodeId, cursor: Option<ChangeCursor>) -> Option<ChangeCursor> {
+        let announced_position = self.anti_entropy.0.lock().get(&peer).copied();
+        if cursor.map(|cursor| cursor.position) == announced_position
+            || self.shared.transport.get_round_trip(peer).is_none()
+        {
+            return cursor;
+        }
+        let result = self.merge_peer_changes(peer, cursor).await;
+        result.inspect_err(|error| tracing::debug!(%peer, %error, "anti-entropy failed")).ok()
+    }
+
+    async fn merge_peer_changes(
+        self: &Arc<Self>,
+        peer: NodeId,
+        cursor: Option<ChangeCursor>,
+    ) -> RpcResult<ChangeCursor> {
+        let key = [CURSOR_KEY_PREFIX, &peer.0.to_be_bytes()].concat();
+        let mut cursor = match cursor {
+            Some(cursor) => cursor,
+            None => read_metadata(&self.shared.storage, &key)?.unwrap_or_default(),
+        };
+        loop {
+            let map_version = self.shared.membership.get_map().ok_or("the node has no cluster map")?.version;
+            let page = self.call_node(peer, ListChanges { cursor, map_version }).await?;
+            cursor = page.next_cursor;
+            // An empty page is not logged: that would change the log position, and the peer would poll again.
+            if !page.digests.is_empty() {
+                let cluster = self.clone();
+                let different =
+                    self.run_blocking(move || cluster.select_different_repositories(page.digests)).await?;
+                let merges =
+                    stream::iter(different).map(|repository| self.merge_repository(peer, repository));
+                let results: Vec<RpcResult<()>> =
+                    merges.buffer_unordered(CONCURRENT_REPOSITORY_COUNT).collect().await;
+                results.into_iter().collect::<RpcResult<()>>()?;
+                self.shared.storage.put_metadata(&key, Some(&encode_value(&cursor)));
+            }
+            if !page.has_more {
+                return Ok(cursor);
+            }
+        }
+    }
+
+    fn select_different_repositories(
+        &self,
+        digests: Vec<(RepositoryId, u128)>,
+    ) -> std::io::Result<Vec<RepositoryId>> {
+        let mut different = Vec::new();
+        for (repository, digest) in digests {
+            if self.get_local_digest(&repository)? != digest {
+                different.push(repository);
+            }
+        }
+        Ok(different)
+    }
+
+    pub(crate) fn get_local_digest(&self, repository: &RepositoryId) -> std::io::Result<u128> {
+        match self.replicas.find_replica(repository) {
+            Some(handle) => Ok(handle.lock_replica().get_digest()),
+            None => Ok(self.shared.storage.get_digest(repository)?.unwrap_or(0)),
+        }
+    }
+
+    /// Returns once the local replica includes everything that `peer` had when the call began.
+    async fn merge_repository(self: &Arc<Self>, peer: NodeId, repository: RepositoryId) -> RpcResult<()> {
+        let (started_at, start_sequence) = (Instant::now(), self.shared.allocate_sequence());
+        let mut delay = self.shared.transport.get_round_trip(peer).ok_or("the peer is unresponsive")?;
+        while started_at.elapsed() < REPOSITORY_TIMEOUT {
+            let map = self.shared.membership.get_map().ok_or("the node has no cluster map")?;
+            let has_seat =
+                |node| map.get_group(repository.group).is_some_and(|group| group.find_seat(node).is_some());
+            if !has_seat(peer) || !has_seat(self.shared.node_id) {
+                return Ok(());
+            }
+            self.shared
+                .membership
+                .get_voting_group(repository.group)
+                .ok_or("the node is still copying the seat")?;
+            let handle = self.open_replica(&repository).await?;
+            self.drive_replica(&handle, |replica| replica.request_peer_changes(peer));
+            delay = (delay * 2 + Duration::from_millis(2)).min(MIN_PEER_INTERVAL);
+            tokio::time::sleep(delay).await;
+            if handle.lock_replica().has_merged_since(peer, start_sequence) {
+                return Ok(());
+            }
+        }
+        Err(format!("{repository:?} did not catch up within {REPOSITORY_TIMEOUT:?}").into())
+    }
+}

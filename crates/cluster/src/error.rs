@@ -1,0 +1,65 @@
+//! The failures of cluster operations.
+
+use std::io;
+use std::path::PathBuf;
+
+use refquorum_types::{NodeId, QUORUM_SIZE, RepositoryName, SEAT_COUNT};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Every message is one line and may be shown to the client. Only after [`Error::OutcomeUnknown`]
+/// may a write have happened.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("repository {0} not found")]
+    RepositoryNotFound(RepositoryName),
+    #[error("repository {0} already exists")]
+    RepositoryExists(RepositoryName),
+    /// This node cannot answer. The caller passes the nodes, best first, to `Cluster::forward_request`.
+    #[error("no quorum: no current replica of the repository is reachable from this node")]
+    Elsewhere(Vec<NodeId>),
+    /// The repository was renamed or deleted after it was opened. The caller opens it again.
+    #[error("overloaded: the repository was renamed or deleted during the request")]
+    Moved,
+    #[error("no quorum: {0}")]
+    NoQuorum(String),
+    #[error("overloaded: {0}")]
+    Overloaded(String),
+    #[error("outcome unknown: {0}")]
+    OutcomeUnknown(String),
+    #[error("{0}")]
+    InvalidRequest(String),
+    /// See `refquorum_git::Error::is_client_error`.
+    #[error(transparent)]
+    Git(#[from] refquorum_git::Error),
+    #[error("I/O error: {0}")]
+    Io(#[from] io::Error),
+}
+
+impl Error {
+    pub(crate) fn from_refused_update() -> Self {
+        Self::NoQuorum(format!(
+            "fewer than {QUORUM_SIZE} of {SEAT_COUNT} replicas accepted the update in time"
+        ))
+    }
+
+    pub(crate) fn from_unknown_update() -> Self {
+        Self::OutcomeUnknown("the update was proposed, but no majority confirmed its result in time".into())
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error(transparent)]
+    Storage(#[from] refquorum_storage::OpenError),
+    #[error(transparent)]
+    Transport(#[from] refquorum_transport::TransportError),
+    #[error(transparent)]
+    Placement(#[from] refquorum_placement::PlacementError),
+    #[error("cannot access {path}: {source}")]
+    File { path: PathBuf, source: io::Error },
+    #[error("{0}")]
+    Membership(String),
+    #[error("I/O error: {0}")]
+    Io(#[from] io::Error),
+}

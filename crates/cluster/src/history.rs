@@ -1,0 +1,91 @@
+//! The recent values of each ref, as this replica applied them. They keep their objects for the
+//! retention period, so that a forced update or a deletion can be undone.
+
+use std::io;
+use std::time::SystemTime;
+
+use refquorum_replication::Selector;
+use refquorum_storage::{StateBatch, Storage};
+use refquorum_types::{ObjectId, RefName, RepositoryId};
+use serde::{Deserialize, Serialize};
+
+use crate::rpc::{decode_value, encode_value};
+use crate::{Repository, Result};
+
+const HISTORY_PREFIX: &[u8] = b"h";
+const PAGE_SIZE: usize = 4096;
+
+/// One change of a ref. A replica that caught up records several updates as one change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryEntry {
+    pub old_oid: Option<ObjectId>,
+    pub new_oid: Option<ObjectId>,
+    pub time: SystemTime,
+}
+
+fn build_key_prefix(name: &RefName) -> Vec<u8> {
+    [HISTORY_PREFIX, name.as_str().as_bytes(), b"\0"].concat()
+}
+
+/// The inverted version ends the key, so that a scan returns the newest entry first.
+pub(crate) fn put_history_entry(
+    batch: &mut StateBatch,
+    name: &RefName,
+    version: u64,
+    old_oid: Option<ObjectId>,
+    new_oid: Option<ObjectId>,
+    time: SystemTime,
+) {
+    let key = [&build_key_prefix(name)[..], &(!version).to_be_bytes()].concat();
+    batch
+        .put(&key, &encode_value(&HistoryEntry { old_oid, new_oid, time: time.max(SystemTime::UNIX_EPOCH) }));
+}
+
+/// The history that remains after pruning.
+#[derive(Default)]
+pub(crate) struct RetainedHistory {
+    pub oids: Vec<ObjectId>,
+    pub oldest_time: Option<SystemTime>,
+}
+
+/// Deletes the indexed entries for which `is_expired` holds, and returns what the others retain.
+pub(crate) fn prune_history(
+    storage: &Storage,
+    repository: &RepositoryId,
+    is_expired: impl Fn(SystemTime) -> bool,
+) -> io::Result<RetainedHistory> {
+    let (mut retained, mut start_after) = (RetainedHistory::default(), None::<Vec<u8>>);
+    loop {
+        let page = storage.scan_state(repository, HISTORY_PREFIX, start_after.as_deref(), PAGE_SIZE)?;
+        let mut batch = StateBatch::new();
+        for (key, value) in &page {
+            let entry: HistoryEntry = decode_value(value)?;
+            if is_expired(entry.time) {
+                batch.delete(key);
+            } else if let Some(old_oid) = entry.old_oid {
+                retained.oids.push(old_oid);
+                retained.oldest_time =
+                    Some(retained.oldest_time.map_or(entry.time, |time| time.min(entry.time)));
+            }
+        }
+        if !batch.is_empty() {
+            storage.block_until_indexed(storage.append(repository, batch))?;
+        }
+        if page.len() < PAGE_SIZE {
+            return Ok(retained);
+        }
+        start_after = page.into_iter().next_back().map(|(key, _)| key);
+    }
+}
+
+impl Repository {
+    /// Returns up to `limit` changes of a ref, newest first, up to its current value.
+    pub async fn list_history(&self, name: &RefName, limit: usize) -> Result<Vec<HistoryEntry>> {
+        self.read_refs([Selector::Name(name.clone())]).await?;
+        let storage = &self.cluster.shared.storage;
+        let last_position = self.handle.lock_replica().get_last_position();
+        storage.wait_until_indexed(last_position).await;
+        let entries = storage.scan_state(&self.handle.id, &build_key_prefix(name), None, limit)?;
+        Ok(entries.iter().map(|(_, value)| decode_value(value)).collect::<io::Result<_>>()?)
+    }
+}

@@ -1,0 +1,94 @@
+//! Lists the repositories of an owner. No node knows all names, so every node contributes candidates.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures_util::future::join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use refquorum_types::{GroupId, NodeId, QUORUM_SIZE, RepositoryName};
+use serde::{Deserialize, Serialize};
+
+use crate::rpc::{Rpc, RpcResult};
+use crate::{Cluster, Error, Result};
+
+const CONCURRENT_CHECK_COUNT: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RepositoryPage {
+    /// Sorted. A page that is not the last may hold fewer names than requested, or none.
+    pub names: Vec<RepositoryName>,
+    /// The `start_after` of the next page, or `None` after the last page.
+    pub next_start_after: Option<RepositoryName>,
+}
+
+/// Asks for the first names that have a catalog register or a vote on the receiver.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ListNames {
+    prefix: String,
+    start_after: Option<RepositoryName>,
+    limit: usize,
+}
+
+impl Rpc for ListNames {
+    const PATH: &'static str = "/names";
+    /// The groups in which the receiver votes, and the names.
+    type Response = (Vec<GroupId>, BTreeSet<RepositoryName>);
+
+    async fn execute(self, cluster: &Arc<Cluster>, _caller: NodeId) -> RpcResult<Self::Response> {
+        let (storage, groups) =
+            (cluster.shared.storage.clone(), cluster.shared.membership.list_voting_groups());
+        storage.wait_until_indexed(storage.get_last_position()).await;
+        let list_names = move || {
+            let start_after = self.start_after.as_ref().map(RepositoryName::as_str);
+            let mut names = BTreeSet::new();
+            for group in &groups {
+                names.extend(storage.list_catalog_names(*group, &self.prefix, start_after, self.limit)?);
+                while names.len() > self.limit {
+                    names.pop_last();
+                }
+            }
+            RpcResult::Ok((groups, names))
+        };
+        let (mut groups, names) = cluster.run_blocking(list_names).await?;
+        // A seat that moved away meanwhile may have lost its names.
+        groups.retain(|group| cluster.shared.membership.get_voting_group(*group).is_some());
+        Ok((groups, names))
+    }
+}
+
+impl Cluster {
+    /// Lists the names that start with `prefix`, such as `owner/`. A repository that exists throughout the
+    /// call is listed, and one that does not exist at any time during the call is not.
+    pub async fn list_repositories(
+        self: &Arc<Self>,
+        prefix: &str,
+        start_after: Option<RepositoryName>,
+        limit: usize,
+    ) -> Result<RepositoryPage> {
+        let map = self.shared.membership.get_map();
+        let map = map.ok_or_else(|| Error::NoQuorum("this node has not joined the cluster yet".into()))?;
+        let request = ListNames { prefix: prefix.into(), start_after, limit };
+        let nodes = map.nodes.iter().map(|node| node.id).filter(|node| self.is_node_responsive(*node));
+        let responses = join_all(nodes.map(|node| self.call_node(node, request.clone()))).await;
+
+        // A committed entry has a vote or a register on at least one replica of every majority.
+        let (mut voter_counts, mut candidates) = (vec![0; map.groups.len()], BTreeSet::new());
+        for (groups, names) in responses.into_iter().flatten() {
+            groups.into_iter().for_each(|group| voter_counts[group.0 as usize] += 1);
+            candidates.extend(names);
+        }
+        if let Some(group) = voter_counts.iter().position(|count| *count < QUORUM_SIZE) {
+            return Err(Error::NoQuorum(format!(
+                "fewer than {QUORUM_SIZE} replicas of placement group {group} answered"
+            )));
+        }
+        let candidates: Vec<RepositoryName> = candidates.into_iter().take(limit).collect();
+        let next_start_after = candidates.last().filter(|_| candidates.len() == limit).cloned();
+        let check_name = |name: RepositoryName| async move {
+            Ok::<_, Error>(self.has_repository(&name).await?.then_some(name))
+        };
+        let checked: Vec<_> =
+            stream::iter(candidates).map(check_name).buffered(CONCURRENT_CHECK_COUNT).try_collect().await?;
+        Ok(RepositoryPage { names: checked.into_iter().flatten().collect(), next_start_after })
+    }
+}

@@ -1,0 +1,178 @@
+//! Dispatches the frames, heartbeats and requests of peers, and proxies client requests.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use http::{HeaderName, HeaderValue, Request, Response};
+use refquorum_transport::{Body, BoxFuture, PeerHandler};
+use refquorum_types::{LogPosition, NodeId};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+use crate::anti_entropy::ListChanges;
+use crate::inspection::InspectReplica;
+use crate::listing::ListNames;
+use crate::register::{ReadRegister, SwapRegister};
+use crate::replicas::{Envelope, ReplicaHandle};
+use crate::rpc::{Rpc, RpcResult, build_response, decode_value, encode_value, serve_rpc};
+use crate::transfer::{PACK_PATH, PullObjects, store_attachment};
+use crate::{Cluster, Error, Result};
+
+/// Marks a proxied client request, and counts the nodes that it has passed.
+const HOP_COUNT_HEADER: HeaderName = HeaderName::from_static("refquorum-hop-count");
+/// One hop reaches the name's group, one a renamed repository's group, and one a current replica.
+const MAX_HOP_COUNT: u8 = 3;
+
+/// Bounds the frames that wait for a large replica to load. Further ones are dropped.
+static WAITING_FRAMES: Semaphore = Semaphore::const_new(1024);
+
+/// Serves a client request that a peer has proxied, given its hop count.
+pub type ProxyHandler = Box<dyn Fn(Request<Body>, u8) -> BoxFuture<'static, Response<Body>> + Send + Sync>;
+
+#[derive(Serialize, Deserialize)]
+struct Heartbeat {
+    ballot_round: u64,
+    indexed_position: LogPosition,
+}
+
+pub(crate) struct PeerEndpoint(pub Arc<Cluster>);
+
+impl PeerHandler for PeerEndpoint {
+    fn handle_frame(&self, sender: NodeId, header: Bytes, attachment: Bytes) {
+        if let Err(error) = self.0.receive_frame(sender, &header, attachment) {
+            tracing::warn!(%sender, %error, "dropped a message");
+        }
+    }
+
+    fn build_heartbeat(&self, _receiver: NodeId) -> Bytes {
+        let shared = &self.0.shared;
+        let heartbeat = Heartbeat {
+            ballot_round: shared.ballot_clock.get_round(),
+            indexed_position: shared.storage.get_indexed_position(),
+        };
+        encode_value(&heartbeat).into()
+    }
+
+    fn handle_heartbeat(&self, sender: NodeId, payload: Bytes) {
+        match decode_value::<Heartbeat>(&payload) {
+            Ok(heartbeat) => {
+                self.0.shared.ballot_clock.observe_round(heartbeat.ballot_round);
+                self.0.anti_entropy.record_position(sender, heartbeat.indexed_position);
+            }
+            Err(error) => tracing::warn!(%sender, %error, "dropped a heartbeat"),
+        }
+    }
+
+    fn handle_request(&self, caller: NodeId, request: Request<Body>) -> BoxFuture<'static, Response<Body>> {
+        let cluster = self.0.clone();
+        let Some(hop_count) = request.headers().get(HOP_COUNT_HEADER) else {
+            return Box::pin(
+                async move { build_response(cluster.serve_peer_request(caller, request).await) },
+            );
+        };
+        let hop_count = hop_count.to_str().ok().and_then(|text| text.parse().ok()).unwrap_or(MAX_HOP_COUNT);
+        match cluster.proxy_handler.get() {
+            Some(handler) => handler(request, hop_count),
+            None => Box::pin(async {
+                let mut response = Response::new(refquorum_transport::body::create_full_body(
+                    "overloaded: the node is starting",
+                ));
+                *response.status_mut() = http::StatusCode::SERVICE_UNAVAILABLE;
+                response.headers_mut().insert(http::header::RETRY_AFTER, HeaderValue::from(1));
+                response
+            }),
+        }
+    }
+}
+
+impl Cluster {
+    fn receive_frame(
+        self: &Arc<Self>,
+        sender: NodeId,
+        header: &[u8],
+        attachment: Bytes,
+    ) -> std::io::Result<()> {
+        let envelope: Envelope = decode_value(header)?;
+        if self
+            .shared
+            .membership
+            .get_voting_group(envelope.0.group)
+            .is_none_or(|group| group.epoch != envelope.1)
+        {
+            return Ok(());
+        }
+        if let Some(handle) = self.try_open_replica(&envelope.0)? {
+            self.deliver_message(&handle, sender, envelope, attachment);
+        } else if let Ok(permit) = WAITING_FRAMES.try_acquire() {
+            let cluster = self.clone();
+            self.runtime.spawn(async move {
+                match cluster.open_replica(&envelope.0).await {
+                    Ok(handle) => cluster.deliver_message(&handle, sender, envelope, attachment),
+                    Err(error) => tracing::error!(repository = ?envelope.0, %error, "cannot load a replica"),
+                }
+                cluster.shared.transport.flush();
+                drop(permit);
+            });
+        }
+        Ok(())
+    }
+
+    fn deliver_message(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+        sender: NodeId,
+        envelope: Envelope,
+        attachment: Bytes,
+    ) {
+        let (_, epoch, message) = envelope;
+        let _pin = if attachment.is_empty() {
+            None
+        } else if self.shared.storage.is_overloaded() {
+            // A replica whose disk cannot keep up stops voting, and catches up later.
+            return;
+        } else {
+            store_attachment(handle, attachment)
+        };
+        self.drive_without_flush(handle, |replica| replica.handle_message(sender, epoch, message));
+    }
+
+    async fn serve_peer_request(self: &Arc<Self>, caller: NodeId, request: Request<Body>) -> RpcResult<Body> {
+        let (parts, body) = request.into_parts();
+        match parts.uri.path() {
+            PACK_PATH => self.serve_pack(body).await,
+            PullObjects::PATH => serve_rpc::<PullObjects>(self, caller, body).await,
+            ListChanges::PATH => serve_rpc::<ListChanges>(self, caller, body).await,
+            ListNames::PATH => serve_rpc::<ListNames>(self, caller, body).await,
+            ReadRegister::PATH => serve_rpc::<ReadRegister>(self, caller, body).await,
+            SwapRegister::PATH => serve_rpc::<SwapRegister>(self, caller, body).await,
+            InspectReplica::PATH => serve_rpc::<InspectReplica>(self, caller, body).await,
+            path => Err(format!("unknown peer request {path:?}").into()),
+        }
+    }
+
+    /// Sets the handler of proxied client requests. Only the first call has an effect.
+    pub fn set_proxy_handler(&self, handler: ProxyHandler) {
+        self.proxy_handler.get_or_init(|| handler);
+    }
+
+    /// Proxies a client request, which has passed `hop_count` nodes before this one, to the first of `nodes`.
+    ///
+    /// After [`Error::NoQuorum`] the request was not sent. After [`Error::OutcomeUnknown`] it may have been,
+    /// so only a read may be repeated. A caller that still has the body may retry with the remaining nodes.
+    pub async fn forward_request(
+        &self,
+        nodes: &[NodeId],
+        mut request: Request<Body>,
+        hop_count: u8,
+    ) -> Result<Response<Body>> {
+        let Some(&node) = nodes.first().filter(|_| hop_count < MAX_HOP_COUNT) else {
+            return Err(Error::NoQuorum("no current replica of the repository is reachable".into()));
+        };
+        self.counters.forwarded_requests.inc();
+        request.headers_mut().insert(HOP_COUNT_HEADER, HeaderValue::from(u16::from(hop_count) + 1));
+        self.shared.transport.request(node, request).await.map_err(|error| match error.may_have_been_sent() {
+            true => Error::OutcomeUnknown(error.to_string()),
+            false => Error::NoQuorum(error.to_string()),
+        })
+    }
+}

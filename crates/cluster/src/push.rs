@@ -1,0 +1,356 @@
+//! Updates of refs: checks, pack validation, replication of the objects, and the transaction.
+
+use bytes::Bytes;
+use foldhash::HashSet;
+use refquorum_git::{Error as GitError, ObjectKind, PackData, index_pack};
+use refquorum_replication::{
+    Command, Guard, Priority, Registers, Rejection, Selector, UpdateOutcome, UpdateRequest, Value,
+};
+use refquorum_storage::{InsertError, Pin};
+use refquorum_types::{ObjectId, RefName, RefTarget};
+
+use crate::catalog::ROOT_NAME;
+use crate::transfer::encode_attachment;
+use crate::{Cluster, Error, Repository, Result};
+
+/// A pack up to this size travels with the Accept and shares the vote's fsync. A larger one would delay
+/// the small messages and log records behind it, so it goes to a file and the replicas fetch it.
+pub const MAX_INLINE_PACK_SIZE: usize = 128 << 10;
+/// An update of more refs reads its objects on a blocking thread.
+const MAX_INLINE_UPDATE_COUNT: usize = 16;
+
+/// One compare-and-swap. `None` means absent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RefUpdate {
+    pub name: RefName,
+    pub old_oid: Option<ObjectId>,
+    pub new_oid: Option<ObjectId>,
+}
+
+/// Why one update was rejected. It did not happen and never will.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RefError {
+    #[error("stale ref: expected {}, actual {}", describe_oid(.expected), describe_oid(.actual))]
+    Stale { expected: Option<ObjectId>, actual: Option<ObjectId> },
+    #[error("name conflicts with {other}")]
+    NameConflict { other: RefName },
+    #[error("missing object {oid}")]
+    MissingObject { oid: ObjectId },
+    #[error("a branch must point to a commit, but {oid} is a {kind}")]
+    NotCommit { oid: ObjectId, kind: ObjectKind },
+    #[error("deleting the default branch is not allowed")]
+    DeletesDefaultBranch,
+    #[error("the request updates this ref more than once")]
+    Duplicate,
+    #[error("atomic update failed for another ref")]
+    AtomicFailure,
+}
+
+fn describe_oid(oid: &Option<ObjectId>) -> String {
+    oid.map_or_else(|| "no ref".into(), |oid| oid.to_string())
+}
+
+impl Cluster {
+    /// Refuses new writes while the disk is behind.
+    pub(crate) fn check_load(&self) -> Result<()> {
+        if self.shared.storage.is_overloaded() {
+            let backlog_bytes = self.shared.storage.get_backlog_bytes();
+            return Err(Error::Overloaded(format!("the disk of this node is {backlog_bytes} bytes behind")));
+        }
+        Ok(())
+    }
+}
+
+/// The progress of one call of [`Repository::update_refs`].
+struct Push<'a> {
+    repository: &'a Repository,
+    is_atomic: bool,
+    results: Vec<Result<(), RefError>>,
+    /// The updates that have not failed, with their indexes in `results`.
+    commands: Vec<(usize, Command)>,
+    /// Set once a read has covered the names, which makes a failed check against the local refs final.
+    has_barrier: bool,
+    /// Set once a read has covered all refs, which makes a missing object final.
+    has_full_barrier: bool,
+    pins: Vec<Pin>,
+}
+
+impl Repository {
+    /// Applies `updates` with the objects in `pack`, and returns the result of each. Without `is_atomic`,
+    /// the updates that pass their checks commit together and the others fail by themselves.
+    pub async fn update_refs(
+        &self,
+        updates: &[RefUpdate],
+        is_atomic: bool,
+        pack: Option<PackData>,
+    ) -> Result<Vec<Result<(), RefError>>> {
+        self.cluster.check_load()?;
+        let mut push = Push::new(self, updates, is_atomic)?;
+        push.run_steps(pack).await?;
+        if let ([update], [result]) = (updates, &push.results[..]) {
+            self.record_result(&update.name, result);
+        }
+        Ok(push.results)
+    }
+
+    fn record_result(&self, name: &RefName, result: &Result<(), RefError>) {
+        let admission = &self.handle.admission;
+        match result {
+            Ok(()) => admission.record_win(name),
+            Err(RefError::Stale { .. }) => {
+                admission.record_loss(name);
+                // A reservation with an advertisement is better timed, so this one comes later.
+                if admission.take_reservation(name, 2) {
+                    self.cluster.drive_replica(&self.handle, |replica| {
+                        replica.hold_ballot(name.clone(), Priority::Reserved)
+                    });
+                }
+            }
+            Err(_) => {}
+        }
+    }
+
+    /// Validates and stores a pack. Returns its pin, and the attachment of the Accept if the pack is small.
+    fn store_pack(&self, data: PackData) -> Result<(Pin, Option<Bytes>), GitError> {
+        self.cluster.counters.validated_packs.inc();
+        let pack = index_pack(data, &self.get_reader(), &self.cluster.pack_limits)?;
+        let attachment =
+            if pack.manifest.entries.is_empty() { Some(Bytes::new()) } else { encode_attachment(&pack) };
+        match self.handle.objects.insert_pack(pack) {
+            Ok(pin) => Ok((pin, attachment)),
+            Err(InsertError::MissingPrerequisites(oids)) => Err(GitError::MissingObject { oid: oids[0] }),
+            Err(error) => Err(std::io::Error::other(error).into()),
+        }
+    }
+
+    fn resolve_targets(&self, oids: &[ObjectId]) -> Result<Vec<Option<(ObjectKind, RefTarget)>>, GitError> {
+        let resolve_target = |oid| match self.get_reader().peel_object(oid) {
+            Err(GitError::MissingObject { .. }) => Ok(None),
+            result => result.map(Some),
+        };
+        oids.iter().map(resolve_target).collect()
+    }
+}
+
+impl<'a> Push<'a> {
+    fn new(repository: &'a Repository, updates: &[RefUpdate], is_atomic: bool) -> Result<Self> {
+        let max_count = repository.cluster.shared.config.limits.max_refs_per_push;
+        if updates.len() > max_count {
+            return Err(Error::InvalidRequest(format!(
+                "{} updates exceed max_refs_per_push={max_count}",
+                updates.len()
+            )));
+        }
+        let to_value = |oid: Option<ObjectId>| oid.map(|oid| Value::Object(RefTarget { oid, peeled: None }));
+        let to_command = |update: &RefUpdate| Command {
+            name: update.name.clone(),
+            expected: to_value(update.old_oid),
+            new: to_value(update.new_oid),
+        };
+        let mut push = Self {
+            repository,
+            is_atomic,
+            results: vec![Ok(()); updates.len()],
+            commands: updates.iter().map(to_command).enumerate().collect(),
+            has_barrier: false,
+            has_full_barrier: false,
+            pins: Vec::new(),
+        };
+        let mut seen_names = HashSet::default();
+        let repeated_names: HashSet<_> =
+            updates.iter().map(|update| &update.name).filter(|name| !seen_names.insert(*name)).collect();
+        let check_update = |update: &RefUpdate| match update.new_oid {
+            _ if repeated_names.contains(&update.name) => Some(RefError::Duplicate),
+            None if update.name == *repository.get_default_branch() => Some(RefError::DeletesDefaultBranch),
+            _ => None,
+        };
+        push.fail_commands(
+            updates
+                .iter()
+                .enumerate()
+                .filter_map(|(index, update)| Some((index, check_update(update)?)))
+                .collect(),
+        );
+        Ok(push)
+    }
+
+    /// Fails the commands at the given indexes of `commands`, and all others too if the push is atomic.
+    fn fail_commands(&mut self, failures: Vec<(usize, RefError)>) {
+        if self.is_atomic && !failures.is_empty() {
+            self.results.fill(Err(RefError::AtomicFailure));
+        }
+        for (index, error) in failures {
+            self.results[self.commands[index].0] = Err(error);
+        }
+        self.commands.retain(|(index, _)| self.results[*index].is_ok());
+    }
+
+    fn reject_commands(&mut self, rejections: Vec<(usize, Rejection)>) {
+        let get_oid = |value: &Option<Value>| value.as_ref().and_then(Value::get_oid);
+        let failures = rejections.into_iter().filter_map(|(index, rejection)| match rejection {
+            Rejection::Stale { actual } => Some((
+                index,
+                RefError::Stale {
+                    expected: get_oid(&self.commands[index].1.expected),
+                    actual: get_oid(&actual),
+                },
+            )),
+            Rejection::NameConflict { other } => Some((index, RefError::NameConflict { other })),
+            // The next request checks the new root.
+            Rejection::GuardFailed => None,
+        });
+        self.fail_commands(failures.collect());
+    }
+
+    fn build_request(&self, registers: &Registers) -> UpdateRequest {
+        UpdateRequest {
+            commands: self.commands.iter().map(|(_, command)| command.clone()).collect(),
+            guard: Some(Guard {
+                name: ROOT_NAME.clone(),
+                expected: registers.get_value(ROOT_NAME.as_str()).cloned(),
+            }),
+            ..UpdateRequest::default()
+        }
+    }
+
+    /// Checks the commands against the local refs. Returns false if a failure still needs a barrier.
+    fn check_commands(&mut self) -> Result<bool> {
+        loop {
+            let registers = self.repository.handle.get_registers();
+            let root_result = self.repository.check_root(&registers);
+            let rejections = self.build_request(&registers).find_rejections(&registers);
+            if rejections.is_empty() && root_result.is_ok() {
+                return Ok(true);
+            } else if !self.has_barrier {
+                return Ok(false);
+            }
+            root_result?;
+            self.reject_commands(rejections);
+        }
+    }
+
+    async fn run_barrier(&mut self, covers_all_refs: bool) -> Result<()> {
+        let selectors = match covers_all_refs {
+            true => [Selector::Prefix("".into())].into_iter().collect(),
+            false => self.commands.iter().map(|(_, command)| Selector::Name(command.name.clone())).collect(),
+        };
+        self.repository.run_read(selectors, &[], true).await?;
+        self.has_barrier = true;
+        self.has_full_barrier |= covers_all_refs;
+        Ok(())
+    }
+
+    async fn run_steps(&mut self, pack: Option<PackData>) -> Result<()> {
+        let repository = self.repository;
+        let is_small = !matches!(pack, Some(PackData::File(_)));
+        let _turn = loop {
+            if self.check_commands()? {
+                let turn = match &self.commands[..] {
+                    [(_, command)] if is_small => {
+                        Some(repository.handle.admission.wait_for_turn(&command.name).await?)
+                    }
+                    _ => None,
+                };
+                if self.check_commands()? {
+                    break turn;
+                }
+            }
+            self.run_barrier(false).await?;
+        };
+        let attachment = match pack {
+            Some(data) if !self.commands.is_empty() => self.store_pack(data).await?,
+            _ => Some(Bytes::new()),
+        };
+        self.resolve_new_values().await?;
+        if attachment.is_none() && !self.commands.is_empty() {
+            let collect_oids = |get_value: fn(&Command) -> &Option<Value>| {
+                self.commands
+                    .iter()
+                    .filter_map(|(_, command)| get_value(command).as_ref()?.get_oid())
+                    .collect()
+            };
+            let (wants, haves) =
+                (collect_oids(|command| &command.new), collect_oids(|command| &command.expected));
+            repository.cluster.replicate_objects(&repository.handle, wants, haves).await?;
+        }
+        self.commit_commands(attachment.unwrap_or_default()).await
+    }
+
+    async fn store_pack(&mut self, data: PackData) -> Result<Option<Bytes>> {
+        let (pin, attachment) = match data {
+            PackData::Memory(bytes) if bytes.len() <= MAX_INLINE_PACK_SIZE => {
+                match self.repository.store_pack(PackData::Memory(bytes.clone())) {
+                    Err(GitError::MissingObject { .. }) => {
+                        self.run_barrier(true).await?;
+                        self.repository.store_pack(PackData::Memory(bytes))?
+                    }
+                    result => result?,
+                }
+            }
+            // A large pack is validated only once, so the barrier for a missing object comes first.
+            data => {
+                self.run_barrier(true).await?;
+                let repository = self.repository.clone();
+                self.repository.cluster.run_blocking(move || repository.store_pack(data)).await?
+            }
+        };
+        self.pins.push(pin);
+        Ok(attachment)
+    }
+
+    /// Pins the new objects, checks their kinds, and adds the peeled targets of tags.
+    async fn resolve_new_values(&mut self) -> Result<()> {
+        let get_new_oid = |(_, command): &(usize, Command)| command.new.as_ref()?.get_oid();
+        let oids: Vec<ObjectId> = self.commands.iter().filter_map(get_new_oid).collect();
+        let mut pin = self.repository.pin_objects(oids.clone()).await?;
+        if !pin.is_complete() && !self.has_full_barrier {
+            self.run_barrier(true).await?;
+            self.pins.push(std::mem::replace(&mut pin, self.repository.pin_objects(oids.clone()).await?));
+        }
+        let missing_oids: HashSet<ObjectId> = pin.get_missing().iter().copied().collect();
+        self.pins.push(pin);
+        let targets = if oids.len() <= MAX_INLINE_UPDATE_COUNT {
+            self.repository.resolve_targets(&oids)?
+        } else {
+            let repository = self.repository.clone();
+            self.repository.cluster.run_blocking(move || repository.resolve_targets(&oids)).await?
+        };
+        let mut failures = Vec::new();
+        let creations = self
+            .commands
+            .iter_mut()
+            .enumerate()
+            .filter_map(|(index, entry)| Some((index, get_new_oid(entry)?, &mut entry.1)));
+        for ((index, oid, command), target) in creations.zip(targets) {
+            match target.filter(|_| !missing_oids.contains(&oid)) {
+                None => failures.push((index, RefError::MissingObject { oid })),
+                Some((kind, _))
+                    if kind != ObjectKind::Commit && command.name.as_str().starts_with("refs/heads/") =>
+                {
+                    failures.push((index, RefError::NotCommit { oid, kind }));
+                }
+                Some((_, target)) => command.new = Some(Value::Object(target)),
+            }
+        }
+        self.fail_commands(failures);
+        Ok(())
+    }
+
+    async fn commit_commands(&mut self, attachment: Bytes) -> Result<()> {
+        let Repository { cluster, handle, .. } = self.repository;
+        while !self.commands.is_empty() {
+            let request = {
+                let registers = handle.get_registers();
+                self.repository.check_root(&registers)?;
+                UpdateRequest { attachment: attachment.clone(), ..self.build_request(&registers) }
+            };
+            match cluster.update_registers(handle, request).await {
+                UpdateOutcome::Committed => break,
+                UpdateOutcome::Rejected(rejections) => self.reject_commands(rejections),
+                UpdateOutcome::Refused => return Err(Error::from_refused_update()),
+                UpdateOutcome::Unknown => return Err(Error::from_unknown_update()),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,125 @@
+//! Linearizable access to internal registers, from any node: locally, or through a node that has a seat.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use refquorum_replication::{Command, Selector, UpdateOutcome, UpdateRequest, Value};
+use refquorum_types::{GroupId, NodeId, RefName, RepositoryId};
+use serde::{Deserialize, Serialize};
+use smallvec::smallvec;
+
+use crate::rpc::{Rpc, RpcResult};
+use crate::{Cluster, Error, Result};
+
+/// Selects `name` without the registers in its directory. No register name contains a NUL.
+pub(crate) fn select_register(name: &RefName) -> Selector {
+    Selector::Prefix(format!("{name}/\0").into())
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ReadRegister {
+    pub repository: RepositoryId,
+    pub name: RefName,
+}
+
+impl Rpc for ReadRegister {
+    const PATH: &'static str = "/read-register";
+    type Response = Result<Option<Bytes>, String>;
+
+    async fn execute(self, cluster: &Arc<Cluster>, _caller: NodeId) -> RpcResult<Self::Response> {
+        cluster.shared.membership.get_voting_group(self.repository.group).ok_or("the node is not a voter")?;
+        let handle = cluster.open_replica(&self.repository).await?;
+        let result =
+            cluster.read_registers(&handle, smallvec![select_register(&self.name)], true, |_| {}).await;
+        let get_data = |registers: refquorum_replication::Registers| {
+            registers.get_value(self.name.as_str())?.get_data().cloned()
+        };
+        Ok(result.map(get_data).map_err(|error| error.to_string()))
+    }
+}
+
+/// A compare-and-swap. `None` means absent.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SwapRegister {
+    pub repository: RepositoryId,
+    pub name: RefName,
+    pub expected: Option<Bytes>,
+    pub new: Option<Bytes>,
+    /// Deletes every register in the directory of `name`.
+    pub removes_descendants: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum SwapOutcome {
+    Swapped,
+    Stale,
+    NotVoter,
+    Refused,
+    Unknown,
+}
+
+impl Rpc for SwapRegister {
+    const PATH: &'static str = "/swap-register";
+    const TIMEOUT: std::time::Duration = std::time::Duration::from_mins(5);
+    type Response = SwapOutcome;
+
+    async fn execute(self, cluster: &Arc<Cluster>, _caller: NodeId) -> RpcResult<SwapOutcome> {
+        if cluster.shared.membership.get_voting_group(self.repository.group).is_none() {
+            return Ok(SwapOutcome::NotVoter);
+        }
+        let handle = cluster.open_replica(&self.repository).await?;
+        let request = UpdateRequest {
+            is_exclusive: handle.get_registers().iterate_prefix(&format!("{}/", self.name)).next().is_some(),
+            commands: vec![Command {
+                name: self.name,
+                expected: self.expected.map(Value::Data),
+                new: self.new.map(Value::Data),
+            }],
+            removes_descendants: self.removes_descendants,
+            ..UpdateRequest::default()
+        };
+        Ok(match cluster.update_registers(&handle, request).await {
+            UpdateOutcome::Committed => SwapOutcome::Swapped,
+            UpdateOutcome::Rejected(_) => SwapOutcome::Stale,
+            UpdateOutcome::Refused => SwapOutcome::Refused,
+            UpdateOutcome::Unknown => SwapOutcome::Unknown,
+        })
+    }
+}
+
+const NO_REPLICA_MESSAGE: &str = "no voting replica is reachable";
+
+impl Cluster {
+    /// Returns this node if it votes in `group`, then the responsive replicas.
+    fn list_coordinators(&self, group: GroupId) -> impl Iterator<Item = NodeId> + use<> {
+        let own_id = self.shared.membership.get_voting_group(group).map(|_| self.shared.node_id);
+        own_id.into_iter().chain(self.list_responsive_replicas(group))
+    }
+
+    pub(crate) async fn read_register(self: &Arc<Self>, request: ReadRegister) -> Result<Option<Bytes>> {
+        for node in self.list_coordinators(request.repository.group) {
+            if let Ok(result) = self.call_node(node, request.clone()).await {
+                return result.map_err(Error::NoQuorum);
+            }
+        }
+        Err(Error::NoQuorum(NO_REPLICA_MESSAGE.into()))
+    }
+
+    /// Returns whether the register held the expected value.
+    pub(crate) async fn swap_register(self: &Arc<Self>, request: SwapRegister) -> Result<bool> {
+        for node in self.list_coordinators(request.repository.group) {
+            match self.call_node(node, request.clone()).await {
+                Ok(SwapOutcome::Swapped) => return Ok(true),
+                Ok(SwapOutcome::Stale) => return Ok(false),
+                Ok(SwapOutcome::NotVoter) => {}
+                Ok(SwapOutcome::Refused) => return Err(Error::from_refused_update()),
+                Ok(SwapOutcome::Unknown) => return Err(Error::from_unknown_update()),
+                Err(error) if error.may_have_been_sent() => {
+                    return Err(Error::OutcomeUnknown(error.to_string()));
+                }
+                Err(_) => {}
+            }
+        }
+        Err(Error::NoQuorum(NO_REPLICA_MESSAGE.into()))
+    }
+}

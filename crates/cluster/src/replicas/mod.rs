@@ -1,0 +1,12 @@
+//! The replicas that are in memory, and the host that connects each one to storage and transport.
+
+mod driver;
+mod host;
+mod records;
+mod table;
+mod timers;
+
+pub(crate) use driver::Envelope;
+pub(crate) use records::read_stored_value;
+pub(crate) use table::{ReplicaHandle, ReplicaTable};
+pub(crate) use timers::Timers;

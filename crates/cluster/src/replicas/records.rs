@@ -1,0 +1,106 @@
+//! The stored form of a replica: one state key per register, vote and cursor.
+
+use std::io;
+use std::time::{Duration, SystemTime};
+
+use refquorum_replication::{Record, StoredRegister, StoredState, Value};
+use refquorum_storage::{StateBatch, Storage};
+use refquorum_types::{RefName, RepositoryId};
+
+use crate::catalog::is_deletion_marker;
+use crate::history::put_history_entry;
+use crate::rpc::{decode_value, encode_value};
+
+/// Starts every key that a load reads. The second byte is one of the tags below.
+const STATE_PREFIX: u8 = b's';
+const REGISTER_TAG: u8 = b'r';
+const VOTE_TAG: u8 = b'v';
+const CURSOR_TAG: u8 = b'c';
+
+fn build_key(tag: u8, suffix: &[u8]) -> Vec<u8> {
+    [&[STATE_PREFIX, tag], suffix].concat()
+}
+
+pub(super) fn encode_records(records: &[Record], digest: Option<u128>, retention: Duration) -> StateBatch {
+    let mut batch = StateBatch::new();
+    for record in records {
+        let (key, value) = match record {
+            Record::Register { name, new, .. } => {
+                (build_key(REGISTER_TAG, name.as_str().as_bytes()), new.as_ref().map(encode_value))
+            }
+            Record::Vote { transaction, vote } => {
+                (build_key(VOTE_TAG, &encode_value(transaction)), vote.as_ref().map(encode_value))
+            }
+            Record::Cursor { seat, cursor } => {
+                (build_key(CURSOR_TAG, &[*seat as u8]), Some(encode_value(cursor)))
+            }
+        };
+        match value {
+            Some(value) => batch.put(&key, &value),
+            None => batch.delete(&key),
+        }
+        if let Record::Register { name, old, new } = record {
+            let now = SystemTime::now();
+            let [old_oid, new_oid] = [old, new].map(|stored| stored.as_ref()?.register.get_oid());
+            if old_oid != new_oid {
+                // A register that is dropped was deleted at an unknown later version.
+                let old_version = old.as_ref().map_or(0, |old| old.register.version);
+                let version = new.as_ref().map_or(old_version + 1, |new| new.register.version);
+                put_history_entry(&mut batch, name, version, old_oid, new_oid, now);
+                if old_oid.is_some() {
+                    batch.schedule_collection(now + retention);
+                }
+            } else if is_deletion_marker(name, new.as_ref().and_then(|new| new.register.value.as_ref())) {
+                batch.schedule_collection(now);
+            }
+        }
+    }
+    if let Some(digest) = digest {
+        batch.set_digest(digest);
+    }
+    batch
+}
+
+/// Reads the state of a replica, or returns `None` if it has `key_limit` keys or more.
+pub(super) fn load_state(
+    storage: &Storage,
+    repository: &RepositoryId,
+    key_limit: usize,
+) -> io::Result<Option<StoredState>> {
+    let entries = storage.scan_state(repository, &[STATE_PREFIX], None, key_limit)?;
+    if entries.len() == key_limit {
+        return Ok(None);
+    }
+    let mut state = StoredState::default();
+    for (key, value) in entries {
+        match key[1..] {
+            [REGISTER_TAG, ref name @ ..] => {
+                let name = str::from_utf8(name)
+                    .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+                state.registers.push((RefName::from_trusted(name), decode_value(&value)?));
+            }
+            [VOTE_TAG, ..] => state.votes.push(decode_value(&value)?),
+            [CURSOR_TAG, seat] if usize::from(seat) < state.cursors.len() => {
+                state.cursors[usize::from(seat)] = decode_value(&value)?;
+            }
+            _ => {
+                let message = format!("unknown state key \"{}\" in {repository:?}", key.escape_ascii());
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
+        }
+    }
+    Ok(Some(state))
+}
+
+/// Reads one register from the index, without loading its replica. The value may be outdated.
+pub(crate) fn read_stored_value(
+    storage: &Storage,
+    repository: &RepositoryId,
+    name: &RefName,
+) -> io::Result<Option<Value>> {
+    let Some(bytes) = storage.get_state(repository, &build_key(REGISTER_TAG, name.as_str().as_bytes()))?
+    else {
+        return Ok(None);
+    };
+    Ok(decode_value::<StoredRegister>(&bytes)?.register.value)
+}

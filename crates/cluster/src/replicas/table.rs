@@ -1,0 +1,200 @@
+//! Loads a replica on first use, and unloads it when it is idle.
+
+use std::any::Any;
+use std::hash::BuildHasher;
+use std::io;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use refquorum_git::CacheKey;
+use refquorum_replication::{Registers, Replica};
+use refquorum_storage::ObjectStore;
+use refquorum_types::{RefName, RepositoryId};
+
+use super::host::NodeHost;
+use super::records::load_state;
+use crate::Cluster;
+use crate::admission::Admission;
+use crate::transfer::Transfers;
+
+const SHARD_COUNT: usize = 64;
+/// A replica with fewer state keys loads on the calling thread.
+const MAX_INLINE_KEY_COUNT: usize = 256;
+const EVICTION_INTERVAL: Duration = Duration::from_millis(500);
+/// Eviction passes without a use after which a replica is unloaded.
+const MAX_IDLE_PASSES: u32 = 120;
+/// With more replicas in memory than this, two idle passes are enough for a small replica.
+const MAX_RESIDENT_COUNT: usize = 8192;
+
+/// One repository in memory. A handle from [`Cluster::open_replica`] is loaded, and is not evicted.
+pub(crate) struct ReplicaHandle {
+    pub id: RepositoryId,
+    pub objects: Arc<ObjectStore>,
+    pub cache_key: CacheKey,
+    pub admission: Admission,
+    pub transfers: Transfers,
+    /// Known once a client has opened the repository on this node.
+    pub default_branch: OnceLock<RefName>,
+    pub caller_cache: OnceLock<Box<dyn Any + Send + Sync>>,
+    replica: OnceLock<Mutex<Replica<NodeHost>>>,
+    load_lock: tokio::sync::Mutex<()>,
+    idle_passes: AtomicU32,
+}
+
+impl ReplicaHandle {
+    /// Locks the replica to inspect it. Calls that have effects go through [`Cluster::drive_replica`].
+    pub fn lock_replica(&self) -> MutexGuard<'_, Replica<NodeHost>> {
+        self.replica.get().expect("only loaded replicas are handed out").lock()
+    }
+
+    /// Returns the local registers, which may be outdated.
+    pub fn get_registers(&self) -> Registers {
+        self.lock_replica().get_registers().clone()
+    }
+
+    fn is_loaded(&self) -> bool {
+        self.replica.get().is_some()
+    }
+}
+
+type Shard = RwLock<HashMap<RepositoryId, Arc<ReplicaHandle>>>;
+
+pub(crate) struct ReplicaTable {
+    shards: [Shard; SHARD_COUNT],
+    hasher: RandomState,
+}
+
+impl Default for ReplicaTable {
+    fn default() -> Self {
+        Self { shards: std::array::from_fn(|_| Shard::default()), hasher: RandomState::default() }
+    }
+}
+
+impl ReplicaTable {
+    fn get_shard(&self, repository: &RepositoryId) -> &Shard {
+        &self.shards[self.hasher.hash_one(repository) as usize % SHARD_COUNT]
+    }
+
+    /// Returns the replica if it is in memory. This does not count as a use.
+    pub fn find_replica(&self, repository: &RepositoryId) -> Option<Arc<ReplicaHandle>> {
+        self.get_shard(repository).read().get(repository).filter(|handle| handle.is_loaded()).cloned()
+    }
+
+    pub fn count_replicas(&self) -> usize {
+        self.shards.iter().map(|shard| shard.read().len()).sum()
+    }
+}
+
+impl Cluster {
+    fn get_or_insert_handle(&self, repository: &RepositoryId) -> Arc<ReplicaHandle> {
+        let shard = self.replicas.get_shard(repository);
+        let existing = shard.read().get(repository).cloned();
+        let handle = existing.unwrap_or_else(|| {
+            let create_handle = || ReplicaHandle {
+                id: repository.clone(),
+                objects: self.shared.storage.open_objects(repository),
+                cache_key: CacheKey::from_repository(repository),
+                admission: Admission::default(),
+                transfers: Transfers::default(),
+                default_branch: OnceLock::new(),
+                caller_cache: OnceLock::new(),
+                replica: OnceLock::new(),
+                load_lock: tokio::sync::Mutex::new(()),
+                idle_passes: AtomicU32::new(0),
+            };
+            shard.write().entry(repository.clone()).or_insert_with(|| Arc::new(create_handle())).clone()
+        });
+        if handle.idle_passes.load(Ordering::Relaxed) != 0 {
+            handle.idle_passes.store(0, Ordering::Relaxed);
+        }
+        handle
+    }
+
+    /// Returns whether the replica is loaded afterwards. Of two concurrent loads, the first is kept.
+    fn load_replica(&self, handle: &ReplicaHandle, key_limit: usize) -> io::Result<bool> {
+        let Some(state) = load_state(&self.shared.storage, &handle.id, key_limit)? else { return Ok(false) };
+        let host = NodeHost::new(self.shared.clone(), handle.id.clone(), handle.objects.clone());
+        handle.replica.get_or_init(|| Mutex::new(Replica::new(host, self.settings.clone(), state)));
+        Ok(true)
+    }
+
+    /// Returns the replica, unless it is too large to load without blocking.
+    pub(crate) fn try_open_replica(
+        &self,
+        repository: &RepositoryId,
+    ) -> io::Result<Option<Arc<ReplicaHandle>>> {
+        let handle = self.get_or_insert_handle(repository);
+        let is_loaded = handle.is_loaded()
+            || (handle.load_lock.try_lock().is_ok() && self.load_replica(&handle, MAX_INLINE_KEY_COUNT)?);
+        Ok(is_loaded.then_some(handle))
+    }
+
+    pub(crate) async fn open_replica(
+        self: &Arc<Self>,
+        repository: &RepositoryId,
+    ) -> io::Result<Arc<ReplicaHandle>> {
+        if let Some(handle) = self.try_open_replica(repository)? {
+            return Ok(handle);
+        }
+        let handle = self.get_or_insert_handle(repository);
+        let load_guard = handle.load_lock.lock().await;
+        if !handle.is_loaded() {
+            let (cluster, handle) = (self.clone(), handle.clone());
+            self.run_blocking(move || cluster.load_replica(&handle, usize::MAX)).await?;
+        }
+        drop(load_guard);
+        Ok(handle)
+    }
+
+    pub(crate) async fn run_eviction(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(EVICTION_INTERVAL).await;
+            let replica_count = self.replicas.count_replicas();
+            if replica_count > 0 {
+                let cluster = self.clone();
+                let evict = move || cluster.evict_idle_replicas(replica_count > MAX_RESIDENT_COUNT);
+                tokio::task::spawn_blocking(evict).await.ok();
+            }
+        }
+    }
+
+    fn evict_idle_replicas(&self, is_crowded: bool) {
+        for shard in &self.replicas.shards {
+            let mut handles = shard.write();
+            let evicted = handles.extract_if(|_, handle| {
+                let idle_passes = handle.idle_passes.fetch_add(1, Ordering::Relaxed);
+                // The shard lock prevents new references, so a count of 1 proves that nobody uses the handle.
+                idle_passes >= 2
+                    && Arc::strong_count(handle) == 1
+                    && self.unload_replica(handle, idle_passes, is_crowded)
+            });
+            let evicted: Vec<_> = evicted.collect();
+            let capacity = 2 * handles.len();
+            handles.shrink_to(capacity);
+            drop(handles);
+            drop(evicted);
+        }
+    }
+
+    /// Returns whether the replica was unloaded. The next load reads the index, so that must be current.
+    fn unload_replica(&self, handle: &ReplicaHandle, idle_passes: u32, is_crowded: bool) -> bool {
+        if !handle.is_loaded() {
+            return true;
+        }
+        let mut replica = handle.lock_replica();
+        let is_small = replica.get_registers().count_registers() < MAX_INLINE_KEY_COUNT;
+        if (idle_passes < MAX_IDLE_PASSES && !(is_crowded && is_small))
+            || replica.has_requests()
+            || replica.get_last_position() > self.shared.storage.get_indexed_position()
+        {
+            return false;
+        }
+        replica.unload();
+        self.timers.move_deadline(&handle.id, replica.get_host_mut().timer_deadline, None);
+        true
+    }
+}

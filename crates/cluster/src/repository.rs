@@ -1,0 +1,178 @@
+//! Reads of one repository.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::time::Duration;
+
+use refquorum_git::ObjectReader;
+use refquorum_replication::{Priority, ReadError, Registers, Selector, Value};
+use refquorum_storage::Pin;
+use refquorum_types::{ObjectFormat, ObjectId, RefName, RefTarget, RepositoryId, RepositoryName};
+use smallvec::SmallVec;
+
+use crate::catalog::{CatalogEntry, ROOT_NAME};
+use crate::register::select_register;
+use crate::replicas::ReplicaHandle;
+use crate::{Cluster, Error, RefSnapshot, Result};
+
+/// A push advertisement prepares ballots for at most this many scopes.
+const MAX_PREPARED_SCOPE_COUNT: usize = 2;
+/// A scope with more registers is probably shared by many writers, whose ballots a Prepare would void.
+const MAX_PREPARED_REGISTER_COUNT: usize = 64;
+
+/// The local replica of a repository, opened for one request. Cloning it is cheap.
+#[derive(Clone)]
+pub struct Repository {
+    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) handle: Arc<ReplicaHandle>,
+    pub(crate) entry: Arc<CatalogEntry>,
+    pub(crate) hop_count: u8,
+}
+
+impl Repository {
+    pub fn get_name(&self) -> &RepositoryName {
+        &self.entry.name
+    }
+
+    pub fn get_id(&self) -> &RepositoryId {
+        &self.entry.repository
+    }
+
+    pub fn get_default_branch(&self) -> &RefName {
+        &self.entry.default_branch
+    }
+
+    pub fn get_object_format(&self) -> ObjectFormat {
+        self.entry.repository.get_object_format()
+    }
+
+    /// Returns a reader of the local objects. Pin what it reads, with [`Self::pin_objects`].
+    pub fn get_reader(&self) -> ObjectReader<'_> {
+        self.cluster.build_reader(&self.handle)
+    }
+
+    /// Returns the caller's cache for this repository, which is dropped when the repository is idle.
+    /// Every call must use the same `T`.
+    pub fn get_cache<T: Any + Default + Send + Sync>(&self) -> &T {
+        let cache = self.handle.caller_cache.get_or_init(|| Box::new(T::default()));
+        cache.downcast_ref().expect("every call of get_cache uses the same type")
+    }
+
+    /// Keeps those of `oids` that are present, and all that they reach, until the pin is dropped.
+    /// An object may be reported as unknown only if it is still absent after [`Self::read_all_refs`].
+    pub async fn pin_objects(&self, oids: Vec<ObjectId>) -> Result<Pin> {
+        Ok(self.cluster.pin_objects(&self.handle, oids).await?)
+    }
+
+    /// Returns the local refs without a barrier. They may be outdated, so they serve only as a hint.
+    pub fn get_local_refs(&self) -> RefSnapshot {
+        RefSnapshot(self.handle.get_registers())
+    }
+
+    /// Fails with [`Error::Elsewhere`] if another replica would serve a write sooner. Call it before
+    /// reading a request body, because [`Self::update_refs`] never asks for a request to be proxied.
+    pub fn check_current(&self) -> Result<()> {
+        if self.hop_count == 0 && self.handle.lock_replica().is_lagging() {
+            let nodes = self.cluster.list_responsive_replicas(self.handle.id.group);
+            if !nodes.is_empty() {
+                return Err(Error::Elsewhere(nodes));
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn has_valid_root(&self) -> bool {
+        self.check_root(self.handle.lock_replica().get_registers()).is_ok()
+    }
+
+    pub(crate) fn check_root(&self, registers: &Registers) -> Result<()> {
+        let root = registers.get_value(ROOT_NAME.as_str()).and_then(Value::get_data);
+        if self.entry.is_valid(root) { Ok(()) } else { Err(Error::Moved) }
+    }
+
+    /// Returns a snapshot in which the selected refs are at least as new as every update that was
+    /// acknowledged before the call. With no selector, it only proves that the repository exists.
+    pub async fn read_refs(&self, selectors: impl IntoIterator<Item = Selector>) -> Result<RefSnapshot> {
+        self.run_read(selectors.into_iter().collect(), &[], self.hop_count > 0).await
+    }
+
+    pub async fn read_all_refs(&self) -> Result<RefSnapshot> {
+        self.read_refs([Selector::Prefix("".into())]).await
+    }
+
+    /// Like [`Self::read_refs`], and meanwhile prepares a ballot for each of `scopes`, so that the push that
+    /// follows needs one round trip. A scope is a ref name or a directory, such as `refs/heads/agents/42`.
+    pub async fn read_refs_for_push(
+        &self,
+        selectors: impl IntoIterator<Item = Selector>,
+        scopes: &[RefName],
+    ) -> Result<RefSnapshot> {
+        let scopes = if scopes.len() <= MAX_PREPARED_SCOPE_COUNT { scopes } else { &[] };
+        self.run_read(selectors.into_iter().collect(), scopes, self.hop_count > 0).await
+    }
+
+    pub(crate) async fn run_read(
+        &self,
+        mut selectors: SmallVec<[Selector; 2]>,
+        scopes: &[RefName],
+        waits_while_lagging: bool,
+    ) -> Result<RefSnapshot> {
+        // Each remaining selector covers the root register.
+        selectors.retain(|selector| match selector {
+            Selector::Name(name) => ROOT_NAME.covers(name.as_str()),
+            Selector::Prefix(prefix) => prefix.starts_with("refs/") || "refs".starts_with(&**prefix),
+        });
+        if selectors.is_empty() {
+            selectors.push(select_register(&ROOT_NAME));
+        }
+        let read = self.cluster.read_registers(&self.handle, selectors, waits_while_lagging, |replica| {
+            for scope in scopes {
+                if self.is_private_scope(scope, replica.get_registers()) {
+                    let is_starved = self.handle.admission.take_reservation(scope, 1);
+                    replica.hold_ballot(
+                        scope.clone(),
+                        if is_starved { Priority::Reserved } else { Priority::Speculative },
+                    );
+                }
+            }
+        });
+        match read.await {
+            Ok(registers) => self.check_root(&registers).map(|()| RefSnapshot(registers)),
+            Err(ReadError::Lagging | ReadError::NotVoter) if !waits_while_lagging => {
+                Err(self.cluster.build_elsewhere_error(self.handle.id.group))
+            }
+            Err(error) => Err(Error::NoQuorum(error.to_string())),
+        }
+    }
+
+    fn is_private_scope(&self, scope: &RefName, registers: &Registers) -> bool {
+        let default_branch = self.get_default_branch();
+        scope == default_branch
+            || (!scope.covers(default_branch.as_str())
+                && registers.iterate_prefix(&format!("{scope}/")).nth(MAX_PREPARED_REGISTER_COUNT).is_none())
+    }
+
+    /// Waits until the ref differs from `known_oid` or `timeout` has passed, and returns its current value.
+    pub async fn wait_for_change(
+        &self,
+        name: &RefName,
+        known_oid: Option<ObjectId>,
+        timeout: Duration,
+    ) -> Result<Option<RefTarget>> {
+        let deadline = tokio::time::Instant::now() + timeout;
+        loop {
+            let signal = self.handle.lock_replica().get_host_mut().watch_register(name);
+            let change = signal.notified();
+            let target = self.read_refs([Selector::Name(name.clone())]).await?.get_ref(name.as_str());
+            if target.map(|target| target.oid) != known_oid || tokio::time::Instant::now() >= deadline {
+                return Ok(target);
+            }
+            // The signal is spent if the register changed before `change` was created.
+            if Arc::ptr_eq(&signal, &self.handle.lock_replica().get_host_mut().watch_register(name))
+                && self.get_local_refs().get_ref(name.as_str()) == target
+            {
+                tokio::time::timeout_at(deadline, change).await.ok();
+            }
+        }
+    }
+}

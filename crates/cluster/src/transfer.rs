@@ -1,0 +1,240 @@
+//! Moves objects between replicas: small packs on the Accept, everything else as a fetch.
+
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use refquorum_git::{IndexedPack, Limits, ObjectReader, PackData, PackOptions, index_pack, write_pack};
+use refquorum_storage::{InsertError, Pin};
+use refquorum_transport::Body;
+use refquorum_transport::body::{BodyReader, create_channel_body};
+use refquorum_types::{NodeId, ObjectId, QUORUM_SIZE, RepositoryId};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::replicas::ReplicaHandle;
+use crate::rpc::{Rpc, RpcResult, encode_value, read_value};
+use crate::{Cluster, Error, MAX_INLINE_PACK_SIZE, Result};
+
+pub(crate) const PACK_PATH: &str = "/pack";
+/// Number of other branches that a fetch offers as common history.
+const SAMPLED_BRANCH_COUNT: usize = 16;
+
+/// Returns the attachment of an Accept: the manifest, then the pack.
+pub(crate) fn encode_attachment(pack: &IndexedPack) -> Option<Bytes> {
+    let PackData::Memory(data) = &pack.data else { return None };
+    (data.len() <= 2 * MAX_INLINE_PACK_SIZE)
+        .then(|| [&encode_value(&pack.manifest)[..], data].concat().into())
+}
+
+/// Stores a pack that its coordinator has validated. After a failure, the replica fetches the objects.
+pub(crate) fn store_attachment(handle: &ReplicaHandle, attachment: Bytes) -> Option<Pin> {
+    let result = postcard::take_from_bytes(&attachment)
+        .map_err(|error| InsertError::InvalidManifest(error.to_string()))
+        .map(|(manifest, data)| IndexedPack { manifest, data: PackData::Memory(attachment.slice_ref(data)) })
+        .and_then(|pack| handle.objects.insert_pack(pack));
+    if let Err(error @ (InsertError::InvalidManifest(_) | InsertError::Io(_))) = &result {
+        tracing::warn!(repository = ?handle.id, %error, "cannot store a replicated pack");
+    }
+    result.ok()
+}
+
+/// The objects that a replica is fetching. The channel of each closes when its fetch ends.
+#[derive(Default)]
+pub(crate) struct Transfers(Mutex<HashMap<ObjectId, watch::Receiver<()>>>);
+
+/// Asks for a pack of those of `wants` that the receiver has.
+#[derive(Clone, Serialize, Deserialize)]
+struct PackRequest {
+    repository: RepositoryId,
+    wants: Vec<ObjectId>,
+    haves: Vec<ObjectId>,
+}
+
+/// Asks the receiver to fetch from the caller. The response tells whether it has all `wants` afterwards.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PullObjects(PackRequest);
+
+impl Rpc for PullObjects {
+    const PATH: &'static str = "/pull-objects";
+    const TIMEOUT: Duration = Duration::from_hours(2);
+    type Response = bool;
+
+    async fn execute(self, cluster: &Arc<Cluster>, caller: NodeId) -> RpcResult<bool> {
+        let PackRequest { repository, wants, haves } = self.0;
+        cluster.shared.membership.get_voting_group(repository.group).ok_or("the node is not a voter")?;
+        let (cluster, handle) = (cluster.clone(), cluster.open_replica(&repository).await?);
+        // The task continues when the caller has enough copies and disconnects.
+        let pin =
+            tokio::spawn(async move { cluster.fetch_objects(&handle, caller, wants, haves).await }).await?;
+        Ok(pin.is_some_and(|pin| pin.is_complete()))
+    }
+}
+
+impl Cluster {
+    pub(crate) fn build_reader<'a>(&'a self, handle: &'a ReplicaHandle) -> ObjectReader<'a> {
+        ObjectReader::new(&*handle.objects, &self.object_cache, handle.cache_key)
+    }
+
+    /// Copies the objects of a large push to a majority before its transaction starts, so that the
+    /// transaction is undecided, and blocks readers, for a round trip only.
+    pub(crate) async fn replicate_objects(
+        self: &Arc<Self>,
+        handle: &ReplicaHandle,
+        wants: Vec<ObjectId>,
+        haves: Vec<ObjectId>,
+    ) -> Result<()> {
+        let request = PackRequest { repository: handle.id.clone(), wants, haves };
+        let peers = self.list_responsive_replicas(handle.id.group).into_iter();
+        let mut pulls: FuturesUnordered<_> =
+            peers.map(|peer| self.call_node(peer, PullObjects(request.clone()))).collect();
+        let (started_at, mut copy_count) = (Instant::now(), 1);
+        while copy_count < QUORUM_SIZE {
+            let Some(result) = pulls.next().await else {
+                return Err(Error::NoQuorum(format!(
+                    "{copy_count} of the required {QUORUM_SIZE} replicas stored the pack"
+                )));
+            };
+            copy_count += usize::from(matches!(result, Ok(true)));
+        }
+        // A replica that is still fetching at the commit has to delay or proxy its reads of the ref.
+        tokio::time::timeout(started_at.elapsed() / 2, pulls.count()).await.ok();
+        Ok(())
+    }
+
+    /// Fetches from `source` those of `wants` that are absent, and pins those that are present afterwards.
+    /// `haves` are likely ancestors.
+    pub(crate) async fn fetch_objects(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+        source: NodeId,
+        wants: Vec<ObjectId>,
+        haves: Vec<ObjectId>,
+    ) -> Option<Pin> {
+        let fetch = async {
+            let initial_pin = self.pin_objects(handle, wants.clone()).await?;
+            let (own_fetch, receiver) = watch::channel(());
+            let (mut own_wants, mut other_fetches) = (Vec::new(), Vec::new());
+            for oid in initial_pin.get_missing() {
+                let mut transfers = handle.transfers.0.lock();
+                match transfers.get(oid).filter(|other| other.has_changed().is_ok()) {
+                    Some(other) => other_fetches.push(other.clone()),
+                    None => {
+                        transfers.insert(*oid, receiver.clone());
+                        own_wants.push(*oid);
+                    }
+                }
+            }
+            let result = if own_wants.is_empty() {
+                Ok(None)
+            } else {
+                self.fetch_pack(handle, source, own_wants, haves).await.map(Some)
+            };
+            drop(own_fetch);
+            handle.transfers.0.lock().retain(|_, fetch| fetch.has_changed().is_ok());
+            let _pack_pin = result?;
+            for mut other in other_fetches {
+                other.changed().await.ok();
+            }
+            RpcResult::Ok(self.pin_objects(handle, wants).await?)
+        };
+        let report_error = |error: &_| {
+            self.counters.failed_fetches.inc();
+            tracing::warn!(repository = ?handle.id, %source, %error, "cannot fetch objects");
+        };
+        fetch.await.inspect_err(report_error).ok()
+    }
+
+    /// Pins those of `oids` that are present, on a blocking thread if they are many.
+    pub(crate) async fn pin_objects(&self, handle: &ReplicaHandle, oids: Vec<ObjectId>) -> io::Result<Pin> {
+        if oids.len() <= 64 {
+            return handle.objects.pin(&oids);
+        }
+        let objects = handle.objects.clone();
+        self.run_blocking(move || objects.pin(&oids)).await
+    }
+
+    async fn fetch_pack(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+        source: NodeId,
+        wants: Vec<ObjectId>,
+        mut haves: Vec<ObjectId>,
+    ) -> RpcResult<Pin> {
+        haves.extend(list_common_tips(handle));
+        let haves_pin = self.pin_objects(handle, haves.clone()).await?;
+        let absent_haves: foldhash::HashSet<_> = haves_pin.get_missing().iter().collect();
+        haves.retain(|oid| !absent_haves.contains(oid));
+        let body = self
+            .post_value(source, PACK_PATH, &PackRequest { repository: handle.id.clone(), wants, haves })
+            .await?;
+        let (cluster, handle) = (self.clone(), handle.clone());
+        let store_pack = move || {
+            let data = cluster.receive_pack(BodyReader::new(body))?;
+            // The limits of a push do not apply: the pack may hold many pushes.
+            let limits = Limits {
+                max_pack_size: u64::MAX,
+                max_object_count: u64::MAX,
+                max_blob_size: u64::MAX,
+                ..cluster.pack_limits.clone()
+            };
+            Ok(handle.objects.insert_pack(index_pack(data, &cluster.build_reader(&handle), &limits)?)?)
+        };
+        self.run_blocking(store_pack).await
+    }
+
+    fn receive_pack(&self, mut reader: impl Read) -> io::Result<PackData> {
+        let mut head = Vec::new();
+        let head_size = reader.by_ref().take(MAX_INLINE_PACK_SIZE as u64 + 1).read_to_end(&mut head)?;
+        self.counters.fetched_packs.inc();
+        self.counters.fetched_bytes.inc_by(head_size as u64);
+        if head_size <= MAX_INLINE_PACK_SIZE {
+            return Ok(PackData::Memory(head.into()));
+        }
+        let mut file = self.create_spool_file()?;
+        file.write_all(&head)?;
+        self.counters
+            .fetched_bytes
+            .inc_by(io::copy(&mut io::BufReader::with_capacity(1 << 18, reader), &mut file)?);
+        Ok(PackData::File(file))
+    }
+
+    pub(crate) async fn serve_pack(self: &Arc<Self>, body: Body) -> RpcResult<Body> {
+        let PackRequest { repository, mut wants, haves } = read_value(body).await?;
+        let (cluster, handle) = (self.clone(), self.open_replica(&repository).await?);
+        let (mut writer, body) = create_channel_body();
+        let write_response = move || -> RpcResult<()> {
+            let pin = handle.objects.pin(&[&wants[..], &haves].concat())?;
+            let absent: foldhash::HashSet<_> = pin.get_missing().iter().collect();
+            wants.retain(|oid| !absent.contains(oid));
+            let haves: Vec<ObjectId> = haves.into_iter().filter(|oid| !absent.contains(oid)).collect();
+            write_pack(&cluster.build_reader(&handle), &wants, &haves, &PackOptions::PEER, &mut writer)?;
+            Ok(writer.finish()?)
+        };
+        drop(self.run_blocking(move || {
+            if let Err(error) = write_response() {
+                tracing::warn!(?repository, %error, "cannot send objects to a peer");
+            }
+        }));
+        Ok(body)
+    }
+}
+
+/// Returns the local tips from which a new branch most likely starts.
+fn list_common_tips(handle: &ReplicaHandle) -> Vec<ObjectId> {
+    let registers = handle.get_registers();
+    let usual_names = ["refs/heads/main", "refs/heads/master"].into_iter();
+    let names = usual_names.chain(handle.default_branch.get().map(|name| name.as_str()));
+    let sample =
+        registers.iterate_prefix("refs/heads/").map(|(_, register)| register).take(SAMPLED_BRANCH_COUNT);
+    names
+        .filter_map(|name| registers.get_register(name))
+        .chain(sample)
+        .filter_map(|register| register.get_oid())
+        .collect()
+}
