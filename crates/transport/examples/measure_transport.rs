@@ -48,14 +48,18 @@ impl PeerHandler for ReplyHandler {
     }
 }
 
-/// Starts nodes with a runtime each, and connects the first to all others.
-fn start_nodes(node_count: usize) -> (Vec<Runtime>, Arc<ReplyHandler>, Vec<NodeId>) {
+/// Connects the first node to all others. The nodes beyond `runtime_count` share the last runtime.
+fn start_nodes(node_count: usize, runtime_count: usize) -> (Vec<Runtime>, Arc<ReplyHandler>, Vec<NodeId>) {
     let authority = Authority::new("ca");
     let (mut runtimes, mut handlers, mut peers) = (Vec::new(), Vec::<Arc<ReplyHandler>>::new(), Vec::new());
     for index in 0..node_count {
         let name = format!("node-{index}");
-        let runtime =
-            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+        if index < runtime_count {
+            runtimes.push(
+                tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap(),
+            );
+        }
+        let runtime = runtimes.last().unwrap();
         let credentials = authority.issue_credentials(&name, &[&authority]);
         let options = TransportOptions::new(&name, ([127, 0, 0, 1], 0).into(), credentials);
         let transport = runtime.block_on(Transport::bind(options)).unwrap();
@@ -66,7 +70,6 @@ fn start_nodes(node_count: usize) -> (Vec<Runtime>, Arc<ReplyHandler>, Vec<NodeI
             Arc::new(ReplyHandler { transport, start_time: Instant::now(), round_trips, reply_count });
         handler.transport.start(handler.clone());
         handlers.push(handler);
-        runtimes.push(runtime);
     }
     let nodes: Vec<_> = peers[1..].iter().map(|peer| NodeId::from_name(&peer.name)).collect();
     handlers[0].transport.set_peers(peers);
@@ -126,7 +129,7 @@ fn measure_round_trips(
 }
 
 fn main() {
-    let (runtimes, handler, nodes) = start_nodes(5);
+    let (runtimes, handler, nodes) = start_nodes(5, 5);
     println!(
         "| attachment | burst | method | frames/s | MB/s | p50 | p99 | caller time per frame | CPU per round trip |"
     );
@@ -138,7 +141,7 @@ fn main() {
     }
     drop(runtimes);
 
-    let _nodes = start_nodes(101);
+    let _nodes = start_nodes(101, 2);
     let start_cpu_time = get_process_cpu_time();
     std::thread::sleep(RUN_DURATION);
     // The hub has 100 peers, and the other nodes together do the same work as the hub.
