@@ -1,4 +1,6 @@
 //! Measures the frame path over loopback: `cargo run --release -p refquorum-transport --example measure_transport`.
+//!
+//! The last measurement needs about 14,000 file descriptors.
 
 #[path = "../tests/transport/credentials.rs"]
 mod credentials;
@@ -48,31 +50,27 @@ impl PeerHandler for ReplyHandler {
     }
 }
 
-/// Connects the first node to all others. The nodes beyond `runtime_count` share the last runtime.
-fn start_nodes(node_count: usize, runtime_count: usize) -> (Vec<Runtime>, Arc<ReplyHandler>, Vec<NodeId>) {
+/// Starts fully connected nodes with a runtime each. Returns the handler and the peers of the first.
+fn start_nodes(node_count: usize) -> (Vec<Runtime>, Arc<ReplyHandler>, Vec<NodeId>) {
     let authority = Authority::new("ca");
     let (mut runtimes, mut handlers, mut peers) = (Vec::new(), Vec::<Arc<ReplyHandler>>::new(), Vec::new());
     for index in 0..node_count {
         let name = format!("node-{index}");
-        if index < runtime_count {
-            runtimes.push(
-                tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap(),
-            );
-        }
-        let runtime = runtimes.last().unwrap();
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         let credentials = authority.issue_credentials(&name, &[&authority]);
         let options = TransportOptions::new(&name, ([127, 0, 0, 1], 0).into(), credentials);
         let transport = runtime.block_on(Transport::bind(options)).unwrap();
         peers.push(Peer { name, address: transport.get_local_address().to_string() });
-        transport.set_peers(peers[..1].to_vec());
         let (round_trips, reply_count) = Default::default();
         let handler =
             Arc::new(ReplyHandler { transport, start_time: Instant::now(), round_trips, reply_count });
         handler.transport.start(handler.clone());
         handlers.push(handler);
+        runtimes.push(runtime);
     }
     let nodes: Vec<_> = peers[1..].iter().map(|peer| NodeId::from_name(&peer.name)).collect();
-    handlers[0].transport.set_peers(peers);
+    handlers.iter().for_each(|handler| handler.transport.set_peers(peers.clone()));
     while !nodes.iter().all(|&node| handlers[0].transport.get_round_trip(node).is_some()) {
         std::thread::sleep(Duration::from_millis(10));
     }
@@ -129,7 +127,7 @@ fn measure_round_trips(
 }
 
 fn main() {
-    let (runtimes, handler, nodes) = start_nodes(5, 5);
+    let (runtimes, handler, nodes) = start_nodes(5);
     println!(
         "| attachment | burst | method | frames/s | MB/s | p50 | p99 | caller time per frame | CPU per round trip |"
     );
@@ -141,12 +139,12 @@ fn main() {
     }
     drop(runtimes);
 
-    let _nodes = start_nodes(101, 2);
+    let _nodes = start_nodes(80);
+    std::thread::sleep(RUN_DURATION);
     let start_cpu_time = get_process_cpu_time();
     std::thread::sleep(RUN_DURATION);
-    // The hub has 100 peers, and the other nodes together do the same work as the hub.
     println!(
-        "heartbeat CPU time of a node with 100 peers: {:.0?} per second",
-        (get_process_cpu_time() - start_cpu_time) / 2
+        "heartbeat CPU time of each of 80 nodes: {:.0?} per second",
+        (get_process_cpu_time() - start_cpu_time) / 80
     );
 }

@@ -92,8 +92,10 @@ struct LinkTask<'a> {
     handler: &'a dyn PeerHandler,
     session: Option<Session>,
     estimator: RoundTripEstimator,
-    /// Ticks since the last echo or handshake.
+    /// Ticks that were not skipped since the last echo or handshake.
     missed_tick_count: u32,
+    /// Ticks since the last one that was due to send a heartbeat.
+    skipped_tick_count: u32,
     reconnect_delay: Duration,
 }
 
@@ -109,6 +111,7 @@ pub(crate) async fn run_link(shared: Arc<Shared>, link: Arc<Link>, handler: Arc<
         session: None,
         estimator: RoundTripEstimator::default(),
         missed_tick_count: 0,
+        skipped_tick_count: 0,
         reconnect_delay: Duration::ZERO,
     };
     let mut ticker = interval_at(shared.start_time, shared.heartbeat_interval);
@@ -202,6 +205,14 @@ impl LinkTask<'_> {
     }
 
     fn handle_tick(&mut self) {
+        self.link.pool.remove_expired();
+        self.skipped_tick_count += 1;
+        let is_due =
+            self.shared.heartbeat_interval * self.skipped_tick_count >= self.shared.get_heartbeat_period();
+        if !is_due && self.missed_tick_count == 0 && self.link.get_round_trip().is_some() {
+            return;
+        }
+        self.skipped_tick_count = 0;
         self.missed_tick_count = self.missed_tick_count.saturating_add(1);
         let round_trip = self.link.get_round_trip().unwrap_or_default();
         if self.get_silence() > self.shared.heartbeat_interval * MAX_MISSED_INTERVALS + round_trip {
@@ -216,7 +227,6 @@ impl LinkTask<'_> {
         {
             self.send_heartbeat();
         }
-        self.link.pool.remove_expired();
     }
 
     fn send_heartbeat(&self) {

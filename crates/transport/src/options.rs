@@ -25,6 +25,8 @@ pub struct TransportOptions {
     pub node_name: String,
     pub listen_address: SocketAddr,
     pub credentials: Credentials,
+    /// A responsive peer gets one heartbeat per interval with up to 25 peers, one per two intervals with up to 50,
+    /// and so on, but about four or more per `silence_timeout`. An unanswered one is repeated at each interval.
     pub heartbeat_interval: Duration,
     /// After this long without a heartbeat echo from a peer, frames for it are dropped and its requests fail.
     pub silence_timeout: Duration,

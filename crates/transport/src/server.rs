@@ -197,7 +197,7 @@ impl FrameReader<'_> {
             result?;
 
             // An echo without a timestamp keeps the connection alive while a heartbeat is behind a long frame.
-            if self.timestamp.is_some() || last_echo_time.elapsed() > shared.heartbeat_interval * 3 / 2 {
+            if self.timestamp.is_some() || last_echo_time.elapsed() > shared.get_heartbeat_period() * 3 / 2 {
                 let can_reply = link.is_some_and(|link| link.outbox.is_connected());
                 self.stream.write_all(&Echo { timestamp: self.timestamp.take(), can_reply }.encode()).await?;
                 self.stream.flush().await?;

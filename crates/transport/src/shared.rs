@@ -17,6 +17,9 @@ use crate::link::Link;
 use crate::statistics::Counters;
 use crate::tls::TlsContext;
 
+/// Each further multiple of this many peers adds one interval between the heartbeats to a responsive peer.
+const PEERS_PER_INTERVAL: usize = 25;
+
 pub(crate) struct Shared {
     pub node: NodeId,
     pub heartbeat_interval: Duration,
@@ -34,6 +37,12 @@ pub(crate) struct Shared {
 impl Shared {
     pub fn get_link(&self, node: NodeId) -> Option<Arc<Link>> {
         self.links.read().get(&node).cloned()
+    }
+
+    /// Returns the time from an answered heartbeat to the next one. It bounds the heartbeat rate of a large cluster.
+    pub fn get_heartbeat_period(&self) -> Duration {
+        let interval_count = self.links.read().len().div_ceil(PEERS_PER_INTERVAL).max(1);
+        (self.heartbeat_interval * interval_count as u32).min(self.silence_timeout / 4)
     }
 }
 

@@ -149,7 +149,9 @@ impl Transport {
         self.push_frame(to, frame, |link| link.outbox.wake_writer())
     }
 
-    /// Like `send`, but wakes no task: the caller calls `flush` after it has released its locks. This is faster.
+    /// Like `send`, but wakes no task: the caller calls `flush` after it has released its locks.
+    ///
+    /// This has the lower latency, and the caller pays for the write. `journal/transport.md` compares the two.
     pub fn enqueue(&self, to: NodeId, frame: Frame) -> bool {
         self.push_frame(to, frame, |link| self.shared.pending_links.add_link(link))
     }

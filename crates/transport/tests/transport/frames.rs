@@ -5,11 +5,11 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
-use refquorum_transport::{Frame, MAX_FRAME_LENGTH, TransportOptions};
+use refquorum_transport::{Frame, MAX_FRAME_LENGTH, Peer, TransportOptions};
 use tokio::time::sleep;
 
 use crate::credentials::Authority;
-use crate::fixture::{Node, create_options, start_pair, wait_until};
+use crate::fixture::{Node, Proxy, create_options, start_pair, wait_until};
 
 fn create_frame(thread_index: u8, sequence: usize) -> Frame {
     let length = if sequence.is_multiple_of(1000) { 150_000 } else { sequence % 50 };
@@ -132,4 +132,24 @@ async fn follows_changes_of_the_peer_list() {
     east.transport.set_peers(vec![west.peer.clone()]);
     assert!(east.transport.send(west.id, Frame::default()));
     assert_eq!(proxy.connection_count.load(SeqCst), 1);
+}
+
+#[tokio::test]
+async fn detects_a_pause_at_the_heartbeat_rate_of_a_large_cluster() {
+    let (east, west, _proxy) = start_pair(&Authority::new("ca")).await;
+    let (proxy, address) = Proxy::start(west.transport.get_local_address()).await;
+    // The additional peers point at a listener that never accepts.
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let idle_address = listener.local_addr().unwrap().to_string();
+    let idle_peers =
+        (0..99).map(|index| Peer { name: format!("idle-{index}"), address: idle_address.clone() });
+    east.transport
+        .set_peers(idle_peers.chain([Peer { address: address.to_string(), ..west.peer.clone() }]).collect());
+    wait_until("the round trip is known", || east.can_reach(&west)).await;
+    for _ in 0..120 {
+        assert!(east.can_reach(&west));
+        sleep(Duration::from_millis(10)).await;
+    }
+    proxy.is_paused.send_replace(true);
+    wait_until("the round trip is unknown", || !east.can_reach(&west)).await;
 }
