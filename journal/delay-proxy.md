@@ -45,4 +45,6 @@ of that version.
 - Four threads were expected to carry 200,000 messages/s easily. A message costs about 20 µs of CPU in a
   saturated thread and about 30 µs in one that sleeps between messages. This was not profiled; each message is one
   read, one loopback write and the wake-up of its receiver. Messages that a sender writes together cost one write.
+- A full mesh of 100 nodes needs 19,800 proxy sockets for frames alone, and the hard descriptor limit was 20,000
+  per process. Large clusters therefore divide the listeners among several proxy processes.
 - A link inside a site has no delay from which to subtract the proxy's cost, so it measures about 0.12 ms.

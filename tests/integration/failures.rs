@@ -68,7 +68,8 @@ fn refuses_pushes_and_reads_with_three_nodes_killed() {
 
 #[test]
 fn paused_or_partitioned_node_never_answers_an_older_value() {
-    let cluster = TestCluster::start_private(&[]);
+    // The partition must reach the proxy in `dev up` and the one in its child process.
+    let cluster = TestCluster::start_private(&["--proxy-processes=2"]);
     let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
     push_commit(&remote, &local, FAR_1);
     cluster.pause_node(FAR_1).unwrap();

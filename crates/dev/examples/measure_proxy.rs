@@ -58,7 +58,8 @@ impl Probe {
         let listener = TcpListener::bind(ANY_PORT)?;
         let mut address = listener.local_addr()?;
         if let Some(site) = site {
-            address = proxy.add_node(link_name, site, ANY_PORT, address)?;
+            proxy.set_site(link_name, site);
+            address = proxy.add_listener(link_name, ANY_PORT, address)?;
         }
         let client = open_connection("east-1", address, ConnectionKind::Frames)?;
         let (mut server, _) = listener.accept()?;
@@ -159,7 +160,8 @@ fn main() -> io::Result<()> {
     let mut addresses = HashMap::new();
     for name in NODES {
         let site = name.trim_end_matches(['-', '1', '2']);
-        addresses.insert(name, proxy.add_node(name, site, ANY_PORT, echo_address)?);
+        proxy.set_site(name, site);
+        addresses.insert(name, proxy.add_listener(name, ANY_PORT, echo_address)?);
     }
     let probes = [
         Probe::connect_ends(&proxy, "no proxy", None)?,

@@ -39,6 +39,14 @@ enum DevCommand {
     Heal,
     /// Start an additional node that is not yet a member, and print its name
     AddNode { site: String },
+    /// Run one shard of the delay proxy for `dev up`
+    #[command(hide = true)]
+    Proxy {
+        #[arg(value_parser = parse_round_trip)]
+        near_rtt: Duration,
+        #[arg(value_parser = parse_round_trip)]
+        far_rtt: Duration,
+    },
 }
 
 /// An omitted option keeps the value that an existing directory has stored.
@@ -59,6 +67,9 @@ pub(crate) struct UpArguments {
     /// Set a key in every node's configuration, such as limits.max_pack_size=1GiB
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub settings: Vec<Setting>,
+    /// Processes that share the delay proxy in this run [default: as many as the descriptor limit requires]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..))]
+    pub proxy_processes: Option<u8>,
 }
 
 fn parse_round_trip(text: &str) -> Result<Duration> {
@@ -77,6 +88,7 @@ pub fn run_dev(arguments: DevArguments) -> Result<()> {
         DevCommand::Pause { node } => cluster.pause_node(&node),
         DevCommand::Resume { node } => cluster.resume_node(&node),
         DevCommand::Partition { nodes } => cluster.partition_nodes(&nodes),
+        DevCommand::Proxy { near_rtt, far_rtt } => crate::proxy::shards::run_shard(near_rtt, far_rtt),
         DevCommand::Heal => cluster.heal_partition(),
         DevCommand::AddNode { site } => cluster.add_node(&site).map(|node| println!("{}", node.name)),
     }

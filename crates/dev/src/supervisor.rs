@@ -15,7 +15,7 @@ use crate::control::Request;
 use crate::layout::Layout;
 use crate::ports::{PortReservations, get_loopback_address};
 use crate::process::spawn_dependent_process;
-use crate::proxy::DelayProxy;
+use crate::proxy::shards::ShardedProxy;
 use crate::state::{ClusterState, NodeState};
 use crate::{ClusterDescription, NodeDescription, setup};
 
@@ -35,7 +35,7 @@ pub(crate) struct Supervisor {
     lock_file: File,
     state: ClusterState,
     ports: PortReservations,
-    proxy: DelayProxy,
+    proxy: ShardedProxy,
     processes: HashMap<String, NodeProcess>,
     /// Whether `cluster.json` exists.
     is_published: bool,
@@ -48,9 +48,12 @@ impl Supervisor {
         lock_file: File,
         state: ClusterState,
         ports: PortReservations,
+        proxy_process_count: usize,
     ) -> Result<Self> {
-        let proxy = DelayProxy::start_threads(state.near_rtt, state.far_rtt)?;
-        let supervisor = Self {
+        let mut proxy =
+            ShardedProxy::start_shards(&executable, proxy_process_count, state.near_rtt, state.far_rtt)?;
+        state.nodes.iter().try_for_each(|node| add_proxy_listener(&mut proxy, node))?;
+        Ok(Self {
             layout,
             executable,
             lock_file,
@@ -59,16 +62,7 @@ impl Supervisor {
             proxy,
             processes: HashMap::new(),
             is_published: false,
-        };
-        supervisor.state.nodes.iter().try_for_each(|node| supervisor.add_proxy_listener(node))?;
-        Ok(supervisor)
-    }
-
-    fn add_proxy_listener(&self, node: &NodeState) -> Result<()> {
-        let (listen_address, node_address) =
-            (get_loopback_address(node.proxy_port), get_loopback_address(node.peer_port));
-        let result = self.proxy.add_node(&node.name, &node.site, listen_address, node_address);
-        result.map(drop).with_context(|| format!("cannot listen on {listen_address} for {}", node.name))
+        })
     }
 
     pub fn get_state(&self) -> &ClusterState {
@@ -129,7 +123,7 @@ impl Supervisor {
         let node = state.add_node(site, false, &mut self.ports)?.clone();
         setup::write_certificate(&self.layout, &node.name)?;
         setup::write_config(&self.layout, &state, &node)?;
-        self.add_proxy_listener(&node)?;
+        add_proxy_listener(&mut self.proxy, &node)?;
         state.write_file(&self.layout)?;
         self.state = state;
         self.start_node(&node.name)?;
@@ -190,6 +184,15 @@ impl Supervisor {
     }
 }
 
+fn add_proxy_listener(proxy: &mut ShardedProxy, node: &NodeState) -> Result<()> {
+    proxy.add_node(
+        &node.name,
+        &node.site,
+        get_loopback_address(node.proxy_port),
+        get_loopback_address(node.peer_port),
+    )
+}
+
 async fn wait_until(
     supervisor: &Mutex<Supervisor>,
     condition: impl Fn(&Supervisor) -> Result<bool>,
@@ -225,9 +228,9 @@ pub(crate) async fn execute_request(
         }
         Request::Resume(node_name) => drop(supervisor.lock().signal_node(&node_name, Signal::CONT)?),
         Request::Partition(node_names) => {
-            let supervisor = supervisor.lock();
+            let mut supervisor = supervisor.lock();
             node_names.iter().try_for_each(|node_name| supervisor.state.get_node(node_name).map(drop))?;
-            supervisor.proxy.set_partition(&node_names)?;
+            supervisor.proxy.set_partition(node_names)?;
         }
         Request::AddNode { site } => return supervisor.lock().add_node(&site).map(Some),
     }

@@ -17,6 +17,7 @@ use crate::arguments::UpArguments;
 use crate::control::{SocketPath, serve_request};
 use crate::layout::Layout;
 use crate::ports::PortReservations;
+use crate::proxy::shards::calculate_shard_count;
 use crate::readiness::{POLL_INTERVAL, create_repository, probe_endpoint};
 use crate::setup::{self, ignore_not_found};
 use crate::state::ClusterState;
@@ -40,11 +41,19 @@ pub(crate) fn run_cluster(directory: &Path, arguments: &UpArguments) -> Result<(
     let executable = std::env::current_exe()?;
     let mut ports = PortReservations::default();
     let state = setup::prepare_cluster(&layout, &executable, arguments, &mut ports)?;
-    warn_about_descriptor_limit(state.nodes.len() as u64, descriptor_limit);
+    let proxy_process_count = arguments
+        .proxy_processes
+        .map_or_else(|| calculate_shard_count(state.nodes.len(), descriptor_limit), usize::from);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = LocalSet::new().block_on(&runtime, async {
-        let supervisor =
-            Rc::new(Mutex::new(Supervisor::new(layout.clone(), executable, lock_file, state, ports)?));
+        let supervisor = Rc::new(Mutex::new(Supervisor::new(
+            layout.clone(),
+            executable,
+            lock_file,
+            state,
+            ports,
+            proxy_process_count,
+        )?));
         let socket_path = SocketPath::open_directory(&layout.directory)?;
         ignore_not_found(fs::remove_file(socket_path.get_path()))?;
         let listener =
@@ -56,17 +65,6 @@ pub(crate) fn run_cluster(directory: &Path, arguments: &UpArguments) -> Result<(
     });
     runtime.shutdown_background();
     result
-}
-
-fn warn_about_descriptor_limit(node_count: u64, descriptor_limit: u64) {
-    // Two sockets for each of one frame connection and one HTTP connection per ordered pair of nodes.
-    let descriptor_count = 4 * node_count * node_count;
-    if descriptor_count > descriptor_limit {
-        report_event(format_args!(
-            "warning: the delay proxy may need {descriptor_count} descriptors for {node_count} nodes, \
-             but the hard limit (ulimit -Hn) is {descriptor_limit}"
-        ));
-    }
 }
 
 /// Starts the nodes and serves control requests until a termination signal arrives.

@@ -6,6 +6,7 @@
 
 mod connection;
 mod pipe;
+pub(crate) mod shards;
 mod socket;
 #[cfg(test)]
 mod tests;
@@ -63,7 +64,7 @@ struct Network {
     http_pool: WorkerPool,
 }
 
-/// Forwards connections until the Tokio runtime on which its nodes were added shuts down.
+/// Forwards connections until the Tokio runtime on which its listeners were added shuts down.
 pub struct DelayProxy(Arc<Network>);
 
 impl DelayProxy {
@@ -73,11 +74,15 @@ impl DelayProxy {
         Ok(Self(Arc::new(Network { near_rtt, far_rtt, sites: Mutex::default(), frame_pool, http_pool })))
     }
 
+    /// Connections from a node are accepted only after its site is set.
+    pub fn set_site(&self, node_name: &str, site: &str) {
+        self.0.sites.lock().insert(NodeId::from_name(node_name), site.into());
+    }
+
     /// Forwards connections from `listen_address` to `node_address`, and returns the bound address.
-    pub fn add_node(
+    pub fn add_listener(
         &self,
         node_name: &str,
-        site: &str,
         listen_address: SocketAddr,
         node_address: SocketAddr,
     ) -> io::Result<SocketAddr> {
@@ -87,7 +92,6 @@ impl DelayProxy {
         let listener = socket.listen(LISTEN_BACKLOG)?;
         let bound_address = listener.local_addr()?;
         let node = NodeId::from_name(node_name);
-        self.0.sites.lock().insert(node, site.into());
         tokio::spawn(Arc::clone(&self.0).accept_connections(listener, node, node_address));
         Ok(bound_address)
     }

@@ -32,7 +32,8 @@ impl Fixture {
         let nodes = ["east-1", "east-2", "west-1", "far-1"].map(|name| {
             let node_address = get_loopback_address(ports.reserve_free_port().unwrap());
             let site = name.split_once('-').unwrap().0;
-            let proxy_address = proxy.add_node(name, site, get_loopback_address(0), node_address).unwrap();
+            proxy.set_site(name, site);
+            let proxy_address = proxy.add_listener(name, get_loopback_address(0), node_address).unwrap();
             (name, (proxy_address, TcpListener::bind(node_address).unwrap()))
         });
         Self { proxy, nodes: nodes.into(), _ports: ports, _runtime: runtime }
