@@ -38,6 +38,8 @@ pub fn run_node(config_file: &Path) -> Result<()> {
 
 pub fn initialize_node(config_file: &Path) -> Result<()> {
     let config = NodeConfig::load_file(config_file)?;
+    initialize_logging(config.log_format)?;
+    refquorum_cluster::initialize_node(&config)?;
     println!("initialized {} in {}", config.name, config.data_directory.display());
     Ok(())
 }
