@@ -289,7 +289,7 @@ impl<H: Host> Replica<H> {
         let oids: Vec<ObjectId> = registers.iter().filter_map(|(_, register)| register.get_oid()).collect();
         let has_objects = self.host.touch_objects(&oids);
         if has_objects {
-            self.change_registers(registers);
+            self.change_registers(registers, None);
         }
         has_objects
     }

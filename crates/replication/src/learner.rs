@@ -93,14 +93,19 @@ impl<H: Host> Replica<H> {
                     );
                 }
                 if is_committed {
-                    self.change_registers(transaction.compute_changes(&self.committed.registers));
+                    self.change_registers(transaction.compute_changes(&self.committed.registers), Some(id));
                 }
             }
         }
     }
 
-    /// Changes `committed`, by one whole transaction or one whole snapshot whose objects were touched.
-    pub(crate) fn change_registers(&mut self, registers: Vec<(RefName, Register)>) {
+    /// Changes `committed`, by the whole transaction `applied_id` or else by one whole snapshot.
+    /// The caller has touched the objects.
+    pub(crate) fn change_registers(
+        &mut self,
+        registers: Vec<(RefName, Register)>,
+        applied_id: Option<TransactionId>,
+    ) {
         let names: Vec<RefName> = registers.iter().map(|(name, _)| name.clone()).collect();
         let allocate_sequence = || {
             self.latest_sequence = self.host.allocate_sequence();
@@ -112,7 +117,7 @@ impl<H: Host> Replica<H> {
             self.promises.end_protection(name);
         }
         self.woken_transactions.extend(self.pending.ids_by_name.find_overlapping(&names));
-        self.proposals.wake_overlapping(&names);
+        self.proposals.handle_change(&names, &self.committed.registers, applied_id);
         self.prune_missing_registers(&names);
         self.reads.should_check_blocked = true;
     }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use refquorum_types::{RefName, SEAT_COUNT, iterate_ancestors};
+use refquorum_types::{RefName, SEAT_COUNT};
 
-use crate::name_index::compute_minimal_cover;
+use crate::name_index::{compute_minimal_cover, iterate_covering_names};
 use crate::proposal::Goal;
 use crate::transaction::Status;
 use crate::{Host, Priority, Replica, Transaction};
@@ -98,7 +98,7 @@ impl<H: Host> Replica<H> {
             self.committed.registers.iterate_prefix("").filter(|(_, register)| register.value.is_none());
         let names: Vec<&RefName> = tombstones.map(|(name, _)| name).collect();
         let (first, last) = (names[names.len() / 8], names[names.len() - 1 - names.len() / 8]);
-        let directories = iterate_ancestors(first.as_str()).map(RefName::from_trusted);
+        let directories = iterate_covering_names(first.as_str()).map(RefName::from_trusted);
         let Some(directory) = directories.filter(|directory| directory.covers(last.as_str())).last() else {
             return;
         };

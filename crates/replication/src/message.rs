@@ -78,4 +78,9 @@ pub enum Message {
     },
     Barrier(BarrierRequest),
     BarrierReply(BarrierReply),
+    /// Ends the protection that the Prepares of `proposer` have on `names`.
+    Release {
+        proposer: u64,
+        names: Vec<RefName>,
+    },
 }

@@ -90,6 +90,15 @@ impl Promises {
         }
     }
 
+    /// Ends the protection of those `names` that are promised to `proposer`, whose proposal has ended.
+    pub fn release_protection(&mut self, proposer: u64, names: &[RefName]) {
+        for name in names {
+            if self.by_name.get(name).is_some_and(|promise| promise.ballot.proposer == proposer) {
+                self.end_protection(name);
+            }
+        }
+    }
+
     /// Replaces the promises made before `cutoff` by a higher floor, and returns the floor.
     pub fn forget_promises(&mut self, cutoff: Timestamp) -> u64 {
         self.by_name.retain(|_, promise| {

@@ -8,7 +8,8 @@ use refquorum_types::RefName;
 use crate::held_ballots::PreparedBallot;
 use crate::learner::SeatSet;
 use crate::name_index::NameIndex;
-use crate::{Ballot, Priority, Timestamp, Transaction, UpdateRequest, Vote};
+use crate::transaction::Resolution;
+use crate::{Ballot, Priority, Registers, Timestamp, Transaction, TransactionId, UpdateRequest, Vote};
 
 /// Increases in order of arrival.
 pub(crate) type ProposalId = u64;
@@ -58,6 +59,8 @@ pub(crate) struct Proposal<T> {
     pub phase: Phase,
     /// The proposal's own transaction, from its first Accept until it is superseded.
     pub transaction: Option<Arc<Transaction>>,
+    /// Set by the change of the registers that supersedes `transaction`.
+    pub resolution: Option<Resolution>,
     pub has_lock: bool,
     pub attempt_count: u32,
     pub refusers: SeatSet,
@@ -110,8 +113,21 @@ impl<T> Proposals<T> {
         self.timeouts.first().map(|(time, _)| *time)
     }
 
-    pub fn wake_overlapping(&mut self, names: &[RefName]) {
-        self.woken_ids.extend(self.ids_by_name.find_overlapping(names));
+    /// Wakes the proposals that a change of `names` affects, and resolves their superseded transactions
+    /// before a further change can hide the result.
+    pub fn handle_change(
+        &mut self,
+        names: &[RefName],
+        registers: &Registers,
+        applied_id: Option<TransactionId>,
+    ) {
+        for id in self.ids_by_name.find_overlapping(names) {
+            self.woken_ids.insert(id);
+            let proposal = self.by_id.get_mut(&id).expect("no proposal advances during a change");
+            if let (Some(transaction), None) = (&proposal.transaction, proposal.resolution) {
+                proposal.resolution = transaction.find_resolution(registers, applied_id);
+            }
+        }
     }
 
     pub fn iterate_overlapping(&self, names: &[RefName]) -> impl Iterator<Item = &Proposal<T>> {

@@ -12,7 +12,7 @@ use crate::message::Promise;
 use crate::name_index::{compute_minimal_cover, is_covered};
 use crate::proposal::{Goal, Phase, Proposal, ProposalId};
 use crate::recovery::{collect_undecided_votes, select_votes};
-use crate::transaction::Status;
+use crate::transaction::{Resolution, Status};
 use crate::{
     Ballot, Host, Message, Priority, Replica, Selector, Timestamp, Transaction, TransactionId, UpdateOutcome,
     UpdateRequest, Vote, Write,
@@ -71,6 +71,7 @@ impl<H: Host> Replica<H> {
             names,
             phase: Phase::Queued,
             transaction: None,
+            resolution: None,
             has_lock: false,
             attempt_count: 0,
             refusers: SeatSet::default(),
@@ -93,6 +94,11 @@ impl<H: Host> Replica<H> {
             return;
         };
         self.proposals.remove_proposal(&mut proposal);
+        // An exclusive proposal that ends without a write would block its directory until a timeout.
+        if proposal.priority == Priority::Exclusive && proposal.attempt_count > 0 && self.own_seat.is_some() {
+            let proposer = self.host.get_ballot_clock().get_proposer();
+            self.send_message(&self.list_nodes(), Message::Release { proposer, names: proposal.names });
+        }
         if let Goal::Update { token, .. } = proposal.goal {
             self.host.complete_update(token, outcome);
         }
@@ -220,19 +226,18 @@ impl<H: Host> Replica<H> {
 
     /// Determines the outcome of the proposal's own transaction once it is superseded.
     fn check_own_transaction(&mut self, proposal: &mut HostProposal<H>) -> Progress {
-        let registers = &self.committed.registers;
-        let transaction =
-            proposal.transaction.take_if(|own| own.get_status(registers) == Status::Superseded)?;
+        let resolution = proposal.resolution.take()?;
+        let transaction = proposal.transaction.take()?;
         if let Phase::Accepting { prepared } = &proposal.phase
             && self.is_chosen(transaction.id, prepared.ballot)
         {
             self.held_ballots.insert_ballot(prepared.clone());
             return Some(UpdateOutcome::Committed);
         }
-        match transaction.infer_outcome(registers) {
-            Some(true) => Some(UpdateOutcome::Committed),
-            None => Some(UpdateOutcome::Unknown),
-            Some(false) => {
+        match resolution {
+            Resolution::Applied => Some(UpdateOutcome::Committed),
+            Resolution::Unknown => Some(UpdateOutcome::Unknown),
+            Resolution::NotApplied => {
                 self.proposals.set_phase(proposal, Phase::Queued, Timestamp::MAX);
                 None
             }

@@ -215,6 +215,7 @@ impl<H: Host> Replica<H> {
             Message::Commit { transaction } => self.mark_committed(transaction),
             Message::Barrier(request) => self.handle_barrier(seat, request),
             Message::BarrierReply(reply) => self.handle_barrier_reply(seat, reply),
+            Message::Release { proposer, names } => self.promises.release_protection(proposer, &names),
         }
     }
 

@@ -45,7 +45,7 @@ impl<H: Host> Replica<H> {
             if !replica.host.touch_objects(&oids) {
                 return Err(oids);
             }
-            replica.change_registers(registers);
+            replica.change_registers(registers, None);
             for vote in votes {
                 replica.store_vote(vote);
             }

@@ -29,7 +29,7 @@ pub struct Settings {
     pub ballot_lifetime: Duration,
     /// Interval of the maintenance pass, while the replica has transient state.
     pub maintenance_interval: Duration,
-    /// Tombstones are purged when they outnumber both this count and the live refs.
+    /// Tombstones are purged when they outnumber both this count and the live refs. At least 1.
     pub min_purge_count: usize,
 }
 

@@ -47,6 +47,15 @@ pub(crate) enum Status {
     Ahead,
 }
 
+/// What a replica knows of a superseded transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Resolution {
+    Applied,
+    NotApplied,
+    /// Later updates hide whether it was applied.
+    Unknown,
+}
+
 impl Transaction {
     pub(crate) fn new(
         id: TransactionId,
@@ -99,15 +108,24 @@ impl Transaction {
         }
     }
 
-    /// Returns whether a superseded transaction was applied, or `None` if later updates hide that.
-    pub(crate) fn infer_outcome(&self, registers: &Registers) -> Option<bool> {
+    /// Returns `Some` if this transaction, which was ready before the last change of `registers`, is now
+    /// superseded. That change applied the transaction `applied_id`, or else merged a snapshot.
+    pub(crate) fn find_resolution(
+        &self,
+        registers: &Registers,
+        applied_id: Option<TransactionId>,
+    ) -> Option<Resolution> {
         let mut written = registers.find_registers(self.iterate_names().map(RefName::as_str));
-        if written.any(|(_, register)| register.transaction == self.id) {
-            Some(true)
-        } else if self.iterate_names().any(|name| registers.get_version(name.as_str()) <= self.version) {
-            Some(false)
-        } else {
+        if applied_id == Some(self.id) || written.any(|(_, register)| register.transaction == self.id) {
+            Some(Resolution::Applied)
+        } else if self.get_status(registers) != Status::Superseded {
             None
+        } else if applied_id.is_some()
+            || self.iterate_names().any(|name| registers.get_version(name.as_str()) <= self.version)
+        {
+            Some(Resolution::NotApplied)
+        } else {
+            Some(Resolution::Unknown)
         }
     }
 

@@ -25,6 +25,7 @@ mod node;
 mod objects;
 mod scenario;
 mod schedule;
+mod scripts;
 mod simulation;
 mod workload;
 
@@ -32,6 +33,7 @@ pub use checker::{Operation, OperationId, Outcome, Violation};
 pub use network::{Delivery, Envelope};
 pub use scenario::Scenario;
 pub use schedule::{Statistics, run_schedule};
+pub use scripts::{SCRIPTS, Script};
 pub use simulation::Simulation;
 
 /// Five seats and one spare node.

@@ -35,6 +35,7 @@ impl Simulation {
         trace!(self, "the cluster heals");
         self.check_durability();
         let clock_regression = self.scenario.total_clock_regression;
+        let max_latency = self.scenario.latencies.as_flattened().iter().copied().max().unwrap_or_default();
         self.scenario.heal_faults();
         self.network.blocked_links = Default::default();
         self.set_message_filter(|_| crate::Delivery::Deliver);
@@ -56,6 +57,8 @@ impl Simulation {
             self.measure_round_trips(node);
             self.call_replica(node, Replica::handle_timeout);
         }
+        // A timeout that began before the faults ended includes up to four of the old round trips.
+        self.advance_time(12 * max_latency)?;
         for id in 0..self.checker.operations.len() {
             self.await_operation(id)?;
         }

@@ -10,7 +10,7 @@ use crate::workload::Attachment;
 use crate::{NODE_COUNT, Simulation};
 
 /// The number of values of [`get_message_kind`].
-pub(crate) const MESSAGE_KIND_COUNT: usize = 8;
+pub(crate) const MESSAGE_KIND_COUNT: usize = 9;
 
 #[derive(Clone, Debug)]
 pub struct Envelope {
@@ -50,6 +50,7 @@ fn get_message_kind(message: &Message) -> usize {
         Message::Commit { .. } => 5,
         Message::Barrier(_) => 6,
         Message::BarrierReply(_) => 7,
+        Message::Release { .. } => 8,
     }
 }
 

@@ -15,7 +15,7 @@ use crate::objects::{CollectionStep, ObjectGraph};
 use crate::{Envelope, NODE_COUNT, Operation, OperationId, Random, Scenario, Statistics, Violation};
 
 /// A schedule with more events than this is in a livelock.
-const MAX_EVENT_COUNT: u64 = 3_000_000;
+const MAX_EVENT_COUNT: u64 = 1_000_000;
 
 #[derive(Debug)]
 pub(crate) enum Event {

@@ -1,0 +1,155 @@
+//! Scripted schedules for situations that random search rarely reaches.
+
+use std::time::Duration;
+
+use refquorum_replication::{Command, Message, Selector, UpdateOutcome, UpdateRequest};
+use refquorum_types::RefName;
+
+use crate::{Delivery, Envelope, OperationId, Outcome, Scenario, Simulation, Violation};
+
+/// Long enough for several far round trips, and shorter than a third of the attempt timeout.
+const STEP_DURATION: Duration = Duration::from_millis(60);
+
+pub struct Script {
+    pub name: &'static str,
+    run_steps: fn(&mut Simulation) -> Result<(), Violation>,
+}
+
+pub const SCRIPTS: [Script; 3] = [
+    Script { name: "update-during-recovery", run_steps: run_update_during_recovery },
+    Script { name: "update-after-supersession", run_steps: run_update_after_supersession },
+    Script { name: "reply-after-restart", run_steps: run_reply_after_restart },
+];
+
+impl Script {
+    pub fn run_script(&self, is_traced: bool) -> Result<(), Violation> {
+        let mut scenario = Scenario::build_realistic();
+        scenario.runs_anti_entropy = false;
+        let mut simulation = Simulation::new(scenario, 0, is_traced);
+        (self.run_steps)(&mut simulation)?;
+        simulation.check_liveness()
+    }
+}
+
+/// Delivers only the messages for which `predicate` holds.
+fn allow_messages(simulation: &mut Simulation, predicate: impl Fn(&Envelope) -> bool + 'static) {
+    simulation.set_message_filter(
+        move |envelope| if predicate(envelope) { Delivery::Deliver } else { Delivery::Drop },
+    );
+}
+
+fn is_between(envelope: &Envelope, nodes: &[usize]) -> bool {
+    nodes.contains(&envelope.sender) && nodes.contains(&envelope.receiver)
+}
+
+fn is_prepare_phase(envelope: &Envelope) -> bool {
+    matches!(envelope.message, Message::Prepare { .. } | Message::Promise(_) | Message::Refusal { .. })
+}
+
+fn is_accept(envelope: &Envelope) -> bool {
+    matches!(envelope.message, Message::Accept { .. })
+}
+
+fn is_vote(envelope: &Envelope) -> bool {
+    matches!(envelope.message, Message::Accepted { .. })
+}
+
+/// Starts an update that expects `names` to be absent, and runs one step.
+fn create_refs(simulation: &mut Simulation, node: usize, names: &[&str]) -> Result<OperationId, Violation> {
+    let build_command = |name: &&str| Command {
+        name: RefName::from_trusted(name),
+        expected: None,
+        new: Some(simulation.create_value(None)),
+    };
+    let commands = names.iter().map(build_command).collect();
+    let id = simulation.start_update(node, UpdateRequest { commands, ..UpdateRequest::default() }, true);
+    simulation.advance_time(STEP_DURATION)?;
+    Ok(id)
+}
+
+fn read_all_refs(simulation: &mut Simulation, node: usize) -> Result<OperationId, Violation> {
+    let id = simulation.start_read(node, Selector::Prefix("".into()), true);
+    simulation.advance_time(STEP_DURATION)?;
+    Ok(id)
+}
+
+fn expect_outcome(
+    simulation: &Simulation,
+    id: OperationId,
+    expected: Option<Outcome>,
+) -> Result<(), Violation> {
+    let actual = &simulation.get_operation(id).outcome;
+    (*actual == expected)
+        .then_some(())
+        .ok_or_else(|| Violation(format!("script: operation {id} has {actual:?}, expected {expected:?}")))
+}
+
+/// Recovery selects a chosen transaction on `d`, whose new Accept is lost. If the coordinator's own update
+/// of `e` committed first, its next update of `d` would use the ballot as held and replace that transaction.
+fn run_update_during_recovery(simulation: &mut Simulation) -> Result<(), Violation> {
+    // Only node 3 votes for a transaction on d and e. It later widens the Prepare for e.
+    allow_messages(simulation, is_prepare_phase);
+    create_refs(simulation, 3, &["refs/d", "refs/e"])?;
+    // Nodes 1, 2 and 4 choose a transaction on d, and no node learns that.
+    allow_messages(simulation, |envelope| is_between(envelope, &[1, 2, 4]) && !is_vote(envelope));
+    create_refs(simulation, 1, &["refs/d"])?;
+    // The Accept of a recovered transaction has no attachment.
+    allow_messages(simulation, |envelope| {
+        is_between(envelope, &[0, 2, 3]) && !(is_accept(envelope) && envelope.attachment.is_empty())
+    });
+    let own_update = create_refs(simulation, 0, &["refs/e"])?;
+    create_refs(simulation, 0, &["refs/d"])?;
+    expect_outcome(simulation, own_update, None)
+}
+
+/// A transaction on `d` and `e` is superseded on `d`. If its ballot then carried an update of `e`, recovery
+/// would see two conflicting votes with one ballot and could discard the chosen one.
+fn run_update_after_supersession(simulation: &mut Simulation) -> Result<(), Violation> {
+    // Nodes 0 and 4 vote for the transaction.
+    allow_messages(simulation, |envelope| {
+        is_prepare_phase(envelope) || (is_accept(envelope) && envelope.receiver == 4)
+    });
+    create_refs(simulation, 0, &["refs/d", "refs/e"])?;
+    // An update of d commits, and only nodes 0 and 1 apply it.
+    allow_messages(simulation, |envelope| match envelope.message {
+        Message::Accept { .. } => envelope.receiver != 4,
+        Message::Commit { .. } => envelope.receiver == 0,
+        _ => is_between(envelope, &[1, 2, 3]),
+    });
+    create_refs(simulation, 1, &["refs/d"])?;
+    // An update of e commits, and only node 0 applies it.
+    allow_messages(simulation, |envelope| {
+        let is_barrier_reply = matches!(envelope.message, Message::BarrierReply(_));
+        is_between(envelope, &[0, 2, 3])
+            && !matches!(envelope.message, Message::Commit { .. })
+            && (!is_barrier_reply || envelope.receiver == 0)
+    });
+    let acknowledged_update = create_refs(simulation, 0, &["refs/e"])?;
+    allow_messages(simulation, |envelope| is_between(envelope, &[2, 3, 4]));
+    let late_update = create_refs(simulation, 2, &["refs/e"])?;
+    simulation.await_operation(late_update)?;
+    expect_outcome(simulation, acknowledged_update, Some(Outcome::Update(UpdateOutcome::Committed)))
+}
+
+/// Barrier replies omit what node 0 has merged but not synced, and arrive after a restart has lost that.
+fn run_reply_after_restart(simulation: &mut Simulation) -> Result<(), Violation> {
+    allow_messages(simulation, |envelope| envelope.receiver != 0);
+    create_refs(simulation, 1, &["refs/d"])?;
+    allow_messages(simulation, |envelope| is_between(envelope, &[0, 2, 4]));
+    read_all_refs(simulation, 0)?;
+    // The first replies of nodes 1 and 3 are empty because the digests are equal. The second hold only e.
+    simulation.set_message_filter(|envelope| match envelope.message {
+        _ if envelope.receiver != 0 => Delivery::Deliver,
+        Message::BarrierReply(_) => Delivery::Hold,
+        _ => Delivery::Drop,
+    });
+    read_all_refs(simulation, 0)?;
+    create_refs(simulation, 1, &["refs/e"])?;
+    read_all_refs(simulation, 0)?;
+    simulation.crash_node(0);
+    simulation.start_node(0);
+    allow_messages(simulation, |envelope| is_between(envelope, &[0, 1, 3]));
+    simulation.advance_time(STEP_DURATION)?;
+    let read = read_all_refs(simulation, 0)?;
+    expect_outcome(simulation, read, Some(Outcome::Read(Ok(()))))
+}

@@ -1,0 +1,49 @@
+//! The random schedules that run with every build, and the scripted ones.
+
+use refquorum_simulation::{SCRIPTS, Statistics, run_schedule};
+
+fn run_seeds(seeds: std::ops::Range<u64>) {
+    let mut total = Statistics::default();
+    for seed in seeds {
+        match std::panic::catch_unwind(|| run_schedule(seed, false)) {
+            Ok(Ok(statistics)) => total += statistics,
+            result => panic!("{result:?}\ncargo run --release -p refquorum-simulation -- replay {seed}"),
+        }
+    }
+    let counts = [
+        total.answered_read_count,
+        total.committed_count,
+        total.rejected_count,
+        total.refused_count,
+        total.unknown_count,
+        total.crash_count,
+        total.lost_disk_count,
+        total.moved_seat_count,
+        total.deleted_object_count,
+    ];
+    assert!(counts.iter().all(|count| *count >= 50), "an outcome or a fault is too rare: {total:?}");
+}
+
+#[test]
+fn keeps_the_promises_in_the_first_seed_range() {
+    run_seeds(0..1000);
+}
+
+#[test]
+fn keeps_the_promises_in_the_second_seed_range() {
+    run_seeds(1000..2000);
+}
+
+#[test]
+fn replays_a_seed_identically() {
+    for seed in 0..20 {
+        assert_eq!(run_schedule(seed, false), run_schedule(seed, false), "seed={seed}");
+    }
+}
+
+#[test]
+fn keeps_the_promises_in_scripted_schedules() {
+    for script in SCRIPTS {
+        assert_eq!(script.run_script(false), Ok(()), "script={}", script.name);
+    }
+}
