@@ -1,28 +1,209 @@
 //! Builds a commit from file changes.
-use crate::object::{FileMode, Signature};
-use crate::*;
+
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use refquorum_types::ObjectId;
+
+use crate::delta::create_delta;
+use crate::error::{check_kind, check_limit, quote_bytes};
+use crate::ingest::check_entry_name;
+use crate::object::{FileMode, Signature, TreeEntry, TreeIterator, encode_commit, encode_tree};
+use crate::{Error, ObjectKind, ObjectReader, OidSet, PackWriter, Result, hash_object};
+
+/// Maximum number of components of a path. It bounds the recursion of the builder.
+const MAX_PATH_DEPTH: u64 = 256;
+
 #[derive(Clone, Debug)]
 pub enum FileChange {
+    /// Creates or replaces a file. `mode` is `FILE`, `EXECUTABLE` or `SYMLINK`.
     Write { path: Vec<u8>, mode: FileMode, content: Bytes },
+    /// Deletes a file or a directory, which must exist.
     Delete { path: Vec<u8> },
 }
+
 #[derive(Clone, Debug)]
 pub struct CommitRequest {
     pub parent: Option<ObjectId>,
+    /// Deletions apply before writes, so one commit can replace a file by a directory.
     pub changes: Vec<FileChange>,
     pub author: Signature,
     pub committer: Signature,
     pub message: String,
 }
+
 #[derive(Clone, Debug)]
 pub struct BuiltCommit {
     pub oid: ObjectId,
     pub tree: ObjectId,
-    /// A thin pack of the new objects, for [`index_pack`].
+    /// A thin pack of the new objects, for [`crate::index_pack`].
     pub pack: Bytes,
 }
+
+/// The changes at and below one path.
+#[derive(Default)]
+struct PathChanges<'a> {
+    path: &'a [u8],
+    is_deleted: bool,
+    file: Option<(FileMode, &'a [u8])>,
+    children: BTreeMap<&'a [u8], PathChanges<'a>>,
+}
+
+fn reject_path(path: &[u8], reason: &str) -> Error {
+    Error::InvalidRequest(format!("path {}: {reason}", quote_bytes(path)))
+}
+
+/// Builds the commit that applies `request.changes` to the tree of `request.parent`.
 pub fn build_commit(reader: &ObjectReader<'_>, request: &CommitRequest) -> Result<BuiltCommit> {
-    todo!()
+    check_signature("author", &request.author)?;
+    check_signature("committer", &request.committer)?;
+    if request.message.contains('\0') {
+        return Err(Error::InvalidRequest("message contains a NUL byte".into()));
+    }
+    let mut root = PathChanges::default();
+    request.changes.iter().try_for_each(|change| root.insert_change(change))?;
+    let mut parent_tree = None;
+    if let Some(parent) = &request.parent {
+        check_kind(parent, ObjectKind::Commit, reader.get_entry(parent)?.header.kind)?;
+        parent_tree = Some(reader.load_commit(parent, |commit| commit.tree)?);
+    }
+    let mut builder =
+        Builder { reader, pack: PackWriter::new(reader.get_object_format()), oids: OidSet::default() };
+    let tree = match builder.build_tree(parent_tree, &root)? {
+        Some(tree) => tree,
+        None => builder.add_object(ObjectKind::Tree, &[], None)?,
+    };
+    let mut commit = encode_commit(
+        &tree,
+        request.parent.as_slice(),
+        &request.author,
+        &request.committer,
+        request.message.as_bytes(),
+    );
+    if !commit.ends_with(b"\n") {
+        commit.push(b'\n');
+    }
+    let oid = builder.add_object(ObjectKind::Commit, &commit, None)?;
+    Ok(BuiltCommit { oid, tree, pack: builder.pack.finish_pack()?.into() })
+}
+
+fn check_signature(role: &str, signature: &Signature) -> Result<()> {
+    let reason = if signature.name.trim().is_empty() {
+        "name is empty"
+    } else if [&signature.name, &signature.email].iter().any(|field| field.contains(['<', '>', '\n', '\0'])) {
+        "name or email contains <, >, a newline or a NUL byte"
+    } else if signature.unix_seconds < 0 || signature.utc_offset_minutes.unsigned_abs() >= 24 * 60 {
+        "time is before 1970, or its UTC offset is 24 hours or more"
+    } else {
+        return Ok(());
+    };
+    Err(Error::InvalidRequest(format!("{role} {reason}")))
+}
+
+impl<'a> PathChanges<'a> {
+    fn insert_change(&mut self, change: &'a FileChange) -> Result<()> {
+        let (FileChange::Write { path, .. } | FileChange::Delete { path }) = change;
+        let names = path.split(|byte| *byte == b'/');
+        check_limit("max_path_depth", MAX_PATH_DEPTH, names.clone().count() as u64)?;
+        if path.contains(&0) {
+            return Err(reject_path(path, "contains a NUL byte"));
+        }
+        let (mut node, mut end) = (self, 0);
+        for name in names {
+            check_entry_name(name).map_err(|reason| reject_path(path, &reason))?;
+            node = node.children.entry(name).or_default();
+            node.path = &path[..end + name.len()];
+            end += name.len() + 1;
+        }
+        let is_duplicate = match change {
+            FileChange::Delete { .. } => std::mem::replace(&mut node.is_deleted, true),
+            FileChange::Write {
+                mode: mode @ (FileMode::FILE | FileMode::EXECUTABLE | FileMode::SYMLINK),
+                content,
+                ..
+            } => node.file.replace((*mode, content)).is_some(),
+            FileChange::Write { mode, .. } => {
+                return Err(reject_path(path, &format!("unsupported mode {:o}", mode.0)));
+            }
+        };
+        if is_duplicate { Err(reject_path(path, "is listed twice")) } else { Ok(()) }
+    }
+}
+
+struct Builder<'a> {
+    reader: &'a ObjectReader<'a>,
+    pack: PackWriter,
+    oids: OidSet,
+}
+
+impl Builder<'_> {
+    fn add_object(
+        &mut self,
+        kind: ObjectKind,
+        data: &[u8],
+        base: Option<(ObjectId, &[u8])>,
+    ) -> Result<ObjectId> {
+        let oid = hash_object(self.reader.get_object_format(), kind, data)?;
+        if base.is_none_or(|(base_oid, _)| base_oid != oid) && self.oids.insert(oid) {
+            match base {
+                Some((base_oid, base_data)) => {
+                    self.pack.add_ref_delta(&base_oid, &create_delta(base_data, data))
+                }
+                None => self.pack.add_object(kind, data),
+            };
+        }
+        Ok(oid)
+    }
+
+    /// Returns the oid of the changed tree, or `None` if it is empty.
+    fn build_tree(
+        &mut self,
+        old_oid: Option<ObjectId>,
+        changes: &PathChanges<'_>,
+    ) -> Result<Option<ObjectId>> {
+        let old_data =
+            old_oid.map(|oid| self.reader.load_data(&oid, ObjectKind::Tree)).transpose()?.unwrap_or_default();
+        let mut entries = BTreeMap::new();
+        if let Some(old_oid) = &old_oid {
+            for entry in TreeIterator::new(self.reader.get_object_format(), &old_data) {
+                let entry = entry.map_err(|error| error.attach_object(old_oid, ObjectKind::Tree))?;
+                entries.insert(entry.name, (entry.mode, entry.oid));
+            }
+        }
+        for (name, child) in &changes.children {
+            if let Some(entry) = self.build_entry(entries.remove(name), child)? {
+                entries.insert(name, entry);
+            }
+        }
+        if entries.is_empty() {
+            return Ok(None);
+        }
+        let mut entries: Vec<_> =
+            entries.into_iter().map(|(name, (mode, oid))| TreeEntry { mode, name, oid }).collect();
+        self.add_object(ObjectKind::Tree, &encode_tree(&mut entries), old_oid.map(|oid| (oid, &old_data[..])))
+            .map(Some)
+    }
+
+    fn build_entry(
+        &mut self,
+        mut entry: Option<(FileMode, ObjectId)>,
+        changes: &PathChanges<'_>,
+    ) -> Result<Option<(FileMode, ObjectId)>> {
+        if changes.is_deleted && entry.take().is_none() {
+            return Err(reject_path(changes.path, "does not exist"));
+        }
+        if !changes.children.is_empty() {
+            if entry.is_some_and(|(mode, _)| !mode.is_tree()) {
+                return Err(reject_path(changes.path, "is not a directory"));
+            }
+            entry = self.build_tree(entry.map(|(_, oid)| oid), changes)?.map(|oid| (FileMode::TREE, oid));
+        }
+        if let Some((mode, content)) = changes.file {
+            if entry.is_some_and(|(mode, _)| mode.is_tree()) {
+                return Err(reject_path(changes.path, "is a directory"));
+            }
+            entry = Some((mode, self.add_object(ObjectKind::Blob, content, None)?));
+        }
+        Ok(entry)
+    }
 }

@@ -1,5 +1,9 @@
 //! Git's delta format: copy and insert instructions that build an object from a base.
 
+use std::io::{self, Read};
+
+use crate::{Error, Result};
+
 const MAX_INSERT_LENGTH: usize = 0x7f;
 const MAX_COPY_LENGTH: usize = 0xff_ffff;
 /// Length of the base blocks that [`create_delta`] indexes, and so its shortest match.
@@ -48,6 +52,115 @@ impl DeltaEncoder {
     pub fn into_bytes(self) -> Vec<u8> {
         self.0
     }
+}
+
+/// Decodes a delta and checks its instructions against the sizes in its header.
+pub(crate) struct DeltaDecoder<R> {
+    input: R,
+    base_size: u64,
+    pub(crate) result_size: u64,
+}
+
+pub(crate) enum Instruction<'a> {
+    Copy { offset: u64, length: usize },
+    Insert(&'a [u8]),
+}
+
+fn reject_delta(reason: impl std::fmt::Display) -> Error {
+    Error::InvalidPack(format!("invalid delta: {reason}"))
+}
+
+#[inline]
+fn read_bytes(input: &mut impl Read, buffer: &mut [u8]) -> Result<()> {
+    input.read_exact(buffer).map_err(|error| match error.kind() {
+        io::ErrorKind::UnexpectedEof => reject_delta("truncated instructions"),
+        _ => error.into(),
+    })
+}
+
+#[inline]
+fn read_byte(input: &mut impl Read) -> Result<u8> {
+    let mut byte = [0];
+    read_bytes(input, &mut byte).map(|()| byte[0])
+}
+
+fn read_size(input: &mut impl Read) -> Result<u64> {
+    let mut size = 0;
+    for shift in (0..63).step_by(7) {
+        let byte = read_byte(input)?;
+        size |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Ok(size);
+        }
+    }
+    Err(reject_delta("size exceeds 63 bits"))
+}
+
+impl<R: Read> DeltaDecoder<R> {
+    pub(crate) fn read_header(mut input: R, base_size: u64) -> Result<Self> {
+        let declared_size = read_size(&mut input)?;
+        if declared_size != base_size {
+            return Err(reject_delta(format_args!("declared base size {declared_size}, actual {base_size}")));
+        }
+        Ok(Self { result_size: read_size(&mut input)?, input, base_size })
+    }
+
+    /// Passes each instruction to `execute_instruction`. Every copy lies within the base.
+    pub(crate) fn visit_instructions(
+        mut self,
+        mut execute_instruction: impl FnMut(Instruction<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let mut literal = [0; MAX_INSERT_LENGTH];
+        let mut remaining_size = self.result_size;
+        while remaining_size > 0 {
+            let (instruction, length) = match read_byte(&mut self.input)? {
+                0 => return Err(reject_delta("reserved opcode 0")),
+                length @ 1..0x80 => {
+                    let literal = &mut literal[..usize::from(length)];
+                    read_bytes(&mut self.input, literal)?;
+                    (Instruction::Insert(literal), u64::from(length))
+                }
+                opcode => {
+                    let mut operands = 0;
+                    for index in (0..7).filter(|index| opcode & (1 << index) != 0) {
+                        operands |= u64::from(read_byte(&mut self.input)?) << (8 * index);
+                    }
+                    let offset = operands & 0xffff_ffff;
+                    let length = if operands >> 32 == 0 { 0x10000 } else { operands >> 32 };
+                    if offset + length > self.base_size {
+                        let base_size = self.base_size;
+                        return Err(reject_delta(format_args!(
+                            "copy of {length} bytes at {offset} exceeds base size {base_size}"
+                        )));
+                    }
+                    (Instruction::Copy { offset, length: length as usize }, length)
+                }
+            };
+            remaining_size = remaining_size
+                .checked_sub(length)
+                .ok_or_else(|| reject_delta("result exceeds its declared size"))?;
+            execute_instruction(instruction)?;
+        }
+        if self.input.read(&mut [0])? == 0 {
+            Ok(())
+        } else {
+            Err(reject_delta("result exceeds its declared size"))
+        }
+    }
+}
+
+/// Applies `delta` to `base` in memory. The caller bounds the result size of an untrusted delta.
+pub fn apply_delta(base: &[u8], delta: &[u8]) -> Result<Vec<u8>> {
+    let decoder = DeltaDecoder::read_header(delta, base.len() as u64)?;
+    let mut result = Vec::with_capacity(decoder.result_size.min((base.len() + delta.len()) as u64) as usize);
+    decoder.visit_instructions(|instruction| {
+        result.extend_from_slice(match instruction {
+            Instruction::Copy { offset, length } => &base[offset as usize..][..length],
+            Instruction::Insert(data) => data,
+        });
+        Ok(())
+    })?;
+    Ok(result)
 }
 
 /// Returns the length of the common prefix of two slices.

@@ -3,8 +3,7 @@
 //! [`index_pack`] validates a pack for an object store, [`ObjectReader`] reads the store, and
 //! [`write_pack`] generates a pack from it. [`receive_pack`] and [`upload_pack`] are the wire protocol.
 
-#![allow(unused)]
-
+mod advertisement;
 mod cache;
 mod commit_builder;
 pub mod delta;
@@ -14,7 +13,7 @@ mod generate;
 mod ingest;
 mod memory_source;
 pub mod object;
-mod pack;
+pub mod pack;
 pub mod pkt_line;
 mod reachability;
 mod reader;
@@ -34,10 +33,7 @@ pub use memory_source::MemorySource;
 pub use object::{Object, hash_object};
 pub use pack::PackWriter;
 pub use reachability::ReachableSet;
-pub use reader::ObjectReader;
-
-/// Value of the `agent` capability.
-const AGENT: &str = concat!("refquorum/", env!("CARGO_PKG_VERSION"));
+pub use reader::{MAX_BUFFERED_OBJECT_SIZE, ObjectReader};
 
 type OidMap<V> = foldhash::HashMap<refquorum_types::ObjectId, V>;
 type OidSet = foldhash::HashSet<refquorum_types::ObjectId>;

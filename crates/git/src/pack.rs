@@ -1,16 +1,19 @@
 //! The pack format: its header, entry headers and an in-memory writer.
 
+use std::io::{self, Read};
+
 use gix_zlib::Compression;
 use refquorum_types::{ObjectFormat, ObjectId};
 
 use crate::object::Hasher;
 use crate::zlib::deflate_bytes;
-use crate::{ObjectKind, Result};
+pub use crate::zlib::inflate_bytes;
+use crate::{Error, ObjectKind, Result};
 
-pub(crate) const PACK_HEADER_LENGTH: usize = 12;
+pub const PACK_HEADER_LENGTH: usize = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum EntryType {
+pub enum EntryType {
     Whole(ObjectKind),
     /// `distance` is the number of bytes from the start of the base entry to the start of this one.
     OffsetDelta {
@@ -25,6 +28,66 @@ pub(crate) fn encode_pack_header(object_count: u32) -> [u8; PACK_HEADER_LENGTH] 
     let mut header = *b"PACK\0\0\0\x02\0\0\0\0";
     header[8..].copy_from_slice(&object_count.to_be_bytes());
     header
+}
+
+fn read_bytes(input: &mut impl Read, buffer: &mut [u8]) -> Result<()> {
+    input.read_exact(buffer).map_err(|error| match error.kind() {
+        io::ErrorKind::UnexpectedEof => Error::InvalidPack("truncated header".into()),
+        _ => error.into(),
+    })
+}
+
+/// Reads the header of a pack and returns its object count.
+pub fn read_pack_header(input: &mut impl Read) -> Result<u32> {
+    let mut header = [0; PACK_HEADER_LENGTH];
+    read_bytes(input, &mut header)?;
+    match header {
+        [b'P', b'A', b'C', b'K', 0, 0, 0, 2 | 3, object_count @ ..] => Ok(u32::from_be_bytes(object_count)),
+        _ => Err(Error::InvalidPack("expected the signature PACK and version 2 or 3".into())),
+    }
+}
+
+/// Reads the header of an entry and returns its type and the inflated size of its zlib stream.
+pub fn read_entry_header(input: &mut impl Read, format: ObjectFormat) -> Result<(EntryType, u64)> {
+    let mut read_byte = || {
+        let mut byte = [0];
+        read_bytes(input, &mut byte).map(|()| u64::from(byte[0]))
+    };
+    let mut byte = read_byte()?;
+    let (type_code, mut size, mut shift) = (byte >> 4 & 7, byte & 15, 4);
+    while byte >= 0x80 {
+        if shift > 53 {
+            return Err(Error::InvalidPack("entry size exceeds 60 bits".into()));
+        }
+        byte = read_byte()?;
+        size |= (byte & 0x7f) << shift;
+        shift += 7;
+    }
+    let entry_type = match type_code {
+        1 => EntryType::Whole(ObjectKind::Commit),
+        2 => EntryType::Whole(ObjectKind::Tree),
+        3 => EntryType::Whole(ObjectKind::Blob),
+        4 => EntryType::Whole(ObjectKind::Tag),
+        6 => {
+            byte = read_byte()?;
+            let mut distance = byte & 0x7f;
+            while byte >= 0x80 {
+                if distance >> 56 != 0 {
+                    return Err(Error::InvalidPack("delta base offset exceeds 63 bits".into()));
+                }
+                byte = read_byte()?;
+                distance = (distance + 1) << 7 | byte & 0x7f;
+            }
+            EntryType::OffsetDelta { distance }
+        }
+        7 => {
+            let mut base = format.to_hash_kind().null();
+            read_bytes(input, base.as_mut_slice())?;
+            EntryType::RefDelta { base }
+        }
+        _ => return Err(Error::InvalidPack(format!("unknown entry type {type_code}"))),
+    };
+    Ok((entry_type, size))
 }
 
 /// Appends the header of an entry whose zlib stream inflates to `size` bytes.
@@ -65,11 +128,22 @@ pub struct PackWriter {
     format: ObjectFormat,
     data: Vec<u8>,
     object_count: u32,
+    compression: Compression,
 }
 
 impl PackWriter {
     pub fn new(format: ObjectFormat) -> Self {
-        Self { format, data: encode_pack_header(0).to_vec(), object_count: 0 }
+        Self {
+            format,
+            data: encode_pack_header(0).to_vec(),
+            object_count: 0,
+            compression: Compression::DEFAULT,
+        }
+    }
+
+    /// Sets the zlib level of later entries, from 0 (none) to 9. The default is 6.
+    pub fn set_compression_level(&mut self, level: u8) {
+        self.compression = Compression::new(level.into()).unwrap_or(Compression::BEST);
     }
 
     pub fn add_object(&mut self, kind: ObjectKind, data: &[u8]) -> u64 {
@@ -98,7 +172,7 @@ impl PackWriter {
     fn add_entry(&mut self, entry_type: EntryType, data: &[u8]) -> u64 {
         let offset = self.data.len() as u64;
         encode_entry_header(&mut self.data, entry_type, data.len() as u64);
-        self.data.extend_from_slice(&deflate_bytes(data, Compression::DEFAULT));
+        self.data.extend_from_slice(&deflate_bytes(data, self.compression));
         self.object_count += 1;
         offset
     }

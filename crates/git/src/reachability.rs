@@ -1,11 +1,25 @@
 //! Marks the objects that roots reach, for garbage collection.
-use crate::*;
+
+use bytes::Bytes;
 use refquorum_types::ObjectId;
+
+use crate::object::{TreeDiff, visit_links};
+use crate::{ObjectKind, ObjectReader, OidSet, Result};
+
 /// The objects reachable through links (not delta bases) from the roots added so far.
 #[derive(Default)]
 pub struct ReachableSet {
     oids: OidSet,
+    /// Marked objects whose links are not marked yet. They remain after an error, for the next call.
+    pending: Vec<(ObjectId, ObjectKind)>,
+    /// Expanded trees by a hash of their first bytes, which tends to be equal between versions of a
+    /// directory. All their links are marked, so only the differences from one need a set lookup.
+    recent_trees: Vec<Bytes>,
 }
+
+const RECENT_TREE_COUNT: usize = 1024;
+const MAX_RECENT_TREE_SIZE: usize = 32 << 10;
+
 impl ReachableSet {
     /// Marks everything that `roots` reach. A root that is not stored is skipped; a missing link is an error.
     pub fn add_roots(
@@ -13,12 +27,65 @@ impl ReachableSet {
         reader: &ObjectReader<'_>,
         roots: impl IntoIterator<Item = ObjectId>,
     ) -> Result<()> {
-        todo!()
+        self.expand_pending(reader)?;
+        for root in roots {
+            if !self.oids.contains(&root)
+                && let Some(header) = reader.find_header(&root)?
+            {
+                self.mark_object(root, header.kind);
+                self.expand_pending(reader)?;
+            }
+        }
+        Ok(())
     }
+
     pub fn contains_object(&self, oid: &ObjectId) -> bool {
         self.oids.contains(oid)
     }
+
     pub fn get_object_count(&self) -> usize {
         self.oids.len()
+    }
+
+    fn mark_object(&mut self, oid: ObjectId, kind: ObjectKind) {
+        if self.oids.insert(oid) && kind != ObjectKind::Blob {
+            self.pending.push((oid, kind));
+        }
+    }
+
+    fn expand_pending(&mut self, reader: &ObjectReader<'_>) -> Result<()> {
+        while let Some((oid, kind)) = self.pending.pop() {
+            self.expand_object(reader, &oid, kind).inspect_err(|_| self.pending.push((oid, kind)))?;
+        }
+        Ok(())
+    }
+
+    fn expand_object(&mut self, reader: &ObjectReader<'_>, oid: &ObjectId, kind: ObjectKind) -> Result<()> {
+        let format = reader.get_object_format();
+        let data = reader.load_data(oid, kind)?;
+        if kind != ObjectKind::Tree {
+            let start = self.pending.len();
+            let result =
+                visit_links(format, kind, &data, |link, link_kind| self.mark_object(link, link_kind));
+            // The tree is expanded before the parents, while its delta chain is still cached.
+            self.pending[start..].reverse();
+            return result.map_err(|error| error.attach_object(oid, kind));
+        }
+        let first_name = &data[..memchr::memchr(0, &data).unwrap_or(0)];
+        let slot = xxhash_rust::xxh3::xxh3_64_with_seed(first_name, data.len() as u64 / 512) as usize
+            % RECENT_TREE_COUNT;
+        self.recent_trees.resize(RECENT_TREE_COUNT, Bytes::new());
+        let similar_tree = std::mem::take(&mut self.recent_trees[slot]);
+        for change in TreeDiff::new(format, &similar_tree, &data) {
+            if let Some(entry) = change.map_err(|error| error.attach_object(oid, kind))?.new
+                && let Some(link_kind) = entry.mode.get_link_kind()
+            {
+                self.mark_object(entry.oid, link_kind);
+            }
+        }
+        if data.len() <= MAX_RECENT_TREE_SIZE {
+            self.recent_trees[slot] = data;
+        }
+        Ok(())
     }
 }

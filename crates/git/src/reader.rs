@@ -1,44 +1,269 @@
 //! Reads objects from an [`EntrySource`].
-use crate::object::FileMode;
-use crate::*;
+
+use std::io::{self, BufReader, Read, Write};
+
+use bytes::Bytes;
+use gix_zlib::Compression;
 use refquorum_types::{ObjectFormat, ObjectId, RefTarget};
-use std::io::Write;
+use smallvec::SmallVec;
+
+use crate::cache::CachedObject;
+use crate::delta::apply_delta;
+use crate::error::check_kind;
+use crate::object::{Commit, FileMode, Tag, TreeIterator};
+use crate::zlib::{CHUNK_SIZE, deflate_bytes, inflate_bytes, inflate_stream};
+use crate::{
+    CacheKey, EntryHeader, EntrySource, Error, Object, ObjectCache, ObjectKind, Result, StoredEntry,
+};
+
+/// Largest object that is held in memory. Only blobs are larger; they are stored whole and streamed.
+pub const MAX_BUFFERED_OBJECT_SIZE: u64 = 16 << 20;
+const MAX_CACHED_BLOB_SIZE: usize = 256 << 10;
+/// A longer chain is taken to be a cycle. Chains exceed their recorded depth only through duplicates.
+const MAX_CHAIN_LENGTH: usize = u16::MAX as usize;
+/// The collector can rewrite a delta as a whole entry and delete its base while a chain is being read.
+const MAX_CHAIN_ATTEMPT_COUNT: usize = 4;
+
 /// Reads one repository. It only borrows, so build one wherever it is needed.
+///
+/// Public methods ask the source whether their argument is stored. The `load_*` methods trust the cache,
+/// so they are only for objects that a stored object reaches.
 #[derive(Clone, Copy)]
 pub struct ObjectReader<'a> {
-    source: &'a dyn EntrySource,
-    cache: &'a ObjectCache,
-    cache_key: CacheKey,
+    pub(crate) source: &'a dyn EntrySource,
+    pub(crate) cache: &'a ObjectCache,
+    pub(crate) cache_key: CacheKey,
 }
+
 impl<'a> ObjectReader<'a> {
     pub fn new(source: &'a dyn EntrySource, cache: &'a ObjectCache, cache_key: CacheKey) -> Self {
         Self { source, cache, cache_key }
     }
+
     pub fn get_object_format(&self) -> ObjectFormat {
         self.source.get_object_format()
     }
+
     /// Returns the kind and size of `oid`, or `None` if it is not stored.
     pub fn find_header(&self, oid: &ObjectId) -> Result<Option<EntryHeader>> {
-        todo!()
+        Ok(self.source.find_entry(oid)?.map(|entry| entry.header))
     }
+
     /// Reads a whole object into memory. Fails with [`Error::MissingObject`] if it is not stored.
     pub fn read_object(&self, oid: &ObjectId) -> Result<Object> {
-        todo!()
+        Ok(self.resolve_entry(&self.get_entry(oid)?)?.object)
     }
+
     /// Writes the content of an object of any size in bounded memory.
     pub fn stream_object(&self, oid: &ObjectId, output: &mut dyn Write) -> Result<()> {
-        todo!()
+        let entry = self.get_entry(oid)?;
+        if entry.header.delta.is_some() || entry.header.size <= MAX_CACHED_BLOB_SIZE as u64 {
+            return Ok(output.write_all(&self.resolve_entry(&entry)?.object.data)?);
+        }
+        let mut stream = BufReader::with_capacity(CHUNK_SIZE, self.open_stream(&entry)?);
+        match inflate_stream(&mut stream, entry.header.size, |chunk| Ok(output.write_all(chunk)?)) {
+            Err(Error::InvalidPack(_)) => Err(self.report_corruption(&entry)),
+            result => result,
+        }
     }
+
     /// Returns the kind of `oid` and the value for a ref that points to it.
     pub fn peel_object(&self, oid: &ObjectId) -> Result<(ObjectKind, RefTarget)> {
-        todo!()
+        let kind = self.get_entry(oid)?.header.kind;
+        let (peeled, _) = self.peel_tags(*oid, kind, |_| {})?;
+        Ok((kind, RefTarget { oid: *oid, peeled: (kind == ObjectKind::Tag).then_some(peeled) }))
     }
+
     /// Looks up a slash-separated `path` under a commit, tag or tree. An empty path is the root tree.
     pub fn find_path(&self, root: &ObjectId, path: &[u8]) -> Result<Option<(FileMode, ObjectId)>> {
-        todo!()
+        let (mut oid, kind) = self.peel_tags(*root, self.get_entry(root)?.header.kind, |_| {})?;
+        match kind {
+            ObjectKind::Commit => oid = self.load_commit(&oid, |commit| commit.tree)?,
+            _ => check_kind(&oid, ObjectKind::Tree, kind)?,
+        }
+        let mut mode = FileMode::TREE;
+        for name in path.split(|byte| *byte == b'/').filter(|name| !name.is_empty()) {
+            if !mode.is_tree() {
+                return Ok(None);
+            }
+            let data = self.load_data(&oid, ObjectKind::Tree)?;
+            let mut entries = TreeIterator::new(self.get_object_format(), &data);
+            let Some(entry) =
+                entries.find(|entry| entry.is_err() || entry.is_ok_and(|entry| entry.name == name))
+            else {
+                return Ok(None);
+            };
+            let entry = entry.map_err(|error| error.attach_object(&oid, ObjectKind::Tree))?;
+            (mode, oid) = (entry.mode, entry.oid);
+        }
+        Ok(Some((mode, oid)))
     }
-    /// Returns the header and zlib stream of `entry` as a whole entry. Deltas are at most 16 MiB resolved.
+
+    /// Returns the header and zlib stream of `entry` as a whole entry.
+    /// A delta resolves to at most [`MAX_BUFFERED_OBJECT_SIZE`] bytes.
     pub fn encode_whole_entry(&self, entry: &StoredEntry) -> Result<(EntryHeader, Vec<u8>)> {
-        todo!()
+        Ok(encode_whole_object(&self.resolve_entry(entry)?.object))
+    }
+
+    pub(crate) fn get_entry(&self, oid: &ObjectId) -> Result<StoredEntry> {
+        self.source.find_entry(oid)?.ok_or(Error::MissingObject { oid: *oid })
+    }
+
+    pub(crate) fn find_cached_object(&self, oid: &ObjectId) -> Option<CachedObject> {
+        self.cache.objects.get(&(self.cache_key, *oid))
+    }
+
+    pub(crate) fn cache_object(&self, oid: &ObjectId, cached: &CachedObject) {
+        if cached.object.kind != ObjectKind::Blob || cached.object.data.len() <= MAX_CACHED_BLOB_SIZE {
+            self.cache.objects.insert((self.cache_key, *oid), cached.clone());
+        }
+    }
+
+    pub(crate) fn load_object(&self, oid: &ObjectId) -> Result<Object> {
+        self.find_cached_object(oid).map_or_else(|| self.read_object(oid), |cached| Ok(cached.object))
+    }
+
+    pub(crate) fn load_data(&self, oid: &ObjectId, expected_kind: ObjectKind) -> Result<Bytes> {
+        if let Some(cached) = self.find_cached_object(oid) {
+            return check_kind(oid, expected_kind, cached.object.kind).map(|()| cached.object.data);
+        }
+        let entry = self.get_entry(oid)?;
+        check_kind(oid, expected_kind, entry.header.kind)?;
+        Ok(self.resolve_entry(&entry)?.object.data)
+    }
+
+    pub(crate) fn load_commit<T>(
+        &self,
+        oid: &ObjectId,
+        extract_fields: impl FnOnce(Commit<'_>) -> T,
+    ) -> Result<T> {
+        let data = self.load_data(oid, ObjectKind::Commit)?;
+        let commit = Commit::parse_bytes(self.get_object_format(), &data);
+        commit.map(extract_fields).map_err(|error| error.attach_object(oid, ObjectKind::Commit))
+    }
+
+    /// Follows a chain of tags from `oid`, passes each tag to `visit_tag`, and returns the final target.
+    pub(crate) fn peel_tags(
+        &self,
+        mut oid: ObjectId,
+        mut kind: ObjectKind,
+        mut visit_tag: impl FnMut(ObjectId),
+    ) -> Result<(ObjectId, ObjectKind)> {
+        while kind == ObjectKind::Tag {
+            visit_tag(oid);
+            let data = self.load_data(&oid, kind)?;
+            let tag = Tag::parse_bytes(self.get_object_format(), &data)
+                .map_err(|error| error.attach_object(&oid, kind))?;
+            (oid, kind) = (tag.target, tag.target_kind);
+        }
+        Ok((oid, kind))
+    }
+
+    /// Returns the content of `entry`, from the cache if possible.
+    pub(crate) fn resolve_entry(&self, entry: &StoredEntry) -> Result<CachedObject> {
+        if let Some(cached) = self.find_cached_object(&entry.oid) {
+            return Ok(cached);
+        }
+        let mut entry = *entry;
+        for _ in 0..MAX_CHAIN_ATTEMPT_COUNT {
+            match self.resolve_chain(entry)? {
+                Some(cached) => return Ok(cached),
+                None => entry = self.get_entry(&entry.oid)?,
+            }
+        }
+        Err(Error::MissingObject { oid: entry.oid })
+    }
+
+    /// Returns `None` if a delta base is not stored.
+    fn resolve_chain(&self, mut entry: StoredEntry) -> Result<Option<CachedObject>> {
+        let mut deltas = SmallVec::<[StoredEntry; 8]>::new();
+        let mut cached = loop {
+            let Some(delta) = entry.header.delta else {
+                let object = Object { kind: entry.header.kind, data: self.inflate_entry(&entry)?.into() };
+                let cached = CachedObject { object, depth: 0 };
+                self.cache_object(&entry.oid, &cached);
+                break cached;
+            };
+            if deltas.len() == MAX_CHAIN_LENGTH {
+                return Err(self.report_corruption(&entry));
+            }
+            deltas.push(entry);
+            if let Some(cached) = self.find_cached_object(&delta.base) {
+                break cached;
+            }
+            let Some(base_entry) = self.source.find_entry(&delta.base)? else { return Ok(None) };
+            entry = base_entry;
+        };
+        for entry in deltas.iter().rev() {
+            let data = apply_delta(&cached.object.data, &self.inflate_entry(entry)?).ok();
+            let data = data.filter(|data| data.len() as u64 == entry.header.size);
+            cached.object.data = data.ok_or_else(|| self.report_corruption(entry))?.into();
+            cached.depth = cached.depth.saturating_add(1);
+            self.cache_object(&entry.oid, &cached);
+        }
+        Ok(Some(cached))
+    }
+
+    fn inflate_entry(&self, entry: &StoredEntry) -> Result<Vec<u8>> {
+        let size = entry.header.delta.map_or(entry.header.size, |delta| delta.size);
+        let (data, _) =
+            inflate_bytes(&self.read_stream(entry)?, size).ok_or_else(|| self.report_corruption(entry))?;
+        Ok(data)
+    }
+
+    /// Reads and verifies the zlib stream of `entry`.
+    pub(crate) fn read_stream(&self, entry: &StoredEntry) -> Result<Vec<u8>> {
+        let mut stream = vec![0; entry.header.compressed_size as usize];
+        self.source.read_entry(entry, 0, &mut stream)?;
+        if crc32fast::hash(&stream) == entry.header.crc32 {
+            Ok(stream)
+        } else {
+            Err(self.report_corruption(entry))
+        }
+    }
+
+    /// Verifies the zlib stream of `entry` in a first pass, so that no damaged byte is passed on.
+    pub(crate) fn open_stream(&self, entry: &StoredEntry) -> Result<impl Read + use<'a>> {
+        let stream = EntryStream { source: self.source, entry: *entry, position: 0 };
+        let mut first_pass = stream.clone();
+        let mut crc = crc32fast::Hasher::new();
+        let mut chunk = vec![0; CHUNK_SIZE];
+        while let length @ 1.. = first_pass.read(&mut chunk)? {
+            crc.update(&chunk[..length]);
+        }
+        if crc.finalize() == entry.header.crc32 { Ok(stream) } else { Err(self.report_corruption(entry)) }
+    }
+
+    fn report_corruption(&self, entry: &StoredEntry) -> Error {
+        self.source.report_corruption(entry);
+        Error::CorruptEntry { oid: entry.oid }
+    }
+}
+
+/// Trees are mostly oids, which no compression level reduces.
+pub(crate) fn choose_compression(kind: ObjectKind) -> Compression {
+    if kind == ObjectKind::Tree { Compression::BEST_SPEED } else { Compression::DEFAULT }
+}
+
+pub(crate) fn encode_whole_object(object: &Object) -> (EntryHeader, Vec<u8>) {
+    let stream = deflate_bytes(&object.data, choose_compression(object.kind));
+    (EntryHeader::describe_whole(object.kind, object.data.len(), &stream), stream)
+}
+
+#[derive(Clone)]
+struct EntryStream<'a> {
+    source: &'a dyn EntrySource,
+    entry: StoredEntry,
+    position: u64,
+}
+
+impl Read for EntryStream<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = (self.entry.header.compressed_size - self.position).min(buffer.len() as u64) as usize;
+        if length > 0 {
+            self.source.read_entry(&self.entry, self.position, &mut buffer[..length])?;
+        }
+        self.position += length as u64;
+        Ok(length)
     }
 }

@@ -1,20 +1,57 @@
 //! Generates packs.
-use crate::*;
-use refquorum_types::ObjectId;
+//!
+//! 1. `commits` selects the commits that the receiver lacks.
+//! 2. `objects` lists their new trees and blobs, from the cached tree diffs of `changes`.
+//! 3. `writer` copies stored entries, and encodes an entry only if its base cannot be used.
+
+mod changes;
+mod commits;
+mod entries;
+mod filter;
+mod objects;
+mod sharing;
+mod writer;
+
 use std::io::Write;
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Filter {}
+
+pub(crate) use changes::CommitChanges;
+pub(crate) use commits::CommitGraph;
+pub(crate) use entries::{EntryVariant, LoadedEntry};
+pub use filter::Filter;
+use refquorum_types::ObjectId;
+pub(crate) use sharing::write_shared_pack;
+
+use crate::{Error, ObjectKind, ObjectReader, OidSet, Result};
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct PackOptions {
+    /// Allows deltas against objects that the receiver has.
     pub use_thin_pack: bool,
     pub use_offset_deltas: bool,
     pub filter: Filter,
 }
+
 impl PackOptions {
     /// The options for a transfer between replicas.
-    pub const PEER: Self = Self { use_thin_pack: true, use_offset_deltas: true, filter: Filter {} };
+    pub const PEER: Self = Self { use_thin_pack: true, use_offset_deltas: true, filter: Filter::NONE };
 }
+
+pub(crate) type TypedOid = (ObjectId, ObjectKind);
+
+/// Everything that determines the content of a pack. All `wants`, `haves` and `shallow_commits` are stored.
+#[derive(Debug, Default, Hash)]
+pub(crate) struct PackSpecification {
+    pub(crate) wants: Vec<TypedOid>,
+    pub(crate) haves: Vec<TypedOid>,
+    /// Commits whose parents are followed neither from wants nor from haves.
+    pub(crate) shallow_commits: Vec<ObjectId>,
+    /// Annotated tags and their peeled targets. A tag is included if its target is.
+    pub(crate) optional_tags: Vec<(ObjectId, ObjectId)>,
+    pub(crate) options: PackOptions,
+}
+
 /// Writes a pack of what `wants` reach and `haves` do not. Unknown haves are ignored; the caller pins both lists.
+/// Fails with [`Error::UnknownWant`] before any output. `output` is flushed every few seconds as a keepalive.
 pub fn write_pack(
     reader: &ObjectReader<'_>,
     wants: &[ObjectId],
@@ -22,5 +59,54 @@ pub fn write_pack(
     options: &PackOptions,
     output: &mut dyn Write,
 ) -> Result<()> {
-    todo!()
+    let specification = PackSpecification {
+        wants: look_up_wants(reader, wants, |_| None)?,
+        haves: look_up_haves(reader, haves)?,
+        options: *options,
+        ..PackSpecification::default()
+    };
+    generate_pack(reader, &specification, output)
+}
+
+fn generate_pack(
+    reader: &ObjectReader<'_>,
+    specification: &PackSpecification,
+    output: &mut dyn Write,
+) -> Result<()> {
+    let mut output = writer::PackOutput::new(reader.get_object_format(), output);
+    let objects = objects::list_objects(reader, specification, &mut || output.keep_alive())?;
+    writer::write_objects(reader, &objects, &specification.options, output)
+}
+
+/// Returns the distinct `wants` with their kinds. `find_known_kind` can vouch for a want instead of the store.
+pub(crate) fn look_up_wants(
+    reader: &ObjectReader<'_>,
+    wants: &[ObjectId],
+    find_known_kind: impl Fn(&ObjectId) -> Option<ObjectKind>,
+) -> Result<Vec<TypedOid>> {
+    let mut distinct_oids = OidSet::default();
+    let look_up_want = |oid: &ObjectId| match find_known_kind(oid) {
+        Some(kind) => Ok((*oid, kind)),
+        None => Ok((*oid, reader.find_header(oid)?.ok_or(Error::UnknownWant { oid: *oid })?.kind)),
+    };
+    wants.iter().filter(|oid| distinct_oids.insert(**oid)).map(look_up_want).collect()
+}
+
+/// Returns the distinct stored `haves` with their kinds.
+pub(crate) fn look_up_haves(reader: &ObjectReader<'_>, haves: &[ObjectId]) -> Result<Vec<TypedOid>> {
+    let mut distinct_oids = OidSet::default();
+    let look_up_have =
+        |oid: &ObjectId| reader.find_header(oid).map(|header| Some((*oid, header?.kind))).transpose();
+    haves.iter().filter(|oid| distinct_oids.insert(**oid)).filter_map(look_up_have).collect()
+}
+
+/// Returns the commits among `objects` after peeling tags.
+pub(crate) fn peel_to_commits(reader: &ObjectReader<'_>, objects: &[TypedOid]) -> Result<Vec<ObjectId>> {
+    let mut commits = Vec::with_capacity(objects.len());
+    for (oid, kind) in objects {
+        if let (commit, ObjectKind::Commit) = reader.peel_tags(*oid, *kind, |_| {})? {
+            commits.push(commit);
+        }
+    }
+    Ok(commits)
 }

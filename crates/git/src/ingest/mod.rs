@@ -1,26 +1,92 @@
-//! Validates a pack.
-use crate::*;
+//! Validates a pack and describes its entries for the object store.
+//!
+//! 1. `scan` reads the pack once: checksum, entry boundaries and the oids of whole objects.
+//! 2. `resolve` applies the deltas, checks each object with `fsck`, and collects links.
+//! 3. `connectivity` checks the links that leave the pack, and chooses the prerequisites.
+
+mod connectivity;
+mod content;
+mod fsck;
+mod gitmodules;
+mod resolve;
+mod scan;
+mod table;
+
 use std::path::PathBuf;
-/// Start from `Limits::default()`: more fields will follow.
+
+use content::Content;
+pub(crate) use fsck::check_entry_name;
+
+use crate::error::check_limit;
+use crate::{Error, IndexedPack, ObjectReader, PackData, PackManifest, Result};
+
+/// Limits of one pack. Commits, trees and tags are limited to [`crate::MAX_BUFFERED_OBJECT_SIZE`].
 #[derive(Clone, Debug)]
 pub struct Limits {
     pub max_pack_size: u64,
+    /// Validation needs about 200 bytes of memory per object.
     pub max_object_count: u64,
     pub max_blob_size: u64,
+    /// Deltas may produce 1 GiB, plus this many bytes per byte of the pack, plus four times their stored bases.
+    pub max_expansion_ratio: u64,
+    /// Maximum nesting of the new trees in one pack. The default is Git's `core.maxTreeDepth`.
+    pub max_tree_depth: usize,
+    /// A delta at a greater depth is accepted, and stored as a whole object.
+    pub max_delta_depth: u16,
+    /// Replaces `max_delta_depth` in packs of a few objects, whose entries are the bases of the next push.
+    /// See `journal/delta-depth.md`.
+    pub max_small_pack_delta_depth: u16,
+    /// Number of threads that resolve the deltas of a large pack.
+    pub thread_count: usize,
     /// Directory for temporary files, including a [`PackData::File`] that replaces a memory pack.
     pub temporary_directory: PathBuf,
 }
+
 impl Default for Limits {
     fn default() -> Self {
         Self {
             max_pack_size: 16 << 30,
             max_object_count: 16_000_000,
             max_blob_size: 4 << 30,
+            max_expansion_ratio: 4096,
+            max_tree_depth: 2048,
+            max_delta_depth: 50,
+            max_small_pack_delta_depth: 6,
+            thread_count: 4,
             temporary_directory: std::env::temp_dir(),
         }
     }
 }
+
 /// Validates a pack against the store. The returned data may have whole entries appended after the trailer.
+///
+/// Every object of an accepted pack has all its links in the pack, or in the store as long as the
+/// manifest's prerequisites are. The caller must pin the prerequisites and check them again when it stores.
 pub fn index_pack(data: PackData, reader: &ObjectReader<'_>, limits: &Limits) -> Result<IndexedPack> {
-    todo!()
+    if let PackData::Memory(bytes) = &data {
+        // A base that is cached but not stored fails the final check, although the pack may contain it.
+        match validate_pack(PackData::Memory(bytes.clone()), reader, limits, true) {
+            Err(Error::MissingObject { oid }) if reader.find_cached_object(&oid).is_some() => {}
+            result => return result,
+        }
+    }
+    validate_pack(data, reader, limits, false)
+}
+
+/// With `uses_cached_bases`, a cached delta base is looked up only if no other prerequisite implies it.
+fn validate_pack(
+    data: PackData,
+    reader: &ObjectReader<'_>,
+    limits: &Limits,
+    uses_cached_bases: bool,
+) -> Result<IndexedPack> {
+    let pack = Content::open_pack(&data)?;
+    check_limit("max_pack_size", limits.max_pack_size, pack.get_size())?;
+    let (table, scanned) = scan::scan_pack(&pack, reader.get_object_format(), limits)?;
+    let (mut table, appendix) =
+        resolve::resolve_pack(&pack, scanned, table, reader, limits, uses_cached_bases)?;
+    let data = content::append_to_pack(data, appendix, &limits.temporary_directory)?;
+    table.check_tree_depth(limits.max_tree_depth)?;
+    let prerequisites = connectivity::check_connectivity(&Content::open_pack(&data)?, &mut table, reader)?;
+    Ok(IndexedPack { manifest: PackManifest { entries: table.entries.into_entries(), prerequisites }, data })
 }

@@ -9,8 +9,10 @@ use std::io::{self, Write};
 use bytes::Bytes;
 pub use commit::{Commit, Signature, Tag, encode_commit, encode_tag};
 use refquorum_types::{ObjectFormat, ObjectId};
+pub(crate) use tree::TreeDiff;
 pub use tree::{FileMode, TreeEntry, TreeIterator, encode_tree};
 
+use crate::error::quote_bytes;
 use crate::{Error, ObjectKind, Result, SyntaxError};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -80,6 +82,13 @@ pub fn hash_object(format: ObjectFormat, kind: ObjectKind, data: &[u8]) -> Resul
 /// Parses a full hexadecimal oid of `format`.
 pub fn parse_oid(format: ObjectFormat, hex: &[u8]) -> Option<ObjectId> {
     if hex.len() == format.to_hash_kind().len_in_hex() { ObjectId::from_hex(hex).ok() } else { None }
+}
+
+/// Parses an oid in a request.
+pub(crate) fn parse_request_oid(format: ObjectFormat, hex: &[u8]) -> Result<ObjectId> {
+    parse_oid(format, hex).ok_or_else(|| {
+        Error::InvalidRequest(format!("{} is not a {} oid", quote_bytes(hex), format.as_str()))
+    })
 }
 
 /// Calls `visit_link` with the oid and the declared kind of every link of an object, except gitlinks.

@@ -5,6 +5,7 @@ use std::io::Write;
 
 use refquorum_types::{ObjectFormat, ObjectId};
 
+use crate::delta::measure_common_prefix;
 use crate::{ObjectKind, SyntaxError};
 
 /// The mode of a tree entry.
@@ -115,4 +116,61 @@ pub fn encode_tree(entries: &mut [TreeEntry<'_>]) -> Vec<u8> {
         data.extend_from_slice(entry.oid.as_slice());
     }
     data
+}
+
+/// A difference at one position in tree order. A file that becomes a directory is two changes.
+pub(crate) struct TreeChange<'a> {
+    pub(crate) old: Option<TreeEntry<'a>>,
+    pub(crate) new: Option<TreeEntry<'a>>,
+}
+
+/// Iterates over the entries that differ between two trees. Even if `new` is not sorted, each of its
+/// entries is either reported or byte-identical to an entry of `old`. It ends after the first error.
+pub(crate) struct TreeDiff<'a> {
+    old: TreeIterator<'a>,
+    new: TreeIterator<'a>,
+}
+
+impl<'a> TreeDiff<'a> {
+    pub(crate) fn new(format: ObjectFormat, old: &'a [u8], new: &'a [u8]) -> Self {
+        Self { old: TreeIterator::new(format, old), new: TreeIterator::new(format, new) }
+    }
+
+    fn skip_identical_entries(&mut self) {
+        let common_length = measure_common_prefix(self.old.data, self.new.data);
+        let mut skipped_length = common_length;
+        if common_length < self.old.data.len().max(self.new.data.len()) {
+            let mut common = TreeIterator { data: &self.new.data[..common_length], ..self.new };
+            while let Some(length) = common.get_entry_length() {
+                common.data = &common.data[length..];
+            }
+            skipped_length -= common.data.len();
+        }
+        self.old.data = &self.old.data[skipped_length..];
+        self.new.data = &self.new.data[skipped_length..];
+    }
+
+    fn find_change(&mut self) -> Result<Option<TreeChange<'a>>, SyntaxError> {
+        self.skip_identical_entries();
+        let (old_data, new_data) = (self.old.data, self.new.data);
+        let mut change = TreeChange { old: self.old.next().transpose()?, new: self.new.next().transpose()? };
+        match (&change.old, &change.new) {
+            (None, None) => return Ok(None),
+            (Some(old), Some(new)) => match old.compare_order(new) {
+                Ordering::Less => (change.new, self.new.data) = (None, new_data),
+                Ordering::Greater => (change.old, self.old.data) = (None, old_data),
+                Ordering::Equal => {}
+            },
+            _ => {}
+        }
+        Ok(Some(change))
+    }
+}
+
+impl<'a> Iterator for TreeDiff<'a> {
+    type Item = Result<TreeChange<'a>, SyntaxError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.find_change().inspect_err(|_| (self.old.data, self.new.data) = (&[], &[])).transpose()
+    }
 }

@@ -1,0 +1,224 @@
+//! Lists the objects of a pack.
+
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+
+use refquorum_types::ObjectId;
+
+use super::changes::{Change, CommitChanges, compute_changes, load_changes};
+use super::entries::{LoadedEntry, load_object_size, load_whole_entry};
+use super::{CommitGraph, Filter, PackSpecification, TypedOid, peel_to_commits};
+use crate::object::visit_links;
+use crate::{Error, ObjectKind, ObjectReader, OidMap, OidSet, Result};
+
+/// Number of the receiver's commits that stand in for the parents of a shallow commit.
+const MAX_REFERENCE_COMMIT_COUNT: usize = 2;
+
+pub(super) struct PackObject {
+    pub(super) oid: ObjectId,
+    /// An earlier version at the same path, which is the best base for a new delta.
+    pub(super) previous: Option<ObjectId>,
+}
+
+#[derive(Default)]
+pub(super) struct ObjectList {
+    pub(super) objects: Vec<PackObject>,
+    pub(super) indexes: OidMap<u32>,
+    /// Objects outside the pack that the receiver's commits reach.
+    pub(super) receiver_oids: OidSet,
+    /// Entries of optional tags, which are not pinned and so are read when they are listed.
+    pub(super) tag_entries: OidMap<Arc<LoadedEntry>>,
+}
+
+impl ObjectList {
+    fn add_object(&mut self, oid: ObjectId, previous: Option<ObjectId>) {
+        if let Entry::Vacant(slot) = self.indexes.entry(oid) {
+            slot.insert(self.objects.len() as u32);
+            self.objects.push(PackObject { oid, previous });
+        }
+    }
+
+    /// Records an object of a parent commit. Parents are listed first, so it is in the pack or at the receiver.
+    /// Returns whether it is newly known to be at the receiver.
+    fn add_receiver_object(&mut self, oid: ObjectId) -> bool {
+        !self.indexes.contains_key(&oid) && self.receiver_oids.insert(oid)
+    }
+}
+
+struct Lister<'a> {
+    reader: &'a ObjectReader<'a>,
+    filter: Filter,
+    /// False if the receiver has nothing, or if the depth of an object decides whether it has it.
+    tracks_receiver_objects: bool,
+    list: ObjectList,
+    /// The smallest depth at which the entries of each tree were listed.
+    tree_depths: OidMap<u32>,
+    keep_alive: &'a mut dyn FnMut() -> Result<()>,
+}
+
+pub(super) fn list_objects(
+    reader: &ObjectReader<'_>,
+    specification: &PackSpecification,
+    keep_alive: &mut dyn FnMut() -> Result<()>,
+) -> Result<ObjectList> {
+    let filter = specification.options.filter;
+    let have_commits = peel_to_commits(reader, &specification.haves)?;
+    let want_commits = peel_to_commits(reader, &specification.wants)?;
+    let mut graph = CommitGraph::new(reader, &specification.shallow_commits);
+    let commits = graph.select_commits(&want_commits, &have_commits, None, keep_alive)?;
+
+    let tracks_receiver_objects = !have_commits.is_empty() && filter.depth_limit.is_none();
+    let mut lister = Lister {
+        reader,
+        filter,
+        tracks_receiver_objects,
+        list: ObjectList::default(),
+        tree_depths: OidMap::default(),
+        keep_alive,
+    };
+    lister.list.receiver_oids.extend(specification.haves.iter().map(|(oid, _)| *oid));
+    let requested_commits: OidSet = if filter.includes_kind(ObjectKind::Commit) {
+        OidSet::default()
+    } else {
+        want_commits.into_iter().collect()
+    };
+    for node in commits.iter().map(|index| graph.get_node(*index)) {
+        if filter.includes_kind(ObjectKind::Commit) || requested_commits.contains(&node.oid) {
+            lister.list.add_object(node.oid, None);
+        }
+        let parents = node.parents.iter().map(|parent| graph.get_node(*parent));
+        lister
+            .list
+            .receiver_oids
+            .extend(parents.filter(|parent| parent.is_excluded).map(|parent| parent.oid));
+    }
+    for (oid, kind) in specification.wants.iter().filter(|(_, kind)| *kind != ObjectKind::Commit) {
+        lister.add_requested_object(*oid, *kind)?;
+    }
+    if filter.includes_depth(0)
+        && (filter.includes_kind(ObjectKind::Tree) || filter.includes_kind(ObjectKind::Blob))
+    {
+        let mut reference_commits =
+            have_commits[..have_commits.len().min(MAX_REFERENCE_COMMIT_COUNT)].to_vec();
+        for node in commits.iter().map(|index| graph.get_node(*index)) {
+            if node.is_shallow {
+                lister.add_changes(&compute_changes(reader, &node.oid, &reference_commits)?)?;
+                if reference_commits.is_empty() {
+                    reference_commits.push(node.oid);
+                }
+            } else {
+                lister.add_changes(&*load_changes(reader, &node.oid)?)?;
+            }
+        }
+    }
+    lister.add_optional_tags(&specification.optional_tags)?;
+    Ok(lister.list)
+}
+
+impl Lister<'_> {
+    /// Adds a tag, tree or blob that the request names, regardless of the filter.
+    fn add_requested_object(&mut self, oid: ObjectId, kind: ObjectKind) -> Result<()> {
+        if self.list.receiver_oids.contains(&oid) {
+            return Ok(());
+        }
+        let (oid, kind) = self.reader.peel_tags(oid, kind, |tag| self.list.add_object(tag, None))?;
+        if kind != ObjectKind::Commit {
+            self.list.add_object(oid, None);
+        }
+        let mut pending = Vec::new();
+        if kind == ObjectKind::Tree {
+            // As in Git, the depth of a filter counts from the entries of a requested tree.
+            self.visit_entries(&oid, |(oid, kind)| {
+                pending.push(Change { oid, kind, depth: 0, previous: None })
+            })?;
+        }
+        self.add_objects(pending)
+    }
+
+    fn add_changes(&mut self, changes: &CommitChanges) -> Result<()> {
+        if self.tracks_receiver_objects {
+            for previous in changes.added.iter().filter_map(|change| change.previous) {
+                self.list.add_receiver_object(previous);
+            }
+            if changes.added.iter().any(|change| change.previous.is_none()) {
+                self.add_moved_objects(changes.removed.clone())?;
+            }
+        }
+        let mut pending = Vec::new();
+        changes.added.iter().try_for_each(|change| self.add_change(change, &mut pending))?;
+        self.add_objects(pending)
+    }
+
+    /// Records the content of removed paths, so that a renamed file or directory is not sent again.
+    fn add_moved_objects(&mut self, mut pending: Vec<TypedOid>) -> Result<()> {
+        while let Some((oid, kind)) = pending.pop() {
+            if self.list.add_receiver_object(oid) && kind == ObjectKind::Tree {
+                self.visit_entries(&oid, |link| pending.push(link))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn add_objects(&mut self, mut pending: Vec<Change>) -> Result<()> {
+        while let Some(change) = pending.pop() {
+            self.add_change(&change, &mut pending)?;
+        }
+        Ok(())
+    }
+
+    /// Adds one object. The entries of a tree without a previous version are appended to `pending`.
+    fn add_change(&mut self, change: &Change, pending: &mut Vec<Change>) -> Result<()> {
+        (self.keep_alive)()?;
+        let Change { oid, kind, depth, previous } = *change;
+        if !self.filter.includes_depth(depth) || self.list.receiver_oids.contains(&oid) {
+            return Ok(());
+        }
+        let is_too_large = match self.filter.blob_size_limit {
+            Some(limit) if kind == ObjectKind::Blob => load_object_size(self.reader, &oid)? >= limit,
+            _ => false,
+        };
+        if self.filter.includes_kind(kind) && !is_too_large {
+            self.list.add_object(oid, previous);
+        }
+        if kind == ObjectKind::Tree && previous.is_none() && self.filter.includes_depth(depth + 1) {
+            let relevant_depth = if self.filter.depth_limit.is_some() { depth } else { 0 };
+            let known_depth = self.tree_depths.entry(oid).or_insert(u32::MAX);
+            if relevant_depth < *known_depth {
+                *known_depth = relevant_depth;
+                self.visit_entries(&oid, |(oid, kind)| {
+                    pending.push(Change { oid, kind, depth: depth + 1, previous: None })
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    fn visit_entries(&self, tree: &ObjectId, mut visit_entry: impl FnMut(TypedOid)) -> Result<()> {
+        let data = self.reader.load_data(tree, ObjectKind::Tree)?;
+        visit_links(self.reader.get_object_format(), ObjectKind::Tree, &data, |oid, kind| {
+            visit_entry((oid, kind))
+        })
+        .map_err(|error| error.attach_object(tree, ObjectKind::Tree))
+    }
+
+    fn add_optional_tags(&mut self, tags: &[(ObjectId, ObjectId)]) -> Result<()> {
+        for (tag, target) in tags {
+            if !self.list.indexes.contains_key(target) || self.list.indexes.contains_key(tag) {
+                continue;
+            }
+            let mut chain = Vec::new();
+            let entries =
+                self.reader.peel_tags(*tag, ObjectKind::Tag, |tag| chain.push(tag)).and_then(|_| {
+                    chain.iter().map(|tag| load_whole_entry(self.reader, tag)).collect::<Result<Vec<_>>>()
+                });
+            let entries = match entries {
+                // The tag was deleted and collected after the snapshot of refs.
+                Err(Error::MissingObject { .. }) => continue,
+                entries => entries?,
+            };
+            chain.iter().for_each(|tag| self.list.add_object(*tag, None));
+            self.list.tag_entries.extend(chain.into_iter().zip(entries));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,225 @@
+//! Writes the entries of a pack, each base before its deltas.
+
+use std::io::{Read, Write};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use refquorum_types::{ObjectFormat, ObjectId};
+
+use super::PackOptions;
+use super::entries::{LoadedEntry, load_new_delta, load_stored_entry, load_whole_entry};
+use super::objects::ObjectList;
+use crate::object::Hasher;
+use crate::pack::{EntryType, encode_entry_header, encode_pack_header};
+use crate::zlib::CHUNK_SIZE;
+use crate::{EntryHeader, MAX_BUFFERED_OBJECT_SIZE, ObjectKind, ObjectReader, Result};
+
+pub(super) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+/// The clock is read once per this many units of work.
+const CLOCK_CHECK_INTERVAL: u32 = 64;
+/// A new delta is not added to a chain of this depth, which is Git's default `pack.depth`.
+const MAX_NEW_DELTA_DEPTH: u16 = 50;
+/// A smaller whole entry gains too little from a new delta.
+const MIN_DELTA_CANDIDATE_SIZE: u64 = 128;
+
+/// Buffers and hashes the bytes of a pack.
+pub(super) struct PackOutput<'a> {
+    output: &'a mut dyn Write,
+    hasher: Hasher,
+    buffer: Vec<u8>,
+    written_size: u64,
+    work_count: u32,
+    last_flush: Instant,
+}
+
+impl<'a> PackOutput<'a> {
+    pub(super) fn new(format: ObjectFormat, output: &'a mut dyn Write) -> Self {
+        Self {
+            output,
+            hasher: Hasher::new(format),
+            buffer: Vec::with_capacity(4096),
+            written_size: 0,
+            work_count: 0,
+            last_flush: Instant::now(),
+        }
+    }
+
+    /// Counts one unit of work, and flushes the output every [`KEEPALIVE_INTERVAL`].
+    pub(super) fn keep_alive(&mut self) -> Result<()> {
+        self.work_count = self.work_count.wrapping_add(1);
+        if self.work_count.is_multiple_of(CLOCK_CHECK_INTERVAL)
+            && self.last_flush.elapsed() >= KEEPALIVE_INTERVAL
+        {
+            self.output.flush()?;
+            self.last_flush = Instant::now();
+        }
+        Ok(())
+    }
+
+    fn get_offset(&self) -> u64 {
+        self.written_size + self.buffer.len() as u64
+    }
+
+    fn write_bytes(&mut self, data: &[u8]) -> Result<()> {
+        self.buffer.extend_from_slice(data);
+        if self.buffer.len() >= CHUNK_SIZE {
+            self.hasher.update(&self.buffer);
+            self.output.write_all(&self.buffer)?;
+            self.written_size += self.buffer.len() as u64;
+            self.buffer.clear();
+        }
+        self.keep_alive()
+    }
+
+    fn finish_pack(mut self) -> Result<()> {
+        self.hasher.update(&self.buffer);
+        self.buffer.extend_from_slice(self.hasher.finish_hash()?.as_slice());
+        Ok(self.output.write_all(&self.buffer)?)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum WriteState {
+    Unvisited,
+    /// The entry is written after its base.
+    Waiting,
+    Written {
+        offset: u64,
+        depth: u16,
+    },
+}
+
+/// A base that the receiver can resolve. `offset` is `None` outside the pack.
+#[derive(Clone, Copy)]
+struct UsableBase {
+    offset: Option<u64>,
+    depth: u16,
+}
+
+struct EntryWriter<'a, 'b> {
+    reader: &'a ObjectReader<'a>,
+    list: &'a ObjectList,
+    options: &'a PackOptions,
+    states: Vec<WriteState>,
+    output: PackOutput<'b>,
+}
+
+pub(super) fn write_objects(
+    reader: &ObjectReader<'_>,
+    list: &ObjectList,
+    options: &PackOptions,
+    mut output: PackOutput<'_>,
+) -> Result<()> {
+    output.write_bytes(&encode_pack_header(list.objects.len() as u32))?;
+    let mut writer = EntryWriter {
+        reader,
+        list,
+        options,
+        states: vec![WriteState::Unvisited; list.objects.len()],
+        output,
+    };
+    let mut chain = Vec::new();
+    for first_index in 0..list.objects.len() {
+        let mut next_index = Some(first_index);
+        while let Some(index) = next_index.filter(|index| writer.states[*index] == WriteState::Unvisited) {
+            writer.states[index] = WriteState::Waiting;
+            let oid = &list.objects[index].oid;
+            let entry = list
+                .tag_entries
+                .get(oid)
+                .map_or_else(|| load_stored_entry(reader, oid), |entry| Ok(entry.clone()))?;
+            next_index = entry
+                .header
+                .delta
+                .and_then(|delta| list.indexes.get(&delta.base))
+                .map(|index| *index as usize);
+            chain.push((index, entry, next_index));
+        }
+        while let Some((index, entry, base_index)) = chain.pop() {
+            writer.write_object(index, entry, base_index, index != first_index)?;
+        }
+    }
+    writer.output.finish_pack()
+}
+
+impl EntryWriter<'_, '_> {
+    fn find_usable_base(&self, oid: &ObjectId, index: Option<usize>, kind: ObjectKind) -> Option<UsableBase> {
+        match index.map(|index| self.states[index]) {
+            Some(WriteState::Written { offset, depth }) => Some(UsableBase { offset: Some(offset), depth }),
+            Some(_) => None,
+            None => (self.options.use_thin_pack
+                && self.options.filter.includes_all(kind)
+                && self.list.receiver_oids.contains(oid))
+            .then_some(UsableBase { offset: None, depth: 0 }),
+        }
+    }
+
+    /// `is_early_base` marks an object that is written ahead of its turn because an older version is a
+    /// delta against it. Such chains come from Git's own delta search, which chose to keep their roots whole.
+    fn write_object(
+        &mut self,
+        index: usize,
+        stored: Arc<LoadedEntry>,
+        base_index: Option<usize>,
+        is_early_base: bool,
+    ) -> Result<()> {
+        let object = &self.list.objects[index];
+        let header = &stored.header;
+        if let Some(base) =
+            header.delta.and_then(|delta| self.find_usable_base(&delta.base, base_index, header.kind))
+        {
+            return self.write_entry(index, &stored, Some(base));
+        }
+        let is_delta_candidate = header.delta.is_some()
+            || (!is_early_base
+                && header.compressed_size >= MIN_DELTA_CANDIDATE_SIZE
+                && header.size <= MAX_BUFFERED_OBJECT_SIZE);
+        if let Some(previous) = object.previous.filter(|_| is_delta_candidate)
+            && let previous_index = self.list.indexes.get(&previous).map(|index| *index as usize)
+            && let Some(base) = self.find_usable_base(&previous, previous_index, header.kind)
+            && base.depth < MAX_NEW_DELTA_DEPTH
+            && let Some(entry) = load_new_delta(self.reader, &object.oid, &previous)?
+        {
+            return self.write_entry(index, &entry, Some(base));
+        }
+        let entry = if header.delta.is_some() { load_whole_entry(self.reader, &object.oid)? } else { stored };
+        self.write_entry(index, &entry, None)
+    }
+
+    /// `base` is the location of the base of `entry`, if that is a delta.
+    fn write_entry(&mut self, index: usize, entry: &LoadedEntry, base: Option<UsableBase>) -> Result<()> {
+        if let Some(stream) = &entry.stream {
+            self.write_entry_header(index, &entry.header, base);
+            return self.output.write_bytes(stream);
+        }
+        // The collector may have rewritten a large delta as a whole entry since its header was cached.
+        let stored = self.reader.get_entry(&self.list.objects[index].oid)?;
+        let get_base = |header: &EntryHeader| header.delta.map(|delta| delta.base);
+        if stored.header.delta.is_some() && get_base(&stored.header) != get_base(&entry.header) {
+            return self.write_entry(index, &*load_whole_entry(self.reader, &stored.oid)?, None);
+        }
+        let mut stream = self.reader.open_stream(&stored)?;
+        self.write_entry_header(index, &stored.header, base);
+        let mut chunk = vec![0; CHUNK_SIZE];
+        while let length @ 1.. = stream.read(&mut chunk)? {
+            self.output.write_bytes(&chunk[..length])?;
+        }
+        Ok(())
+    }
+
+    fn write_entry_header(&mut self, index: usize, header: &EntryHeader, base: Option<UsableBase>) {
+        let offset = self.output.get_offset();
+        let (entry_type, size, depth) = match header.delta.zip(base) {
+            None => (EntryType::Whole(header.kind), header.size, 0),
+            Some((delta, base)) => {
+                let entry_type = match base.offset.filter(|_| self.options.use_offset_deltas) {
+                    Some(base_offset) => EntryType::OffsetDelta { distance: offset - base_offset },
+                    None => EntryType::RefDelta { base: delta.base },
+                };
+                (entry_type, delta.size, base.depth.saturating_add(1))
+            }
+        };
+        encode_entry_header(&mut self.output.buffer, entry_type, size);
+        self.states[index] = WriteState::Written { offset, depth };
+    }
+}

@@ -1,0 +1,83 @@
+//! Chooses the `.have` lines of a push advertisement. See `journal/push-haves.md`.
+//!
+//! A client omits only what advertised commits reach, and only if it has those commits. A full clone has
+//! every ancestor of its base, so a sample of the history suffices. A depth-1 clone has just its base.
+
+use std::collections::BinaryHeap;
+
+use bytes::Bytes;
+use refquorum_types::ObjectId;
+
+use crate::advertisement::encode_ref_line;
+use crate::error::check_kind;
+use crate::{ObjectKind, ObjectReader, OidSet, Result};
+
+/// Number of recent commits that the dense lines list.
+const DENSE_COMMIT_COUNT: usize = 4096;
+/// The sparse lines skip at most one commit per this many commits of distance from the tip.
+const SPARSE_GAP_DIVISOR: usize = 12;
+
+/// Encoded `.have` lines for the history of one tip.
+pub struct HaveList {
+    tip: ObjectId,
+    /// One line per commit, newest first. All lines have the same length.
+    dense_lines: Bytes,
+    sparse_lines: Bytes,
+}
+
+impl HaveList {
+    /// `previous` is the list of an earlier tip of the same branch, which makes the update cheap.
+    pub fn build_list(
+        reader: &ObjectReader<'_>,
+        tip: &ObjectId,
+        previous: Option<&HaveList>,
+    ) -> Result<Self> {
+        check_kind(tip, ObjectKind::Commit, reader.get_entry(tip)?.header.kind)?;
+        let mut lines = Vec::new();
+        encode_ref_line(&mut lines, ".have", tip);
+        let line_length = lines.len();
+        let max_length = DENSE_COMMIT_COUNT * line_length;
+        lines.clear();
+
+        let mut queued_oids = OidSet::from_iter([*tip]);
+        let mut queue = BinaryHeap::from([(0, *tip)]);
+        while let Some((_, oid)) = queue.pop().filter(|_| lines.len() < max_length) {
+            if let Some(previous) = previous.filter(|previous| previous.tip == oid && queue.is_empty()) {
+                lines.extend_from_slice(
+                    &previous.dense_lines[..previous.dense_lines.len().min(max_length - lines.len())],
+                );
+                break;
+            }
+            encode_ref_line(&mut lines, ".have", &oid);
+            for parent in reader.load_commit(&oid, |commit| commit.parents)? {
+                if queued_oids.insert(parent) {
+                    queue.push((reader.load_commit(&parent, |commit| commit.get_commit_time())?, parent));
+                }
+            }
+        }
+
+        let last_index = lines.len() / line_length - 1;
+        let get_next_index = |index: &usize| {
+            (*index < last_index).then(|| last_index.min(index + 1 + index / SPARSE_GAP_DIVISOR))
+        };
+        let mut sparse_lines = Vec::new();
+        for index in std::iter::successors(Some(0), get_next_index) {
+            sparse_lines.extend_from_slice(&lines[index * line_length..][..line_length]);
+        }
+        Ok(Self { tip: *tip, dense_lines: lines.into(), sparse_lines: sparse_lines.into() })
+    }
+
+    pub fn get_tip(&self) -> ObjectId {
+        self.tip
+    }
+
+    /// About 4 KB. Use when the advertisement already lists a ref of the token's own scope.
+    pub fn get_sparse_lines(&self) -> Bytes {
+        self.sparse_lines.clone()
+    }
+
+    /// Every recent commit, up to 209 KB with SHA-1. Use otherwise: a depth-1 clone has only one commit that can match.
+    pub fn get_dense_lines(&self) -> Bytes {
+        self.dense_lines.clone()
+    }
+}

@@ -1,0 +1,349 @@
+//! Answers one round of a fetch.
+
+use std::io::Write;
+
+use refquorum_types::{ObjectId, RefTarget};
+
+use super::negotiation::is_ready;
+use super::refs::{ALL_REFS_PREFIX, HEAD};
+use super::shallow::{Deepen, ShallowUpdate};
+use super::{ProtocolVersion, RefSelection, RefSnapshot};
+use crate::advertisement::{append_oid, encode_ref_line};
+use crate::generate::{
+    PackSpecification, TypedOid, look_up_haves, look_up_wants, peel_to_commits, write_shared_pack,
+};
+use crate::pkt_line::{SideBandWriter, encode_delimiter, encode_flush, encode_line, encode_packet};
+use crate::{Error, ObjectKind, ObjectReader, OidMap, OidSet, PackOptions, Result};
+
+const TAGS_PREFIX: &str = "refs/tags/";
+/// With more wants, one pass over the branches costs less than looking up each want in the store.
+const MAX_LOOKED_UP_WANT_COUNT: usize = 256;
+const MAX_CHEAP_OID_COUNT: usize = 32;
+
+/// How a v0 client expects common commits to be acknowledged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum AckMode {
+    #[default]
+    FirstOnly,
+    Detailed,
+}
+
+#[derive(Debug, Default)]
+pub struct FetchRequest {
+    pub(super) version: ProtocolVersion,
+    pub(super) wants: Vec<ObjectId>,
+    pub(super) want_refs: Vec<String>,
+    pub(super) haves: Vec<ObjectId>,
+    pub(super) shallow_oids: Vec<ObjectId>,
+    pub(super) deepen: Deepen,
+    pub(super) options: PackOptions,
+    pub(super) includes_tags: bool,
+    pub(super) uses_side_band: bool,
+    pub(super) ack_mode: AckMode,
+    /// False for a v0 request that ends after its wants, which asks only for the shallow list.
+    pub(super) has_negotiation: bool,
+    pub(super) allows_pack_without_done: bool,
+    pub(super) is_done: bool,
+}
+
+pub struct FetchResponse {
+    /// The packets before the pack, or the whole response if there is no pack.
+    preamble: Vec<u8>,
+    pack: Option<PackSpecification>,
+    uses_side_band: bool,
+}
+
+fn find_ref(refs: &dyn RefSnapshot, name: &str) -> Option<RefTarget> {
+    refs.find_ref(if name == HEAD { refs.get_head_name() } else { name })
+}
+
+/// Returns the full names that an abbreviated ref name can stand for.
+fn expand_ref_name(name: &str) -> impl Iterator<Item = String> {
+    let names =
+        ["", "refs/", TAGS_PREFIX, "refs/heads/", "refs/remotes/"].map(|prefix| format!("{prefix}{name}"));
+    names.into_iter().chain([format!("refs/remotes/{name}/HEAD")]).filter(|name| is_full_name(name))
+}
+
+fn is_full_name(name: &str) -> bool {
+    name == HEAD || name.starts_with(ALL_REFS_PREFIX)
+}
+
+impl FetchRequest {
+    fn can_send_pack(&self) -> bool {
+        let has_wants = !self.wants.is_empty() || !self.want_refs.is_empty();
+        has_wants && self.has_negotiation && (self.is_done || self.allows_pack_without_done)
+    }
+
+    fn list_ref_names(&self) -> impl Iterator<Item = String> {
+        let want_refs = self.want_refs.iter().filter(|name| is_full_name(name)).cloned();
+        want_refs.chain(self.deepen.excluded_names.iter().flat_map(|name| expand_ref_name(name)))
+    }
+
+    pub fn get_ref_selection(&self) -> RefSelection {
+        let (head_names, names): (Vec<_>, _) = self.list_ref_names().partition(|name| name == HEAD);
+        let prefix = if self.wants.len() > MAX_LOOKED_UP_WANT_COUNT {
+            Some(ALL_REFS_PREFIX)
+        } else {
+            (self.includes_tags && self.can_send_pack()).then_some(TAGS_PREFIX)
+        };
+        RefSelection {
+            includes_head: !head_names.is_empty(),
+            names,
+            prefixes: prefix.into_iter().map(String::from).collect(),
+        }
+    }
+
+    /// Returns the oids to pin until the response ends. Some may not be stored, which is not an error here.
+    pub fn list_pin_oids(&self, refs: &dyn RefSnapshot) -> Vec<ObjectId> {
+        let ref_oids = self.list_ref_names().filter_map(|name| Some(find_ref(refs, &name)?.oid));
+        [&self.wants, &self.haves, &self.shallow_oids]
+            .into_iter()
+            .flatten()
+            .copied()
+            .chain(ref_oids)
+            .collect()
+    }
+
+    /// Returns whether the whole response costs only a few object lookups and is small.
+    pub fn is_cheap(&self, refs: &dyn RefSnapshot) -> bool {
+        let oid_count = self.wants.len() + self.want_refs.len() + self.haves.len() + self.shallow_oids.len();
+        if oid_count > MAX_CHEAP_OID_COUNT || self.deepen.is_requested() {
+            return false;
+        }
+        let ref_oids = self.want_refs.iter().filter_map(|name| Some(find_ref(refs, name)?.oid));
+        let is_up_to_date = self.wants.iter().copied().chain(ref_oids).all(|want| self.haves.contains(&want));
+        is_up_to_date || !(self.can_send_pack() || self.reports_readiness())
+    }
+
+    fn reports_readiness(&self) -> bool {
+        !self.is_done && (self.allows_pack_without_done || self.ack_mode == AckMode::Detailed)
+    }
+
+    /// Negotiates. Every error in the request, such as [`Error::UnknownWant`], is raised here:
+    /// send it with [`crate::pkt_line::encode_error`].
+    pub fn prepare_response(
+        &self,
+        reader: &ObjectReader<'_>,
+        refs: &dyn RefSnapshot,
+    ) -> Result<FetchResponse> {
+        let resolve_name = |name: &String| {
+            let target = is_full_name(name).then(|| find_ref(refs, name)).flatten();
+            target.map(|target| target.oid).ok_or_else(|| Error::UnknownRef { name: name.clone() })
+        };
+        let ref_oids = self.want_refs.iter().map(resolve_name).collect::<Result<Vec<_>>>()?;
+        let wants = self.look_up_all_wants(reader, refs, &ref_oids)?;
+        let haves = look_up_haves(reader, &self.haves)?;
+        let is_ready =
+            self.reports_readiness() && !wants.is_empty() && check_readiness(reader, &wants, &haves)?;
+        let has_pack = self.can_send_pack() && (self.is_done || is_ready);
+
+        let mut client_shallow = Vec::new();
+        let mut update = ShallowUpdate::default();
+        if has_pack || self.version == ProtocolVersion::V0 {
+            let stored_objects = look_up_haves(reader, &self.shallow_oids)?.into_iter();
+            client_shallow
+                .extend(stored_objects.filter(|(_, kind)| *kind == ObjectKind::Commit).map(|(oid, _)| oid));
+            if self.deepen.is_requested() {
+                let excluded_commits = self.resolve_excluded_commits(reader, refs)?;
+                update = self.deepen.compute_update(
+                    reader,
+                    &peel_to_commits(reader, &wants)?,
+                    &client_shallow,
+                    &excluded_commits,
+                )?;
+            }
+        }
+        let mut preamble = Vec::new();
+        match self.version {
+            ProtocolVersion::V0 => self.encode_v0_preamble(&mut preamble, &update, &haves, is_ready),
+            ProtocolVersion::V2 => {
+                self.encode_v2_acknowledgments(&mut preamble, &haves, is_ready);
+                if has_pack {
+                    self.encode_v2_pack_sections(&mut preamble, &update, &ref_oids);
+                }
+            }
+        }
+        let mut pack = None;
+        if has_pack {
+            let specification = PackSpecification {
+                wants,
+                haves,
+                shallow_commits: client_shallow,
+                optional_tags: Vec::new(),
+                options: self.options,
+            };
+            pack = Some(self.complete_specification(reader, refs, specification, update)?);
+        }
+        Ok(FetchResponse { preamble, pack, uses_side_band: self.uses_side_band })
+    }
+
+    fn look_up_all_wants(
+        &self,
+        reader: &ObjectReader<'_>,
+        refs: &dyn RefSnapshot,
+        ref_oids: &[ObjectId],
+    ) -> Result<Vec<TypedOid>> {
+        // A branch of the snapshot points to a stored commit.
+        let mut known_kinds = OidMap::default();
+        let branch_refs = self
+            .want_refs
+            .iter()
+            .zip(ref_oids)
+            .filter(|(name, _)| *name == HEAD || name.starts_with("refs/heads/"));
+        known_kinds.extend(branch_refs.map(|(_, oid)| (*oid, ObjectKind::Commit)));
+        if self.wants.len() > MAX_LOOKED_UP_WANT_COUNT {
+            refs.visit_refs("refs/heads/", &mut |_, target| {
+                _ = known_kinds.insert(target.oid, ObjectKind::Commit)
+            });
+        }
+        look_up_wants(reader, &[&self.wants, ref_oids].concat(), |oid| known_kinds.get(oid).copied())
+    }
+
+    fn resolve_excluded_commits(
+        &self,
+        reader: &ObjectReader<'_>,
+        refs: &dyn RefSnapshot,
+    ) -> Result<Vec<ObjectId>> {
+        let mut oids = Vec::new();
+        for name in &self.deepen.excluded_names {
+            match expand_ref_name(name).filter_map(|name| find_ref(refs, &name)).collect::<Vec<_>>()[..] {
+                [] => return Err(Error::UnknownRef { name: name.clone() }),
+                [target] => oids.push(target.oid),
+                _ => return Err(Error::InvalidRequest(format!("deepen-not {name:?} is ambiguous"))),
+            }
+        }
+        peel_to_commits(reader, &look_up_wants(reader, &oids, |_| None)?)
+    }
+
+    fn complete_specification(
+        &self,
+        reader: &ObjectReader<'_>,
+        refs: &dyn RefSnapshot,
+        mut specification: PackSpecification,
+        update: ShallowUpdate,
+    ) -> Result<PackSpecification> {
+        // An unshallowed commit stays a boundary for the haves, and its parents become wants.
+        for oid in update.unshallow {
+            let parents = reader.load_commit(&oid, |commit| commit.parents)?;
+            specification.wants.extend(parents.into_iter().map(|parent| (parent, ObjectKind::Commit)));
+            specification.haves.insert(0, (oid, ObjectKind::Commit));
+        }
+        specification.shallow_commits.extend(update.shallow);
+        if self.includes_tags && !is_up_to_date(&specification.wants, &specification.haves) {
+            refs.visit_refs(TAGS_PREFIX, &mut |_, target| {
+                specification.optional_tags.extend(target.peeled.map(|peeled| (target.oid, peeled)))
+            });
+        }
+        Ok(specification)
+    }
+
+    fn encode_v0_preamble(
+        &self,
+        output: &mut Vec<u8>,
+        update: &ShallowUpdate,
+        haves: &[TypedOid],
+        is_ready: bool,
+    ) {
+        if self.deepen.is_requested() {
+            encode_shallow_update(output, update);
+            encode_flush(output);
+        }
+        if !self.has_negotiation {
+            return;
+        }
+        let (Some((first_have, _)), Some((last_have, _))) = (haves.first(), haves.last()) else {
+            return encode_line(output, "NAK");
+        };
+        if self.ack_mode == AckMode::FirstOnly {
+            return encode_line(output, format_args!("ACK {first_have}"));
+        }
+        haves.iter().for_each(|(oid, _)| encode_line(output, format_args!("ACK {oid} common")));
+        if is_ready {
+            encode_line(output, format_args!("ACK {last_have} ready"));
+        }
+        if !self.is_done {
+            encode_line(output, "NAK");
+        }
+        if self.is_done || (is_ready && self.allows_pack_without_done) {
+            encode_line(output, format_args!("ACK {last_have}"));
+        }
+    }
+
+    fn encode_v2_acknowledgments(&self, output: &mut Vec<u8>, haves: &[TypedOid], is_ready: bool) {
+        if self.is_done {
+            return;
+        }
+        encode_line(output, "acknowledgments");
+        if haves.is_empty() {
+            encode_line(output, "NAK");
+        }
+        haves.iter().for_each(|(oid, _)| encode_line(output, format_args!("ACK {oid}")));
+        if is_ready {
+            encode_line(output, "ready");
+            encode_delimiter(output);
+        } else {
+            encode_flush(output);
+        }
+    }
+
+    fn encode_v2_pack_sections(&self, output: &mut Vec<u8>, update: &ShallowUpdate, ref_oids: &[ObjectId]) {
+        if self.deepen.is_requested() || !self.shallow_oids.is_empty() {
+            encode_line(output, "shallow-info");
+            encode_shallow_update(output, update);
+            encode_delimiter(output);
+        }
+        if !self.want_refs.is_empty() {
+            encode_line(output, "wanted-refs");
+            self.want_refs.iter().zip(ref_oids).for_each(|(name, oid)| encode_ref_line(output, name, oid));
+            encode_delimiter(output);
+        }
+        encode_line(output, "packfile");
+    }
+}
+
+fn is_up_to_date(wants: &[TypedOid], haves: &[TypedOid]) -> bool {
+    let have_oids: OidSet = haves.iter().map(|(oid, _)| *oid).collect();
+    wants.iter().all(|(oid, _)| have_oids.contains(oid))
+}
+
+fn check_readiness(reader: &ObjectReader<'_>, wants: &[TypedOid], haves: &[TypedOid]) -> Result<bool> {
+    Ok(is_up_to_date(wants, haves)
+        || is_ready(reader, &peel_to_commits(reader, wants)?, &peel_to_commits(reader, haves)?)?)
+}
+
+fn encode_shallow_update(output: &mut Vec<u8>, update: &ShallowUpdate) {
+    // Without an LF, as Git sends them.
+    for (keyword, oids) in [("shallow ", &update.shallow), ("unshallow ", &update.unshallow)] {
+        for oid in oids {
+            encode_packet(output, |payload| {
+                payload.extend_from_slice(keyword.as_bytes());
+                append_oid(payload, oid);
+            });
+        }
+    }
+}
+
+impl FetchResponse {
+    pub fn has_pack(&self) -> bool {
+        self.pack.is_some()
+    }
+
+    /// Streams the response. A failure is sent on side-band 3 if possible, and returned for logging.
+    /// `output` is flushed only for keepalives.
+    pub fn write_response(&self, reader: &ObjectReader<'_>, output: &mut dyn Write) -> Result<()> {
+        output.write_all(&self.preamble)?;
+        let Some(specification) = &self.pack else { return Ok(()) };
+        if !self.uses_side_band {
+            return write_shared_pack(reader, specification, output);
+        }
+        let mut side_band = SideBandWriter::new(output);
+        match write_shared_pack(reader, specification, &mut side_band) {
+            Ok(()) => Ok(side_band.finish_stream()?),
+            Err(error) => {
+                // The first error is the cause; a failure to report it adds nothing.
+                _ = side_band.abort_stream(&error);
+                Err(error)
+            }
+        }
+    }
+}
