@@ -1,0 +1,276 @@
+//! Builds the agents' pushes ahead of their send times, and sends them.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use rand::RngExt;
+use rand::rngs::SmallRng;
+
+use super::{Branch, LoadOptions, Workload};
+use crate::client::limit_duration;
+use crate::failure::Failure;
+use crate::history::{Outcome, RefValue, UpdateTicket};
+use crate::http::Connection;
+use crate::monorepo::{Change, draw_push_size};
+use crate::protocol::{
+    RefUpdate, encode_push, find_listed_ref, iterate_advertised_refs, parse_push_response,
+};
+use crate::random::{create_random, draw_zipf_rank};
+use crate::recorder::Operation;
+use crate::remote::{Remote, get_body, resolve_outcome};
+use crate::run::count_threads;
+use crate::worker::{Attempt, Worker, WorkerGroup};
+
+/// Only pushes up to this size count toward the push percentiles.
+const MAX_SMALL_PUSH_SIZE: usize = 64 << 10;
+const DELETION_PERCENT: u32 = 2;
+const FORCED_UPDATE_PERCENT: u32 = 5;
+/// How far the builders run ahead of the senders.
+const LOOKAHEAD_SECONDS: f64 = 0.3;
+const PUSHES_PER_BUILDER_SECOND: f64 = 2000.0;
+/// Builders and senders poll the queues, so that sending a push never has to wake a thread.
+const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+pub struct PreparedPush {
+    old: RefValue,
+    new: RefValue,
+    body: Vec<u8>,
+}
+
+impl PreparedPush {
+    pub fn new(update: RefUpdate<'_>, pack: &[u8]) -> Self {
+        Self { old: update.old, new: update.new, body: encode_push(&[update], pack) }
+    }
+}
+
+/// What a push has done so far. It outlives a timeout of the push.
+#[derive(Default)]
+struct PushProgress {
+    /// The advertisement and the time at which it was requested.
+    advertisement: Option<(Vec<u8>, Instant)>,
+    /// The registered update and the time at which its POST was sent.
+    post: Option<(UpdateTicket, Instant)>,
+}
+
+/// Maps the outcome of a valid update with a current old value to a result.
+/// Only a cluster is known to have no other reason for a rejection.
+pub fn convert_outcome(outcome: Outcome, is_cluster: bool) -> Result<(), Failure> {
+    match outcome {
+        Outcome::Acknowledged => Ok(()),
+        Outcome::Stale => Err(Failure::Wrong("a push of a current old value was rejected as stale".into())),
+        Outcome::Rejected(reason) if is_cluster => {
+            Err(Failure::Wrong(format!("a valid push was rejected: {reason}")))
+        }
+        Outcome::Rejected(reason) | Outcome::Refused(reason) => Err(Failure::Refused(reason)),
+        Outcome::Unknown(reason) => Err(Failure::Failed(reason)),
+    }
+}
+
+/// One queue of agent indexes and their pushes for each sending thread.
+pub struct PushQueues<'a> {
+    workload: &'a Workload<'a>,
+    options: &'a LoadOptions,
+    queues: Vec<Mutex<VecDeque<(usize, PreparedPush)>>>,
+}
+
+impl<'a> PushQueues<'a> {
+    pub fn new(workload: &'a Workload<'a>, options: &'a LoadOptions, sender_count: usize) -> Self {
+        Self { workload, options, queues: (0..sender_count).map(|_| Mutex::default()).collect() }
+    }
+
+    pub fn build_pushes(&self, is_stopping: &AtomicBool) -> Result<()> {
+        let total_length = (self.options.push_rate * LOOKAHEAD_SECONDS) as usize;
+        let max_length = total_length
+            .max(16)
+            .min(self.workload.agents.len() / 4)
+            .div_ceil(self.queues.len().max(1))
+            .max(1);
+        let run_builder = |builder_index: usize| {
+            let stream_index = builder_index * self.workload.shard.count + self.workload.shard.index;
+            let mut random = create_random(self.workload.run.seed, "builder", stream_index as u64);
+            while !is_stopping.load(Ordering::Relaxed) {
+                let shortest =
+                    self.queues.iter().map(|queue| (queue.lock().len(), queue)).min_by_key(|entry| entry.0);
+                let queue = shortest.filter(|(length, _)| *length < max_length).map(|(_, queue)| queue);
+                match queue.and_then(|queue| Some((queue, self.claim_agent(&mut random)?))) {
+                    Some((queue, agent_index)) => {
+                        let push = self.build_push(&self.workload.agents[agent_index], &mut random);
+                        queue.lock().push_back((agent_index, push));
+                    }
+                    None => std::thread::sleep(QUEUE_POLL_INTERVAL),
+                }
+            }
+        };
+        std::thread::scope(|scope| {
+            for index in 0..count_threads(self.options.push_rate, PUSHES_PER_BUILDER_SECOND) {
+                std::thread::Builder::new()
+                    .name("build".into())
+                    .spawn_scoped(scope, move || run_builder(index))?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Draws an idle agent by Zipf's law and marks it busy.
+    fn claim_agent(&self, random: &mut SmallRng) -> Option<usize> {
+        let agents = &self.workload.agents;
+        let mut candidates = std::iter::repeat_with(|| draw_zipf_rank(random, agents.len())).take(256);
+        candidates.find(|index| !agents[*index].is_busy.swap(true, Ordering::Acquire))
+    }
+
+    fn build_push(&self, agent: &Branch, random: &mut SmallRng) -> PreparedPush {
+        let workload = self.workload;
+        let (name, old) =
+            (&workload.get_ref(agent).name, workload.get_ref(agent).get_history().get_current());
+        let percentile = random.random_range(0..100);
+        if old.is_some() && percentile < DELETION_PERCENT {
+            return PreparedPush::new(RefUpdate { name, old, new: None }, &[]);
+        }
+        // A forced update and a creation start from main.
+        let is_forced = percentile < DELETION_PERCENT + FORCED_UPDATE_PERCENT;
+        let tip = old.filter(|_| !is_forced).and_then(|oid| agent.find_commit(oid));
+        // An agent works in two directories.
+        let directory_seed = agent.ref_index as u64 + random.random_range(0..2) * 7919;
+        let change = Change { directory_seed, size: draw_push_size(random).min(self.options.max_push_size) };
+        let (commit, pack) =
+            workload.monorepo.build_pack(&tip.unwrap_or_else(|| workload.get_main_tip()), change, random);
+        let new = Some(commit.oid);
+        agent.add_commit(commit);
+        PreparedPush::new(RefUpdate { name, old, new }, &pack)
+    }
+
+    pub fn send_pushes(&self, group: WorkerGroup, is_stopping: &AtomicBool) -> Result<()> {
+        group.run_open_loop(self.workload.run, self.options.push_rate, is_stopping, async |worker, time| {
+            self.send_next_push(worker, time, is_stopping).await
+        })
+    }
+
+    async fn send_next_push(&self, worker: &Worker<'_>, scheduled_at: Instant, is_stopping: &AtomicBool) {
+        let operation = if self.options.is_post_only { Operation::PushPost } else { Operation::WholePush };
+        let attempt = worker.begin_attempt_now().replace_start(scheduled_at);
+        let (agent_index, push) = loop {
+            if let Some(entry) = self.queues[worker.index].lock().pop_front() {
+                break entry;
+            }
+            if scheduled_at.elapsed() > worker.run.timeout || is_stopping.load(Ordering::Relaxed) {
+                let failure =
+                    Failure::Failed("the generator had no push: too few cores or idle branches".into());
+                return worker.record_result(attempt, operation, Err(failure));
+            }
+            tokio::time::sleep(QUEUE_POLL_INTERVAL).await;
+        };
+        worker.record_lag(attempt);
+        let operation = if push.body.len() > MAX_SMALL_PUSH_SIZE { Operation::LargePush } else { operation };
+        let agent = &self.workload.agents[agent_index];
+        if self.workload.send_push(worker, attempt, self.options, agent, &push, operation).await {
+            self.workload.add_recent_agent(agent_index);
+        }
+        agent.is_busy.store(false, Ordering::Release);
+    }
+}
+
+impl Workload<'_> {
+    /// Sends, checks and records one push, and returns whether it was acknowledged.
+    pub(super) async fn send_push(
+        &self,
+        worker: &Worker<'_>,
+        attempt: Attempt,
+        options: &LoadOptions,
+        branch: &Branch,
+        push: &PreparedPush,
+        operation: Operation,
+    ) -> bool {
+        let (remote, tracked) = (self.get_remote(worker, attempt.node_index, branch), self.get_ref(branch));
+        let mut progress = PushProgress::default();
+        let exchange = self.exchange_push(remote, options, branch, push, &mut progress);
+        let exchange_result = limit_duration(self.run.timeout, exchange).await;
+        let end = Instant::now();
+
+        let post_start = progress.post.as_ref().map(|(_, sent_at)| *sent_at);
+        let mut outcome = match progress.post {
+            Some((ticket, _)) => {
+                let (outcome, protocol_result) = resolve_outcome(exchange_result);
+                tracked.finish_update(ticket, &outcome).and(protocol_result).map(|()| outcome)
+            }
+            None => exchange_result,
+        };
+        if let Some((advertisement, sent_at)) = &progress.advertisement {
+            outcome = self.check_advertisement(options, branch, advertisement, *sent_at).and(outcome);
+        }
+        // A push with an unknown outcome, or a concurrent one on main, can supersede the old value.
+        let is_superseded = match &outcome {
+            Ok(Outcome::Stale) => true,
+            Ok(Outcome::Rejected(_)) => tracked.get_history().get_current() != push.old,
+            _ => false,
+        };
+        if is_superseded {
+            worker.record_result_at(attempt, Operation::SupersededPush, end, Ok(()));
+        } else {
+            let result =
+                outcome.clone().and_then(|outcome| convert_outcome(outcome, self.run.target.is_cluster()));
+            if let (Operation::WholePush, Some(post_start)) = (operation, post_start) {
+                worker.record_latency(attempt, Operation::PushPost, end - post_start, &result);
+            }
+            if matches!(operation, Operation::WholePush | Operation::PushPost) {
+                worker.record_push_sample(attempt, end, result.is_ok());
+            }
+            worker.record_result_at(attempt, operation, end, result);
+        }
+        if matches!(outcome, Ok(Outcome::Unknown(_) | Outcome::Stale)) {
+            self.refresh_ref(worker, tracked).await;
+        }
+        outcome == Ok(Outcome::Acknowledged)
+    }
+
+    async fn exchange_push(
+        &self,
+        remote: Remote<'_>,
+        options: &LoadOptions,
+        branch: &Branch,
+        push: &PreparedPush,
+        progress: &mut PushProgress,
+    ) -> Result<Outcome, Failure> {
+        let (tracked, endpoint) = (self.get_ref(branch), &remote.pool.endpoint);
+        let begin_post = || Some((tracked.get_history().begin_update(push.old, push.new), Instant::now()));
+        if options.is_post_only {
+            progress.post = begin_post();
+            return remote.post_push(&push.body, 1).await;
+        }
+        let (mut connection, _permit) = remote.pool.open_connection().await?;
+        let sent_at = Instant::now();
+        let advertisement =
+            get_body(connection.exchange(&endpoint.host, &remote.build_advertisement_request()).await?, 200)?;
+        let advertised_value = find_listed_ref(iterate_advertised_refs(advertisement)?, &tracked.name)?;
+        // The other refs are checked after the push, outside its latency.
+        progress.advertisement = Some((advertisement.to_vec(), sent_at));
+        if advertised_value != push.old {
+            return Ok(Outcome::Stale);
+        }
+        let mut connection = match connection.into_idle() {
+            Some(connection) => connection,
+            None => Connection::open(endpoint.address).await?,
+        };
+        progress.post = begin_post();
+        let response = connection.exchange(&endpoint.host, &remote.build_push_request(&push.body)).await?;
+        parse_push_response(response.status, response.body, 1)
+    }
+
+    fn check_advertisement(
+        &self,
+        options: &LoadOptions,
+        branch: &Branch,
+        body: &[u8],
+        sent_at: Instant,
+    ) -> Result<(), Failure> {
+        let refs = iterate_advertised_refs(body)?;
+        if options.is_unscoped || !self.run.target.is_cluster() {
+            return self.table.check_listing(self.table.find_range("refs/"), refs, sent_at);
+        }
+        // Every agent's ref sorts before main.
+        let own_index = Some(branch.ref_index).filter(|index| *index != self.main.ref_index);
+        self.table.check_listing(own_index.into_iter().chain([self.main.ref_index]), refs, sent_at)
+    }
+}

@@ -1,0 +1,219 @@
+//! The reads of the standard load: lookups, listings, fetches and shallow clones.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
+
+use anyhow::Result;
+use rand::RngExt;
+
+use super::options::ReadMix;
+use super::{Branch, RECENT_AGENT_COUNT, Workload};
+use crate::arguments::BULK_TIMEOUT;
+use crate::client::limit_duration;
+use crate::failure::Failure;
+use crate::fetched_pack::FetchedPack;
+use crate::history::RefValue;
+use crate::protocol::{FetchRequest, iterate_listed_refs};
+use crate::random::draw_zipf_rank;
+use crate::recorder::Operation;
+use crate::ref_table::TrackedRef;
+use crate::remote::Remote;
+use crate::worker::{Worker, WorkerGroup};
+
+const MAIN_PERCENT: u32 = 30;
+const RECENT_BRANCH_PERCENT: u32 = 50;
+/// One in this many fetches and clones is decoded and checked completely.
+const FULL_CHECK_INTERVAL: usize = 16;
+
+impl Workload<'_> {
+    /// Reads `tracked` with `ls-refs` and checks the answer.
+    pub async fn read_ref(&self, remote: Remote<'_>, tracked: &TrackedRef) -> Result<RefValue, Failure> {
+        let sent_at = Instant::now();
+        let value = remote.list_ref(&tracked.name).await?;
+        tracked.check_read(value, sent_at).map(|()| value)
+    }
+
+    /// Lists `prefix` with `ls-refs` and checks the answer. Returns the time at which it arrived.
+    pub async fn read_listing(&self, remote: Remote<'_>, prefix: &str) -> Result<Instant, Failure> {
+        let sent_at = Instant::now();
+        let check_body = |body: &[u8]| {
+            let end = Instant::now();
+            self.table
+                .check_listing(self.table.find_range(prefix), iterate_listed_refs(body), sent_at)
+                .map(|()| end)
+        };
+        remote.list_refs(prefix, check_body).await
+    }
+
+    /// Reads `tracked` through a live node, unmeasured, to resolve unknown outcomes.
+    pub async fn refresh_ref(&self, worker: &Worker<'_>, tracked: &TrackedRef) {
+        let (node_count, first_index) = (worker.pools.len(), worker.draw_index(worker.pools.len()));
+        let mut indexes = (first_index..first_index + node_count).map(|index| index % node_count);
+        let node_index = indexes.find(|index| !self.run.fault_flags[*index].load(Ordering::Relaxed));
+        let remote = worker.get_remote(node_index.unwrap_or(first_index), &self.repository);
+        if let Err(failure @ Failure::Wrong(_)) =
+            limit_duration(self.run.timeout, self.read_ref(remote, tracked)).await
+        {
+            self.run.report_violation(&remote.pool.endpoint.name, failure);
+        }
+    }
+
+    fn draw_branch(&self, worker: &Worker<'_>) -> &Branch {
+        let random = &mut *worker.random.borrow_mut();
+        match random.random_range(0..100) {
+            percentile if percentile < MAIN_PERCENT => &self.main,
+            percentile if percentile < MAIN_PERCENT + RECENT_BRANCH_PERCENT => {
+                self.get_recent_agent(draw_zipf_rank(random, RECENT_AGENT_COUNT))
+            }
+            _ => &self.agents[draw_zipf_rank(random, self.agents.len())],
+        }
+    }
+
+    /// Returns the repository on a node, with the token of a random agent.
+    fn draw_reader<'b>(&'b self, worker: &'b Worker<'_>, node_index: usize) -> Remote<'b> {
+        self.get_remote(worker, node_index, &self.agents[worker.draw_index(self.agents.len())])
+    }
+
+    pub(super) fn send_ref_reads(
+        &self,
+        group: WorkerGroup,
+        rate: f64,
+        mix: ReadMix,
+        is_stopping: &AtomicBool,
+    ) -> Result<()> {
+        let has_api = self.run.target.is_cluster();
+        group.run_open_loop(self.run, rate, is_stopping, async |worker, scheduled_at| {
+            let attempt = worker.begin_attempt(scheduled_at);
+            let operation = match worker.random.borrow_mut().random::<f64>() * (1.0 - mix.fetch) {
+                fraction if fraction < mix.lookup && has_api => Operation::RefLookup,
+                fraction if fraction < mix.lookup + mix.no_op => Operation::NoOpFetch,
+                _ => Operation::PrefixListing,
+            };
+            let read = self.send_ref_read(worker, self.draw_reader(worker, attempt.node_index), operation);
+            worker.record_result(attempt, operation, limit_duration(self.run.timeout, read).await);
+        })
+    }
+
+    async fn send_ref_read(
+        &self,
+        worker: &Worker<'_>,
+        remote: Remote<'_>,
+        operation: Operation,
+    ) -> Result<(), Failure> {
+        let sent_at = Instant::now();
+        if operation == Operation::PrefixListing {
+            let age = draw_zipf_rank(&mut worker.random.borrow_mut(), RECENT_AGENT_COUNT);
+            let prefix = self.get_ref(self.get_recent_agent(age)).name.trim_end_matches("work");
+            if !self.run.target.is_cluster() || worker.draw_index(2) == 0 {
+                return self.read_listing(remote, prefix).await.map(drop);
+            }
+            let indexes = self.table.find_range(prefix);
+            return remote
+                .look_up_refs(prefix, |refs| self.table.check_listing(indexes, refs, sent_at))
+                .await;
+        }
+        let branch = self.draw_branch(worker);
+        let tracked = self.get_ref(branch);
+        if operation == Operation::RefLookup {
+            return tracked.check_read(remote.look_up_ref(&tracked.name).await?, sent_at);
+        }
+        let check_body =
+            |body: &[u8]| self.table.check_listing([branch.ref_index], iterate_listed_refs(body), sent_at);
+        remote.list_refs(&tracked.name, check_body).await
+    }
+
+    pub(super) fn send_full_listings(
+        &self,
+        group: WorkerGroup,
+        rate: f64,
+        is_stopping: &AtomicBool,
+    ) -> Result<()> {
+        group.run_open_loop(self.run, rate, is_stopping, async |worker, scheduled_at| {
+            let attempt = worker.begin_attempt_now().replace_start(scheduled_at);
+            let listing = self.read_listing(self.draw_reader(worker, attempt.node_index), "refs/");
+            let result = limit_duration(self.run.timeout, listing).await;
+            let end = *result.as_ref().unwrap_or(&Instant::now());
+            worker.record_result_at(attempt, Operation::FullListing, end, result.map(drop));
+        })
+    }
+
+    /// Sends `ls-refs` and then a fetch by a client that has the parent of the listed commit.
+    pub(super) fn send_fetches(&self, group: WorkerGroup, rate: f64, is_stopping: &AtomicBool) -> Result<()> {
+        group.run_open_loop(self.run, rate, is_stopping, async |worker, scheduled_at| {
+            let attempt = worker.begin_attempt(scheduled_at);
+            let (remote, branch) = (self.draw_reader(worker, attempt.node_index), self.draw_branch(worker));
+            let is_fully_checked = worker.draw_index(FULL_CHECK_INTERVAL) == 0;
+            let fetch = async {
+                let value = self.read_ref(remote, self.get_ref(branch)).await?;
+                let commit =
+                    value.and_then(|oid| branch.find_commit(oid)).unwrap_or_else(|| self.get_main_tip());
+                let (wants, haves) = (&[commit.oid], commit.parent.as_slice());
+                let request = FetchRequest { wants, haves, depth: None, is_thin: !is_fully_checked };
+                match remote.fetch_pack(&request).await {
+                    Ok(pack) => Ok((commit, pack)),
+                    Err(failure) => Err(self.classify_fetch_failure(remote, branch, value, failure).await),
+                }
+            };
+            let result = limit_duration(self.run.timeout, fetch).await;
+            let end = Instant::now();
+            let result = result.and_then(|(commit, pack)| match is_fully_checked {
+                true => FetchedPack::decode_pack(&pack)?.check_objects(&commit.new_oids),
+                false => FetchedPack::check_commit_presence(&pack, commit.oid),
+            });
+            worker.record_result_at(attempt, Operation::OneCommitFetch, end, result);
+        })
+    }
+
+    /// A server may call a commit unknown only if the branch no longer points to it.
+    async fn classify_fetch_failure(
+        &self,
+        remote: Remote<'_>,
+        branch: &Branch,
+        value: RefValue,
+        failure: Failure,
+    ) -> Failure {
+        match &failure {
+            Failure::Failed(message) if message.starts_with("ERR ") && value.is_some() => {
+                match self.read_ref(remote, self.get_ref(branch)).await {
+                    Ok(current) if current == value => Failure::Wrong(format!(
+                        "cannot fetch the value of {}: {message}",
+                        self.get_ref(branch).name
+                    )),
+                    Err(wrong @ Failure::Wrong(_)) => wrong,
+                    _ => failure,
+                }
+            }
+            _ => failure,
+        }
+    }
+
+    pub(super) fn send_clones(&self, group: WorkerGroup, rate: f64, is_stopping: &AtomicBool) -> Result<()> {
+        let is_first_clone = AtomicBool::new(true);
+        group.run_open_loop(self.run, rate, is_stopping, async |worker, scheduled_at| {
+            let attempt = worker.begin_attempt_now().replace_start(scheduled_at);
+            let remote = self.draw_reader(worker, attempt.node_index);
+            let clone = async {
+                let value = self.read_ref(remote, self.get_ref(&self.main)).await?;
+                let tip = value.expect("the history allows main no absence after the setup");
+                let request = FetchRequest { wants: &[tip], depth: Some(1), ..FetchRequest::default() };
+                match remote.fetch_pack(&request).await {
+                    Ok(pack) => Ok((tip, pack)),
+                    Err(failure) => {
+                        Err(self.classify_fetch_failure(remote, &self.main, value, failure).await)
+                    }
+                }
+            };
+            let result = limit_duration(BULK_TIMEOUT, clone).await;
+            let end = Instant::now();
+            let is_fully_checked =
+                is_first_clone.swap(false, Ordering::Relaxed) || worker.draw_index(FULL_CHECK_INTERVAL) == 0;
+            let check_pack = move || match result? {
+                (tip, pack) if is_fully_checked => FetchedPack::decode_pack(&pack)?.check_closure(tip, true),
+                (tip, pack) => FetchedPack::check_commit_presence(&pack, tip),
+            };
+            let result =
+                tokio::task::spawn_blocking(check_pack).await.expect("checking a pack does not panic");
+            worker.record_result_at(attempt, Operation::ShallowClone, end, result);
+        })
+    }
+}

@@ -1,0 +1,314 @@
+//! Generates a source tree, its history, and the thin packs of new commits.
+
+use std::sync::Arc;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, RngExt};
+use refquorum_git::delta::DeltaEncoder;
+use refquorum_git::object::{FileMode, TreeEntry, encode_tree};
+use refquorum_git::{ObjectKind, PackWriter};
+use refquorum_types::{ObjectFormat, ObjectId};
+
+use crate::random::{TextGenerator, create_random, draw_log_uniform, draw_word};
+
+const OID_LENGTH: usize = 20;
+const FILES_PER_LEAF_DIRECTORY: usize = 10;
+/// Subdirectory counts below the top level.
+const INNER_FANOUTS: [usize; 2] = [8, 3];
+/// The pack size of a commit without its new text: the commit, four tree deltas and the framing.
+const COMMIT_OVERHEAD_SIZE: usize = 550;
+const TEXT_COMPRESSION_RATIO: usize = 3;
+/// A larger change is incompressible binary data.
+const MAX_TEXT_CHANGE_SIZE: usize = 64 << 10;
+pub const SMALL_CHANGE_SIZE: usize = 700;
+/// The date of a root commit. Dates are fixed, so that oids follow from the seed alone.
+pub const ROOT_UNIX_SECONDS: u64 = 1_750_000_000;
+
+pub fn compute_oid(kind: ObjectKind, data: &[u8]) -> ObjectId {
+    refquorum_git::hash_object(ObjectFormat::Sha1, kind, data).expect("the data is no SHA-1 collision")
+}
+
+pub fn create_pack_writer() -> PackWriter {
+    PackWriter::new(ObjectFormat::Sha1)
+}
+
+pub fn finish_pack(writer: PackWriter) -> Vec<u8> {
+    writer.finish_pack().expect("the data is no SHA-1 collision")
+}
+
+pub fn add_whole_object(writer: &mut PackWriter, kind: ObjectKind, data: &[u8]) -> ObjectId {
+    writer.add_object(kind, data);
+    compute_oid(kind, data)
+}
+
+/// Serializes a commit with a unique message.
+pub fn encode_commit(
+    tree: ObjectId,
+    parent: Option<ObjectId>,
+    unix_seconds: u64,
+    random: &mut SmallRng,
+) -> Vec<u8> {
+    let parent = parent.map(|parent| format!("parent {parent}\n")).unwrap_or_default();
+    let identity = format!("Agent <agent@example.com> {unix_seconds} +0000");
+    let (subject, object, change_id) = (draw_word(random), draw_word(random), random.random::<u128>());
+    let message = format!("Update the {subject} of each {object}\n\nChange-Id: I{change_id:032x}\n");
+    format!("tree {tree}\n{parent}author {identity}\ncommitter {identity}\n\n{message}").into_bytes()
+}
+
+/// Draws a pack size: 98% from 1 to 20 KB, 1.9% up to 200 KB, and 0.1% up to 4 MB.
+pub fn draw_push_size(random: &mut SmallRng) -> usize {
+    match random.random_range(0..1000) {
+        0 => draw_log_uniform(random, 200_000, 4_000_000),
+        1..20 => draw_log_uniform(random, 20_000, 200_000),
+        20..200 => draw_log_uniform(random, 5_000, 20_000),
+        _ => draw_log_uniform(random, 1_000, 5_000),
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Change {
+    /// Selects the leaf directory whose files change.
+    pub directory_seed: u64,
+    /// The approximate size of the pack.
+    pub size: usize,
+}
+
+/// A text file is its original text with one replaceable section in the middle.
+#[derive(Clone, Copy)]
+struct File {
+    oid_offset: u32,
+    text_index: u32,
+    /// `None` while the file holds binary data.
+    text_size: Option<u32>,
+}
+
+/// A tree. Commits share the directories that they do not change.
+#[derive(Clone)]
+struct Directory {
+    oid: ObjectId,
+    data: Vec<u8>,
+    files: Vec<File>,
+    /// Each subdirectory with the offset of its oid in `data`.
+    subdirectories: Vec<(u32, Arc<Directory>)>,
+}
+
+pub struct Commit {
+    pub oid: ObjectId,
+    pub parent: Option<ObjectId>,
+    /// The commit, and the trees and blobs that its parent lacks.
+    pub new_oids: Vec<ObjectId>,
+    pub generation: u64,
+    root: Arc<Directory>,
+}
+
+/// An object of a new commit, whole or as a delta against `base`.
+struct NewObject {
+    oid: ObjectId,
+    base: Option<ObjectId>,
+    entry: Vec<u8>,
+}
+
+pub struct Monorepo {
+    text_generator: TextGenerator,
+    original_texts: Vec<Vec<u8>>,
+}
+
+impl Monorepo {
+    /// Returns a repository of about `file_count` files, the pack of its history, and its tip.
+    pub fn generate(seed: u64, file_count: usize, commit_count: usize) -> (Self, Vec<u8>, Arc<Commit>) {
+        let mut monorepo = Self { text_generator: TextGenerator::new(seed), original_texts: Vec::new() };
+        let (mut random, mut writer) = (create_random(seed, "monorepo", 0), create_pack_writer());
+        let top_fanout =
+            file_count.div_ceil(FILES_PER_LEAF_DIRECTORY * INNER_FANOUTS.iter().product::<usize>());
+        let fanouts = [top_fanout.max(1), INNER_FANOUTS[0], INNER_FANOUTS[1]];
+        let root = monorepo.generate_directory(&fanouts, &mut random, &mut writer);
+        let oid = add_whole_object(
+            &mut writer,
+            ObjectKind::Commit,
+            &encode_commit(root.oid, None, ROOT_UNIX_SECONDS, &mut random),
+        );
+        let mut tip = Arc::new(Commit { oid, parent: None, new_oids: vec![oid], generation: 0, root });
+        for _ in 1..commit_count {
+            let change =
+                Change { directory_seed: random.random(), size: draw_log_uniform(&mut random, 1000, 5000) };
+            tip = monorepo.build_commit(&tip, change, &mut random, &mut writer);
+        }
+        (monorepo, finish_pack(writer), tip)
+    }
+
+    fn generate_directory(
+        &mut self,
+        fanouts: &[usize],
+        random: &mut SmallRng,
+        writer: &mut PackWriter,
+    ) -> Arc<Directory> {
+        let (mut entries, mut files, mut subdirectories) = (Vec::new(), Vec::new(), Vec::new());
+        for index in 0..if fanouts.is_empty() { FILES_PER_LEAF_DIRECTORY } else { 1 } {
+            let (mut text, length) = (Vec::new(), draw_log_uniform(random, 500, 12_000));
+            self.text_generator.append_text(random, length, &mut text);
+            let oid = add_whole_object(writer, ObjectKind::Blob, &text);
+            entries.push((FileMode::FILE, format!("{}_{index}.rs", draw_word(random)), oid));
+            files.push((oid, self.original_texts.len() as u32, text.len() as u32));
+            self.original_texts.push(text);
+        }
+        for index in 0..fanouts.first().copied().unwrap_or(0) {
+            let subdirectory = self.generate_directory(&fanouts[1..], random, writer);
+            entries.push((FileMode::TREE, format!("{}-{index}", draw_word(random)), subdirectory.oid));
+            subdirectories.push(subdirectory);
+        }
+        let entries = entries.iter().map(|(mode, name, oid)| TreeEntry {
+            mode: *mode,
+            name: name.as_bytes(),
+            oid: *oid,
+        });
+        let data = encode_tree(&mut entries.collect::<Vec<_>>());
+        let find_offset = |oid: ObjectId| {
+            memchr::memmem::find(&data, oid.as_bytes()).expect("the tree lists the oid") as u32
+        };
+        let files = files.into_iter().map(|(oid, text_index, size)| File {
+            oid_offset: find_offset(oid),
+            text_index,
+            text_size: Some(size),
+        });
+        Arc::new(Directory {
+            oid: add_whole_object(writer, ObjectKind::Tree, &data),
+            files: files.collect(),
+            subdirectories: subdirectories.into_iter().map(|child| (find_offset(child.oid), child)).collect(),
+            data,
+        })
+    }
+
+    /// Adds a child of `parent` to `writer` as `git push` would: the commit, then its trees and
+    /// blobs as deltas against those of `parent`.
+    pub fn build_commit(
+        &self,
+        parent: &Commit,
+        change: Change,
+        random: &mut SmallRng,
+        writer: &mut PackWriter,
+    ) -> Arc<Commit> {
+        let mut objects = Vec::with_capacity(8);
+        let root = self.edit_directory(&parent.root, change, random, &mut objects);
+        let generation = parent.generation + 1;
+        let commit = encode_commit(root.oid, Some(parent.oid), ROOT_UNIX_SECONDS + generation, random);
+        let oid = add_whole_object(writer, ObjectKind::Commit, &commit);
+        for object in objects.iter().rev() {
+            match &object.base {
+                Some(base) => writer.add_ref_delta(base, &object.entry),
+                None => writer.add_object(ObjectKind::Blob, &object.entry),
+            };
+        }
+        let new_oids = objects.iter().map(|object| object.oid).chain([oid]).collect();
+        Arc::new(Commit { oid, parent: Some(parent.oid), new_oids, generation, root })
+    }
+
+    /// Returns a child of `parent` and its thin pack.
+    pub fn build_pack(
+        &self,
+        parent: &Commit,
+        change: Change,
+        random: &mut SmallRng,
+    ) -> (Arc<Commit>, Vec<u8>) {
+        let mut writer = create_pack_writer();
+        (self.build_commit(parent, change, random, &mut writer), finish_pack(writer))
+    }
+
+    fn edit_directory(
+        &self,
+        old: &Directory,
+        change: Change,
+        random: &mut SmallRng,
+        objects: &mut Vec<NewObject>,
+    ) -> Arc<Directory> {
+        let mut new = old.clone();
+        let mut replacements = Vec::with_capacity(4);
+        if let Some(index) = change.directory_seed.checked_rem(old.subdirectories.len() as u64) {
+            let directory_seed = change.directory_seed / old.subdirectories.len() as u64;
+            let (oid_offset, child) = &mut new.subdirectories[index as usize];
+            *child = self.edit_directory(child, Change { directory_seed, ..change }, random, objects);
+            replacements.push((*oid_offset as usize, child.oid));
+        } else {
+            let content_size = change.size.saturating_sub(COMMIT_OVERHEAD_SIZE).max(1);
+            let file_count = if (2000..MAX_TEXT_CHANGE_SIZE).contains(&change.size) {
+                random.random_range(1..=4)
+            } else {
+                1
+            };
+            let first_index = random.random_range(0..=new.files.len() - file_count);
+            for file in &mut new.files[first_index..first_index + file_count] {
+                let oid_offset = file.oid_offset as usize;
+                let old_oid = ObjectId::from_bytes_or_panic(&old.data[oid_offset..oid_offset + OID_LENGTH]);
+                let object = self.edit_file(file, old_oid, content_size / file_count, random);
+                replacements.push((oid_offset, object.oid));
+                objects.push(object);
+            }
+            replacements.sort_unstable();
+        }
+        let (mut delta, mut copied_length) = (DeltaEncoder::new(old.data.len(), old.data.len()), 0);
+        for (oid_offset, oid) in replacements {
+            new.data[oid_offset..oid_offset + OID_LENGTH].copy_from_slice(oid.as_bytes());
+            delta.copy_range(copied_length, oid_offset - copied_length);
+            delta.insert_bytes(oid.as_bytes());
+            copied_length = oid_offset + OID_LENGTH;
+        }
+        delta.copy_range(copied_length, old.data.len() - copied_length);
+        new.oid = compute_oid(ObjectKind::Tree, &new.data);
+        objects.push(NewObject { oid: new.oid, base: Some(old.oid), entry: delta.into_bytes() });
+        Arc::new(new)
+    }
+
+    fn edit_file(
+        &self,
+        file: &mut File,
+        old_oid: ObjectId,
+        compressed_size: usize,
+        random: &mut SmallRng,
+    ) -> NewObject {
+        let old_size = file.text_size.take().map(|size| size as usize);
+        let describe_whole =
+            |data: Vec<u8>| NewObject { oid: compute_oid(ObjectKind::Blob, &data), base: None, entry: data };
+        if compressed_size > MAX_TEXT_CHANGE_SIZE {
+            let mut data = vec![0; compressed_size];
+            random.fill_bytes(&mut data);
+            return describe_whole(data);
+        }
+        let original = &self.original_texts[file.text_index as usize];
+        let (prefix, suffix) = original.split_at(original.len() / 2);
+        let mut text = Vec::with_capacity(original.len() + compressed_size * TEXT_COMPRESSION_RATIO + 1024);
+        text.extend_from_slice(prefix);
+        self.text_generator.append_text(random, compressed_size * TEXT_COMPRESSION_RATIO, &mut text);
+        let section_end = text.len();
+        text.extend_from_slice(suffix);
+        file.text_size = Some(text.len() as u32);
+        // Git sends a delta only if it is less than half of the object.
+        let Some(old_size) = old_size.filter(|_| text.len() < 2 * original.len()) else {
+            return describe_whole(text);
+        };
+        let mut delta = DeltaEncoder::new(old_size, text.len());
+        delta.copy_range(0, prefix.len());
+        delta.insert_bytes(&text[prefix.len()..section_end]);
+        delta.copy_range(old_size - suffix.len(), suffix.len());
+        NewObject {
+            oid: compute_oid(ObjectKind::Blob, &text),
+            base: Some(old_oid),
+            entry: delta.into_bytes(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn builds_packs_near_the_requested_size() {
+        let (monorepo, _, tip) = Monorepo::generate(5, 1, 1);
+        let mut random = create_random(5, "sizes", 0);
+        for size in [1_000, 4_000, 20_000, 300_000] {
+            let build_pack =
+                |directory_seed| monorepo.build_pack(&tip, Change { directory_seed, size }, &mut random);
+            let mean_size = (0..20).map(build_pack).map(|(_, pack)| pack.len()).sum::<usize>() / 20;
+            assert!((size * 2 / 3..size * 3 / 2).contains(&mean_size), "size={size}, mean_size={mean_size}");
+        }
+    }
+}

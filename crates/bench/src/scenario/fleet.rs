@@ -1,0 +1,303 @@
+//! Many repositories: creation, idle cost, cold reads, and Zipf-skewed traffic over all of them.
+
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use rand::rngs::SmallRng;
+use refquorum_git::ObjectKind;
+use refquorum_git::object::{FileMode, TreeEntry, encode_tree};
+use refquorum_types::ObjectId;
+
+use crate::arguments::{BULK_TIMEOUT, parse_count, parse_rate};
+use crate::client::{limit_duration, retry_step};
+use crate::failure::Failure;
+use crate::fetched_pack::FetchedPack;
+use crate::history::Outcome;
+use crate::load::convert_outcome;
+use crate::monorepo::{
+    Monorepo, ROOT_UNIX_SECONDS, add_whole_object, create_pack_writer, encode_commit, finish_pack,
+};
+use crate::protocol::{FetchRequest, RefUpdate, encode_push};
+use crate::random::{TextGenerator, create_random, draw_log_uniform, draw_zipf_rank};
+use crate::recorder::Operation;
+use crate::ref_table::{MAIN_REF, TrackedRef};
+use crate::remote::{Repository, resolve_outcome};
+use crate::report::round_value;
+use crate::run::{PhaseKind, Run, count_threads};
+use crate::worker::{Attempt, BackgroundJob, Worker, WorkerGroup, run_with_background};
+
+const OWNER_COUNT: usize = 4096;
+/// One in this many repositories has hundreds or thousands of files and some history.
+const LARGE_REPOSITORY_INTERVAL: usize = 10_000;
+const MAX_COLD_SAMPLE_COUNT: usize = 1000;
+const COLD_READ_CONCURRENCY: usize = 8;
+const CLONE_PERCENT: usize = 1;
+
+#[derive(clap::Args, Debug)]
+pub struct FleetOptions {
+    /// Repositories
+    #[arg(long = "repositories", default_value = "4000000", value_parser = parse_count, value_name = "N")]
+    repository_count: usize,
+    /// Creations in flight
+    #[arg(long, default_value = "1024", value_parser = parse_count, value_name = "N")]
+    concurrency: usize,
+    /// Use the repositories that an earlier run created with this --seed
+    #[arg(long, requires = "seed")]
+    skip_creation: bool,
+    /// Kill and start every node before the cold reads, and time it until all are ready
+    #[arg(long)]
+    restart: bool,
+    /// Length of the phase without requests
+    #[arg(long, default_value = "5s", value_parser = humantime::parse_duration, value_name = "DURATION")]
+    idle: Duration,
+    /// Length of the traffic phase
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// Pushes per second
+    #[arg(long, default_value = "1000", value_parser = parse_rate, value_name = "RATE")]
+    push_rate: f64,
+    /// Reads per second
+    #[arg(long, default_value = "20000", value_parser = parse_rate, value_name = "RATE")]
+    read_rate: f64,
+}
+
+struct Fleet<'a> {
+    run: &'a Run,
+    text_generator: TextGenerator,
+    /// The commit of each repository's main, which follows from the seed and never moves.
+    main_oids: Vec<OnceLock<ObjectId>>,
+    /// The branch that this run pushes to, in each repository that it has used.
+    work_refs: Vec<OnceLock<Box<TrackedRef>>>,
+    work_ref_name: String,
+    /// The oldest repositories, which get no traffic before their cold read.
+    cold_count: usize,
+}
+
+pub fn run_scenario(run: &Run, options: &FleetOptions) -> Result<()> {
+    ensure!(run.target.is_cluster(), "fleet needs --dir or --cluster");
+    let dev_cluster = options.restart.then(|| run.target.get_dev_cluster()).transpose()?;
+    let count = options.repository_count;
+    let fleet = Fleet {
+        run,
+        text_generator: TextGenerator::new(run.seed),
+        main_oids: (0..count).map(|_| OnceLock::new()).collect(),
+        work_refs: (0..count).map(|_| OnceLock::new()).collect(),
+        work_ref_name: format!("refs/heads/run-{:x}", rand::random::<u64>()),
+        cold_count: MAX_COLD_SAMPLE_COUNT.min(count / 10),
+    };
+    run.report_value("repository_count", count);
+    let group = WorkerGroup::from_concurrency(run, "fleet", options.concurrency);
+    if !options.skip_creation {
+        run.report_value("disk_bytes_before", run.target.measure_disk_bytes());
+        run.begin_phase(PhaseKind::Baseline, "creation");
+        group.run_closed_loop(run, count, options.concurrency, async |worker, index| {
+            fleet.create_repository(worker, index).await
+        })?;
+    }
+    run.wait_in_phase(PhaseKind::Baseline, "idle", options.idle)?;
+    run.begin_phase(PhaseKind::Unmeasured, "before the cold reads");
+    run.report_value("disk_bytes", run.target.measure_disk_bytes());
+    if let Some(cluster) = dev_cluster {
+        let node_names = || run.target.endpoints.iter().map(|endpoint| &endpoint.name);
+        node_names().try_for_each(|name| cluster.kill_node(name))?;
+        let start = Instant::now();
+        node_names().try_for_each(|name| cluster.start_node(name))?;
+        node_names().try_for_each(|name| cluster.wait_until_ready(name, BULK_TIMEOUT))?;
+        run.report_value("restart_to_ready_seconds", round_value(start.elapsed().as_secs_f64()));
+    }
+
+    run.begin_phase(PhaseKind::Baseline, "cold reads");
+    let cold_group = WorkerGroup::from_concurrency(run, "cold", COLD_READ_CONCURRENCY);
+    cold_group.run_closed_loop(run, fleet.cold_count, COLD_READ_CONCURRENCY, async |worker, index| {
+        let node_index = worker.draw_index(worker.pools.len());
+        worker.pools[node_index].open_idle_connections(1).await?;
+        for operation in [Operation::ColdRefLookup, Operation::WarmRefLookup] {
+            fleet.read_ref(worker, worker.begin_attempt_on(node_index), index, operation, None).await;
+        }
+        Ok(true)
+    })?;
+
+    let jobs: Vec<BackgroundJob<'_>> = vec![
+        Box::new(|stop| {
+            fleet.send_traffic(options.read_rate, 15_000.0, stop, async |worker, time| {
+                fleet.send_read(worker, time).await
+            })
+        }),
+        Box::new(|stop| {
+            fleet.send_traffic(options.push_rate, 1000.0, stop, async |worker, time| {
+                fleet.send_push(worker, time).await
+            })
+        }),
+    ];
+    run_with_background(run, jobs, || run.wait_in_phase(PhaseKind::Baseline, "traffic", options.duration))?;
+    group.run_closed_loop(run, count, options.concurrency, async |worker, index| {
+        if let Some(tracked) =
+            fleet.work_refs[index].get().filter(|tracked| tracked.get_history().get_current().is_some())
+        {
+            fleet
+                .read_ref(worker, worker.begin_attempt_now(), index, Operation::RefLookup, Some(tracked))
+                .await;
+        }
+        Ok(true)
+    })
+}
+
+impl Fleet<'_> {
+    fn get_repository(&self, index: usize) -> Repository {
+        Repository::from_name(format!("fleet-{}-{}/repository-{index}", self.run.seed, index % OWNER_COUNT))
+    }
+
+    /// Returns a commit whose tree has one new file, and its pack.
+    fn build_commit(&self, parent: Option<ObjectId>, random: &mut SmallRng) -> (ObjectId, Vec<u8>) {
+        let (mut text, mut writer, length) =
+            (Vec::new(), create_pack_writer(), draw_log_uniform(random, 300, 3000));
+        self.text_generator.append_text(random, length, &mut text);
+        let oid = add_whole_object(&mut writer, ObjectKind::Blob, &text);
+        let tree = encode_tree(&mut [TreeEntry { mode: FileMode::FILE, name: b"main.rs", oid }]);
+        let tree = add_whole_object(&mut writer, ObjectKind::Tree, &tree);
+        let oid = add_whole_object(
+            &mut writer,
+            ObjectKind::Commit,
+            &encode_commit(tree, parent, ROOT_UNIX_SECONDS, random),
+        );
+        (oid, finish_pack(writer))
+    }
+
+    fn build_main(&self, index: usize) -> (ObjectId, Vec<u8>) {
+        let mut random = create_random(self.run.seed, "fleet", index as u64);
+        if !(index + LARGE_REPOSITORY_INTERVAL / 2).is_multiple_of(LARGE_REPOSITORY_INTERVAL) {
+            return self.build_commit(None, &mut random);
+        }
+        let (file_count, commit_count) =
+            (draw_log_uniform(&mut random, 100, 3000), draw_log_uniform(&mut random, 10, 300));
+        let (_, pack, tip) = Monorepo::generate(self.run.seed ^ index as u64, file_count, commit_count);
+        (tip.oid, pack)
+    }
+
+    fn get_main_oid(&self, index: usize) -> ObjectId {
+        *self.main_oids[index].get_or_init(|| self.build_main(index).0)
+    }
+
+    fn get_work_ref(&self, index: usize) -> &TrackedRef {
+        self.work_refs[index].get_or_init(|| Box::new(TrackedRef::new(self.work_ref_name.clone(), None)))
+    }
+
+    /// Draws by Zipf's law, with the newest repository as the busiest.
+    fn draw_repository_index(&self, worker: &Worker<'_>) -> usize {
+        let count = self.main_oids.len();
+        count - 1 - draw_zipf_rank(&mut worker.random.borrow_mut(), count)
+    }
+
+    /// Creates the repository and pushes its main. The latency includes any retries.
+    async fn create_repository(&self, worker: &Worker<'_>, index: usize) -> Result<bool> {
+        let (repository, (oid, pack)) = (self.get_repository(index), self.build_main(index));
+        self.main_oids[index].get_or_init(|| oid);
+        let attempt = worker.begin_attempt_now();
+        let remote = worker.get_remote(attempt.node_index, &repository);
+        retry_step(async || remote.create_repository().await).await?;
+        remote.apply_updates(&[RefUpdate { name: MAIN_REF, old: None, new: Some(oid) }], &pack).await?;
+        worker.record_result(attempt, Operation::RepositoryCreation, Ok(()));
+        Ok(true)
+    }
+
+    fn send_traffic(
+        &self,
+        rate: f64,
+        rate_per_thread: f64,
+        is_stopping: &AtomicBool,
+        send_request: impl AsyncFn(&Worker<'_>, Instant) + Sync,
+    ) -> Result<()> {
+        let (thread_count, connection_count) =
+            (count_threads(rate, rate_per_thread), self.run.connection_limit / 2);
+        WorkerGroup { name: "fleet", thread_count, connection_count }.run_open_loop(
+            self.run,
+            rate,
+            is_stopping,
+            send_request,
+        )
+    }
+
+    /// Reads and checks `work_ref`, or main without one.
+    async fn read_ref(
+        &self,
+        worker: &Worker<'_>,
+        attempt: Attempt,
+        index: usize,
+        operation: Operation,
+        work_ref: Option<&TrackedRef>,
+    ) {
+        let (repository, name) =
+            (self.get_repository(index), work_ref.map_or(MAIN_REF, |tracked| &tracked.name));
+        let (remote, sent_at) = (worker.get_remote(attempt.node_index, &repository), Instant::now());
+        let read = async {
+            if operation == Operation::NoOpFetch {
+                remote.list_ref(name).await
+            } else {
+                remote.look_up_ref(name).await
+            }
+        };
+        let result = limit_duration(self.run.timeout, read).await;
+        let end = Instant::now();
+        let result = result.and_then(|value| match work_ref {
+            Some(tracked) => tracked.check_read(value, sent_at),
+            None if value == Some(self.get_main_oid(index)) => Ok(()),
+            None => Err(Failure::Wrong(format!(
+                "main of {} is {value:?}, expected {}",
+                repository.name,
+                self.get_main_oid(index)
+            ))),
+        });
+        worker.record_result_at(attempt, operation, end, result);
+    }
+
+    async fn send_read(&self, worker: &Worker<'_>, scheduled_at: Instant) {
+        let (attempt, index) = (worker.begin_attempt(scheduled_at), self.draw_repository_index(worker));
+        if worker.draw_index(100) >= CLONE_PERCENT {
+            let operation = [Operation::RefLookup, Operation::NoOpFetch][worker.draw_index(2)];
+            let work_ref = self.work_refs[index].get().filter(|_| worker.draw_index(2) == 0);
+            return self.read_ref(worker, attempt, index, operation, work_ref.map(Box::as_ref)).await;
+        }
+        let (repository, tip) = (self.get_repository(index), self.get_main_oid(index));
+        let request = FetchRequest { wants: &[tip], ..FetchRequest::default() };
+        let result = limit_duration(
+            self.run.timeout,
+            worker.get_remote(attempt.node_index, &repository).fetch_pack(&request),
+        )
+        .await;
+        let end = Instant::now();
+        let result = result.and_then(|pack| match pack.len() {
+            // Decoding a large pack would delay the other reads of this thread.
+            0..65536 => FetchedPack::decode_pack(&pack)?.check_closure(tip, false),
+            _ => FetchedPack::check_commit_presence(&pack, tip),
+        });
+        worker.record_result_at(attempt, Operation::FullClone, end, result);
+    }
+
+    /// Sends the POST of a push to a repository that has no push in flight.
+    async fn send_push(&self, worker: &Worker<'_>, scheduled_at: Instant) {
+        let is_idle = |index: &usize| !self.get_work_ref(*index).get_history().has_update_in_flight();
+        let index = std::iter::repeat_with(|| self.draw_repository_index(worker)).take(64).find(is_idle);
+        let index = index.unwrap_or_else(|| self.draw_repository_index(worker));
+        let (repository, tracked) = (self.get_repository(index), self.get_work_ref(index));
+        let old = tracked.get_history().get_current();
+        let (oid, pack) = self
+            .build_commit(old.or_else(|| Some(self.get_main_oid(index))), &mut worker.random.borrow_mut());
+        let body = encode_push(&[RefUpdate { name: &tracked.name, old, new: Some(oid) }], &pack);
+
+        let (attempt, ticket) =
+            (worker.begin_attempt(scheduled_at), tracked.get_history().begin_update(old, Some(oid)));
+        let remote = worker.get_remote(attempt.node_index, &repository);
+        let (outcome, protocol_result) =
+            resolve_outcome(limit_duration(self.run.timeout, remote.post_push(&body, 1)).await);
+        let (end, check_result) =
+            (Instant::now(), tracked.finish_update(ticket, &outcome).and(protocol_result));
+        if outcome == Outcome::Stale {
+            return worker.record_result_at(attempt, Operation::SupersededPush, end, check_result);
+        }
+        let result = check_result.and(convert_outcome(outcome, true));
+        worker.record_push_sample(attempt, end, result.is_ok());
+        worker.record_result_at(attempt, Operation::PushPost, end, result);
+    }
+}

@@ -1,0 +1,12 @@
+//! One module per subcommand, each with its options and `run_scenario`.
+
+pub mod churn;
+pub mod cleanup;
+mod faults;
+pub mod fetch;
+pub mod fleet;
+pub mod main_job;
+pub mod race;
+
+/// The name of the phase without a fault or an added load.
+const HEALTHY_PHASE: &str = "healthy";
