@@ -48,3 +48,12 @@ pub enum Corruption {
     #[error("the index is damaged: {detail}")]
     Index { detail: String },
 }
+
+/// Describes stored bytes that failed a check.
+pub(crate) fn create_corruption_error(detail: impl Into<String>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, detail.into())
+}
+
+pub(crate) fn create_stopped_error() -> io::Error {
+    io::Error::other("the storage has stopped")
+}

@@ -1,0 +1,103 @@
+//! Thread plumbing for the background tasks.
+
+use std::cell::Cell;
+use std::io;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+
+use crate::error::create_stopped_error;
+
+const LOW_PRIORITY_NICE_VALUE: i32 = 10;
+
+thread_local! {
+    static IS_STORAGE_THREAD: Cell<bool> = const { Cell::new(false) };
+}
+
+pub fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+    thread::Builder::new().name(name.into()).spawn(|| {
+        IS_STORAGE_THREAD.set(true);
+        run();
+    })
+}
+
+pub fn is_storage_thread() -> bool {
+    IS_STORAGE_THREAD.get()
+}
+
+/// Lowers the CPU and I/O priority of the calling thread. On Linux the nice value is per thread.
+pub fn lower_thread_priority() {
+    if let Err(error) = rustix::process::nice(LOW_PRIORITY_NICE_VALUE) {
+        tracing::warn!(%error, "cannot lower the priority of a background thread");
+    }
+}
+
+/// Wakes or stops one background task.
+#[derive(Default)]
+pub struct Signal {
+    state: Mutex<SignalState>,
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct SignalState {
+    has_work: bool,
+    is_stopped: bool,
+}
+
+impl Signal {
+    pub fn notify_work(&self) {
+        self.state.lock().has_work = true;
+        self.changed.notify_all();
+    }
+
+    pub fn stop_task(&self) {
+        self.state.lock().is_stopped = true;
+        self.changed.notify_all();
+    }
+
+    /// Blocks until there is work, and returns false instead once the task is stopped.
+    pub fn wait_for_work(&self) -> bool {
+        let mut state = self.state.lock();
+        self.changed.wait_while(&mut state, |state| !state.has_work && !state.is_stopped);
+        state.has_work = false;
+        !state.is_stopped
+    }
+
+    /// Sleeps for `duration`, and fails as soon as the task is stopped.
+    pub fn pause_task(&self, duration: Duration) -> io::Result<()> {
+        let mut state = self.state.lock();
+        self.changed.wait_while_for(&mut state, |state| !state.is_stopped, duration);
+        if state.is_stopped { Err(create_stopped_error()) } else { Ok(()) }
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.state.lock().is_stopped
+    }
+}
+
+/// Limits a background task to a byte rate.
+pub struct RateLimiter<'a> {
+    signal: &'a Signal,
+    bytes_per_second: u64,
+    unpaid_bytes: u64,
+}
+
+impl<'a> RateLimiter<'a> {
+    const BURST_BYTES: u64 = 256 << 10;
+
+    pub fn new(signal: &'a Signal, bytes_per_second: u64) -> Self {
+        Self { signal, bytes_per_second, unpaid_bytes: 0 }
+    }
+
+    /// Pauses after each burst. It fails once the task is stopped.
+    pub fn consume_bytes(&mut self, byte_count: u64) -> io::Result<()> {
+        self.unpaid_bytes += byte_count;
+        if self.unpaid_bytes < Self::BURST_BYTES {
+            return Ok(());
+        }
+        let seconds = std::mem::take(&mut self.unpaid_bytes) as f64 / self.bytes_per_second as f64;
+        self.signal.pause_task(Duration::from_secs_f64(seconds))
+    }
+}

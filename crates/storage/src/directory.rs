@@ -1,0 +1,102 @@
+//! The layout, lock and format marker of the data directory.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use refquorum_types::FORMAT_VERSION;
+use tempfile::NamedTempFile;
+
+use crate::OpenError;
+use crate::error::create_corruption_error;
+
+const MAGIC: &[u8] = b"refquorum";
+const FORMAT_FILE: &str = "FORMAT";
+const DAMAGE_FILE: &str = "DAMAGED";
+const LOCK_FILE: &str = "LOCK";
+
+pub struct Directory {
+    root: PathBuf,
+    pub log: PathBuf,
+    pub index: PathBuf,
+    pub data: PathBuf,
+    pub spool: PathBuf,
+}
+
+impl Directory {
+    pub fn new(root: &Path) -> io::Result<Self> {
+        fs::create_dir_all(root)?;
+        let root = root.canonicalize()?;
+        let [log, index, data, spool] = ["log", "index", "data", "spool"].map(|name| root.join(name));
+        Ok(Self { root, log, index, data, spool })
+    }
+
+    /// The lock lasts until the returned file is closed.
+    pub fn acquire_lock(&self) -> Result<File, OpenError> {
+        let file = File::create(self.root.join(LOCK_FILE))?;
+        match file.try_lock() {
+            Ok(()) => Ok(file),
+            Err(TryLockError::WouldBlock) => Err(OpenError::Locked(self.root.clone())),
+            Err(TryLockError::Error(error)) => Err(error.into()),
+        }
+    }
+
+    /// Returns the seed of the log checksums, or `None` for a new directory.
+    pub fn read_format(&self) -> Result<Option<u64>, OpenError> {
+        if let Ok(detail) = fs::read(self.root.join(DAMAGE_FILE)) {
+            return Err(OpenError::Corrupt(String::from_utf8_lossy(&detail).into_owned()));
+        }
+        let required = [&self.root.join(FORMAT_FILE), &self.log, &self.index, &self.data];
+        let missing: Vec<_> = required.iter().filter(|path| matches!(path.try_exists(), Ok(false))).collect();
+        if missing.len() == required.len() {
+            return Ok(None);
+        }
+        if let Some(path) = missing.first() {
+            return Err(OpenError::Corrupt(format!("{} is missing", path.display())));
+        }
+        let (version, seed) = decode_format(&fs::read(required[0])?)
+            .ok_or_else(|| create_corruption_error(format!("{FORMAT_FILE} failed its checksum")))?;
+        if version != FORMAT_VERSION {
+            return Err(OpenError::UnsupportedFormat { expected: FORMAT_VERSION, actual: version });
+        }
+        Ok(Some(seed))
+    }
+
+    /// Creates the subdirectories and deletes leftover spool files.
+    pub fn prepare_subdirectories(&self) -> io::Result<()> {
+        [&self.log, &self.data, &self.spool].into_iter().try_for_each(fs::create_dir_all)?;
+        fs::read_dir(&self.spool)?.try_for_each(|entry| fs::remove_file(entry?.path()))
+    }
+
+    /// Completes the creation of the directory.
+    pub fn write_format(&self, checksum_seed: u64) -> io::Result<()> {
+        let mut bytes = [MAGIC, &FORMAT_VERSION.to_le_bytes(), &checksum_seed.to_le_bytes()].concat();
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        self.write_file(FORMAT_FILE, &bytes)?;
+        self.root.parent().map_or(Ok(()), sync_directory)
+    }
+
+    /// Makes every later open fail with [`OpenError::Corrupt`].
+    pub fn mark_damaged(&self, detail: &str) -> io::Result<()> {
+        self.write_file(DAMAGE_FILE, detail.as_bytes())
+    }
+
+    fn write_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let mut file = NamedTempFile::new_in(&self.spool)?;
+        file.write_all(bytes)?;
+        file.as_file().sync_all()?;
+        file.persist(self.root.join(name))?;
+        sync_directory(&self.root)
+    }
+}
+
+fn decode_format(bytes: &[u8]) -> Option<(u16, u64)> {
+    let (content, checksum) = bytes.split_last_chunk()?;
+    let (version, remainder) = content.strip_prefix(MAGIC)?.split_first_chunk()?;
+    let seed = u64::from_le_bytes(*remainder.first_chunk()?);
+    (crc32fast::hash(content) == u32::from_le_bytes(*checksum)).then(|| (u16::from_le_bytes(*version), seed))
+}
+
+pub fn sync_directory(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}

@@ -1,0 +1,132 @@
+//! The components that the storage, its object stores and its threads share, and their recovery.
+
+use std::io;
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, mpsc};
+
+use bytes::Bytes;
+use refquorum_types::LogPosition;
+
+use crate::background::Signal;
+use crate::directory::Directory;
+use crate::error::create_stopped_error;
+use crate::health::Health;
+use crate::index::{Applier, Index, IndexQueue};
+use crate::log::{Callback, FrameWriter, Log, Ring, create_log, recover_log};
+use crate::objects::{DataFiles, DataWriter, StoreRegistry};
+use crate::record::{Header, Record};
+use crate::{OpenError, StorageOptions};
+
+pub struct Engine {
+    pub options: StorageOptions,
+    pub directory: Arc<Directory>,
+    pub health: Arc<Health>,
+    pub ring: Arc<Ring>,
+    pub log: Log,
+    pub index: Index,
+    pub index_queue: IndexQueue,
+    pub data_files: DataFiles,
+    pub stores: StoreRegistry,
+    pub index_compaction_signal: Signal,
+    pub scrub_signal: Signal,
+    pub removed_object_count: AtomicU64,
+    pub scrubbed_bytes: AtomicU64,
+}
+
+/// The result of recovery that each thread takes over.
+pub struct ThreadState {
+    pub frame_writer: FrameWriter,
+    pub data_writer: DataWriter,
+    pub checkpoint_position: LogPosition,
+}
+
+impl Engine {
+    /// Creates or recovers the contents of the locked `directory`.
+    pub fn open(
+        options: StorageOptions,
+        directory: Arc<Directory>,
+    ) -> Result<(Self, ThreadState), OpenError> {
+        let stored_seed = directory.read_format()?;
+        let is_new = stored_seed.is_none();
+        let seed = stored_seed.unwrap_or_else(rand::random);
+        directory.prepare_subdirectories()?;
+        let health = Arc::new(Health::new(&options, directory.clone()));
+        let index = Index::open(&directory.index, is_new, options.index_cache_bytes, health.clone())?;
+        let data_files = DataFiles::open(&directory.data, options.data_file_bytes, &index)?;
+        let (ring, segments) = Ring::open(&directory.log, &options)?;
+        let ring = Arc::new(ring);
+
+        let mut data_writer = DataWriter::default();
+        let mut applier = Applier::new(&index, &data_files, &mut data_writer)?;
+        let checkpoint_position = applier.get_progress().position;
+        let tail = if is_new {
+            create_log(&ring)?
+        } else {
+            recover_log(&ring, segments, seed, checkpoint_position.0, |position, header, data| {
+                applier.apply_record(position, header, data)
+            })?
+        };
+        applier.commit_records()?;
+        data_files.finish_recovery(applier.get_progress().next_file)?;
+        drop(applier);
+
+        let mut frame_writer = FrameWriter::new(ring.clone(), seed, tail);
+        if is_new {
+            frame_writer.write_parts([])?;
+            directory.write_format(seed)?;
+        }
+        let engine = Self {
+            log: Log::new(frame_writer.get_position()),
+            index_queue: IndexQueue::new(frame_writer.get_position()),
+            stores: StoreRegistry::new(options.entry_cache_bytes),
+            options,
+            directory,
+            health,
+            ring,
+            index,
+            data_files,
+            index_compaction_signal: Signal::default(),
+            scrub_signal: Signal::default(),
+            removed_object_count: AtomicU64::new(0),
+            scrubbed_bytes: AtomicU64::new(0),
+        };
+        Ok((engine, ThreadState { frame_writer, data_writer, checkpoint_position }))
+    }
+
+    /// Appends a record that has no data.
+    pub fn append_header(&self, header: &Header) -> LogPosition {
+        self.log.append_record(Record::new(header, Bytes::new()))
+    }
+
+    pub fn notify_when_indexed(&self, position: LogPosition, callback: Callback) {
+        self.index_queue.add_waiter(position, callback);
+        if position > self.log.get_durable_position() {
+            self.log.add_waiter(position, Box::new(|| ()));
+        }
+    }
+
+    pub fn block_until_indexed(&self, position: LogPosition) -> io::Result<()> {
+        let (sender, receiver) = mpsc::sync_channel(1);
+        self.notify_when_indexed(position, Box::new(move || _ = sender.send(())));
+        receiver.recv().map_err(|_| create_stopped_error())
+    }
+
+    pub fn block_until_all_indexed(&self) -> io::Result<()> {
+        self.block_until_indexed(self.log.get_last_position())
+    }
+
+    /// Reports a failed write or sync. Nothing becomes durable afterwards.
+    pub fn stop_after_error(&self, context: &str, error: io::Error) {
+        let error = self.health.inspect_index_error(error);
+        self.health.report_fatal_error(&io::Error::new(error.kind(), format!("{context}: {error}")));
+        self.log.close_log();
+        self.ring.close_ring();
+        self.stop_maintenance();
+    }
+
+    pub fn stop_maintenance(&self) {
+        self.index_compaction_signal.stop_task();
+        self.scrub_signal.stop_task();
+        self.data_files.compaction_signal.stop_task();
+    }
+}

@@ -1,0 +1,253 @@
+//! Applies log records to the index and the data files, in normal operation and in recovery alike.
+
+use std::collections::hash_map::Entry;
+use std::io;
+
+use foldhash::HashMap;
+use refquorum_git::StoredEntry;
+use refquorum_types::{LogPosition, RepositoryId};
+
+use super::keys::{Extent, FileUsage, Key, Location, Progress, Schedule, Table};
+use super::{Index, IndexWriter};
+use crate::ObjectUsage;
+use crate::batch::iterate_operations;
+use crate::objects::{DataFiles, DataWriter};
+use crate::record::{Header, StoreObjects, decode_value};
+
+/// Applies one group of records. Values that most records change are written once per group.
+pub struct Applier<'a> {
+    index: &'a Index,
+    writer: IndexWriter<'a>,
+    data_files: &'a DataFiles,
+    data_writer: &'a mut DataWriter,
+    progress: Progress,
+    digests: HashMap<RepositoryId, (LogPosition, u128)>,
+    object_usages: HashMap<RepositoryId, ObjectUsage>,
+    file_usages: HashMap<u64, FileUsage>,
+}
+
+impl<'a> Applier<'a> {
+    pub fn new(
+        index: &'a Index,
+        data_files: &'a DataFiles,
+        data_writer: &'a mut DataWriter,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            index,
+            writer: index.begin_write(),
+            data_files,
+            data_writer,
+            progress: index.get_latest(&Key::new(Table::Progress))?.unwrap_or_default(),
+            digests: HashMap::default(),
+            object_usages: HashMap::default(),
+            file_usages: HashMap::default(),
+        })
+    }
+
+    pub fn get_progress(&self) -> Progress {
+        self.progress
+    }
+
+    pub fn apply_record(&mut self, position: LogPosition, header: &[u8], data: &[u8]) -> io::Result<()> {
+        match decode_value(header)? {
+            Header::UpdateState { repository, digest, collection_due_ms } => {
+                self.apply_operations(&Key::for_state(&repository, &[]), data)?;
+                if let Some(due_ms) = collection_due_ms {
+                    self.update_schedule(&repository, |old| {
+                        Some(Schedule {
+                            earliest_due_ms: old.map_or(due_ms, |old| old.earliest_due_ms.min(due_ms)),
+                            latest_due_ms: old.map_or(due_ms, |old| old.latest_due_ms.max(due_ms)),
+                            position,
+                        })
+                    })?;
+                }
+                if let Some(digest) = digest {
+                    self.digests.insert(repository, (position, digest));
+                }
+            }
+            Header::UpdateMetadata => self.apply_operations(&Key::new(Table::Metadata), data)?,
+            Header::StoreObjects(store) => self.store_objects(position, store, data)?,
+            Header::PublishFile { file } => self.get_file_usage(file)?.is_hidden = false,
+            Header::DiscardExtent { file, extent } => self.discard_extent(file, extent)?,
+            Header::RemoveFile { file } => {
+                self.delete_prefix(&Key::new(Table::Extent).add_number(file))?;
+                self.writer.delete_key(&Key::new(Table::File).add_number(file));
+                self.data_files.replace_usage(file, None);
+                self.data_writer.close_file(file);
+            }
+            Header::DeleteObjects { repository, oids } => {
+                for oid in oids {
+                    if let Some(entry) = self.index.get_entry(&repository, &oid)? {
+                        self.delete_entry(&repository, &entry)?;
+                    }
+                }
+            }
+            Header::FinishCollection { repository, start_position, start_ms } => {
+                self.get_object_usage(&repository)?.added_bytes = 0;
+                self.update_schedule(&repository, |old| {
+                    old.filter(|old| old.position > start_position || old.latest_due_ms > start_ms)
+                        .map(|old| Schedule { earliest_due_ms: old.latest_due_ms, ..old })
+                })?;
+            }
+            Header::BeginRemoval { repository } => {
+                self.digests.remove(&repository);
+                self.delete_change(&repository)?;
+                self.update_schedule(&repository, |_| None)?;
+                self.delete_prefix(&Key::for_repository(Table::State, &repository))?;
+                self.writer.put_bytes(&Key::for_repository(Table::Removal, &repository), &[]);
+            }
+            Header::FinishRemoval { repository } => {
+                self.writer.delete_key(&Key::for_repository(Table::Removal, &repository));
+            }
+            Header::AdvanceScrub { next_file } => self.progress.next_scrub_file = next_file,
+        }
+        self.progress.position = position;
+        Ok(())
+    }
+
+    /// Writes the deferred values and publishes the records so far.
+    pub fn commit_records(&mut self) -> io::Result<()> {
+        self.data_writer.flush_buffer()?;
+        for (repository, (position, digest)) in std::mem::take(&mut self.digests) {
+            self.delete_change(&repository)?;
+            self.writer.put_value(&Key::for_digest(&repository), &(position, digest));
+            self.writer.put_value(&Key::new(Table::Change).add_number(position.0), &(repository, digest));
+        }
+        for (repository, usage) in self.object_usages.drain() {
+            let key = Key::for_repository(Table::Usage, &repository);
+            match usage.object_count {
+                0 => self.writer.delete_key(&key),
+                _ => self.writer.put_value(&key, &usage),
+            }
+        }
+        for (file, usage) in self.file_usages.drain() {
+            self.writer.put_value(&Key::new(Table::File).add_number(file), &usage);
+            self.data_files.replace_usage(file, Some(usage));
+        }
+        self.writer.put_value(&Key::new(Table::Progress), &self.progress);
+        self.writer.publish_writes();
+        Ok(())
+    }
+
+    fn apply_operations(&self, prefix: &[u8], operations: &[u8]) -> io::Result<()> {
+        for operation in iterate_operations(operations) {
+            match operation? {
+                (key, Some(value)) => self.writer.put_bytes(&[prefix, key].concat(), value),
+                (key, None) => self.writer.delete_key(&[prefix, key].concat()),
+            }
+        }
+        Ok(())
+    }
+
+    fn store_objects(&mut self, position: LogPosition, store: StoreObjects, data: &[u8]) -> io::Result<()> {
+        let StoreObjects { repository, file, data_offset, entries, .. } = store;
+        if !data.is_empty() {
+            self.data_writer.write_data(self.data_files, file, data_offset, data)?;
+        }
+        let (mut stored_bytes, mut added_bytes) = (0, 0);
+        for entry in &entries {
+            stored_bytes += entry.header.compressed_size;
+            if store.replaces_entries
+                && let Some(old) = self.index.get_entry(&repository, &entry.oid)?
+            {
+                self.release_entry(&repository, &old)?;
+            } else {
+                added_bytes += entry.header.compressed_size;
+            }
+            let location = Location { header: entry.header, file, offset: data_offset + entry.offset };
+            self.writer.put_value(&Key::for_object(&repository, &entry.oid), &location);
+        }
+        let object_usage = self.get_object_usage(&repository)?;
+        object_usage.object_count += entries.len() as u64;
+        object_usage.stored_bytes += stored_bytes;
+        object_usage.added_bytes += added_bytes;
+        let file_usage = self.get_file_usage(file)?;
+        file_usage.total_bytes += store.added_file_bytes;
+        file_usage.live_bytes += stored_bytes;
+        file_usage.is_hidden = store.is_hidden;
+        self.progress.next_file = self.progress.next_file.max(file + 1);
+        let extent = Extent { repository, oids: entries.iter().map(|entry| entry.oid).collect() };
+        self.writer.put_value(&Key::for_extent(file, position), &extent);
+        Ok(())
+    }
+
+    fn discard_extent(&mut self, file: u64, extent: LogPosition) -> io::Result<()> {
+        let key = Key::for_extent(file, extent);
+        let Some(Extent { repository, oids }) = self.index.get_latest(&key)? else { return Ok(()) };
+        for oid in oids {
+            if let Some(entry) = self.index.get_entry(&repository, &oid)?.filter(|entry| entry.file == file) {
+                self.delete_entry(&repository, &entry)?;
+            }
+        }
+        self.writer.delete_key(&key);
+        Ok(())
+    }
+
+    fn delete_entry(&mut self, repository: &RepositoryId, entry: &StoredEntry) -> io::Result<()> {
+        self.writer.delete_key(&Key::for_object(repository, &entry.oid));
+        self.release_entry(repository, entry)
+    }
+
+    fn release_entry(&mut self, repository: &RepositoryId, entry: &StoredEntry) -> io::Result<()> {
+        let usage = self.get_object_usage(repository)?;
+        usage.object_count -= 1;
+        usage.stored_bytes -= entry.header.compressed_size;
+        self.get_file_usage(entry.file)?.live_bytes -= entry.header.compressed_size;
+        Ok(())
+    }
+
+    fn delete_change(&self, repository: &RepositoryId) -> io::Result<()> {
+        if let Some((position, _)) = self.index.get_latest::<(u64, u128)>(&Key::for_digest(repository))? {
+            self.writer.delete_key(&Key::new(Table::Change).add_number(position));
+        }
+        Ok(())
+    }
+
+    fn delete_prefix(&mut self, prefix: &[u8]) -> io::Result<()> {
+        // The scan reads a snapshot, which must contain the earlier records of this group.
+        self.commit_records()?;
+        self.index
+            .scan_prefix(prefix, None)
+            .try_for_each(|item| item.map(|(key, _)| self.writer.delete_key(&key)))
+    }
+
+    fn update_schedule(
+        &self,
+        repository: &RepositoryId,
+        update: impl FnOnce(Option<Schedule>) -> Option<Schedule>,
+    ) -> io::Result<()> {
+        let key = Key::for_repository(Table::Schedule, repository);
+        let old = self.index.get_latest(&key)?;
+        let new = update(old);
+        match (old, new) {
+            (_, Some(new)) => self.writer.put_value(&key, &new),
+            (Some(_), None) => self.writer.delete_key(&key),
+            (None, None) => {}
+        }
+        let [old_due_ms, new_due_ms] =
+            [old, new].map(|schedule| schedule.map(|schedule| schedule.earliest_due_ms));
+        if old_due_ms != new_due_ms {
+            let create_key = |due_ms| Key::new(Table::DueQueue).add_number(due_ms).add_repository(repository);
+            old_due_ms.into_iter().for_each(|due_ms| self.writer.delete_key(&create_key(due_ms)));
+            new_due_ms.into_iter().for_each(|due_ms| self.writer.put_bytes(&create_key(due_ms), &[]));
+        }
+        Ok(())
+    }
+
+    fn get_object_usage(&mut self, repository: &RepositoryId) -> io::Result<&mut ObjectUsage> {
+        Ok(match self.object_usages.entry(repository.clone()) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(
+                self.index.get_latest(&Key::for_repository(Table::Usage, repository))?.unwrap_or_default(),
+            ),
+        })
+    }
+
+    fn get_file_usage(&mut self, file: u64) -> io::Result<&mut FileUsage> {
+        Ok(match self.file_usages.entry(file) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry
+                .insert(self.index.get_latest(&Key::new(Table::File).add_number(file))?.unwrap_or_default()),
+        })
+    }
+}

@@ -1,0 +1,233 @@
+//! The index: one LSM tree without a journal of its own.
+//!
+//! The log is its journal. A checkpoint flushes the memtable at a record boundary, so the tables always
+//! hold exactly the records up to the position in [`keys::Progress`].
+
+mod applier;
+mod indexer;
+pub mod keys;
+mod verify;
+
+use std::io;
+use std::ops::Bound;
+use std::path::Path;
+use std::sync::Arc;
+
+pub use applier::Applier;
+pub use indexer::{IndexQueue, run_indexer};
+use lsm_tree::compaction::Leveled;
+use lsm_tree::config::{
+    BloomConstructionPolicy, CompressionPolicy, FilterPolicy, FilterPolicyEntry, PinningPolicy,
+};
+use lsm_tree::{
+    AbstractTree, AnyTree, Cache, CompressionType, Config, DescriptorTable, Guard, KvPair, Memtable, SeqNo,
+    SequenceNumberCounter, Slice,
+};
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use refquorum_git::StoredEntry;
+use refquorum_types::{ObjectId, RepositoryId};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use self::keys::{Key, Location};
+use crate::error::create_corruption_error;
+use crate::health::Health;
+use crate::record::{decode_value, encode_value};
+
+const MAX_OPEN_TABLE_COUNT: usize = 256;
+const TABLE_BYTES: u64 = 16 << 20;
+/// Checkpoints wait for compaction from this number of runs in level 0.
+const MAX_LEVEL_0_RUN_COUNT: usize = 20;
+
+pub struct Index {
+    tree: AnyTree,
+    health: Arc<Health>,
+    next_seqno: SequenceNumberCounter,
+    /// Snapshots see the writes below this number. Readers hold the lock while they select a tree version,
+    /// so the versions that are older than a value read from here are safe to drop.
+    visible_seqno: RwLock<SeqNo>,
+    write_lock: Mutex<()>,
+}
+
+/// Snapshots see all writes of a writer at once, when it is dropped.
+pub struct IndexWriter<'a> {
+    index: &'a Index,
+    _guard: MutexGuard<'a, ()>,
+}
+
+impl Index {
+    pub fn open(path: &Path, is_new: bool, cache_bytes: u64, health: Arc<Health>) -> io::Result<Self> {
+        if !is_new {
+            verify::verify_manifest(path)?;
+        }
+        let next_seqno = SequenceNumberCounter::default();
+        let bloom_filter = |bits| FilterPolicyEntry::Bloom(BloomConstructionPolicy::BitsPerKey(bits));
+        let tree = Config::new(path, next_seqno.clone(), SequenceNumberCounter::default())
+            .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
+            .use_descriptor_table(Some(Arc::new(DescriptorTable::new(MAX_OPEN_TABLE_COUNT))))
+            // Only level 0 stays in memory, so memory does not grow with the index.
+            .filter_block_pinning_policy(PinningPolicy::new([true, false]))
+            .index_block_pinning_policy(PinningPolicy::new([true, false]))
+            .filter_block_partitioning_policy(PinningPolicy::new([false, true]))
+            .index_block_partitioning_policy(PinningPolicy::new([false, true]))
+            .filter_policy(FilterPolicy::new([bloom_filter(16.0), bloom_filter(12.0)]))
+            .data_block_compression_policy(CompressionPolicy::new([
+                CompressionType::None,
+                CompressionType::None,
+                CompressionType::Lz4,
+            ]))
+            .open()
+            .map_err(convert_error)?;
+        next_seqno.set(tree.get_highest_seqno().map_or(1, |seqno| seqno + 1));
+        let visible_seqno = RwLock::new(next_seqno.get());
+        Ok(Self { tree, health, next_seqno, visible_seqno, write_lock: Mutex::default() })
+    }
+
+    pub fn begin_write(&self) -> IndexWriter<'_> {
+        IndexWriter { index: self, _guard: self.write_lock.lock() }
+    }
+
+    /// Reads from a snapshot, which never contains part of a record.
+    pub fn get_bytes(&self, key: &[u8]) -> io::Result<Option<Slice>> {
+        let visible_seqno = self.visible_seqno.read();
+        self.tree.get(key, *visible_seqno).map_err(|error| self.report_error(error))
+    }
+
+    /// Reads the latest value, even while its record is being applied.
+    pub fn get_latest<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
+        let value = self.tree.get(key, SeqNo::MAX).map_err(|error| self.report_error(error))?;
+        value.map(|value| decode_value(&value)).transpose()
+    }
+
+    pub fn get_entry(&self, repository: &RepositoryId, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
+        let location: Option<Location> = self.get_latest(&Key::for_object(repository, oid))?;
+        Ok(location.map(|location| location.into_entry(*oid)))
+    }
+
+    /// Iterates over a snapshot of the keys that start with `prefix` and are greater than `start_after`.
+    pub fn scan_prefix(
+        &self,
+        prefix: &[u8],
+        start_after: Option<&[u8]>,
+    ) -> impl Iterator<Item = io::Result<KvPair>> + use<'_> {
+        let (mut start, end) = lsm_tree::util::prefix_to_range(prefix);
+        let start_after = start_after.filter(|key| *key >= prefix);
+        if let Some(key) = start_after {
+            start = Bound::Excluded(key.into());
+        }
+        let is_in_range = start_after.is_none_or(|key| key.starts_with(prefix));
+        let visible_seqno = self.visible_seqno.read();
+        let guards = is_in_range.then(|| self.tree.range((start, end), *visible_seqno, None));
+        guards.into_iter().flatten().map(|guard| guard.into_inner().map_err(|error| self.report_error(error)))
+    }
+
+    /// Passes the keys that start with `prefix` to `visit_page`, a page at a time. Each page comes from its
+    /// own snapshot, so a long scan does not retain old memtables and tables.
+    pub fn visit_pages(
+        &self,
+        prefix: &[u8],
+        page_length: usize,
+        mut visit_page: impl FnMut(&[KvPair]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mut start_after = None;
+        loop {
+            let page: Vec<_> = self
+                .scan_prefix(prefix, start_after.as_deref())
+                .take(page_length)
+                .collect::<io::Result<_>>()?;
+            let Some((last_key, _)) = page.last() else { return Ok(()) };
+            start_after = Some(last_key.clone());
+            visit_page(&page)?;
+            if page.len() < page_length {
+                return Ok(());
+            }
+        }
+    }
+
+    pub fn get_memtable_bytes(&self) -> u64 {
+        self.tree.active_memtable().size()
+    }
+
+    pub fn get_disk_bytes(&self) -> u64 {
+        self.tree.disk_space()
+    }
+
+    pub fn needs_compaction_first(&self) -> bool {
+        self.tree.l0_run_count() >= MAX_LEVEL_0_RUN_COUNT
+    }
+
+    /// Must be called at a record boundary. Pass the result to `flush_memtable`.
+    pub fn seal_memtable(&self) -> Option<Arc<Memtable>> {
+        self.tree.rotate_memtable()
+    }
+
+    /// Writes the sealed `memtable` to synced tables.
+    pub fn flush_memtable(&self, memtable: Arc<Memtable>) -> io::Result<()> {
+        let watermark = *self.visible_seqno.read();
+        self.tree.flush(&self.tree.get_flush_lock(), watermark).map_err(|error| self.report_error(error))?;
+        self.drop_old_versions()?;
+        // Holding the last reference moves the deallocation out of the tree's lock.
+        drop(memtable);
+        Ok(())
+    }
+
+    /// Runs one compaction and returns whether there was any to run.
+    pub fn compact_tables(&self) -> io::Result<bool> {
+        // Holding the old version moves the deletion of its files out of the tree's lock.
+        let old_version = self.tree.current_version();
+        let strategy = Arc::new(Leveled::default().with_table_target_size(TABLE_BYTES));
+        let watermark = *self.visible_seqno.read();
+        self.tree.compact(strategy, watermark).map_err(|error| self.report_error(error))?;
+        self.drop_old_versions()?;
+        Ok(self.tree.current_version().id() != old_version.id())
+    }
+
+    fn drop_old_versions(&self) -> io::Result<()> {
+        // An empty write makes snapshots use the latest version.
+        drop(self.begin_write());
+        let watermark = *self.visible_seqno.read();
+        let path = &self.tree.tree_config().path;
+        self.tree.get_version_history_lock().maintenance(path, watermark).map_err(convert_error)
+    }
+
+    fn report_error(&self, error: lsm_tree::Error) -> io::Error {
+        self.health.inspect_index_error(convert_error(error))
+    }
+}
+
+impl IndexWriter<'_> {
+    pub fn put_bytes(&self, key: &[u8], value: &[u8]) {
+        self.index.tree.insert(key, value, self.index.next_seqno.next());
+    }
+
+    pub fn put_value(&self, key: &[u8], value: &impl Serialize) {
+        self.put_bytes(key, &encode_value(value));
+    }
+
+    pub fn delete_key(&self, key: &[u8]) {
+        self.index.tree.remove(key, self.index.next_seqno.next());
+    }
+
+    /// Makes the writes so far visible to snapshots.
+    pub fn publish_writes(&self) {
+        *self.index.visible_seqno.write() = self.index.next_seqno.get();
+    }
+}
+
+impl Drop for IndexWriter<'_> {
+    fn drop(&mut self) {
+        self.publish_writes();
+    }
+}
+
+fn convert_error(error: lsm_tree::Error) -> io::Error {
+    match error {
+        // A missing file, or an error that does not come from the operating system, means damage.
+        lsm_tree::Error::Io(error)
+            if error.raw_os_error().is_some() && error.kind() != io::ErrorKind::NotFound =>
+        {
+            error
+        }
+        error => create_corruption_error(format!("cannot read the index: {error}")),
+    }
+}

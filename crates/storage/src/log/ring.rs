@@ -1,0 +1,213 @@
+//! The segment files of the log. They are written with zeros once and then recycled, so that a sync
+//! never updates file system metadata.
+
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+use rustix::fs::OFlags;
+
+use super::frame::{AlignedBuffer, BLOCK_BYTES};
+use crate::StorageOptions;
+use crate::directory::sync_directory;
+use crate::error::{create_corruption_error, create_stopped_error};
+
+const FIRST_SEGMENT_BYTES: u64 = 1 << 20;
+const FILL_CHUNK_BYTES: u64 = 256 << 10;
+/// The pause after each chunk of zeros while the log writer still has room.
+const FILL_PAUSE: Duration = Duration::from_millis(2);
+const PARTIAL_SEGMENT_NAME: &str = "partial";
+
+/// A file named `<number>-<size>`. The size in the name exposes a truncated file.
+pub struct Segment {
+    pub file: File,
+    pub path: PathBuf,
+    pub size: u64,
+    /// The greatest stream offset of the frames written since the segment was last recycled.
+    pub end_position: u64,
+}
+
+impl Segment {
+    fn open_path(path: PathBuf, size: u64) -> io::Result<Self> {
+        Ok(Self { file: open_direct(&path)?, path, size, end_position: 0 })
+    }
+}
+
+/// Opens `path` for direct writes, or for buffered writes where the file system has no direct I/O.
+fn open_direct(path: &Path) -> io::Result<File> {
+    let file = File::options().write(true).create(true).truncate(false).open(path)?;
+    match rustix::fs::fcntl_setfl(&file, OFlags::DIRECT) {
+        Ok(()) | Err(rustix::io::Errno::INVAL) => Ok(file),
+        Err(error) => Err(error.into()),
+    }
+}
+
+pub struct Ring {
+    directory: PathBuf,
+    max_segment_bytes: u64,
+    max_free_bytes: u64,
+    next_number: AtomicU64,
+    total_bytes: AtomicU64,
+    state: Mutex<RingState>,
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct RingState {
+    free: VecDeque<Segment>,
+    /// Segments that recovery may need, oldest first.
+    full: VecDeque<Segment>,
+    current_size: u64,
+    is_writer_waiting: bool,
+    is_closed: bool,
+}
+
+impl RingState {
+    fn get_free_bytes(&self) -> u64 {
+        self.free.iter().map(|segment| segment.size).sum()
+    }
+}
+
+impl Ring {
+    /// Returns an empty ring and the existing segments, which recovery passes to `restore_segments`.
+    pub fn open(directory: &Path, options: &StorageOptions) -> io::Result<(Self, Vec<Segment>)> {
+        let mut segments = Vec::new();
+        let mut next_number = 0;
+        for entry in fs::read_dir(directory)? {
+            let path = entry?.path();
+            let Some((number, size)) = parse_segment_name(&path) else { continue };
+            let actual_size = path.metadata()?.len();
+            if actual_size != size {
+                let detail = format!("log segment {} has size {actual_size}", path.display());
+                return Err(create_corruption_error(detail));
+            }
+            next_number = next_number.max(number + 1);
+            segments.push(Segment::open_path(path, size)?);
+        }
+        let max_segment_bytes = options.segment_bytes.max(1).next_multiple_of(BLOCK_BYTES as u64);
+        let ring = Self {
+            directory: directory.into(),
+            max_segment_bytes,
+            max_free_bytes: 2 * (options.checkpoint_bytes + max_segment_bytes),
+            next_number: AtomicU64::new(next_number),
+            total_bytes: AtomicU64::new(segments.iter().map(|segment| segment.size).sum()),
+            state: Mutex::default(),
+            changed: Condvar::new(),
+        };
+        Ok((ring, segments))
+    }
+
+    pub fn restore_segments(&self, free: Vec<Segment>, full: Vec<Segment>, current: &Segment) {
+        *self.state.lock() = RingState {
+            free: free.into(),
+            full: full.into(),
+            current_size: current.size,
+            ..RingState::default()
+        };
+    }
+
+    pub fn get_total_bytes(&self) -> u64 {
+        self.total_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Retires `current` and replaces it with a free segment, for which it may have to wait.
+    pub fn advance_segment(&self, current: &mut Segment) -> io::Result<()> {
+        let mut state = self.state.lock();
+        state.is_writer_waiting = true;
+        self.changed.notify_all();
+        self.changed.wait_while(&mut state, |state| state.free.is_empty() && !state.is_closed);
+        state.is_writer_waiting = false;
+        let next = state.free.pop_front().ok_or_else(create_stopped_error)?;
+        state.current_size = next.size;
+        state.full.push_back(std::mem::replace(current, Segment { end_position: 0, ..next }));
+        self.changed.notify_all();
+        Ok(())
+    }
+
+    /// Frees the segments that end before `checkpoint`. The frame that ends exactly there is kept, so that
+    /// recovery can tell a log without later records from a log that has lost them.
+    pub fn recycle_segments(&self, checkpoint: u64) -> io::Result<()> {
+        let mut state = self.state.lock();
+        let mut surplus = Vec::new();
+        while let Some(segment) = state.full.pop_front_if(|segment| segment.end_position < checkpoint) {
+            if state.get_free_bytes() < self.max_free_bytes {
+                state.free.push_back(segment);
+            } else {
+                surplus.push(segment);
+            }
+        }
+        drop(state);
+        self.changed.notify_all();
+        surplus.into_iter().try_for_each(|segment| {
+            self.total_bytes.fetch_sub(segment.size, Ordering::Relaxed);
+            fs::remove_file(segment.path)
+        })
+    }
+
+    /// Keeps at least as much free space as the current segment has, until the ring is closed.
+    pub fn run_preparer(&self) -> io::Result<()> {
+        loop {
+            let mut state = self.state.lock();
+            self.changed.wait_while(&mut state, |state| {
+                state.get_free_bytes() >= state.current_size && !state.is_closed
+            });
+            let size = (2 * state.current_size).min(self.max_segment_bytes);
+            drop(state);
+            let Some(segment) = self.create_segment(size, || self.pause_preparer())? else { return Ok(()) };
+            self.state.lock().free.push_back(segment);
+            self.changed.notify_all();
+        }
+    }
+
+    pub fn create_first_segment(&self) -> io::Result<Segment> {
+        self.create_segment(FIRST_SEGMENT_BYTES.min(self.max_segment_bytes), || true)?
+            .ok_or_else(create_stopped_error)
+    }
+
+    pub fn close_ring(&self) {
+        self.state.lock().is_closed = true;
+        self.changed.notify_all();
+    }
+
+    /// Returns whether the ring is still open.
+    fn pause_preparer(&self) -> bool {
+        let mut state = self.state.lock();
+        self.changed.wait_while_for(
+            &mut state,
+            |state| !state.is_writer_waiting && !state.is_closed,
+            FILL_PAUSE,
+        );
+        !state.is_closed
+    }
+
+    /// Returns `None` if `should_continue`, which runs before each chunk, returns false.
+    fn create_segment(&self, size: u64, should_continue: impl Fn() -> bool) -> io::Result<Option<Segment>> {
+        let partial_path = self.directory.join(PARTIAL_SEGMENT_NAME);
+        let file = open_direct(&partial_path)?;
+        file.set_len(0)?;
+        let mut zeros = AlignedBuffer::new(FILL_CHUNK_BYTES as usize);
+        for offset in (0..size).step_by(FILL_CHUNK_BYTES as usize) {
+            if !should_continue() {
+                return fs::remove_file(partial_path).map(|()| None);
+            }
+            file.write_all_at(&zeros.as_mut_slice()[..FILL_CHUNK_BYTES.min(size - offset) as usize], offset)?;
+        }
+        file.sync_all()?;
+        let path =
+            self.directory.join(format!("{}-{size}", self.next_number.fetch_add(1, Ordering::Relaxed)));
+        fs::rename(partial_path, &path)?;
+        sync_directory(&self.directory)?;
+        self.total_bytes.fetch_add(size, Ordering::Relaxed);
+        Ok(Some(Segment { file, path, size, end_position: 0 }))
+    }
+}
+
+fn parse_segment_name(path: &Path) -> Option<(u64, u64)> {
+    let (number, size) = path.file_name()?.to_str()?.split_once('-')?;
+    Some((number.parse().ok()?, size.parse().ok()?))
+}

@@ -1,0 +1,252 @@
+//! The files that hold the bytes of objects. Small packs of all repositories are appended to a shared
+//! file; a large pack is a file of its own. A file is named by a number that is never reused.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io;
+use std::num::NonZeroU64;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use foldhash::HashMap;
+use parking_lot::{Mutex, RwLock};
+use quick_cache::sync::Cache;
+use rustix::fs::Advice;
+use tempfile::NamedTempFile;
+
+use crate::background::Signal;
+use crate::directory::sync_directory;
+use crate::index::Index;
+use crate::index::keys::{FileUsage, Key, Table, decode_number};
+use crate::record::decode_value;
+
+const MAX_OPEN_FILE_COUNT: usize = 256;
+/// Writeback starts after this many bytes, so that a checkpoint has no burst of dirty pages to sync.
+const WRITEBACK_BYTES: u64 = 256 << 10;
+/// A file with live entries is compacted once a quarter of it, and at least this much, is dead.
+const MIN_DEAD_BYTES: u64 = 64 << 10;
+
+/// Why the entries of a file are invisible.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum HiddenState {
+    Inserting,
+    Abandoned,
+}
+
+pub struct DataFiles {
+    directory: PathBuf,
+    max_shared_file_bytes: u64,
+    next_file: AtomicU64,
+    descriptors: Cache<u64, Arc<File>>,
+    usages: Mutex<Usages>,
+    pub hidden_files: RwLock<HashMap<u64, HiddenState>>,
+    /// The number and length of the shared file that receives packs. A record that allocates from it is
+    /// appended under this lock.
+    pub shared_file: Mutex<Option<(u64, u64)>>,
+    pub compaction_signal: Signal,
+    pub compaction_lock: Mutex<()>,
+}
+
+#[derive(Default)]
+struct Usages {
+    by_file: HashMap<u64, FileUsage>,
+    total_bytes: u64,
+    compaction_candidates: BTreeSet<u64>,
+}
+
+impl DataFiles {
+    pub fn open(directory: &Path, max_shared_file_bytes: u64, index: &Index) -> io::Result<Self> {
+        let files = Self {
+            directory: directory.into(),
+            max_shared_file_bytes,
+            next_file: AtomicU64::new(0),
+            descriptors: Cache::new(MAX_OPEN_FILE_COUNT),
+            usages: Mutex::default(),
+            hidden_files: RwLock::default(),
+            shared_file: Mutex::default(),
+            compaction_signal: Signal::default(),
+            compaction_lock: Mutex::default(),
+        };
+        for item in index.scan_prefix(&Key::new(Table::File), None) {
+            let (key, value) = item?;
+            files.replace_usage(decode_number(&key[1..])?, Some(decode_value(&value)?));
+        }
+        Ok(files)
+    }
+
+    /// Deletes the files that the replayed index does not know, and abandons unfinished insertions.
+    pub fn finish_recovery(&self, next_file: u64) -> io::Result<()> {
+        self.next_file.store(next_file, Ordering::Relaxed);
+        let hidden_files: Vec<_> = self
+            .usages
+            .lock()
+            .by_file
+            .iter()
+            .filter(|(_, usage)| usage.is_hidden)
+            .map(|(file, _)| *file)
+            .collect();
+        hidden_files.into_iter().for_each(|file| self.abandon_file(file));
+        for entry in fs::read_dir(&self.directory)? {
+            let file = entry?.file_name().to_str().and_then(|name| name.parse().ok());
+            if let Some(file) = file.filter(|file| self.get_usage(*file).is_none()) {
+                self.delete_file(file)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn get_path(&self, file: u64) -> PathBuf {
+        self.directory.join(file.to_string())
+    }
+
+    /// Reserves `length` bytes and returns their file and offset.
+    pub fn allocate_space(&self, shared_file: &mut Option<(u64, u64)>, length: u64) -> (u64, u64) {
+        let (file, offset) = shared_file
+            .filter(|(_, offset)| *offset < self.max_shared_file_bytes)
+            .unwrap_or_else(|| (self.next_file.fetch_add(1, Ordering::Relaxed), 0));
+        *shared_file = Some((file, offset + length));
+        (file, offset)
+    }
+
+    /// Makes `spool_file` a durable data file. It is deleted at the next start unless a record names it.
+    pub fn adopt_file(&self, spool_file: NamedTempFile) -> io::Result<u64> {
+        let file = self.next_file.fetch_add(1, Ordering::Relaxed);
+        spool_file.as_file().sync_all()?;
+        spool_file.persist(self.get_path(file))?;
+        sync_directory(&self.directory)?;
+        Ok(file)
+    }
+
+    pub fn read_data(&self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let descriptor =
+            self.descriptors.get_or_insert_with(&file, || File::open(self.get_path(file)).map(Arc::new))?;
+        descriptor.read_exact_at(buffer, offset)
+    }
+
+    pub fn delete_file(&self, file: u64) -> io::Result<()> {
+        let result = fs::remove_file(self.get_path(file));
+        self.descriptors.remove(&file);
+        result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    }
+
+    pub fn sync_files(&self, files: &[Arc<File>]) -> io::Result<()> {
+        files.iter().try_for_each(|file| file.sync_data())?;
+        if files.is_empty() { Ok(()) } else { sync_directory(&self.directory) }
+    }
+
+    pub fn get_hidden_state(&self, file: u64) -> Option<HiddenState> {
+        self.hidden_files.read().get(&file).copied()
+    }
+
+    /// Hides `file` for the life of the process, because caches may still hold its entries.
+    pub fn abandon_file(&self, file: u64) {
+        self.hidden_files.write().insert(file, HiddenState::Abandoned);
+        self.usages.lock().compaction_candidates.insert(file);
+        self.compaction_signal.notify_work();
+    }
+
+    pub fn get_usage(&self, file: u64) -> Option<FileUsage> {
+        self.usages.lock().by_file.get(&file).copied()
+    }
+
+    /// Mirrors a change to the file table of the index.
+    pub fn replace_usage(&self, file: u64, usage: Option<FileUsage>) {
+        let mut usages = self.usages.lock();
+        let old = match usage {
+            Some(usage) => usages.by_file.insert(file, usage),
+            None => usages.by_file.remove(&file),
+        };
+        usages.total_bytes += usage.unwrap_or_default().total_bytes;
+        usages.total_bytes -= old.unwrap_or_default().total_bytes;
+        if usage.is_some_and(|usage| is_worth_compacting(&usage)) && usages.compaction_candidates.insert(file)
+        {
+            self.compaction_signal.notify_work();
+        }
+    }
+
+    pub fn take_compaction_candidates(&self) -> BTreeSet<u64> {
+        std::mem::take(&mut self.usages.lock().compaction_candidates)
+    }
+
+    pub fn list_files(&self) -> BTreeSet<u64> {
+        let files: Vec<_> = self.usages.lock().by_file.keys().copied().collect();
+        files.into_iter().collect()
+    }
+
+    pub fn get_total_bytes(&self) -> u64 {
+        self.usages.lock().total_bytes
+    }
+}
+
+pub fn is_worth_compacting(usage: &FileUsage) -> bool {
+    let dead_bytes = usage.total_bytes.saturating_sub(usage.live_bytes);
+    !usage.is_hidden && (usage.live_bytes == 0 || dead_bytes >= MIN_DEAD_BYTES.max(usage.total_bytes / 4))
+}
+
+/// Copies packs from log records to the shared files. Replay writes the same bytes at the same offsets.
+#[derive(Default)]
+pub struct DataWriter {
+    current: Option<CurrentFile>,
+    buffer: Vec<u8>,
+    unsynced_files: HashMap<u64, Arc<File>>,
+}
+
+struct CurrentFile {
+    number: u64,
+    descriptor: Arc<File>,
+    buffer_offset: u64,
+    writeback_offset: u64,
+}
+
+impl DataWriter {
+    pub fn write_data(&mut self, files: &DataFiles, file: u64, offset: u64, data: &[u8]) -> io::Result<()> {
+        let is_contiguous = self.current.as_ref().is_some_and(|current| {
+            current.number == file && current.buffer_offset + self.buffer.len() as u64 == offset
+        });
+        if !is_contiguous {
+            self.flush_buffer()?;
+            let descriptor = Arc::new(
+                File::options().write(true).create(true).truncate(false).open(files.get_path(file))?,
+            );
+            self.unsynced_files.entry(file).or_insert_with(|| descriptor.clone());
+            let writeback_offset = offset - offset % WRITEBACK_BYTES;
+            self.current =
+                Some(CurrentFile { number: file, descriptor, buffer_offset: offset, writeback_offset });
+        }
+        self.buffer.extend_from_slice(data);
+        if self.buffer.len() as u64 >= WRITEBACK_BYTES { self.flush_buffer() } else { Ok(()) }
+    }
+
+    pub fn flush_buffer(&mut self) -> io::Result<()> {
+        let Some(current) = &mut self.current else { return Ok(()) };
+        current.descriptor.write_all_at(&self.buffer, current.buffer_offset)?;
+        current.buffer_offset += self.buffer.len() as u64;
+        self.buffer.clear();
+        let writeback_end = current.buffer_offset - current.buffer_offset % WRITEBACK_BYTES;
+        if let Some(length) = NonZeroU64::new(writeback_end - current.writeback_offset) {
+            // This advice starts the writeback of dirty pages without waiting, and leaves them cached.
+            rustix::fs::fadvise(
+                &current.descriptor,
+                current.writeback_offset,
+                Some(length),
+                Advice::DontNeed,
+            )?;
+            current.writeback_offset = writeback_end;
+        }
+        Ok(())
+    }
+
+    /// Closes `file`, so that deleting it frees its space. Must follow `flush_buffer`.
+    pub fn close_file(&mut self, file: u64) {
+        self.current.take_if(|current| current.number == file);
+        self.unsynced_files.remove(&file);
+    }
+
+    /// Must follow `flush_buffer`.
+    pub fn take_unsynced_files(&mut self) -> Vec<Arc<File>> {
+        self.current = None;
+        self.unsynced_files.drain().map(|(_, descriptor)| descriptor).collect()
+    }
+}

@@ -1,0 +1,216 @@
+//! Stores and deletes entries.
+//!
+//! A duplicate never replaces a stored entry. Every delta is thus stored after its base, which rules out
+//! delta cycles. Maintenance only replaces an entry with a copy of itself or with the whole object.
+
+use std::io::{self, Write};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use refquorum_git::{IndexedPack, PackData, PackEntry, StoredEntry};
+use refquorum_types::{LogPosition, ObjectId};
+use tempfile::NamedTempFile;
+
+use super::data_files::HiddenState;
+use super::overlay::{Overlay, OverlayEntry};
+use super::registry::OverlayChange;
+use super::{ObjectStore, OidSet, Pin};
+use crate::InsertError;
+use crate::error::create_stopped_error;
+use crate::record::{Header, Record, StoreObjects};
+
+/// Largest pack that goes into the log. `insert_pack` treats a larger memory pack as a file pack.
+pub const MAX_LOGGED_PACK_BYTES: usize = 8 << 20;
+/// A file pack with more entries takes several records, and is hidden until the last is appended.
+const MAX_RECORD_ENTRY_COUNT: usize = 2048;
+/// Records of a bulk insertion that may await the indexer.
+const MAX_UNINDEXED_RECORD_COUNT: usize = 4;
+
+/// The location of the bytes of new entries.
+pub(super) enum Payload {
+    /// The record holds the bytes, and the indexer copies them to a shared file.
+    Logged(Bytes),
+    /// The bytes are in a synced file of their own.
+    File { file: u64, is_hidden: bool },
+}
+
+impl ObjectStore {
+    /// Checks the prerequisites, makes the objects visible and pins them and the prerequisites.
+    /// The pack is durable once any later log record is. A file pack blocks on I/O.
+    pub fn insert_pack(&self, pack: IndexedPack) -> Result<Pin, InsertError> {
+        check_manifest(&pack)?;
+        if self.engine.log.is_closed() {
+            return Err(create_stopped_error().into());
+        }
+        let _guard = self
+            .removal_lock
+            .try_read()
+            .ok_or_else(|| io::Error::other("the repository is being removed from this node"))?;
+        let IndexedPack { manifest, data } = pack;
+        let oids = manifest.entries.iter().map(|entry| entry.oid);
+        let pin = self.register_pin(oids.chain(manifest.prerequisites.iter().copied()).collect());
+        let missing = self.find_missing(&manifest.prerequisites)?;
+        if !missing.is_empty() {
+            return Err(InsertError::MissingPrerequisites(missing));
+        }
+        if manifest.entries.is_empty() {
+            return Ok(pin);
+        }
+        match self.prepare_payload(data)? {
+            Payload::File { file, .. } if manifest.entries.len() > MAX_RECORD_ENTRY_COUNT => self
+                .insert_bulk(file, &manifest.entries)
+                .inspect_err(|_| self.engine.data_files.abandon_file(file))?,
+            payload => _ = self.store_entries(&manifest.entries, payload, |_, current| current.is_none())?,
+        }
+        Ok(pin)
+    }
+
+    pub(super) fn prepare_payload(&self, data: PackData) -> io::Result<Payload> {
+        let spool_file = match data {
+            PackData::Memory(bytes) if bytes.len() <= MAX_LOGGED_PACK_BYTES => {
+                return Ok(Payload::Logged(bytes));
+            }
+            PackData::Memory(bytes) => {
+                let mut spool_file = NamedTempFile::new_in(&self.engine.directory.spool)?;
+                spool_file.write_all(&bytes)?;
+                spool_file
+            }
+            PackData::File(spool_file) => spool_file,
+        };
+        match self.engine.data_files.adopt_file(spool_file) {
+            Ok(file) => Ok(Payload::File { file, is_hidden: false }),
+            Err(error) => {
+                self.engine.stop_after_error("cannot sync a pack", error);
+                Err(create_stopped_error())
+            }
+        }
+    }
+
+    /// A hidden entry counts as absent, so another insertion overwrites it. That is harmless for a visible
+    /// entry, but a second hidden one would leave a hole in this pack: hence the lock.
+    fn insert_bulk(&self, file: u64, entries: &[PackEntry]) -> io::Result<()> {
+        let _guard = self.bulk_insert_lock.lock();
+        let hidden_files = &self.engine.data_files.hidden_files;
+        hidden_files.write().insert(file, HiddenState::Inserting);
+        let mut positions = Vec::new();
+        for chunk in entries.chunks(MAX_RECORD_ENTRY_COUNT) {
+            if let Some(index) = positions.len().checked_sub(MAX_UNINDEXED_RECORD_COUNT) {
+                self.engine.block_until_indexed(positions[index])?;
+            }
+            let payload = Payload::File { file, is_hidden: true };
+            positions.push(self.store_entries(chunk, payload, |_, current| current.is_none())?);
+        }
+        let _overlay = self.overlay.write();
+        self.engine.append_header(&Header::PublishFile { file });
+        hidden_files.write().remove(&file);
+        Ok(())
+    }
+
+    /// Atomically stores each entry for which `should_store`, given its index and the current visible entry
+    /// of its oid, returns true. Returns a position that covers the change.
+    pub(super) fn store_entries(
+        &self,
+        entries: &[PackEntry],
+        payload: Payload,
+        should_store: impl Fn(usize, Option<&StoredEntry>) -> bool,
+    ) -> io::Result<LogPosition> {
+        let engine = &self.engine;
+        // The lookups run outside the lock. For a new oid they end at the memtable and the Bloom filters.
+        let find_indexed = || {
+            let results = entries.iter().map(|entry| engine.index.get_entry(&self.repository, &entry.oid));
+            results.collect::<io::Result<Vec<_>>>()
+        };
+        let indexed_position = engine.index_queue.get_indexed_position();
+        let mut indexed_entries = find_indexed()?;
+        let mut overlay = self.overlay.write();
+        if overlay.evicted_position > indexed_position {
+            indexed_entries = find_indexed()?;
+        }
+
+        let mut replaces_entries = false;
+        let mut selected = Vec::with_capacity(entries.len());
+        for (index, (entry, indexed)) in entries.iter().zip(indexed_entries).enumerate() {
+            let current = overlay.find_change(&entry.oid).unwrap_or(indexed);
+            if should_store(index, current.as_ref().filter(|current| self.is_visible(current))) {
+                replaces_entries |= current.is_some();
+                selected.push(*entry);
+            }
+        }
+
+        let mut shared_file = engine.data_files.shared_file.lock();
+        let ((file, data_offset), data, is_hidden) = match payload {
+            Payload::Logged(_) if selected.is_empty() => return Ok(engine.log.get_last_position()),
+            Payload::Logged(data) => {
+                (engine.data_files.allocate_space(&mut shared_file, data.len() as u64), Some(data), false)
+            }
+            Payload::File { file, is_hidden } => ((file, 0), None, is_hidden),
+        };
+        let header = Header::StoreObjects(StoreObjects {
+            repository: self.repository.clone(),
+            file,
+            data_offset,
+            added_file_bytes: entries.iter().map(|entry| entry.header.compressed_size).sum(),
+            entries: selected.clone(),
+            replaces_entries,
+            is_hidden,
+        });
+        let record = Record::new(&header, data.clone().unwrap_or_default());
+        let oids = selected.iter().map(|entry| entry.oid).collect();
+        let change = OverlayChange::Store { oids, should_cache: !is_hidden && !replaces_entries };
+        let position = engine.stores.append_change(&engine.log, self.clone_store(), record, change);
+        drop(shared_file);
+
+        for PackEntry { oid, header, offset } in selected {
+            let stream = data
+                .as_ref()
+                .map(|data| data.slice(offset as usize..(offset + header.compressed_size) as usize));
+            let entry = StoredEntry { oid, header, file, offset: data_offset + offset };
+            overlay.entries.insert(oid, OverlayEntry { position, entry, stream });
+        }
+        Ok(position)
+    }
+
+    /// Replaces the stored entries of the same objects with `entries`, which must be whole objects.
+    pub(super) fn replace_entries(&self, entries: &[PackEntry], data: PackData) -> io::Result<LogPosition> {
+        self.store_entries(entries, self.prepare_payload(data)?, |_, current| current.is_some())
+    }
+
+    pub(super) fn encode_deletion(&self, oids: &OidSet) -> Record {
+        let mut oids: Vec<ObjectId> = oids.iter().copied().collect();
+        // The indexer looks up each entry, which is fastest in key order.
+        oids.sort_unstable();
+        Record::new(&Header::DeleteObjects { repository: self.repository.clone(), oids }, Bytes::new())
+    }
+
+    /// Appends `record`, the result of `encode_deletion(oids)`, and hides `oids` in constant time.
+    pub(super) fn delete_entries(&self, overlay: &mut Overlay, oids: OidSet, record: Record) -> LogPosition {
+        let oids = Arc::new(oids);
+        let change = OverlayChange::Delete(oids.clone());
+        let position = self.engine.stores.append_change(&self.engine.log, self.clone_store(), record, change);
+        overlay.deletions.push_back((position, oids));
+        position
+    }
+}
+
+/// Checks what the storage itself relies on, because a manifest may come from a peer.
+pub(super) fn check_manifest(pack: &IndexedPack) -> Result<(), InsertError> {
+    let length = match &pack.data {
+        PackData::Memory(bytes) => bytes.len() as u64,
+        PackData::File(file) => file.as_file().metadata()?.len(),
+    };
+    let entries = &pack.manifest.entries;
+    if let Some(entry) = entries.iter().find(|entry| {
+        entry.header.compressed_size == 0
+            || entry.offset.saturating_add(entry.header.compressed_size) > length
+    }) {
+        let (oid, offset, size) = (entry.oid, entry.offset, entry.header.compressed_size);
+        let detail = format!("object {oid} has {size} bytes at offset {offset} of a pack of {length} bytes");
+        return Err(InsertError::InvalidManifest(detail));
+    }
+    let mut oids: Vec<_> = entries.iter().map(|entry| &entry.oid).collect();
+    oids.sort_unstable();
+    match oids.windows(2).find(|pair| pair[0] == pair[1]) {
+        Some(pair) => Err(InsertError::InvalidManifest(format!("object {} is listed twice", pair[0]))),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,120 @@
+//! The open object stores of a node, their shared entry cache and the eviction of their overlays.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use refquorum_git::StoredEntry;
+use refquorum_types::{LogPosition, ObjectId, RepositoryId};
+
+use super::{ObjectStore, OidSet};
+use crate::log::Log;
+use crate::record::Record;
+
+type CacheKey = (RepositoryId, ObjectId);
+/// Includes an estimate of the cache's own bytes per entry.
+const CACHED_ENTRY_BYTES: usize = size_of::<(CacheKey, StoredEntry)>() + 48;
+
+pub struct StoreRegistry {
+    stores: Mutex<HashMap<RepositoryId, Weak<ObjectStore>>>,
+    /// Changed only under the overlay lock of the entry's store, or while the overlay shadows the entry.
+    pub entry_cache: Cache<CacheKey, StoredEntry>,
+    /// The records in the overlays, in log order. Each keeps its store open. `None` after shutdown.
+    evictions: Mutex<Option<VecDeque<Eviction>>>,
+}
+
+struct Eviction {
+    position: LogPosition,
+    store: Arc<ObjectStore>,
+    change: OverlayChange,
+}
+
+pub enum OverlayChange {
+    Store { oids: Vec<ObjectId>, should_cache: bool },
+    Delete(Arc<OidSet>),
+}
+
+impl StoreRegistry {
+    pub fn new(cache_bytes: u64) -> Self {
+        Self {
+            stores: Mutex::default(),
+            entry_cache: Cache::new((cache_bytes as usize / CACHED_ENTRY_BYTES).max(1)),
+            evictions: Mutex::new(Some(VecDeque::new())),
+        }
+    }
+
+    pub(super) fn open_store(
+        &self,
+        repository: &RepositoryId,
+        create_store: impl FnOnce() -> Arc<ObjectStore>,
+    ) -> Arc<ObjectStore> {
+        let mut stores = self.stores.lock();
+        stores.get(repository).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let store = create_store();
+            stores.insert(repository.clone(), Arc::downgrade(&store));
+            store
+        })
+    }
+
+    pub(super) fn forget_store(&self, repository: &RepositoryId) {
+        let mut stores = self.stores.lock();
+        if stores.get(repository).is_some_and(|store| store.strong_count() == 0) {
+            stores.remove(repository);
+        }
+    }
+
+    /// Appends the record of a change that the caller, under the overlay lock, adds to the overlay.
+    pub(super) fn append_change(
+        &self,
+        log: &Log,
+        store: Arc<ObjectStore>,
+        record: Record,
+        change: OverlayChange,
+    ) -> LogPosition {
+        let mut evictions = self.evictions.lock();
+        let position = log.append_record(record);
+        if let Some(evictions) = &mut *evictions {
+            evictions.push_back(Eviction { position, store, change });
+        }
+        position
+    }
+
+    /// Removes the records up to `limit`, which must be indexed, from the overlays.
+    pub fn evict_overlays(&self, limit: LogPosition) {
+        let pop_eviction =
+            || self.evictions.lock().as_mut()?.pop_front_if(|eviction| eviction.position <= limit);
+        while let Some(Eviction { position, store, change }) = pop_eviction() {
+            let create_key = |oid: &ObjectId| (store.repository.clone(), *oid);
+            if let OverlayChange::Delete(oids) = &change {
+                oids.iter().for_each(|oid| _ = self.entry_cache.remove(&create_key(oid)));
+            }
+            let mut overlay = store.overlay.write();
+            overlay.evicted_position = position;
+            match &change {
+                OverlayChange::Delete(_) => _ = overlay.deletions.pop_front(),
+                OverlayChange::Store { oids, should_cache } => {
+                    for oid in oids {
+                        if overlay.entries.get(oid).is_none_or(|stored| stored.position != position) {
+                            continue;
+                        }
+                        match overlay.entries.remove(oid).filter(|_| *should_cache) {
+                            Some(stored) => self.entry_cache.insert(create_key(oid), stored.entry),
+                            None => _ = self.entry_cache.remove(&create_key(oid)),
+                        }
+                    }
+                    if overlay.entries.is_empty() {
+                        overlay.entries.shrink_to_fit();
+                    }
+                }
+            }
+        }
+    }
+
+    /// Releases the stores, which would otherwise form a reference cycle with the engine.
+    pub fn close_registry(&self) {
+        let evictions = self.evictions.lock().take();
+        drop(evictions);
+    }
+}

@@ -1,0 +1,188 @@
+//! Reads of the index. They see a record once it is indexed, and may block on disk reads.
+
+use std::io;
+use std::time::SystemTime;
+
+use refquorum_types::{GroupId, LogPosition, RepositoryId, RepositoryKey, RepositoryName};
+use serde::{Deserialize, Serialize};
+
+use crate::Storage;
+use crate::batch::{from_unix_ms, to_unix_ms};
+use crate::index::keys::{Key, Table, decode_number, decode_repository};
+use crate::record::decode_value;
+
+/// Keys of one repository that a listing steps over before it seeks to the next repository.
+const MAX_SKIPPED_KEY_COUNT: usize = 32;
+
+/// A key and its value.
+pub type KeyValue = (Vec<u8>, Vec<u8>);
+
+/// The latest digest change of one repository.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Change {
+    pub position: LogPosition,
+    pub repository: RepositoryId,
+    pub digest: u128,
+}
+
+/// A repository that awaits [`Storage::collect_garbage`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DueCollection {
+    pub repository: RepositoryId,
+    pub due_time: SystemTime,
+    pub usage: ObjectUsage,
+}
+
+/// The indexed objects of one repository.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObjectUsage {
+    pub object_count: u64,
+    pub stored_bytes: u64,
+    /// Bytes stored since the last collection.
+    pub added_bytes: u64,
+}
+
+impl Storage {
+    pub fn get_state(&self, repository: &RepositoryId, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.engine.index.get_bytes(&Key::for_state(repository, key))?.map(|value| value.to_vec()))
+    }
+
+    /// Returns up to `limit` keys that start with `key_prefix`, in order, from one snapshot.
+    /// `start_after` and the returned keys include the prefix.
+    pub fn scan_state(
+        &self,
+        repository: &RepositoryId,
+        key_prefix: &[u8],
+        start_after: Option<&[u8]>,
+        limit: usize,
+    ) -> io::Result<Vec<KeyValue>> {
+        self.scan_namespace(&Key::for_state(repository, &[]), key_prefix, start_after, limit)
+    }
+
+    pub fn get_digest(&self, repository: &RepositoryId) -> io::Result<Option<u128>> {
+        let value = self.engine.index.get_bytes(&Key::for_digest(repository))?;
+        value.map(|value| decode_value(&value).map(|(_, digest): (LogPosition, _)| digest)).transpose()
+    }
+
+    /// Lists, in order, the repositories of `group` that have a state key or a digest.
+    pub fn list_repositories(
+        &self,
+        group: GroupId,
+        start_after: Option<&RepositoryId>,
+        limit: usize,
+    ) -> io::Result<Vec<RepositoryId>> {
+        let start_after = start_after.map(create_key_after);
+        self.scan_repositories(&Key::new(Table::State).add_group(group), start_after.as_deref(), limit)
+    }
+
+    /// Lists, in order, the names of the catalog entries of `group` that start with `name_prefix`.
+    pub fn list_catalog_names(
+        &self,
+        group: GroupId,
+        name_prefix: &str,
+        start_after: Option<&str>,
+        limit: usize,
+    ) -> io::Result<Vec<RepositoryName>> {
+        let create_key = |name| Key::new(Table::State).add_group(group).add_catalog_prefix(name);
+        // A stored name ends with 0, so 1 sorts after all of its keys and before every longer name.
+        let start_after = start_after.map(|name| create_key(name).add_bytes(&[1]));
+        let repositories = self.scan_repositories(&create_key(name_prefix), start_after.as_deref(), limit)?;
+        let get_name = |repository: RepositoryId| match repository.key {
+            RepositoryKey::CatalogEntry(name) => Some(name),
+            RepositoryKey::System | RepositoryKey::Git { .. } => None,
+        };
+        Ok(repositories.into_iter().filter_map(get_name).collect())
+    }
+
+    /// Lists, by position, each repository whose latest indexed digest change is later than `after`.
+    pub fn list_changes(&self, after: LogPosition, limit: usize) -> io::Result<Vec<Change>> {
+        let start_after = Key::new(Table::Change).add_number(after.0);
+        let items = self.engine.index.scan_prefix(&Key::new(Table::Change), Some(&start_after)).take(limit);
+        items
+            .map(|item| {
+                let (key, value) = item?;
+                let (repository, digest) = decode_value(&value)?;
+                Ok(Change { position: LogPosition(decode_number(&key[1..])?), repository, digest })
+            })
+            .collect()
+    }
+
+    pub fn get_metadata(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        Ok(self
+            .engine
+            .index
+            .get_bytes(&Key::new(Table::Metadata).add_bytes(key))?
+            .map(|value| value.to_vec()))
+    }
+
+    pub fn scan_metadata(&self, key_prefix: &[u8]) -> io::Result<Vec<KeyValue>> {
+        self.scan_namespace(&Key::new(Table::Metadata), key_prefix, None, usize::MAX)
+    }
+
+    /// Lists the scheduled collections that are due at `now`, earliest first.
+    pub fn list_due_collections(&self, now: SystemTime, limit: usize) -> io::Result<Vec<DueCollection>> {
+        let mut collections = Vec::new();
+        for item in self.engine.index.scan_prefix(&Key::new(Table::DueQueue), None).take(limit) {
+            let (key, _) = item?;
+            let due_ms = decode_number(&key[1..])?;
+            if due_ms > to_unix_ms(now) {
+                break;
+            }
+            let repository = decode_repository(&key[1 + size_of::<u64>()..])?;
+            let usage = self.get_object_usage(&repository)?;
+            collections.push(DueCollection { repository, due_time: from_unix_ms(due_ms), usage });
+        }
+        Ok(collections)
+    }
+
+    pub fn get_object_usage(&self, repository: &RepositoryId) -> io::Result<ObjectUsage> {
+        Ok(self.engine.index.get_latest(&Key::for_repository(Table::Usage, repository))?.unwrap_or_default())
+    }
+
+    fn scan_namespace(
+        &self,
+        namespace: &[u8],
+        key_prefix: &[u8],
+        start_after: Option<&[u8]>,
+        limit: usize,
+    ) -> io::Result<Vec<KeyValue>> {
+        let start_after = start_after.map(|key| [namespace, key].concat());
+        let items = self.engine.index.scan_prefix(&[namespace, key_prefix].concat(), start_after.as_deref());
+        items
+            .take(limit)
+            .map(|item| item.map(|(key, value)| (key[namespace.len()..].to_vec(), value.to_vec())))
+            .collect()
+    }
+
+    /// Lists the distinct repositories under `prefix` in a table whose keys start with a repository.
+    pub(crate) fn scan_repositories(
+        &self,
+        prefix: &[u8],
+        start_after: Option<&[u8]>,
+        limit: usize,
+    ) -> io::Result<Vec<RepositoryId>> {
+        let mut repositories = Vec::new();
+        let mut items = self.engine.index.scan_prefix(prefix, start_after);
+        let mut skipped_count = 0;
+        while repositories.len() < limit
+            && let Some(item) = items.next()
+        {
+            let repository = decode_repository(&item?.0[1..])?;
+            if repositories.last() != Some(&repository) {
+                repositories.push(repository);
+                skipped_count = 0;
+            } else if skipped_count < MAX_SKIPPED_KEY_COUNT {
+                skipped_count += 1;
+            } else {
+                items = self.engine.index.scan_prefix(prefix, Some(&create_key_after(&repository)));
+            }
+        }
+        Ok(repositories)
+    }
+}
+
+/// Returns a key between the state keys of `repository` and those of the next repository.
+/// No other table that is listed has several keys per repository.
+fn create_key_after(repository: &RepositoryId) -> Key {
+    Key::for_repository(Table::State, repository).add_bytes(&[u8::MAX])
+}

@@ -1,0 +1,68 @@
+//! Finds silent damage: verifies the index tables and every live entry, one data file at a time.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use crate::background::{RateLimiter, lower_thread_priority};
+use crate::engine::Engine;
+use crate::index::keys::{Key, Progress, Table};
+use crate::objects::visit_live_entries;
+use crate::record::Header;
+
+/// The longest pause between a start and the first pass.
+const START_DELAY: Duration = Duration::from_secs(60);
+/// Each entry counts as this many extra bytes, for its index lookup.
+const LOOKUP_COST_BYTES: u64 = 512;
+
+pub fn run_scrub(engine: Arc<Engine>) {
+    let bytes_per_second = engine.options.scrub_bytes_per_second;
+    let mut delay = START_DELAY.min(engine.options.scrub_interval);
+    lower_thread_priority();
+    while bytes_per_second > 0 && engine.scrub_signal.pause_task(delay).is_ok() {
+        if let Some(error) =
+            resume_pass(&engine, bytes_per_second).err().filter(|_| !engine.scrub_signal.is_stopped())
+        {
+            tracing::warn!(%error, "cannot finish a scrub pass");
+        }
+        delay = engine.options.scrub_interval;
+    }
+}
+
+fn resume_pass(engine: &Arc<Engine>, bytes_per_second: u64) -> io::Result<()> {
+    let progress: Progress = engine.index.get_latest(&Key::new(Table::Progress))?.unwrap_or_default();
+    let save_cursor = |next_file| _ = engine.append_header(&Header::AdvanceScrub { next_file });
+    scrub_storage(engine, progress.next_scrub_file, bytes_per_second, save_cursor)?;
+    save_cursor(0);
+    Ok(())
+}
+
+/// Verifies the index and the data files from `first_file` on. After each, passes the next to `save_cursor`.
+pub fn scrub_storage(
+    engine: &Arc<Engine>,
+    first_file: u64,
+    bytes_per_second: u64,
+    save_cursor: impl Fn(u64),
+) -> io::Result<()> {
+    let mut limiter = RateLimiter::new(&engine.scrub_signal, bytes_per_second);
+    let count_bytes = |byte_count| engine.scrubbed_bytes.fetch_add(byte_count, Ordering::Relaxed);
+    engine.index.verify_tables(|byte_count| {
+        count_bytes(byte_count);
+        limiter.consume_bytes(byte_count)
+    })?;
+    for file in engine.data_files.list_files().split_off(&first_file) {
+        visit_live_entries(engine, file, |store, entries| {
+            for entry in entries {
+                limiter.consume_bytes(LOOKUP_COST_BYTES)?;
+                if !store.verify_stream(entry, |chunk| limiter.consume_bytes(chunk.len() as u64))? {
+                    store.report_if_current(entry)?;
+                }
+                count_bytes(entry.header.compressed_size);
+            }
+            Ok(())
+        })?;
+        save_cursor(file + 1);
+    }
+    Ok(())
+}

@@ -1,0 +1,277 @@
+//! The lifecycle and the write interface of a node's storage.
+
+use std::fs::File;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use refquorum_types::{GroupId, LogPosition, ObjectId, RepositoryId};
+use tempfile::NamedTempFile;
+use tokio::sync::oneshot;
+
+use crate::background::{RateLimiter, is_storage_thread, lower_thread_priority, spawn_thread};
+use crate::directory::Directory;
+use crate::engine::{Engine, ThreadState};
+use crate::index::keys::{Key, Table};
+use crate::index::run_indexer;
+use crate::log::Callback;
+use crate::objects::{compact_data_files, run_data_compactor};
+use crate::record::{Header, Record};
+use crate::scrub::{run_scrub, scrub_storage};
+use crate::{ObjectStore, OpenError, StateBatch, StorageOptions};
+
+/// The storage of one node. Reads see the index, which lags the log: see [`Storage::wait_until_indexed`].
+pub struct Storage {
+    pub(crate) engine: Arc<Engine>,
+    threads: Mutex<Threads>,
+}
+
+#[derive(Default)]
+struct Threads {
+    /// Joined in this order, after the log is closed.
+    handles: Vec<JoinHandle<()>>,
+    directory_lock: Option<File>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Statistics {
+    pub log_bytes: u64,
+    pub index_bytes: u64,
+    /// Bytes of live and dead entries in the data files.
+    pub data_bytes: u64,
+    pub backlog_bytes: u64,
+    pub sync_count: u64,
+    /// Total time of all log writes and their syncs.
+    pub sync_duration: Duration,
+    pub removed_object_count: u64,
+    pub scrubbed_bytes: u64,
+    pub corruption_count: u64,
+}
+
+impl Storage {
+    /// Locks the directory and replays the log into the index.
+    pub fn open(options: StorageOptions) -> Result<Arc<Self>, OpenError> {
+        let directory = Arc::new(Directory::new(&options.data_directory)?);
+        let directory_lock = Some(directory.acquire_lock()?);
+        let (engine, thread_state) = Engine::open(options, directory)?;
+        let threads = Mutex::new(Threads { handles: Vec::new(), directory_lock });
+        let storage = Self { engine: Arc::new(engine), threads };
+        storage.start_threads(thread_state)?;
+        for repository in storage.scan_repositories(&Key::new(Table::Removal), None, usize::MAX)? {
+            storage.open_objects(&repository).finish_removal()?;
+        }
+        Ok(Arc::new(storage))
+    }
+
+    fn start_threads(&self, state: ThreadState) -> io::Result<()> {
+        self.start_thread("log-writer", |engine| {
+            let forward_records = |records| engine.index_queue.push_records(records);
+            let delay = engine.options.lazy_sync_delay;
+            engine.log.run_writer(state.frame_writer, delay, &engine.health, forward_records);
+            engine.ring.close_ring();
+            engine.index_queue.finish_input();
+        })?;
+        self.start_thread("log-preparer", |engine| {
+            if let Err(error) = engine.ring.run_preparer() {
+                engine.stop_after_error("cannot create a log segment", error);
+            }
+        })?;
+        self.start_thread("indexer", move |engine| {
+            run_indexer(engine, state.data_writer, state.checkpoint_position);
+        })?;
+        self.start_thread("index-compactor", run_index_compactor)?;
+        self.start_thread("data-compactor", run_data_compactor)?;
+        self.start_thread("scrub", run_scrub)
+    }
+
+    fn start_thread(&self, name: &str, run: impl FnOnce(Arc<Engine>) + Send + 'static) -> io::Result<()> {
+        let engine = self.engine.clone();
+        self.threads.lock().handles.push(spawn_thread(name, || run(engine))?);
+        Ok(())
+    }
+
+    /// Syncs and indexes every record, stops the threads and unlocks the directory. Also runs on drop.
+    /// Records appended afterwards never become durable, and their waiters are never called.
+    pub fn shutdown(&self) {
+        self.engine.stop_maintenance();
+        self.engine.log.close_log();
+        let engine = self.engine.clone();
+        let join_threads = move |threads: Threads| {
+            threads.handles.into_iter().for_each(|handle| _ = handle.join());
+            engine.stores.close_registry();
+            drop(threads.directory_lock);
+        };
+        if !is_storage_thread() {
+            join_threads(std::mem::take(&mut self.threads.lock()));
+        } else if let Some(mut threads) = self.threads.try_lock() {
+            // A callback dropped the last reference, and its thread cannot join itself.
+            let threads = std::mem::take(&mut *threads);
+            std::thread::spawn(move || join_threads(threads));
+        }
+    }
+
+    /// Appends `batch` to the log without blocking on I/O.
+    pub fn append(&self, repository: &RepositoryId, batch: StateBatch) -> LogPosition {
+        let StateBatch { operations, digest, collection_due_ms } = batch;
+        let header = Header::UpdateState { repository: repository.clone(), digest, collection_due_ms };
+        self.engine.log.append_record(Record::new(&header, operations.into()))
+    }
+
+    /// Writes node metadata through the log. `None` deletes the key.
+    pub fn put_metadata(&self, key: &[u8], value: Option<&[u8]>) -> LogPosition {
+        let mut batch = StateBatch::new();
+        batch.add_operation((key, value));
+        self.engine.log.append_record(Record::new(&Header::UpdateMetadata, batch.operations.into()))
+    }
+
+    /// Triggers a sync and calls `callback`, never inline, once `position` and all earlier records are
+    /// durable. The callback runs on the log's thread and delays the next sync, so it must not block.
+    pub fn notify_when_durable(&self, position: LogPosition, callback: Box<dyn FnOnce() + Send>) {
+        self.engine.log.add_waiter(position, callback);
+    }
+
+    /// Never completes if the storage stops first.
+    pub async fn wait_until_durable(&self, position: LogPosition) {
+        if position > self.get_durable_position() {
+            wait_for_callback(|callback| self.notify_when_durable(position, callback)).await;
+        }
+    }
+
+    /// Only durable records are indexed, so this triggers a sync. Never completes if the storage stops first.
+    pub async fn wait_until_indexed(&self, position: LogPosition) {
+        if position > self.get_indexed_position() {
+            wait_for_callback(|callback| self.engine.notify_when_indexed(position, callback)).await;
+        }
+    }
+
+    /// The blocking form of `wait_until_indexed`. It fails if the storage stops first.
+    pub fn block_until_indexed(&self, position: LogPosition) -> io::Result<()> {
+        self.engine.block_until_indexed(position)
+    }
+
+    pub fn get_last_position(&self) -> LogPosition {
+        self.engine.log.get_last_position()
+    }
+
+    /// After a crash, the result is at least every earlier result. It is 0 for a new directory.
+    pub fn get_durable_position(&self) -> LogPosition {
+        self.engine.log.get_durable_position()
+    }
+
+    pub fn get_indexed_position(&self) -> LogPosition {
+        self.engine.index_queue.get_indexed_position()
+    }
+
+    /// Returns the bytes of the records that are appended but not yet indexed, and so held in memory.
+    pub fn get_backlog_bytes(&self) -> u64 {
+        let indexed_position = self.get_indexed_position();
+        self.get_last_position().0 - indexed_position.0
+    }
+
+    /// Appends never block, so the caller must refuse new work while this is true.
+    pub fn is_overloaded(&self) -> bool {
+        self.get_backlog_bytes() >= self.engine.options.max_backlog_bytes
+    }
+
+    /// Drops the state, digest and objects of `repository`. Blocks until that is indexed.
+    pub fn remove_repository(&self, repository: &RepositoryId) -> io::Result<()> {
+        self.open_objects(repository).remove_repository()
+    }
+
+    /// Removes every repository of `group`. Blocks; after a crash during the call, call it again.
+    pub fn remove_group(&self, group: GroupId) -> io::Result<()> {
+        self.engine.block_until_all_indexed()?;
+        for table in [Table::State, Table::Usage, Table::Schedule] {
+            let prefix = Key::new(table).add_group(group);
+            let mut start_after = None;
+            while let Some(repository) = self.scan_repositories(&prefix, start_after.as_deref(), 1)?.pop() {
+                self.remove_repository(&repository)?;
+                start_after = Some(Key::for_repository(table, &repository));
+            }
+        }
+        Ok(())
+    }
+
+    /// Creates a file that `insert_pack` can take over. Leftovers are deleted at the next start.
+    pub fn create_spool_file(&self) -> io::Result<NamedTempFile> {
+        NamedTempFile::new_in(&self.engine.directory.spool)
+    }
+
+    /// Returns the objects of `repository` without I/O. Concurrent users share one instance.
+    pub fn open_objects(&self, repository: &RepositoryId) -> Arc<ObjectStore> {
+        ObjectStore::open(&self.engine, repository)
+    }
+
+    /// Removes the objects that neither the roots nor a pin reach, and returns their count. Blocks.
+    ///
+    /// It clears the scheduled collection of `repository`, except for a due time in the future or one that
+    /// is scheduled from `get_roots` on. The background compaction then frees the space.
+    pub fn collect_garbage(
+        &self,
+        repository: &RepositoryId,
+        get_roots: impl FnOnce() -> Vec<ObjectId>,
+    ) -> io::Result<u64> {
+        self.open_objects(repository).collect_garbage(get_roots)
+    }
+
+    /// Frees the dead space of the data files now, without a rate limit. Blocks.
+    pub fn compact_data_files(&self) -> io::Result<()> {
+        self.engine.block_until_all_indexed()?;
+        compact_data_files(
+            &self.engine,
+            &mut RateLimiter::new(&self.engine.data_files.compaction_signal, u64::MAX),
+        )
+    }
+
+    /// Verifies the index and all objects now, without a rate limit. Blocks.
+    /// Damage goes to [`StorageOptions::on_corruption`]; a damaged index is also an error.
+    pub fn scrub_all(&self) -> io::Result<()> {
+        self.engine.block_until_all_indexed()?;
+        scrub_storage(&self.engine, 0, u64::MAX, |_| ())
+    }
+
+    pub fn get_statistics(&self) -> Statistics {
+        let engine = &self.engine;
+        Statistics {
+            log_bytes: engine.ring.get_total_bytes(),
+            index_bytes: engine.index.get_disk_bytes(),
+            data_bytes: engine.data_files.get_total_bytes(),
+            backlog_bytes: self.get_backlog_bytes(),
+            sync_count: engine.log.sync_count.load(Ordering::Relaxed),
+            sync_duration: Duration::from_nanos(engine.log.sync_nanoseconds.load(Ordering::Relaxed)),
+            removed_object_count: engine.removed_object_count.load(Ordering::Relaxed),
+            scrubbed_bytes: engine.scrubbed_bytes.load(Ordering::Relaxed),
+            corruption_count: engine.health.corruption_count.load(Ordering::Relaxed),
+        }
+    }
+}
+
+impl Drop for Storage {
+    fn drop(&mut self) {
+        self.shutdown();
+    }
+}
+
+async fn wait_for_callback(register: impl FnOnce(Callback)) {
+    let (sender, receiver) = oneshot::channel();
+    register(Box::new(move || _ = sender.send(())));
+    if receiver.await.is_err() {
+        std::future::pending().await
+    }
+}
+
+fn run_index_compactor(engine: Arc<Engine>) {
+    lower_thread_priority();
+    let signal = &engine.index_compaction_signal;
+    signal.notify_work();
+    while signal.wait_for_work() {
+        match engine.index.compact_tables() {
+            Ok(true) => signal.notify_work(),
+            Ok(false) => {}
+            Err(error) => engine.stop_after_error("cannot compact the index", error),
+        }
+    }
+}

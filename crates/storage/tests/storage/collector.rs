@@ -1,0 +1,155 @@
+//! Collection and compaction, alone and against concurrent pushes and reads.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use refquorum_git::EntrySource;
+use refquorum_storage::InsertError;
+
+use crate::fixture::*;
+
+#[test]
+fn keeps_what_roots_pins_and_touches_reach() {
+    let fixture = Fixture::new();
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let trees = [0, 1, 2, 3, 4].map(|seed| {
+        let mut builder = PackBuilder::default();
+        let blob = builder.add_blob(&generate_bytes(seed, 100));
+        let tree = builder.add_tree(&[blob], &[]);
+        store.insert_pack(builder.build_pack()).unwrap();
+        tree
+    });
+    let pin = store.pin(&trees[1..2]).unwrap();
+    let mut builder = PackBuilder::default();
+    let late_tree = builder.add_tree(&[], &trees[3..4]);
+    let get_roots = || {
+        assert!(store.touch(&trees[2..3]).unwrap());
+        store.insert_pack(builder.build_pack()).unwrap();
+        vec![trees[0]]
+    };
+    assert_eq!(storage.collect_garbage(&REPOSITORY, get_roots).unwrap(), 2);
+    assert_eq!(assert_closure(&store, &[trees[0], trees[1], trees[2], late_tree]), 9);
+    assert!(!store.touch(&trees[4..]).unwrap());
+
+    drop(pin);
+    assert_eq!(storage.collect_garbage(&REPOSITORY, || vec![trees[0]]).unwrap(), 7);
+    let oid = insert_blob(&store, &generate_bytes(4, 100));
+    assert_eq!(read_blob(&store, &oid).unwrap(), generate_bytes(4, 100));
+    storage.shutdown();
+    let storage = fixture.open_storage();
+    assert_eq!(assert_closure(&storage.open_objects(&REPOSITORY), &[trees[0], oid]), 3);
+    assert_eq!(storage.get_object_usage(&REPOSITORY).unwrap().object_count, 3);
+}
+
+#[test]
+fn rewrites_a_delta_whose_base_is_garbage() {
+    let fixture = Fixture::new();
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let base = generate_bytes(1, 200_000);
+    let mut builder = PackBuilder::default();
+    builder.add_blob(&base);
+    builder.add_blob_delta(&base, &base[..100_000]);
+    let oid = builder.add_blob_delta(&base[..100_000], &base[..5000]);
+    store.insert_pack(builder.build_pack()).unwrap();
+    let _pin = store.pin(&[oid]).unwrap();
+    let old_entry = store.find_entry(&oid).unwrap().unwrap();
+
+    assert_eq!(storage.collect_garbage(&REPOSITORY, Vec::new).unwrap(), 2);
+    storage.compact_data_files().unwrap();
+    assert_eq!(read_blob(&store, &oid).unwrap(), base[..5000]);
+    assert!(fixture.get_size("data") < 6000);
+    let mut old_stream = vec![0; old_entry.header.compressed_size as usize];
+    store.read_entry(&old_entry, 0, &mut old_stream).unwrap();
+    assert_eq!(crc32fast::hash(&old_stream), old_entry.header.crc32);
+    fixture.assert_healthy();
+}
+
+#[test]
+fn frees_garbage_while_old_entries_stay_readable() {
+    let fixture = Fixture::new();
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let mut oids: Vec<_> = (0..100).map(|seed| insert_blob(&store, &generate_bytes(seed, 10_000))).collect();
+    let mut builder = PackBuilder::default();
+    oids.extend([100, 101].map(|seed| builder.add_blob(&generate_bytes(seed, 2_000_000))));
+    store.insert_pack(builder.build_file_pack(&storage)).unwrap();
+    let roots: Vec<_> = oids.into_iter().step_by(2).collect();
+    let old_entries: Vec<_> = roots.iter().map(|oid| store.find_entry(oid).unwrap().unwrap()).collect();
+
+    assert_eq!(storage.collect_garbage(&REPOSITORY, || roots).unwrap(), 51);
+    let live_bytes = storage.get_object_usage(&REPOSITORY).unwrap().stored_bytes;
+    wait_until("only live bytes remain", || fixture.get_size("data") == live_bytes);
+    for entry in old_entries {
+        assert_ne!(store.find_entry(&entry.oid).unwrap().unwrap().file, entry.file);
+        let mut stream = vec![0; entry.header.compressed_size as usize];
+        store.read_entry(&entry, 0, &mut stream).unwrap();
+        assert_eq!(crc32fast::hash(&stream), entry.header.crc32);
+    }
+    fixture.assert_healthy();
+}
+
+/// Each push links to a tree that may be garbage, and has a delta on a blob that is garbage once it commits.
+#[test]
+fn loses_nothing_reachable_under_concurrent_pushes() {
+    const PUSHER_COUNT: usize = 4;
+    let mut fixture = Fixture::with_checkpoints();
+    fixture.options.checkpoint_bytes = 4 << 20;
+    fixture.options.segment_bytes = 1 << 20;
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let heads = Mutex::new([None; PUSHER_COUNT]);
+    let get_roots = || heads.lock().iter().flatten().copied().collect::<Vec<_>>();
+    let (is_running, reuse_count) = (AtomicBool::new(true), AtomicUsize::new(0));
+    let run_pusher = |pusher_index: usize| {
+        let mut random = StdRng::seed_from_u64(pusher_index as u64);
+        let mut old_trees = Vec::new();
+        while is_running.load(Ordering::Relaxed) {
+            // Few distinct contents, so that pushes duplicate objects that the collector is deleting.
+            let base = generate_bytes(random.random_range(0..100), 3000);
+            let content = [&base[..], &[random.random()]].concat();
+            let mut builder = PackBuilder::default();
+            builder.add_blob(&base);
+            let blob = builder.add_blob_delta(&base, &content);
+            let recent_trees = &old_trees[old_trees.len().saturating_sub(60)..];
+            let reused = recent_trees.choose(&mut random).copied().filter(|_| random.random_bool(0.5));
+            let tree = builder.add_tree(&[blob], reused.as_slice());
+            let pin = match store.insert_pack(builder.build_pack()) {
+                Err(InsertError::MissingPrerequisites(_)) => continue,
+                result => result.unwrap(),
+            };
+            heads.lock()[pusher_index] = Some(tree);
+            drop(pin);
+            reuse_count.fetch_add(reused.iter().len(), Ordering::Relaxed);
+            old_trees.push(tree);
+            assert_closure(&store, &[tree]);
+            assert!(read_blob(&store, &blob).unwrap() == content);
+            if old_trees.len() % 4 == 0 {
+                index_all(&storage);
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..PUSHER_COUNT).for_each(|pusher_index| _ = scope.spawn(move || run_pusher(pusher_index)));
+        scope.spawn(|| {
+            while is_running.load(Ordering::Relaxed) {
+                storage.compact_data_files().unwrap();
+            }
+        });
+        let collect_repeatedly =
+            || (0..100).try_for_each(|_| storage.collect_garbage(&REPOSITORY, get_roots).map(drop));
+        let result = scope.spawn(collect_repeatedly).join();
+        is_running.store(false, Ordering::Relaxed);
+        result.unwrap().unwrap();
+    });
+    assert!(reuse_count.into_inner() > 0 && storage.get_statistics().removed_object_count > 0);
+    storage.collect_garbage(&REPOSITORY, get_roots).unwrap();
+    let object_count = storage.get_object_usage(&REPOSITORY).unwrap().object_count;
+    assert_eq!(assert_closure(&store, &get_roots()) as u64, object_count);
+    storage.scrub_all().unwrap();
+    fixture.assert_healthy();
+}
