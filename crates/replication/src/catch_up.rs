@@ -3,6 +3,7 @@
 use refquorum_types::{NodeId, ObjectId, RefName, SEAT_COUNT};
 
 use crate::message::{BarrierReply, BarrierRequest};
+use crate::pending::Pending;
 use crate::replica::lower_deadline;
 use crate::transaction::Status;
 use crate::{
@@ -50,7 +51,7 @@ pub(crate) struct CatchUp {
     /// Rotates the source after a failed fetch.
     failure_count: usize,
     is_fetching_transactions: bool,
-    next_transaction_fetch_at: Timestamp,
+    pub should_fetch_transactions: bool,
 }
 
 impl CatchUp {
@@ -71,7 +72,7 @@ impl CatchUp {
             next_merge_at: Timestamp::ZERO,
             failure_count: 0,
             is_fetching_transactions: false,
-            next_transaction_fetch_at: Timestamp::ZERO,
+            should_fetch_transactions: false,
         }
     }
 
@@ -268,8 +269,12 @@ impl<H: Host> Replica<H> {
         lower_deadline(&mut self.catch_up.check_at, self.now + self.settings.catch_up_delay);
     }
 
-    /// Merges the snapshots whose objects are already present, and returns whether it tried.
+    /// Fetches the objects that transactions lack. Then merges the snapshots whose objects are already
+    /// present, and returns whether it tried.
     pub(crate) fn advance_catch_up(&mut self) -> bool {
+        if std::mem::take(&mut self.catch_up.should_fetch_transactions) && self.own_seat.is_some() {
+            self.fetch_transaction_objects();
+        }
         if self.catch_up.merge.is_some() || !std::mem::take(&mut self.catch_up.should_try_merge) {
             return false;
         }
@@ -338,22 +343,34 @@ impl<H: Host> Replica<H> {
         preferred.filter(|node| failure_count.is_multiple_of(2) && nodes.contains(node)).or(fallback)
     }
 
+    /// Fetches from one source, for the transaction that has waited longest and all others with that source.
     fn fetch_transaction_objects(&mut self) {
-        let waiting: Vec<_> = self.pending.by_id.values().filter(|pending| pending.lacks_objects).collect();
-        let Some(first) = waiting.first().filter(|_| !self.catch_up.is_fetching_transactions) else { return };
+        if self.catch_up.is_fetching_transactions {
+            return;
+        }
+        let waiting = self.pending.by_id.values().filter(|pending| pending.lacks_objects);
+        let Some(first) = waiting.clone().min_by_key(|pending| pending.next_fetch_at) else { return };
+        if self.now < first.next_fetch_at {
+            return lower_deadline(&mut self.catch_up.check_at, first.next_fetch_at);
+        }
         let retry_at = self.now + self.add_round_trips(self.settings.catch_up_delay * 4, 1);
-        let source =
-            self.choose_source(first.open_accept.map(|accept| accept.coordinator), first.fetch_count);
-        let Some(source) = source.filter(|_| self.now >= self.catch_up.next_transaction_fetch_at) else {
+        let choose_source = |pending: &Pending| {
+            self.choose_source(pending.open_accept.map(|accept| accept.coordinator), pending.fetch_count)
+        };
+        let Some(source) = choose_source(first) else {
             return lower_deadline(&mut self.catch_up.check_at, retry_at);
         };
-        let wants = waiting.iter().flat_map(|pending| pending.transaction.collect_oids()).collect();
-        let haves =
-            self.collect_local_oids(waiting.iter().flat_map(|pending| pending.transaction.iterate_names()));
-        for pending in self.pending.by_id.values_mut().filter(|pending| pending.lacks_objects) {
-            pending.fetch_count += 1;
+        let batch = waiting
+            .filter(|pending| pending.next_fetch_at <= self.now && choose_source(pending) == Some(source));
+        let transactions: Vec<_> = batch.map(|pending| pending.transaction.clone()).collect();
+        for transaction in &transactions {
+            let pending = self.pending.get_or_insert(transaction, self.now);
+            (pending.fetch_count, pending.next_fetch_at) = (pending.fetch_count + 1, retry_at);
         }
-        (self.catch_up.is_fetching_transactions, self.catch_up.next_transaction_fetch_at) = (true, retry_at);
+        let wants = transactions.iter().flat_map(|transaction| transaction.collect_oids()).collect();
+        let haves =
+            self.collect_local_oids(transactions.iter().flat_map(|transaction| transaction.iterate_names()));
+        self.catch_up.is_fetching_transactions = true;
         self.host.fetch_objects(FetchRequest { kind: FetchKind::Transactions, source, wants, haves });
     }
 

@@ -18,6 +18,10 @@ impl SeatSet {
         self.0 != previous
     }
 
+    pub fn contains_seat(self, seat: usize) -> bool {
+        self.0 & 1 << seat != 0
+    }
+
     pub fn count_seats(self) -> usize {
         self.0.count_ones() as usize
     }
@@ -81,7 +85,7 @@ impl<H: Host> Replica<H> {
             Status::Ahead => self.schedule_catch_up(),
             Status::Ready if !self.host.touch_objects(&transaction.collect_oids()) => {
                 pending.lacks_objects = true;
-                self.schedule_catch_up();
+                self.catch_up.should_fetch_transactions = true;
             }
             Status::Ready => {
                 // The coordinator may be waiting for this vote even if the others' votes reached this replica.
@@ -107,15 +111,15 @@ impl<H: Host> Replica<H> {
         applied_id: Option<TransactionId>,
     ) {
         let names: Vec<RefName> = registers.iter().map(|(name, _)| name.clone()).collect();
+        for (name, register) in &registers {
+            self.promises.end_protection(name, register.transaction.proposer);
+        }
         let allocate_sequence = || {
             self.latest_sequence = self.host.allocate_sequence();
             self.latest_sequence
         };
         self.committed.insert_registers(registers, allocate_sequence, &mut self.records);
         self.have_registers_changed |= !names.is_empty();
-        for name in &names {
-            self.promises.end_protection(name);
-        }
         self.woken_transactions.extend(self.pending.ids_by_name.find_overlapping(&names));
         self.proposals.handle_change(&names, &self.committed.registers, applied_id);
         self.prune_missing_registers(&names);

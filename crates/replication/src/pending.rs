@@ -30,6 +30,8 @@ pub(crate) struct Pending {
     /// The vote or the application waits for objects.
     pub lacks_objects: bool,
     pub fetch_count: usize,
+    /// The earliest time for another fetch of its objects.
+    pub next_fetch_at: Timestamp,
 }
 
 impl Pending {
@@ -67,6 +69,7 @@ impl PendingTable {
                 is_committed: false,
                 lacks_objects: false,
                 fetch_count: 0,
+                next_fetch_at: now,
             }
         })
     }

@@ -83,19 +83,13 @@ impl Promises {
         }
     }
 
-    /// Ends the protection of `name`, because the update that it protected has been decided.
-    pub fn end_protection(&mut self, name: &RefName) {
-        if let Some(promise) = self.by_name.get_mut(name) {
+    /// Ends the protection of `name` because `writer` has updated it. A prioritized Prepare stays protected
+    /// against the commit of another proposer's update, which was already in flight.
+    pub fn end_protection(&mut self, name: &RefName, writer: u64) {
+        if let Some(promise) = self.by_name.get_mut(name)
+            && (promise.priority <= Priority::Normal || promise.ballot.proposer == writer)
+        {
             promise.protected_until = Timestamp::ZERO;
-        }
-    }
-
-    /// Ends the protection of those `names` that are promised to `proposer`, whose proposal has ended.
-    pub fn release_protection(&mut self, proposer: u64, names: &[RefName]) {
-        for name in names {
-            if self.by_name.get(name).is_some_and(|promise| promise.ballot.proposer == proposer) {
-                self.end_protection(name);
-            }
         }
     }
 
@@ -108,5 +102,48 @@ impl Promises {
             promise.updated_at >= cutoff
         });
         self.floor
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use refquorum_types::Epoch;
+
+    use super::*;
+
+    const NOW: Timestamp = Timestamp::from_secs(1);
+    const LATER: Timestamp = Timestamp::from_secs(2);
+
+    fn build_ballot(round: u64, proposer: u64) -> Ballot {
+        Ballot { epoch: Epoch(1), round, proposer }
+    }
+
+    #[test]
+    fn refuses_lower_ballots_on_overlapping_names_and_on_all_names_once_forgotten() {
+        let mut promises = Promises::new(0);
+        promises.raise_promise(&RefName::from_trusted("a/b"), build_ballot(5, 1), Priority::Normal, NOW, NOW);
+        let cases = [("a", false), ("a/b", false), ("a/b/c", false), ("a/c", true), ("a/b-c", true)];
+        let allows = |promises: &Promises, name, round| {
+            promises.allows_ballot([&RefName::from_trusted(name)], build_ballot(round, 2))
+        };
+        for (name, expected) in cases {
+            assert_eq!(allows(&promises, name, 4), expected, "name={name}");
+        }
+        assert_eq!(promises.forget_promises(LATER), 5);
+        for (name, _) in cases {
+            assert!(!allows(&promises, name, 5) && allows(&promises, name, 6), "name={name}");
+        }
+    }
+
+    #[test]
+    fn ends_a_reservation_only_for_its_own_proposer() {
+        let names = [RefName::from_trusted("a")];
+        let mut promises = Promises::new(0);
+        promises.raise_promise(&names[0], build_ballot(5, 1), Priority::Reserved, LATER, NOW);
+        for (writer, expected) in [(2, false), (1, true)] {
+            promises.end_protection(&names[0], writer);
+            let actual = promises.allows_prepare(&names, build_ballot(6, 2), Priority::Normal, NOW);
+            assert_eq!(actual, expected, "writer={writer}");
+        }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use refquorum_types::{QUORUM_SIZE, RefName, SEAT_COUNT};
+use refquorum_types::{QUORUM_SIZE, RefName};
 
 use crate::held_ballots::PreparedBallot;
 use crate::learner::SeatSet;
@@ -144,7 +144,7 @@ impl<H: Host> Replica<H> {
             if proposal.phase.get_ballot() != Some(ballot) || !proposal.refusers.insert_seat(seat) {
                 return None;
             }
-            if proposal.refusers.count_seats() > SEAT_COUNT - QUORUM_SIZE {
+            if !replica.has_near_majority_without(proposal.refusers) {
                 return replica.end_attempt(proposal);
             }
             // The other acceptors can still form a majority, but one of those that remain may be down.
@@ -154,6 +154,14 @@ impl<H: Host> Replica<H> {
             replica.proposals.set_timeout(proposal, timeout_at);
             None
         });
+    }
+
+    /// Returns whether the seats other than `refusers` can form a majority sooner than a new attempt would.
+    fn has_near_majority_without(&self, refusers: SeatSet) -> bool {
+        let max_round_trip = self.add_round_trips(self.settings.backoff_unit, 2);
+        let peers = self.list_responsive_peers();
+        let near_seats = peers.iter().filter(|(time, _)| *time <= max_round_trip).map(|(_, seat)| *seat);
+        near_seats.chain(self.own_seat).filter(|seat| !refusers.contains_seat(*seat)).count() >= QUORUM_SIZE
     }
 
     /// Continues an update whose confirming read has ended.
@@ -362,8 +370,12 @@ impl<H: Host> Replica<H> {
         {
             return None;
         }
-        // A ballot stays usable only if everything that it carried is known to have committed under it.
-        if !transactions.iter().all(|recovered| self.is_chosen(recovered.id, prepared.ballot)) {
+        // A ballot stays usable only if everything that it carried is known to have committed.
+        let is_committed = |recovered: &Arc<Transaction>| {
+            self.is_chosen(recovered.id, prepared.ballot)
+                || recovered.is_last_writer(&self.committed.registers)
+        };
+        if !transactions.iter().all(is_committed) {
             return self.end_attempt(proposal);
         }
         let prepared = prepared.clone();

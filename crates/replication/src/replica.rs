@@ -215,7 +215,9 @@ impl<H: Host> Replica<H> {
             Message::Commit { transaction } => self.mark_committed(transaction),
             Message::Barrier(request) => self.handle_barrier(seat, request),
             Message::BarrierReply(reply) => self.handle_barrier_reply(seat, reply),
-            Message::Release { proposer, names } => self.promises.release_protection(proposer, &names),
+            Message::Release { proposer, names } => {
+                names.iter().for_each(|name| self.promises.end_protection(name, proposer));
+            }
         }
     }
 

@@ -108,6 +108,12 @@ impl Transaction {
         }
     }
 
+    /// Returns whether a written register carries this transaction's id, which proves that it committed.
+    pub(crate) fn is_last_writer(&self, registers: &Registers) -> bool {
+        let mut written = registers.find_registers(self.iterate_names().map(RefName::as_str));
+        written.any(|(_, register)| register.transaction == self.id)
+    }
+
     /// Returns `Some` if this transaction, which was ready before the last change of `registers`, is now
     /// superseded. That change applied the transaction `applied_id`, or else merged a snapshot.
     pub(crate) fn find_resolution(
@@ -115,8 +121,7 @@ impl Transaction {
         registers: &Registers,
         applied_id: Option<TransactionId>,
     ) -> Option<Resolution> {
-        let mut written = registers.find_registers(self.iterate_names().map(RefName::as_str));
-        if applied_id == Some(self.id) || written.any(|(_, register)| register.transaction == self.id) {
+        if applied_id == Some(self.id) || self.is_last_writer(registers) {
             Some(Resolution::Applied)
         } else if self.get_status(registers) != Status::Superseded {
             None
@@ -145,5 +150,50 @@ impl Transaction {
             );
         }
         changes.into_iter().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_transaction(counter: u64, name: &str, is_live: bool, registers: &Registers) -> Transaction {
+        let value = is_live.then(|| Value::Data(counter.to_string().into()));
+        let writes = vec![Write { name: RefName::from_trusted(name), value }];
+        Transaction::new(TransactionId { proposer: 0, counter }, writes, false, registers)
+    }
+
+    fn apply_write(registers: &mut Registers, counter: u64, name: &str, is_live: bool) -> TransactionId {
+        let transaction = build_transaction(counter, name, is_live, registers);
+        registers.merge_registers(transaction.compute_changes(registers));
+        transaction.id
+    }
+
+    #[test]
+    fn lifts_live_descendants_and_drops_tombstones_on_a_directory_write() {
+        let mut registers = Registers::default();
+        apply_write(&mut registers, 1, "a/b", true);
+        // `a-b` sorts between `a` and `a/b`, but is not in the directory.
+        apply_write(&mut registers, 2, "a-b", false);
+        apply_write(&mut registers, 3, "a/c", true);
+        let old_snapshot = registers.collect_registers();
+        apply_write(&mut registers, 4, "a/c", false);
+        apply_write(&mut registers, 5, "a", false);
+        registers.merge_registers(old_snapshot);
+        let actual: Vec<_> =
+            registers.iterate_prefix("").map(|(name, register)| (name.as_str(), register.version)).collect();
+        assert_eq!(actual, [("a", 3), ("a-b", 1), ("a/b", 3)]);
+        assert_eq!(registers.get_version("a/c"), 3);
+    }
+
+    #[test]
+    fn resolves_a_transaction_that_a_directory_write_supersedes() {
+        let mut registers = Registers::default();
+        let transaction = build_transaction(1, "a/b", true, &registers);
+        let sibling_id = apply_write(&mut registers, 2, "a/c", true);
+        assert_eq!(transaction.find_resolution(&registers, Some(sibling_id)), None);
+        let purge_id = apply_write(&mut registers, 3, "a", false);
+        assert_eq!(transaction.find_resolution(&registers, Some(purge_id)), Some(Resolution::NotApplied));
+        assert_eq!(transaction.find_resolution(&registers, None), Some(Resolution::Unknown));
     }
 }
