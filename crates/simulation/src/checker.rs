@@ -20,6 +20,12 @@ use crate::objects::{ObjectGraph, build_object_set};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Violation(pub String);
 
+impl Violation {
+    pub fn is_liveness(&self) -> bool {
+        self.0.starts_with("liveness")
+    }
+}
+
 impl fmt::Display for Violation {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(&self.0)
@@ -72,7 +78,7 @@ impl Checker {
         self.first_violation.clone().map_or(Ok(()), Err)
     }
 
-    fn report_violation(&mut self, text: String) {
+    pub fn report_violation(&mut self, text: String) {
         self.first_violation.get_or_insert(Violation(text));
     }
 

@@ -60,9 +60,9 @@ impl Simulation {
                 let delay = self.sample_duration(self.scenario.max_outage);
                 self.schedule_event(delay, node, Event::Resume);
             }
-            Fault::Unload if is_running => self.unload_replica(node),
+            Fault::Unload => (0..NODE_COUNT).for_each(|node| self.try_unload(node)),
             Fault::Collection if is_running => self.start_collection(node),
-            Fault::Pause | Fault::Unload | Fault::Collection => {}
+            Fault::Pause | Fault::Collection => {}
             Fault::Partition | Fault::OneWayPartition => {
                 let sides: [bool; NODE_COUNT] = std::array::from_fn(|_| self.random.random());
                 let is_symmetric = matches!(fault, Fault::Partition);
@@ -129,10 +129,15 @@ impl Simulation {
         }
     }
 
-    fn unload_replica(&mut self, node: usize) {
+    /// Unloads the replica of `node` with probability 0.5, if it has no requests.
+    fn try_unload(&mut self, node: usize) {
+        if !self.nodes[node].is_running() || self.random.random() {
+            return;
+        }
         let process = self.nodes[node].get_process_mut();
         if let Some(mut replica) = process.replica.take_if(|replica| !replica.has_requests()) {
             replica.unload();
+            trace!(self, "n{node} unloads");
         }
     }
 

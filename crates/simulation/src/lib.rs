@@ -20,6 +20,7 @@ mod host;
 mod liveness;
 mod membership;
 mod model;
+pub mod mutation;
 mod network;
 mod node;
 mod objects;

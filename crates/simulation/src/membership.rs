@@ -77,7 +77,10 @@ impl Simulation {
 
     pub(crate) fn announce_group(&mut self) {
         for node in 0..NODE_COUNT {
-            let delay = self.sample_delay(self.scenario.background_latency);
+            let mut delay = self.sample_delay(self.scenario.background_latency);
+            if self.random.random() {
+                delay += self.sample_duration(self.scenario.max_epoch_delay);
+            }
             self.schedule_event(delay, node, Event::LearnGroup(Box::new(self.group)));
         }
     }

@@ -1,9 +1,11 @@
 //! Message delivery, and the heartbeats that spread epochs, rounds and digests.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use rand::RngExt;
-use refquorum_replication::Message;
-use refquorum_types::{Epoch, NodeId};
+use refquorum_replication::{Message, Sequence};
+use refquorum_types::{Epoch, NodeId, RefName};
 
 use crate::simulation::Event;
 use crate::workload::Attachment;
@@ -36,8 +38,17 @@ type MessageFilter = Box<dyn FnMut(&Envelope) -> Delivery>;
 pub(crate) struct Network {
     /// Indexed by sender, then receiver.
     pub blocked_links: [[bool; NODE_COUNT]; NODE_COUNT],
+    last_delivery_times: [[Duration; NODE_COUNT]; NODE_COUNT],
     filter: Option<MessageFilter>,
     held_envelopes: Vec<Envelope>,
+}
+
+/// The versions that a peer had durably when the node had allocated `sequence`.
+pub(crate) struct MergeMark {
+    sequence: Sequence,
+    /// The latest epoch at that time. In a later one the peer may have lost its disk.
+    epoch: Epoch,
+    versions: Vec<(RefName, u64)>,
 }
 
 fn get_message_kind(message: &Message) -> usize {
@@ -83,7 +94,12 @@ impl Simulation {
             let delay = self.sample_duration(self.scenario.max_long_delay);
             self.schedule_event(delay, receiver, Event::Message(Box::new(envelope.clone())));
         }
-        let delay = self.sample_delay(self.scenario.latencies[sender][receiver]);
+        let mut delay = self.sample_delay(self.scenario.latencies[sender][receiver]);
+        if self.scenario.preserves_order {
+            let delivery_time = &mut self.network.last_delivery_times[sender][receiver];
+            delay = delay.max(delivery_time.saturating_sub(self.now));
+            *delivery_time = self.now + delay;
+        }
         self.schedule_event(delay, receiver, Event::Message(Box::new(envelope)));
     }
 
@@ -114,6 +130,32 @@ impl Simulation {
         }
     }
 
+    fn set_merge_mark(&mut self, node: usize, peer: usize) {
+        let sequence = self.nodes[node].machine.borrow().sequence;
+        let machine = self.nodes[peer].machine.borrow();
+        let registers = machine.disk.durable.registers.iter();
+        let versions = registers.map(|(name, stored)| (name.clone(), stored.register.version)).collect();
+        drop(machine);
+        let mark = MergeMark { sequence, epoch: self.group.epoch, versions };
+        self.nodes[node].get_process_mut().merge_marks[peer] = Some(mark);
+    }
+
+    /// Checks the replica's claim that it has merged what `peer` had at the last mark.
+    fn check_merge_mark(&mut self, node: usize, peer: usize) {
+        let mark = self.nodes[node].get_process_mut().merge_marks[peer].take();
+        if let Some(MergeMark { sequence, epoch, versions }) = mark
+            && epoch == self.group.epoch
+            && let Some(replica) = self.nodes[node].get_replica()
+            && replica.has_merged_since(NodeId(peer as u64), sequence)
+            && versions
+                .iter()
+                .any(|(name, version)| replica.get_registers().get_version(name.as_str()) < *version)
+        {
+            self.checker
+                .report_violation(format!("catch-up: n{node} has not merged {versions:?} of n{peer}"));
+        }
+    }
+
     pub(crate) fn handle_heartbeat(&mut self, node: usize) {
         self.measure_round_trips(node);
         for peer in 0..NODE_COUNT {
@@ -123,13 +165,17 @@ impl Simulation {
             let peer_machine = self.nodes[peer].machine.borrow();
             let (group, digest) = (peer_machine.disk.durable.group, peer_machine.disk.current.digest);
             drop(peer_machine);
-            self.adopt_group(node, group);
+            if self.scenario.max_epoch_delay.is_zero() {
+                self.adopt_group(node, group);
+            }
             if self.scenario.exchanges_rounds {
                 let round = self.nodes[peer].get_process_mut().ballot_clock.get_round();
                 self.nodes[node].get_process_mut().ballot_clock.observe_round(round);
             }
+            self.check_merge_mark(node, peer);
             let own_digest = self.nodes[node].machine.borrow().disk.current.digest;
             if self.scenario.runs_anti_entropy && digest != own_digest {
+                self.set_merge_mark(node, peer);
                 self.call_replica(node, |replica| replica.request_peer_changes(NodeId(peer as u64)));
             }
         }

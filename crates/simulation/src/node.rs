@@ -12,6 +12,7 @@ use refquorum_types::{LogPosition, NodeId};
 use crate::disk::{Disk, Image};
 use crate::host::{Effect, Machine, SimulatedHost};
 use crate::membership::Join;
+use crate::network::MergeMark;
 use crate::objects::{ObjectSet, build_object_set};
 use crate::simulation::Event;
 use crate::{NODE_COUNT, OperationId, Random, Simulation};
@@ -40,6 +41,7 @@ pub(crate) struct Process {
     pub replica: Option<Box<Replica<SimulatedHost>>>,
     pub pins: BTreeMap<PinOwner, ObjectSet>,
     pub join: Join,
+    pub merge_marks: [Option<MergeMark>; NODE_COUNT],
     /// Set during a pause: the events that wait for its end.
     pub deferred_events: Option<Vec<Event>>,
     /// The global time of the earliest timer event.
@@ -130,6 +132,7 @@ impl Simulation {
             replica: None,
             pins: BTreeMap::new(),
             join: Join::default(),
+            merge_marks: Default::default(),
             deferred_events: None,
             timer_at: None,
         });

@@ -29,6 +29,8 @@ pub struct Scenario {
     /// The duration of one step of a collection, a seat copy or the spread of an epoch.
     pub(crate) background_latency: Duration,
     pub jitter_percent: u32,
+    /// Set if each link delivers in order, as a TCP connection does. Duplicates still arrive late.
+    pub(crate) preserves_order: bool,
     pub(crate) long_delay_probability: f64,
     pub(crate) max_long_delay: Duration,
     pub(crate) loss_probabilities: [f64; MESSAGE_KIND_COUNT],
@@ -40,9 +42,11 @@ pub struct Scenario {
     pub(crate) crash_probability: f64,
     pub(crate) max_outage: Duration,
 
-    pub heartbeat_interval: Duration,
+    pub(crate) heartbeat_interval: Duration,
     pub(crate) exchanges_rounds: bool,
-    pub runs_anti_entropy: bool,
+    pub(crate) runs_anti_entropy: bool,
+    /// If not zero, heartbeats carry no epochs, and half of the nodes learn an epoch up to this much later.
+    pub(crate) max_epoch_delay: Duration,
 }
 
 /// What a schedule does before the cluster heals.
@@ -117,6 +121,7 @@ impl Scenario {
             sync_latency: Duration::from_micros(400),
             background_latency: Duration::from_millis(1),
             jitter_percent: 0,
+            preserves_order: true,
             long_delay_probability: 0.0,
             max_long_delay: Duration::ZERO,
             loss_probabilities: [0.0; MESSAGE_KIND_COUNT],
@@ -128,6 +133,7 @@ impl Scenario {
             heartbeat_interval: Duration::from_millis(50),
             exchanges_rounds: true,
             runs_anti_entropy: true,
+            max_epoch_delay: Duration::ZERO,
         }
     }
 
@@ -151,6 +157,7 @@ impl Scenario {
             sync_latency: Duration::from_micros(choose_value(random, &[50, 400, 2000])),
             background_latency: Duration::from_micros(choose_value(random, &[200, 1000, 5000])),
             jitter_percent: choose_value(random, &[0, 50, 400]),
+            preserves_order: random.random_bool(0.2),
             long_delay_probability: choose_value(random, &[0.0, 0.02, 0.1, 0.3]),
             max_long_delay: Duration::from_millis(choose_value(random, &[10, 50, 250])),
             loss_probabilities: std::array::from_fn(|_| {
@@ -164,6 +171,7 @@ impl Scenario {
             heartbeat_interval: Duration::from_millis(choose_value(random, &[5, 20, 100])),
             exchanges_rounds: random.random(),
             runs_anti_entropy: random.random(),
+            max_epoch_delay: Duration::from_millis(choose_value(random, &[0, 0, 100, 1000])),
         }
     }
 
@@ -178,6 +186,7 @@ impl Scenario {
             sync_latency: latency,
             background_latency: latency,
             jitter_percent: self.jitter_percent.min(50),
+            preserves_order: false,
             heartbeat_interval: self.settings.maintenance_interval,
             exchanges_rounds: self.exchanges_rounds,
             ..Self::build_realistic()
@@ -193,13 +202,14 @@ impl Scenario {
 impl Workload {
     pub fn generate_workload(random: &mut Random) -> Self {
         let name_probability = choose_value(random, &[0.4, 0.7, 1.0]);
+        let fault_kind_probability = choose_value(random, &[0.1, 0.25, 0.5]);
         let mut requests = choose_subset(random, &Request::WEIGHTS, 0.6);
         requests.push((Request::SingleUpdate, 4));
         Self {
             step_count: random.random_range(10..100),
             max_step_interval: Duration::from_millis(choose_value(random, &[2, 8, 8, 32, 100])),
-            fault_probability: choose_value(random, &[0.0, 0.1, 0.3, 0.5]),
-            faults: choose_subset(random, &Fault::WEIGHTS, 0.4),
+            fault_probability: choose_value(random, &[0.03, 0.1, 0.3, 0.5]),
+            faults: choose_subset(random, &Fault::WEIGHTS, fault_kind_probability),
             requests,
             names: choose_subset(random, &crate::model::NAMES[1..], name_probability),
             node_affinity: choose_value(random, &[0.0, 0.5, 0.8]),

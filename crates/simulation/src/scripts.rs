@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use refquorum_replication::{Command, Message, Selector, UpdateOutcome, UpdateRequest};
-use refquorum_types::RefName;
+use refquorum_replication::{Command, Message, Priority, Selector, UpdateOutcome, UpdateRequest};
+use refquorum_types::{LogPosition, RefName};
 
 use crate::{Delivery, Envelope, OperationId, Outcome, Scenario, Simulation, Violation};
 
@@ -15,16 +15,18 @@ pub struct Script {
     run_steps: fn(&mut Simulation) -> Result<(), Violation>,
 }
 
-pub const SCRIPTS: [Script; 3] = [
+pub const SCRIPTS: [Script; 5] = [
     Script { name: "update-during-recovery", run_steps: run_update_during_recovery },
     Script { name: "update-after-supersession", run_steps: run_update_after_supersession },
     Script { name: "reply-after-restart", run_steps: run_reply_after_restart },
+    Script { name: "low-round-in-new-epoch", run_steps: run_low_round_in_new_epoch },
+    Script { name: "vote-before-cursor", run_steps: run_vote_before_cursor },
 ];
 
 impl Script {
     pub fn run_script(&self, is_traced: bool) -> Result<(), Violation> {
         let mut scenario = Scenario::build_realistic();
-        scenario.runs_anti_entropy = false;
+        (scenario.runs_anti_entropy, scenario.exchanges_rounds) = (false, false);
         let mut simulation = Simulation::new(scenario, 0, is_traced);
         (self.run_steps)(&mut simulation)?;
         simulation.check_liveness()
@@ -137,6 +139,8 @@ fn run_reply_after_restart(simulation: &mut Simulation) -> Result<(), Violation>
     create_refs(simulation, 1, &["refs/d"])?;
     allow_messages(simulation, |envelope| is_between(envelope, &[0, 2, 4]));
     read_all_refs(simulation, 0)?;
+    // Node 0 asks for a complete reply again only after an interval.
+    simulation.advance_time(STEP_DURATION)?;
     // The first replies of nodes 1 and 3 are empty because the digests are equal. The second hold only e.
     simulation.set_message_filter(|envelope| match envelope.message {
         _ if envelope.receiver != 0 => Delivery::Deliver,
@@ -152,4 +156,46 @@ fn run_reply_after_restart(simulation: &mut Simulation) -> Result<(), Violation>
     simulation.advance_time(STEP_DURATION)?;
     let read = read_all_refs(simulation, 0)?;
     expect_outcome(simulation, read, Some(Outcome::Read(Ok(()))))
+}
+
+/// A promise for a high round is lost with a disk, and a low round then chooses a transaction in the new
+/// epoch. Recovery must prefer it to the vote with the high round.
+fn run_low_round_in_new_epoch(simulation: &mut Simulation) -> Result<(), Violation> {
+    // A reservation skips many rounds. Only node 0 votes under its ballot.
+    allow_messages(simulation, |envelope| is_between(envelope, &[0, 1, 2]) && is_prepare_phase(envelope));
+    simulation.hold_ballot(0, "refs/d", Priority::Reserved);
+    simulation.advance_time(STEP_DURATION)?;
+    create_refs(simulation, 0, &["refs/d"])?;
+    simulation.pause_node(0);
+    simulation.replace_disks(&[2], false);
+    simulation.advance_time(STEP_DURATION)?;
+    allow_messages(simulation, |envelope| is_between(envelope, &[2, 3, 4]) && !is_vote(envelope));
+    let chosen_update = create_refs(simulation, 3, &["refs/d"])?;
+    allow_messages(simulation, |envelope| is_between(envelope, &[0, 1, 2]));
+    simulation.resume_node(0);
+    simulation.advance_time(4 * STEP_DURATION)?;
+    allow_messages(simulation, |_| true);
+    simulation.await_operation(chosen_update)?;
+    expect_outcome(simulation, chosen_update, Some(Outcome::Update(UpdateOutcome::Committed)))
+}
+
+/// Node 0 stores cursors beyond its peers' votes for a chosen transaction, and a restart makes it forget
+/// those votes. Incremental replies do not repeat them, so they must not complete a read.
+fn run_vote_before_cursor(simulation: &mut Simulation) -> Result<(), Violation> {
+    allow_messages(simulation, |envelope| is_between(envelope, &[1, 2, 3]) && !is_vote(envelope));
+    create_refs(simulation, 1, &["refs/d"])?;
+    allow_messages(simulation, |envelope| {
+        matches!(envelope.message, Message::Barrier(_) | Message::BarrierReply(_))
+    });
+    read_all_refs(simulation, 0)?;
+    simulation.advance_time(simulation.scenario.settings.maintenance_interval)?;
+    simulation.sync_log(0, LogPosition(u64::MAX));
+    simulation.crash_node(0);
+    simulation.start_node(0);
+    allow_messages(simulation, |envelope| match &envelope.message {
+        Message::BarrierReply(reply) => reply.is_incremental,
+        message => matches!(message, Message::Barrier(_)),
+    });
+    let read = read_all_refs(simulation, 0)?;
+    expect_outcome(simulation, read, None)
 }

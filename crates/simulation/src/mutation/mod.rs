@@ -1,0 +1,143 @@
+//! Shows that the simulation can fail: it builds a copy of the source with one fault and runs the result.
+
+mod faults;
+mod rules;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, bail, ensure};
+
+const PACKAGE_NAME: &str = env!("CARGO_PKG_NAME");
+
+/// How the simulation must respond to a mutation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Expectation {
+    /// A random schedule violates a safety property.
+    Unsafe,
+    /// The script with this name violates a safety property.
+    UnsafeInScript(&'static str),
+    /// A random schedule violates a safety or liveness property.
+    Stuck,
+    /// No schedule violates a safety property, because the rule serves speed only.
+    Harmless,
+}
+
+struct Mutation {
+    name: &'static str,
+    expectation: Expectation,
+    /// Each has a module as `CRATE/MODULE`, a text that occurs once in it, and the replacement.
+    substitutions: &'static [[&'static str; 3]],
+}
+
+fn iterate_mutations() -> impl Iterator<Item = &'static Mutation> {
+    faults::MUTATIONS.iter().chain(rules::MUTATIONS)
+}
+
+fn get_workspace_directory() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
+}
+
+impl Mutation {
+    /// Returns the path, the original text and the mutated text of each file that changes.
+    fn compute_files(&self, workspace_directory: &Path) -> Result<Vec<(PathBuf, String, String)>> {
+        let mut files: Vec<(PathBuf, String, String)> = Vec::new();
+        for [module, old, new] in self.substitutions {
+            let path = workspace_directory.join(format!("crates/{}.rs", module.replace('/', "/src/")));
+            if files.iter().all(|(other_path, ..)| *other_path != path) {
+                let text = fs::read_to_string(&path).with_context(|| format!("cannot read {path:?}"))?;
+                files.push((path.clone(), text.clone(), text));
+            }
+            for (_, _, text) in files.iter_mut().filter(|(other_path, ..)| *other_path == path) {
+                let count = text.matches(old).count();
+                ensure!(count == 1, "mutation {}: {old:?} occurs {count} times in {module}", self.name);
+                *text = text.replace(old, new);
+            }
+        }
+        Ok(files)
+    }
+
+    /// Returns the first violation that the mutated simulation prints.
+    fn find_violation(&self, workspace_directory: &Path, schedule_count: u64) -> Result<Option<String>> {
+        let files = self.compute_files(workspace_directory)?;
+        files.iter().try_for_each(|(path, _, mutated)| fs::write(path, mutated))?;
+        let build = Command::new(env!("CARGO"))
+            .args(["build", "--release", "--quiet", "--package", PACKAGE_NAME, "--target-dir", "target"])
+            .envs([("CARGO_PROFILE_RELEASE_LTO", "off"), ("CARGO_PROFILE_RELEASE_INCREMENTAL", "true")])
+            .current_dir(workspace_directory)
+            .output()?;
+        files.iter().try_for_each(|(path, original, _)| fs::write(path, original))?;
+        let build_log = String::from_utf8_lossy(&build.stderr);
+        ensure!(build.status.success(), "mutation {} does not compile:\n{build_log}", self.name);
+
+        let mut command = Command::new(workspace_directory.join("target/release").join(PACKAGE_NAME));
+        let count = schedule_count.to_string();
+        match self.expectation {
+            Expectation::UnsafeInScript(name) => command.args(["script", name]),
+            Expectation::Stuck => command.args(["run", "--count", &count]),
+            Expectation::Unsafe | Expectation::Harmless => {
+                command.args(["run", "--count", &count, "--safety-only"])
+            }
+        };
+        let output = command.output()?;
+        let text = String::from_utf8_lossy(&output.stdout);
+        match text.lines().find(|line| line.starts_with("seed ") || line.starts_with("script ")) {
+            None if !output.status.success() => bail!("mutation {} ended with {}", self.name, output.status),
+            line => Ok(line.map(String::from)),
+        }
+    }
+}
+
+fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
+    fs::create_dir_all(destination)?;
+    for entry in fs::read_dir(source)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            copy_directory(&entry.path(), &destination.join(entry.file_name()))?;
+        } else {
+            fs::copy(entry.path(), destination.join(entry.file_name()))?;
+        }
+    }
+    Ok(())
+}
+
+/// Tests the mutations with `names`, or all if it is empty, and returns whether each met its expectation.
+pub fn run_mutations(names: &[String], schedule_count: u64) -> Result<bool> {
+    for name in names {
+        ensure!(iterate_mutations().any(|mutation| mutation.name == name), "unknown mutation {name:?}");
+    }
+    let (source, copy) = (get_workspace_directory(), tempfile::tempdir()?);
+    for directory_name in ["crates", "src"] {
+        copy_directory(&source.join(directory_name), &copy.path().join(directory_name))?;
+    }
+    for file_name in ["Cargo.toml", "Cargo.lock"] {
+        fs::copy(source.join(file_name), copy.path().join(file_name))?;
+    }
+    let mut is_success = true;
+    for mutation in iterate_mutations() {
+        if !names.is_empty() && !names.iter().any(|name| name == mutation.name) {
+            continue;
+        }
+        let violation = mutation.find_violation(copy.path(), schedule_count)?;
+        // A script that merely deviates from its expected course has not shown a broken promise.
+        let is_detected = violation.as_ref().is_some_and(|line| !line.contains(": script: "));
+        let is_expected = is_detected != (mutation.expectation == Expectation::Harmless);
+        let verdict = if is_expected { "ok" } else { "FAILED" };
+        println!("{verdict:6} {:48} {:.100}", mutation.name, violation.as_deref().unwrap_or("no violation"));
+        is_success &= is_expected;
+    }
+    Ok(is_success)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_substitution_matches_the_source_once() {
+        let results = iterate_mutations().map(|mutation| mutation.compute_files(&get_workspace_directory()));
+        let errors: Vec<String> = results.filter_map(|result| Some(result.err()?.to_string())).collect();
+        assert!(errors.is_empty(), "{}", errors.join("\n"));
+    }
+}

@@ -1,0 +1,201 @@
+//! Faults in the rules by which this protocol saves log writes, messages and state.
+
+use super::Expectation::{Stuck, Unsafe, UnsafeInScript};
+use super::Mutation;
+
+pub(super) const MUTATIONS: &[Mutation] = &[
+    // Ballots order by epoch, and a new occupant copies no promises.
+    Mutation {
+        name: "ballots-order-by-round",
+        expectation: UnsafeInScript("low-round-in-new-epoch"),
+        substitutions: &[[
+            "replication/ballot",
+            "    pub epoch: Epoch,\n    pub round: u64,",
+            "pub round: u64, pub epoch: Epoch,",
+        ]],
+    },
+    Mutation {
+        name: "occupant-copies-from-older-epoch",
+        expectation: Unsafe,
+        substitutions: &[[
+            "simulation/membership",
+            "machine.disk.durable.group.epoch >= since_epoch;",
+            "true;",
+        ]],
+    },
+    Mutation {
+        name: "occupant-skips-votes",
+        expectation: Unsafe,
+        substitutions: &[["replication/seat_copy", "votes.extend(copy.votes.iter().cloned());", ""]],
+    },
+    // Promises stay in memory under a ceiling and a floor.
+    Mutation {
+        name: "restart-sets-no-floor",
+        expectation: Unsafe,
+        substitutions: &[[
+            "replication/ballot",
+            "floor: AtomicU64::new(stored_ceiling),",
+            "floor: AtomicU64::new(0),",
+        ]],
+    },
+    Mutation {
+        name: "unload-sets-no-floor",
+        expectation: Unsafe,
+        substitutions: &[["replication/replica", "self.host.get_ballot_clock().raise_floor(floor);", ""]],
+    },
+    Mutation {
+        name: "expiry-sets-no-floor",
+        expectation: Unsafe,
+        substitutions: &[[
+            "replication/promises",
+            "self.floor = self.floor.max(promise.ballot.round);",
+            "self.floor = self.floor.max(if cutoff == Timestamp::MAX { promise.ballot.round } else { 0 });",
+        ]],
+    },
+    // A prepared name covers its directory.
+    Mutation {
+        name: "promise-ignores-directories",
+        expectation: Unsafe,
+        substitutions: &[[
+            "replication/promises",
+            ".all(|(_, promise)| predicate(promise))",
+            ".all(|(other, promise)| !name.covers(other.as_str()) || predicate(promise))",
+        ]],
+    },
+    Mutation {
+        name: "promise-ignores-descendants",
+        expectation: Unsafe,
+        substitutions: &[[
+            "replication/promises",
+            ".all(|(_, promise)| predicate(promise))",
+            ".all(|(other, promise)| !other.covers(name.as_str()) || predicate(promise))",
+        ]],
+    },
+    Mutation {
+        name: "ballot-stays-held-while-in-use",
+        expectation: Unsafe,
+        substitutions: &[["replication/proposer", "self.held_ballots.remove_ballot(&prepared);", ""]],
+    },
+    // A write covers its directory.
+    Mutation {
+        name: "write-does-not-lift-descendants",
+        expectation: Unsafe,
+        substitutions: &[["replication/transaction", "if !self.removes_descendants {", "if false {"]],
+    },
+    Mutation {
+        name: "absent-name-has-version-zero",
+        expectation: Unsafe,
+        substitutions: &[[
+            "replication/registers",
+            "register.version > self.get_version(name.as_str())",
+            "register.version > self.get_register(name.as_str()).map_or(0, |own| own.version)",
+        ]],
+    },
+    Mutation {
+        name: "write-keeps-obsolete-descendants",
+        expectation: Unsafe,
+        substitutions: &[[
+            "replication/registers",
+            "register.version < version)",
+            "register.version < version && register.value.is_some())",
+        ]],
+    },
+    // Barrier replies are incremental.
+    Mutation {
+        name: "reply-after-gap-is-merged",
+        expectation: Unsafe,
+        substitutions: &[["replication/catch_up", "if reply.start > peer.received_sequence || (", "if ("]],
+    },
+    Mutation {
+        name: "incremental-reply-needs-no-complete-one",
+        expectation: UnsafeInScript("vote-before-cursor"),
+        substitutions: &[[
+            "replication/catch_up",
+            "(reply.is_incremental && !peer.has_complete_report)",
+            "false",
+        ]],
+    },
+    Mutation {
+        name: "digest-ignores-versions",
+        expectation: Unsafe,
+        substitutions: &[["replication/committed", "value_bytes, register.version)", "value_bytes, 0)"]],
+    },
+    Mutation {
+        name: "equal-digest-omits-votes",
+        expectation: Unsafe,
+        substitutions: &[[
+            "replication/catch_up",
+            "let reply = BarrierReply {",
+            "let votes = if is_equal { Vec::new() } else { votes };
+                 let reply = BarrierReply {",
+        ]],
+    },
+    Mutation {
+        name: "cursor-outlives-occupant",
+        expectation: Unsafe,
+        substitutions: &[[
+            "replication/catch_up",
+            "if peer.merged_cursor.since_epoch != since_epoch {",
+            "if false {",
+        ]],
+    },
+    Mutation {
+        name: "merge-reported-before-it-ends",
+        expectation: Unsafe,
+        substitutions: &[[
+            "replication/catch_up",
+            ".merged_barrier_id > sequence",
+            ".received_barrier_id > sequence",
+        ]],
+    },
+    // A reported register marks its transaction as committed.
+    Mutation {
+        name: "reported-vote-marks-commit",
+        expectation: Unsafe,
+        substitutions: &[[
+            "replication/proposer",
+            "votes.extend(promise.votes);",
+            "promise.votes.iter().for_each(|vote| replica.mark_committed(vote.transaction.id));
+                 votes.extend(promise.votes);",
+        ]],
+    },
+    // A transaction carries no pack.
+    Mutation {
+        name: "votes-are-not-roots",
+        expectation: Unsafe,
+        substitutions: &[["simulation/objects", "| build_object_set(replica.collect_vote_oids())", ""]],
+    },
+    Mutation {
+        name: "commit-skips-objects",
+        expectation: Unsafe,
+        substitutions: &[[
+            "replication/learner",
+            "Status::Ready if !self.host",
+            "Status::Ready if !pending.is_committed && !self.host",
+        ]],
+    },
+    Mutation {
+        name: "merge-skips-objects",
+        expectation: Unsafe,
+        substitutions: &[[
+            "replication/catch_up",
+            "self.host.touch_objects(&oids);",
+            "self.host.touch_objects(&oids) || self.catch_up.failure_count > 0;",
+        ]],
+    },
+    // Background work restores an idle state.
+    Mutation {
+        name: "maintenance-does-not-settle",
+        expectation: Stuck,
+        substitutions: &[["replication/maintenance", "self.settle_transaction(&transaction, max_age);", ""]],
+    },
+    Mutation {
+        name: "purge-skips-own-directory",
+        expectation: Stuck,
+        substitutions: &[[
+            "replication/maintenance",
+            "iterate_covering_names(first.as_str())",
+            "refquorum_types::iterate_ancestors(first.as_str())",
+        ]],
+    },
+];

@@ -1,0 +1,223 @@
+//! Message rounds, measured in virtual time with the delays of [`Scenario::build_realistic`].
+
+use std::time::Duration;
+
+use refquorum_replication::{Command, Priority, Selector, UpdateOutcome, UpdateRequest};
+use refquorum_simulation::{Operation, OperationId, Outcome, Scenario, Simulation};
+use refquorum_types::{RefName, SEAT_COUNT};
+
+const NEAR_ROUND_TRIP: Duration = Duration::from_millis(1);
+const FAR_ROUND_TRIP: Duration = Duration::from_millis(25);
+const SYNC_LATENCY: Duration = Duration::from_micros(400);
+const FAR_NODE: usize = 4;
+const COMMITTED: Option<Outcome> = Some(Outcome::Update(UpdateOutcome::Committed));
+
+/// Returns an idle cluster whose nodes have each logged a ballot ceiling.
+fn start_cluster(seed: u64, jitter_percent: u32) -> Simulation {
+    let mut scenario = Scenario::build_realistic();
+    scenario.jitter_percent = jitter_percent;
+    let mut simulation = Simulation::new(scenario, seed, false);
+    measure_push(&mut simulation, 0, "refs/a/c");
+    simulation
+}
+
+/// Returns the latency of an operation that must end with `expected`, once the cluster is idle again.
+fn measure_operation(simulation: &mut Simulation, id: OperationId, expected: Option<Outcome>) -> Duration {
+    let Operation { outcome, latency, .. } = simulation.await_operation(id).unwrap().clone();
+    assert_eq!(outcome, expected, "operation={id}");
+    simulation.advance_time(4 * FAR_ROUND_TRIP).unwrap();
+    latency
+}
+
+fn measure_push(simulation: &mut Simulation, node: usize, name: &str) -> Duration {
+    let id = simulation.start_push(node, &[name]);
+    measure_operation(simulation, id, COMMITTED)
+}
+
+fn measure_read(simulation: &mut Simulation, node: usize, name: &str) -> Duration {
+    let id = simulation.start_read(node, Selector::Name(RefName::from_trusted(name)), true);
+    measure_operation(simulation, id, Some(Outcome::Read(Ok(()))))
+}
+
+/// Runs one client for each pair of a node and a name, each with one push in flight, for `duration`.
+/// Returns the pushes of each client.
+fn run_clients(
+    simulation: &mut Simulation,
+    clients: &[(usize, &str)],
+    duration: Duration,
+) -> Vec<Vec<Operation>> {
+    let deadline = simulation.get_time() + duration;
+    let mut ids: Vec<_> =
+        clients.iter().map(|(node, name)| vec![simulation.start_push(*node, &[name])]).collect();
+    while let Some(remaining) = deadline.checked_sub(simulation.get_time()).filter(|time| !time.is_zero()) {
+        let is_idle = |simulation: &Simulation, ids: &[OperationId]| {
+            simulation.get_operation(ids[ids.len() - 1]).outcome.is_some()
+        };
+        simulation.run_until(remaining, |simulation| ids.iter().any(|ids| is_idle(simulation, ids))).unwrap();
+        for (ids, (node, name)) in ids.iter_mut().zip(clients) {
+            if is_idle(simulation, ids) {
+                ids.push(simulation.start_push(*node, &[name]));
+            }
+        }
+    }
+    let mut await_push = |id: &OperationId| simulation.await_operation(*id).unwrap().clone();
+    ids.iter().map(|ids| ids.iter().map(&mut await_push).collect()).collect()
+}
+
+fn is_rejected(operation: &Operation) -> bool {
+    matches!(operation.outcome, Some(Outcome::Update(UpdateOutcome::Rejected(_))))
+}
+
+#[test]
+fn commits_in_one_round_trip_with_a_held_ballot_and_in_two_without() {
+    for (node, round_trip) in [(1, NEAR_ROUND_TRIP), (FAR_NODE, FAR_ROUND_TRIP)] {
+        let simulation = &mut start_cluster(0, 0);
+        assert_eq!(measure_push(simulation, node, "refs/d"), 2 * round_trip + SYNC_LATENCY, "node={node}");
+        assert_eq!(measure_push(simulation, node, "refs/d"), round_trip + SYNC_LATENCY, "node={node}");
+    }
+}
+
+#[test]
+fn commits_in_one_round_trip_after_a_speculative_prepare() {
+    for (node, round_trip) in [(1, NEAR_ROUND_TRIP), (FAR_NODE, FAR_ROUND_TRIP)] {
+        for held_name in ["refs/a/c", "refs/a"] {
+            let simulation = &mut start_cluster(0, 0);
+            simulation.hold_ballot(node, held_name, Priority::Speculative);
+            let read = simulation.start_read(node, Selector::Prefix("refs/a/".into()), true);
+            assert_eq!(simulation.await_operation(read).unwrap().latency, round_trip);
+            let actual = measure_push(simulation, node, "refs/a/c");
+            assert_eq!(actual, round_trip + SYNC_LATENCY, "node={node}, held_name={held_name}");
+        }
+    }
+}
+
+#[test]
+fn reads_in_one_round_trip() {
+    for (node, round_trip) in [(1, NEAR_ROUND_TRIP), (FAR_NODE, FAR_ROUND_TRIP)] {
+        let simulation = &mut start_cluster(0, 0);
+        for _ in 0..3 {
+            assert_eq!(measure_read(simulation, node, "refs/a/c"), round_trip, "node={node}");
+            measure_push(simulation, 2, "refs/a/c");
+        }
+    }
+}
+
+#[test]
+fn loses_no_time_to_one_paused_replica() {
+    for paused_node in 1..SEAT_COUNT {
+        let simulation = &mut start_cluster(0, 0);
+        simulation.pause_node(paused_node);
+        // The read starts before a heartbeat can reveal the pause.
+        assert_eq!(measure_read(simulation, 0, "refs/a/c"), NEAR_ROUND_TRIP, "paused_node={paused_node}");
+        assert_eq!(measure_push(simulation, 0, "refs/a/c"), NEAR_ROUND_TRIP + SYNC_LATENCY);
+        assert_eq!(measure_push(simulation, 0, "refs/d"), 2 * NEAR_ROUND_TRIP + SYNC_LATENCY);
+        assert_eq!(measure_read(simulation, 0, "refs/d"), NEAR_ROUND_TRIP, "paused_node={paused_node}");
+    }
+}
+
+#[test]
+fn does_not_make_a_near_read_wait_for_a_far_coordinator() {
+    let simulation = &mut start_cluster(0, 0);
+    measure_push(simulation, FAR_NODE, "refs/d");
+    simulation.start_push(FAR_NODE, &["refs/d"]);
+    simulation.advance_time(FAR_ROUND_TRIP / 2).unwrap();
+    assert_eq!(measure_read(simulation, 0, "refs/d"), NEAR_ROUND_TRIP);
+}
+
+#[test]
+fn adds_one_round_trip_to_fetch_objects_that_are_not_attached() {
+    let simulation = &mut start_cluster(0, 0);
+    for _ in 0..3 {
+        let expected = simulation.get_chosen_value("refs/a/c");
+        let new = Some(simulation.create_value(expected.as_ref()));
+        let commands = vec![Command { name: RefName::from_trusted("refs/a/c"), expected, new }];
+        let id = simulation.start_update(0, UpdateRequest { commands, ..UpdateRequest::default() }, false);
+        let actual = measure_operation(simulation, id, COMMITTED);
+        assert!(actual <= 2 * (NEAR_ROUND_TRIP + SYNC_LATENCY), "actual={actual:?}");
+    }
+}
+
+#[test]
+fn decides_a_race_of_five_nodes_with_one_winner() {
+    for seed in 0..100 {
+        let simulation = &mut start_cluster(seed, 30);
+        let ids: Vec<_> = (0..SEAT_COUNT).map(|node| simulation.start_push(node, &["refs/a/c"])).collect();
+        let pushes: Vec<_> = ids.iter().map(|id| simulation.await_operation(*id).unwrap().clone()).collect();
+        assert_eq!(pushes.iter().filter(|push| push.outcome == COMMITTED).count(), 1, "seed={seed}");
+        assert_eq!(pushes.iter().filter(|push| is_rejected(push)).count(), SEAT_COUNT - 1, "seed={seed}");
+        for (node, push) in pushes.iter().enumerate() {
+            assert!(push.latency < get_race_bound(node), "seed={seed}, node={node}, push={push:?}");
+        }
+    }
+}
+
+/// A near node never waits for the far one, and the far node needs a Prepare and a confirming read.
+fn get_race_bound(node: usize) -> Duration {
+    if node == FAR_NODE { 3 * FAR_ROUND_TRIP } else { FAR_ROUND_TRIP }
+}
+
+#[test]
+fn gives_every_near_node_turns_in_a_continuous_race() {
+    for seed in 0..4 {
+        let simulation = &mut start_cluster(seed, 30);
+        let clients: Vec<_> = (0..SEAT_COUNT).map(|node| (node, "refs/d")).collect();
+        for (node, pushes) in run_clients(simulation, &clients, Duration::from_secs(1)).iter().enumerate() {
+            for push in pushes {
+                let is_decided = push.outcome == COMMITTED || is_rejected(push);
+                assert!(is_decided && push.latency < get_race_bound(node), "seed={seed}, push={push:?}");
+            }
+            let commit_count = pushes.iter().filter(|push| push.outcome == COMMITTED).count();
+            assert!(node == FAR_NODE || commit_count > 0, "seed={seed}, node={node}");
+        }
+    }
+}
+
+#[test]
+fn gives_the_far_node_a_turn_after_a_reservation() {
+    for microseconds in (0..800).step_by(200) {
+        let simulation = &mut start_cluster(0, 0);
+        measure_push(simulation, 0, "refs/d");
+        simulation.hold_ballot(FAR_NODE, "refs/d", Priority::Reserved);
+        // The Prepare arrives in each stage of a near push, which does not end the reservation.
+        simulation.advance_time(FAR_ROUND_TRIP / 2 - Duration::from_micros(550 + microseconds)).unwrap();
+        let near_push = simulation.start_push(0, &["refs/d"]);
+        simulation.await_operation(near_push).unwrap();
+        let competing_push = simulation.start_push(0, &["refs/d"]);
+        simulation.advance_time(FAR_ROUND_TRIP).unwrap();
+        let far_push = simulation.start_push(FAR_NODE, &["refs/d"]);
+        measure_operation(simulation, far_push, COMMITTED);
+        assert!(
+            is_rejected(simulation.await_operation(competing_push).unwrap()),
+            "microseconds={microseconds}"
+        );
+    }
+}
+
+#[test]
+fn commits_an_exclusive_write_against_streams_of_updates() {
+    let clients = [(0, "refs/a/b"), (1, "refs/a/c"), (2, "refs/d"), (3, "refs/e")];
+    for (node, bound) in [(1, FAR_ROUND_TRIP), (FAR_NODE, 8 * FAR_ROUND_TRIP)] {
+        for seed in 0..8 {
+            let simulation = &mut start_cluster(seed, 30);
+            run_clients(simulation, &clients, Duration::from_millis(20));
+            let rename = simulation.start_rename(node, false);
+            let mut operations = run_clients(simulation, &clients, bound).concat();
+            operations.push(simulation.await_operation(rename).unwrap().clone());
+            for operation in operations {
+                let is_expected = operation.outcome == COMMITTED && operation.latency < bound;
+                assert!(is_expected, "node={node}, seed={seed}, operation={operation:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn does_not_block_updates_after_an_exclusive_write_is_rejected() {
+    let simulation = &mut start_cluster(0, 0);
+    let first_rename = simulation.start_rename(0, false);
+    let second_rename = simulation.start_rename(FAR_NODE, false);
+    assert_eq!(simulation.await_operation(first_rename).unwrap().outcome, COMMITTED);
+    assert!(is_rejected(simulation.await_operation(second_rename).unwrap()));
+    simulation.advance_time(FAR_ROUND_TRIP).unwrap();
+    assert_eq!(measure_push(simulation, 2, "refs/d"), 2 * NEAR_ROUND_TRIP + SYNC_LATENCY);
+}
