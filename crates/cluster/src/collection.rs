@@ -41,9 +41,7 @@ impl Cluster {
     ) -> io::Result<u64> {
         let cluster = self.clone();
         let collect = move || {
-            cluster.shared.storage.collect_garbage(&handle.id, || {
-                cluster.list_roots(&handle, retention).expect("the index is readable")
-            })
+            cluster.shared.storage.collect_garbage(&handle.id, || cluster.list_roots(&handle, retention))
         };
         let removed_count = self.run_blocking(collect).await?;
         self.counters.collections.inc();

@@ -206,13 +206,14 @@ impl Storage {
     }
 
     /// Removes the objects that neither the roots nor a pin reach, and returns their count. Blocks.
+    /// A root that is not stored is ignored.
     ///
     /// It clears the scheduled collection of `repository`, except for a due time in the future or one that
     /// is scheduled from `get_roots` on. The background compaction then frees the space.
     pub fn collect_garbage(
         &self,
         repository: &RepositoryId,
-        get_roots: impl FnOnce() -> Vec<ObjectId>,
+        get_roots: impl FnOnce() -> io::Result<Vec<ObjectId>>,
     ) -> io::Result<u64> {
         self.open_objects(repository).collect_garbage(get_roots)
     }

@@ -33,7 +33,10 @@ struct Collection<'a> {
 }
 
 impl ObjectStore {
-    pub(crate) fn collect_garbage(&self, get_roots: impl FnOnce() -> Vec<ObjectId>) -> io::Result<u64> {
+    pub(crate) fn collect_garbage(
+        &self,
+        get_roots: impl FnOnce() -> io::Result<Vec<ObjectId>>,
+    ) -> io::Result<u64> {
         let _guard = self.maintenance_lock.lock();
         let start_ms = to_unix_ms(SystemTime::now());
         let mut table = self.pins.lock();
@@ -46,7 +49,7 @@ impl ObjectStore {
             let worker = scope.spawn(|| {
                 lower_thread_priority();
                 self.engine.block_until_all_indexed()?;
-                self.run_collection(roots)
+                self.run_collection(roots?)
             });
             worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
         });
@@ -70,7 +73,7 @@ impl ObjectStore {
             endangered_deltas: Vec::new(),
         };
         collection.mark_roots(roots)?;
-        collection.mark_roots(self.take_untraced_roots().iter().flat_map(|roots| roots.iter().copied()))?;
+        // The pins are traced after the scan, because an insertion pins its objects before they are stored.
         collection.scan_objects()?;
         collection.delete_garbage()
     }

@@ -29,14 +29,14 @@ fn keeps_what_roots_pins_and_touches_reach() {
     let get_roots = || {
         assert!(store.touch(&trees[2..3]).unwrap());
         store.insert_pack(builder.build_pack()).unwrap();
-        vec![trees[0]]
+        Ok(vec![trees[0], hash_blob(b"absent")])
     };
     assert_eq!(storage.collect_garbage(&REPOSITORY, get_roots).unwrap(), 2);
     assert_eq!(assert_closure(&store, &[trees[0], trees[1], trees[2], late_tree]), 9);
     assert!(!store.touch(&trees[4..]).unwrap());
 
     drop(pin);
-    assert_eq!(storage.collect_garbage(&REPOSITORY, || vec![trees[0]]).unwrap(), 7);
+    assert_eq!(storage.collect_garbage(&REPOSITORY, || Ok(vec![trees[0]])).unwrap(), 7);
     let oid = insert_blob(&store, &generate_bytes(4, 100));
     assert_eq!(read_blob(&store, &oid).unwrap(), generate_bytes(4, 100));
     storage.shutdown();
@@ -59,7 +59,7 @@ fn rewrites_a_delta_whose_base_is_garbage() {
     let _pin = store.pin(&[oid]).unwrap();
     let old_entry = store.find_entry(&oid).unwrap().unwrap();
 
-    assert_eq!(storage.collect_garbage(&REPOSITORY, Vec::new).unwrap(), 2);
+    assert_eq!(storage.collect_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap(), 2);
     storage.compact_data_files().unwrap();
     assert_eq!(read_blob(&store, &oid).unwrap(), base[..5000]);
     assert!(fixture.get_size("data") < 6000);
@@ -81,7 +81,7 @@ fn frees_garbage_while_old_entries_stay_readable() {
     let roots: Vec<_> = oids.into_iter().step_by(2).collect();
     let old_entries: Vec<_> = roots.iter().map(|oid| store.find_entry(oid).unwrap().unwrap()).collect();
 
-    assert_eq!(storage.collect_garbage(&REPOSITORY, || roots).unwrap(), 51);
+    assert_eq!(storage.collect_garbage(&REPOSITORY, || Ok(roots)).unwrap(), 51);
     let live_bytes = storage.get_object_usage(&REPOSITORY).unwrap().stored_bytes;
     wait_until("only live bytes remain", || fixture.get_size("data") == live_bytes);
     for entry in old_entries {
@@ -103,7 +103,7 @@ fn loses_nothing_reachable_under_concurrent_pushes() {
     let storage = fixture.open_storage();
     let store = storage.open_objects(&REPOSITORY);
     let heads = Mutex::new([None; PUSHER_COUNT]);
-    let get_roots = || heads.lock().iter().flatten().copied().collect::<Vec<_>>();
+    let get_roots = || Ok(heads.lock().iter().flatten().copied().collect::<Vec<_>>());
     let (is_running, reuse_count) = (AtomicBool::new(true), AtomicUsize::new(0));
     let run_pusher = |pusher_index: usize| {
         let mut random = StdRng::seed_from_u64(pusher_index as u64);
@@ -118,7 +118,10 @@ fn loses_nothing_reachable_under_concurrent_pushes() {
             let recent_trees = &old_trees[old_trees.len().saturating_sub(60)..];
             let reused = recent_trees.choose(&mut random).copied().filter(|_| random.random_bool(0.5));
             let tree = builder.add_tree(&[blob], reused.as_slice());
-            let pin = match store.insert_pack(builder.build_pack()) {
+            // The sync of a file pack separates its pin from its record.
+            let pack =
+                if pusher_index == 0 { builder.build_file_pack(&storage) } else { builder.build_pack() };
+            let pin = match store.insert_pack(pack) {
                 Err(InsertError::MissingPrerequisites(_)) => continue,
                 result => result.unwrap(),
             };
@@ -149,7 +152,7 @@ fn loses_nothing_reachable_under_concurrent_pushes() {
     assert!(reuse_count.into_inner() > 0 && storage.get_statistics().removed_object_count > 0);
     storage.collect_garbage(&REPOSITORY, get_roots).unwrap();
     let object_count = storage.get_object_usage(&REPOSITORY).unwrap().object_count;
-    assert_eq!(assert_closure(&store, &get_roots()) as u64, object_count);
+    assert_eq!(assert_closure(&store, &get_roots().unwrap()) as u64, object_count);
     storage.scrub_all().unwrap();
     fixture.assert_healthy();
 }

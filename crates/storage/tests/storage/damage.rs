@@ -157,7 +157,10 @@ fn acknowledges_nothing_after_a_failed_write() {
         let storage = fixture.open_storage();
         // Without its directory, creating a file fails as it does on a full disk.
         fs::rename(fixture.get_path(name), fixture.get_path("moved")).unwrap();
-        insert_blob(&storage.open_objects(&REPOSITORY), &generate_bytes(1, 500_000));
+        let mut builder = PackBuilder::default();
+        builder.add_blob(&generate_bytes(1, 500_000));
+        // The log may already have failed to create its spare segment.
+        _ = storage.open_objects(&REPOSITORY).insert_pack(builder.build_pack());
         wait_until("the error is reported", || !fixture.fatal_errors.lock().is_empty());
 
         let position = put_state(&storage, &REPOSITORY, b"key", b"value");

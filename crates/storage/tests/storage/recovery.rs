@@ -203,7 +203,7 @@ fn run_workload(options: StorageOptions) -> ! {
         storage
             .notify_when_durable(position, Box::new(move || println!("\ndurable {version} {}", position.0)));
         if version.is_multiple_of(5) {
-            storage.collect_garbage(&REPOSITORY, || vec![tree]).unwrap();
+            storage.collect_garbage(&REPOSITORY, || Ok(vec![tree])).unwrap();
             storage.compact_data_files().unwrap();
         }
     }

@@ -194,17 +194,17 @@ fn keeps_the_due_times_that_a_collection_does_not_cover() {
     storage
         .collect_garbage(&REPOSITORY, || {
             schedule_collection(past);
-            Vec::new()
+            Ok(Vec::new())
         })
         .unwrap();
     assert_eq!(list_due_times(future), [past]);
-    storage.collect_garbage(&REPOSITORY, Vec::new).unwrap();
+    storage.collect_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap();
     assert_eq!(list_due_times(future), []);
 
     schedule_collection(future);
     schedule_collection(past);
     assert_eq!(list_due_times(SystemTime::now()), [past]);
-    storage.collect_garbage(&REPOSITORY, Vec::new).unwrap();
+    storage.collect_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap();
     assert_eq!(list_due_times(SystemTime::now()), []);
     assert_eq!(list_due_times(future), [future]);
 }
