@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use foldhash::HashSet;
-use refquorum_git::{Error as GitError, ObjectKind, PackData, index_pack};
+use refquorum_git::{Error as GitError, Limits, ObjectKind, PackData, index_pack};
 use refquorum_replication::{
     Command, Guard, Priority, Registers, Rejection, Selector, UpdateOutcome, UpdateRequest, Value,
 };
@@ -18,6 +18,8 @@ use crate::{Cluster, Error, Repository, Result};
 pub const MAX_INLINE_PACK_SIZE: usize = 128 << 10;
 /// An update of more refs reads its objects on a blocking thread.
 const MAX_INLINE_UPDATE_COUNT: usize = 16;
+/// A pack that inflates to more is validated on the blocking pool, so that it cannot stall an async worker.
+const MAX_INLINE_INFLATED_SIZE: u64 = 4 << 20;
 
 /// One compare-and-swap. `None` means absent.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -111,9 +113,10 @@ impl Repository {
     }
 
     /// Validates and stores a pack. Returns its pin, and the attachment of the Accept if the pack is small.
-    fn store_pack(&self, data: PackData) -> Result<(Pin, Option<Bytes>), GitError> {
+    fn store_pack(&self, data: PackData, max_inflated_size: u64) -> Result<(Pin, Option<Bytes>), GitError> {
         self.cluster.counters.validated_packs.inc();
-        let pack = index_pack(data, &self.get_reader(), &self.cluster.pack_limits)?;
+        let limits = Limits { max_inflated_size, ..self.cluster.pack_limits.clone() };
+        let pack = index_pack(data, &self.get_reader(), &limits)?;
         let attachment =
             if pack.manifest.entries.is_empty() { Some(Bytes::new()) } else { encode_attachment(&pack) };
         match self.handle.objects.insert_pack(pack) {
@@ -277,21 +280,25 @@ impl<'a> Push<'a> {
     }
 
     async fn store_pack(&mut self, data: PackData) -> Result<Option<Bytes>> {
-        let (pin, attachment) = match data {
-            PackData::Memory(bytes) if bytes.len() <= MAX_INLINE_PACK_SIZE => {
-                match self.repository.store_pack(PackData::Memory(bytes.clone())) {
-                    Err(GitError::MissingObject { .. }) => {
-                        self.run_barrier(true).await?;
-                        self.repository.store_pack(PackData::Memory(bytes))?
-                    }
-                    result => result?,
-                }
+        let mut inline_result = None;
+        if let PackData::Memory(bytes) = &data
+            && bytes.len() <= MAX_INLINE_PACK_SIZE
+        {
+            match self.repository.store_pack(PackData::Memory(bytes.clone()), MAX_INLINE_INFLATED_SIZE) {
+                Err(
+                    GitError::MissingObject { .. }
+                    | GitError::LimitExceeded { name: Limits::MAX_INFLATED_SIZE_NAME, .. },
+                ) => {}
+                result => inline_result = Some(result?),
             }
-            // A large pack is validated only once, so the barrier for a missing object comes first.
-            data => {
+        }
+        let (pin, attachment) = match inline_result {
+            Some(stored) => stored,
+            // This validation is the last, so the barrier for a missing object comes first.
+            None => {
                 self.run_barrier(true).await?;
                 let repository = self.repository.clone();
-                self.repository.cluster.run_blocking(move || repository.store_pack(data)).await?
+                self.repository.cluster.run_blocking(move || repository.store_pack(data, u64::MAX)).await?
             }
         };
         self.pins.push(pin);

@@ -1,6 +1,6 @@
 //! Measures validation and pack generation on one thread, over a store with simulated lookup latency.
 //!
-//! - `measure push`: small pushes, for several delta depth limits.
+//! - `measure push DEPTH...`: small pushes, for each delta depth limit.
 //! - `measure monorepo OUTPUT_DIRECTORY`: fetches from 20,000 branches. Writes the pack and refs for stock Git.
 //! - `measure import PACK_FILE [TIP_OID]`: validates a pack file, then fetches `TIP_OID` from it.
 
@@ -161,9 +161,9 @@ impl Workload {
     }
 }
 
-fn measure_pushes() -> Result<()> {
+fn measure_pushes(depths: &[&str]) -> Result<()> {
     const PUSH_COUNT: usize = 6000;
-    for depth in [1, 2, 3, 4, 6, 8, 16, 50] {
+    for depth in depths.iter().filter_map(|depth| depth.parse().ok()) {
         let limits = Limits { max_small_pack_delta_depth: depth, ..Limits::default() };
         let (mut workload, root) = Workload::create_repository()?;
         let node_caches = [(); 5].map(|()| ObjectCache::new(CACHE_SIZE / 4));
@@ -305,11 +305,11 @@ fn measure_import(pack_path: &str, tip: Option<&str>) -> Result<()> {
 fn main() -> Result<()> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
-        ["push"] => measure_pushes(),
+        ["push", ref depths @ ..] => measure_pushes(depths),
         ["monorepo", output_directory] => measure_monorepo(output_directory),
         ["import", pack_path, ref tip @ ..] => measure_import(pack_path, tip.first().copied()),
         _ => Err(Error::InvalidRequest(
-            "expected push, monorepo OUTPUT_DIRECTORY or import PACK_FILE [TIP_OID]".into(),
+            "expected push DEPTH..., monorepo OUTPUT_DIRECTORY or import PACK_FILE [TIP_OID]".into(),
         )),
     }
 }

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use crate::cache::CachedObject;
 use crate::delta::apply_delta;
 use crate::error::check_kind;
+use crate::generate::cache_stored_entry;
 use crate::object::{Commit, FileMode, Tag, TreeIterator};
 use crate::zlib::{CHUNK_SIZE, deflate_bytes, inflate_bytes, inflate_stream};
 use crate::{
@@ -33,11 +34,13 @@ pub struct ObjectReader<'a> {
     pub(crate) source: &'a dyn EntrySource,
     pub(crate) cache: &'a ObjectCache,
     pub(crate) cache_key: CacheKey,
+    /// Also caches each compressed entry that is read, for a pack that is about to include it.
+    pub(crate) caches_entries: bool,
 }
 
 impl<'a> ObjectReader<'a> {
     pub fn new(source: &'a dyn EntrySource, cache: &'a ObjectCache, cache_key: CacheKey) -> Self {
-        Self { source, cache, cache_key }
+        Self { source, cache, cache_key, caches_entries: false }
     }
 
     pub fn get_object_format(&self) -> ObjectFormat {
@@ -206,8 +209,11 @@ impl<'a> ObjectReader<'a> {
 
     fn inflate_entry(&self, entry: &StoredEntry) -> Result<Vec<u8>> {
         let size = entry.header.delta.map_or(entry.header.size, |delta| delta.size);
-        let (data, _) =
-            inflate_bytes(&self.read_stream(entry)?, size).ok_or_else(|| self.report_corruption(entry))?;
+        let stream = self.read_stream(entry)?;
+        let (data, _) = inflate_bytes(&stream, size).ok_or_else(|| self.report_corruption(entry))?;
+        if self.caches_entries {
+            cache_stored_entry(self, entry, stream);
+        }
         Ok(data)
     }
 
@@ -241,7 +247,7 @@ impl<'a> ObjectReader<'a> {
 }
 
 /// Trees are mostly oids, which no compression level reduces.
-pub(crate) fn choose_compression(kind: ObjectKind) -> Compression {
+fn choose_compression(kind: ObjectKind) -> Compression {
     if kind == ObjectKind::Tree { Compression::BEST_SPEED } else { Compression::DEFAULT }
 }
 

@@ -9,7 +9,7 @@ use crate::cache::HeapSize;
 use crate::delta::create_delta;
 use crate::reader::encode_whole_object;
 use crate::zlib::deflate_bytes;
-use crate::{Delta, EntryHeader, MAX_BUFFERED_OBJECT_SIZE, ObjectReader, Result};
+use crate::{Delta, EntryHeader, MAX_BUFFERED_OBJECT_SIZE, ObjectReader, Result, StoredEntry};
 
 /// A larger stored entry is streamed from the store for every pack.
 const MAX_CACHED_STREAM_SIZE: u64 = 256 << 10;
@@ -67,6 +67,14 @@ pub(super) fn load_stored_entry(reader: &ObjectReader<'_>, oid: &ObjectId) -> Re
             })
         },
     )
+}
+
+/// Caches the verified `stream` of `entry`, which saves a second lookup when the pack is written.
+pub(crate) fn cache_stored_entry(reader: &ObjectReader<'_>, entry: &StoredEntry, stream: Vec<u8>) {
+    if entry.header.compressed_size <= MAX_CACHED_STREAM_SIZE {
+        let loaded = LoadedEntry { header: entry.header, stream: Some(stream.into()) };
+        reader.cache.entries.insert((reader.cache_key, entry.oid, EntryVariant::Stored), Arc::new(loaded));
+    }
 }
 
 pub(super) fn load_whole_entry(reader: &ObjectReader<'_>, oid: &ObjectId) -> Result<Arc<LoadedEntry>> {

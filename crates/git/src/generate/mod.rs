@@ -16,7 +16,7 @@ use std::io::Write;
 
 pub(crate) use changes::CommitChanges;
 pub(crate) use commits::CommitGraph;
-pub(crate) use entries::{EntryVariant, LoadedEntry};
+pub(crate) use entries::{EntryVariant, LoadedEntry, cache_stored_entry};
 pub use filter::Filter;
 use refquorum_types::ObjectId;
 pub(crate) use sharing::write_shared_pack;
@@ -73,6 +73,7 @@ fn generate_pack(
     specification: &PackSpecification,
     output: &mut dyn Write,
 ) -> Result<()> {
+    let reader = &ObjectReader { caches_entries: true, ..*reader };
     let mut output = writer::PackOutput::new(reader.get_object_format(), output);
     let objects = objects::list_objects(reader, specification, &mut || output.keep_alive())?;
     writer::write_objects(reader, &objects, &specification.options, output)

@@ -29,6 +29,9 @@ pub struct Limits {
     pub max_blob_size: u64,
     /// Deltas may produce 1 GiB, plus this many bytes per byte of the pack, plus four times their stored bases.
     pub max_expansion_ratio: u64,
+    /// Maximum total of the inflated entries, the results of deltas and the stored bases, which bounds the
+    /// time of validation. Unlimited by default. See [`Limits::MAX_INFLATED_SIZE_NAME`].
+    pub max_inflated_size: u64,
     /// Maximum nesting of the new trees in one pack. The default is Git's `core.maxTreeDepth`.
     pub max_tree_depth: usize,
     /// A delta at a greater depth is accepted, and stored as a whole object.
@@ -42,6 +45,15 @@ pub struct Limits {
     pub temporary_directory: PathBuf,
 }
 
+impl Limits {
+    /// The `name` of the [`Error::LimitExceeded`] for `max_inflated_size`.
+    pub const MAX_INFLATED_SIZE_NAME: &str = "max_inflated_size";
+
+    fn check_inflated_size(&self, inflated_size: u64) -> Result<()> {
+        check_limit(Self::MAX_INFLATED_SIZE_NAME, self.max_inflated_size, inflated_size)
+    }
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Self {
@@ -49,9 +61,10 @@ impl Default for Limits {
             max_object_count: 16_000_000,
             max_blob_size: 4 << 30,
             max_expansion_ratio: 4096,
+            max_inflated_size: u64::MAX,
             max_tree_depth: 2048,
             max_delta_depth: 50,
-            max_small_pack_delta_depth: 6,
+            max_small_pack_delta_depth: 4,
             thread_count: 4,
             temporary_directory: std::env::temp_dir(),
         }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
+use gix_zlib::Compression;
 use gix_zlib::stream::deflate;
 use parking_lot::Mutex;
 use refquorum_types::{ObjectFormat, ObjectId};
@@ -20,7 +21,6 @@ use crate::cache::CachedObject;
 use crate::delta::{DeltaDecoder, Instruction, apply_delta};
 use crate::error::check_limit;
 use crate::object::Hasher;
-use crate::reader::choose_compression;
 use crate::zlib::{inflate_bytes, inflate_stream};
 use crate::{
     Delta, EntryHeader, Error, MAX_BUFFERED_OBJECT_SIZE, Object, ObjectKind, ObjectReader, PackEntry, Result,
@@ -55,6 +55,7 @@ struct Resolver<'a> {
     table: Mutex<PackTable>,
     /// Whole copies of the deltas that are too deep or too large.
     appendix: Mutex<SpooledTempFile>,
+    inflated_size: AtomicU64,
     expanded_size: AtomicU64,
     max_expanded_size: AtomicU64,
 }
@@ -71,6 +72,7 @@ pub(super) fn resolve_pack(
     let object_count = scanned.whole_entries.len() + scanned.deltas.len();
     let resolver = Resolver {
         pack,
+        inflated_size: scanned.inflated_size.into(),
         scanned,
         reader,
         format: reader.get_object_format(),
@@ -166,17 +168,19 @@ impl Resolver<'_> {
             |cached: CachedObject| (cached.object.kind, cached.depth, Content::Memory(cached.object.data));
         let (kind, depth, content) = match cached {
             Some(cached) => split_cached(cached),
-            None => match self.reader.source.find_entry(oid)? {
-                None => return Ok(None),
-                Some(entry) if entry.header.size <= MAX_BUFFERED_OBJECT_SIZE => {
+            None => {
+                let Some(entry) = self.reader.source.find_entry(oid)? else { return Ok(None) };
+                self.count_inflated_size(entry.header.size)?;
+                if entry.header.size <= MAX_BUFFERED_OBJECT_SIZE {
                     split_cached(self.reader.resolve_entry(&entry)?)
+                } else {
+                    (
+                        entry.header.kind,
+                        0,
+                        self.spool_content(|output| self.reader.stream_object(oid, output))?,
+                    )
                 }
-                Some(entry) => (
-                    entry.header.kind,
-                    0,
-                    self.spool_content(|output| self.reader.stream_object(oid, output))?,
-                ),
-            },
+            }
         };
         self.table.lock().external_bases.insert(*oid, is_confirmed);
         Ok(Some(Base {
@@ -240,11 +244,8 @@ impl Resolver<'_> {
         let is_stored_whole = base.depth >= max_depth
             || size.max(delta.size).max(base.content.get_size()) > MAX_BUFFERED_OBJECT_SIZE;
         let depth = if is_stored_whole { 0 } else { base.depth + 1 };
-        let (stream, crc32) = if is_stored_whole {
-            self.append_whole(base.kind, &content)?
-        } else {
-            (delta.stream.clone(), delta.crc32)
-        };
+        let (stream, crc32) =
+            if is_stored_whole { self.append_whole(&content)? } else { (delta.stream.clone(), delta.crc32) };
         let header = EntryHeader {
             kind: base.kind,
             size,
@@ -266,6 +267,7 @@ impl Resolver<'_> {
         )?;
         let size = decoder.result_size;
         check_object_size(base.kind, size, self.limits)?;
+        self.count_inflated_size(size)?;
         check_limit(
             "max_expanded_size",
             self.max_expanded_size.load(Relaxed),
@@ -317,11 +319,11 @@ impl Resolver<'_> {
     }
 
     /// Compresses `content` into the appendix, and returns its range in the final pack data and its CRC-32.
-    fn append_whole(&self, kind: ObjectKind, content: &Content) -> Result<(Range<u64>, u32)> {
+    fn append_whole(&self, content: &Content) -> Result<(Range<u64>, u32)> {
         let mut appendix = self.appendix.lock();
         let start = self.pack.get_size() + appendix.stream_position()?;
         let output = flate2::CrcWriter::new(BufWriter::new(&mut *appendix));
-        let mut deflater = deflate::Write::new(output, choose_compression(kind));
+        let mut deflater = deflate::Write::new(output, Compression::BEST_SPEED);
         content.visit_chunks(0..content.get_size(), |chunk| deflater.write_all(chunk))?;
         deflater.flush()?;
         let output = deflater.into_inner();
@@ -345,6 +347,10 @@ impl Resolver<'_> {
         let (data, _) = inflate_bytes(&self.pack.read_range(stream)?, size)
             .ok_or_else(|| Error::InvalidPack(format!("corrupt zlib stream at offset {offset}")))?;
         Ok(Content::Memory(data.into()))
+    }
+
+    fn count_inflated_size(&self, size: u64) -> Result<()> {
+        self.limits.check_inflated_size(self.inflated_size.fetch_add(size, Relaxed).saturating_add(size))
     }
 
     fn spool_content(&self, write_content: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<Content> {

@@ -41,6 +41,7 @@ pub(super) struct ScannedPack {
     pub(super) ref_deltas: Vec<(ObjectId, u32)>,
     /// Inflated data, sorted by the offset of its zlib stream.
     pub(super) retained: Vec<(u64, Bytes)>,
+    pub(super) inflated_size: u64,
 }
 
 /// Tracks the offset and the CRC-32 of the consumed bytes.
@@ -122,6 +123,8 @@ pub(super) fn scan_pack(
                 None
             }
         };
+        scanned.inflated_size = scanned.inflated_size.saturating_add(size);
+        limits.check_inflated_size(scanned.inflated_size)?;
         let offset = input.offset;
         let data = inflate_entry(&mut input, size, |chunk| {
             hasher.iter_mut().for_each(|hasher| hasher.update(chunk))

@@ -16,6 +16,8 @@ use crate::{ObjectKind, ObjectReader, OidSet, Result};
 const DENSE_COMMIT_COUNT: usize = 4096;
 /// The sparse lines skip at most one commit per this many commits of distance from the tip.
 const SPARSE_GAP_DIVISOR: usize = 12;
+/// A tip that adds more commits than this gets a new list instead of an extended one.
+const MAX_EXTENSION_COMMIT_COUNT: usize = 128;
 
 /// Encoded `.have` lines for the history of one tip.
 pub struct HaveList {
@@ -33,28 +35,11 @@ impl HaveList {
         previous: Option<&HaveList>,
     ) -> Result<Self> {
         check_kind(tip, ObjectKind::Commit, reader.get_entry(tip)?.header.kind)?;
-        let mut lines = Vec::new();
-        encode_ref_line(&mut lines, ".have", tip);
-        let line_length = lines.len();
-        let max_length = DENSE_COMMIT_COUNT * line_length;
-        lines.clear();
-
-        let mut queued_oids = OidSet::from_iter([*tip]);
-        let mut queue = BinaryHeap::from([(0, *tip)]);
-        while let Some((_, oid)) = queue.pop().filter(|_| lines.len() < max_length) {
-            if let Some(previous) = previous.filter(|previous| previous.tip == oid && queue.is_empty()) {
-                lines.extend_from_slice(
-                    &previous.dense_lines[..previous.dense_lines.len().min(max_length - lines.len())],
-                );
-                break;
-            }
-            encode_ref_line(&mut lines, ".have", &oid);
-            for parent in reader.load_commit(&oid, |commit| commit.parents)? {
-                if queued_oids.insert(parent) {
-                    queue.push((reader.load_commit(&parent, |commit| commit.get_commit_time())?, parent));
-                }
-            }
-        }
+        let line_length = encode_have_line(tip).len();
+        let extended_lines =
+            previous.map(|previous| previous.extend_lines(reader, tip)).transpose()?.flatten();
+        let mut lines = extended_lines.map_or_else(|| encode_recent_commits(reader, tip), Ok)?;
+        lines.truncate(DENSE_COMMIT_COUNT * line_length);
 
         let last_index = lines.len() / line_length - 1;
         let get_next_index = |index: &usize| {
@@ -65,6 +50,27 @@ impl HaveList {
             sparse_lines.extend_from_slice(&lines[index * line_length..][..line_length]);
         }
         Ok(Self { tip: *tip, dense_lines: lines.into(), sparse_lines: sparse_lines.into() })
+    }
+
+    /// Prepends the commits that `tip` adds. Returns `None` if they are many, or do not reach `self.tip`.
+    fn extend_lines(&self, reader: &ObjectReader<'_>, tip: &ObjectId) -> Result<Option<Vec<u8>>> {
+        let mut lines = Vec::new();
+        let mut oids = vec![*tip];
+        for index in 0..MAX_EXTENSION_COMMIT_COUNT {
+            let Some(oid) = oids.get(index) else {
+                return Ok(oids.contains(&self.tip).then(|| [&lines[..], &self.dense_lines].concat()));
+            };
+            let line = encode_have_line(oid);
+            if !self.dense_lines.chunks(line.len()).any(|known_line| known_line == line) {
+                lines.extend_from_slice(&line);
+                for parent in reader.load_commit(oid, |commit| commit.parents)? {
+                    if !oids.contains(&parent) {
+                        oids.push(parent);
+                    }
+                }
+            }
+        }
+        Ok(None)
     }
 
     pub fn get_tip(&self) -> ObjectId {
@@ -80,4 +86,27 @@ impl HaveList {
     pub fn get_dense_lines(&self) -> Bytes {
         self.dense_lines.clone()
     }
+}
+
+fn encode_have_line(oid: &ObjectId) -> Vec<u8> {
+    let mut line = Vec::with_capacity(80);
+    encode_ref_line(&mut line, ".have", oid);
+    line
+}
+
+/// Follows all parents, because an earlier tip of the branch can be the second parent of a merge.
+fn encode_recent_commits(reader: &ObjectReader<'_>, tip: &ObjectId) -> Result<Vec<u8>> {
+    let mut lines = Vec::new();
+    let mut queued_oids = OidSet::from_iter([*tip]);
+    let mut queue = BinaryHeap::from([(0, *tip)]);
+    for _ in 0..DENSE_COMMIT_COUNT {
+        let Some((_, oid)) = queue.pop() else { break };
+        lines.extend_from_slice(&encode_have_line(&oid));
+        for parent in reader.load_commit(&oid, |commit| commit.parents)? {
+            if queued_oids.insert(parent) {
+                queue.push((reader.load_commit(&parent, |commit| commit.get_commit_time())?, parent));
+            }
+        }
+    }
+    Ok(lines)
 }
