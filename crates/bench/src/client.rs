@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use futures_util::TryFutureExt;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::failure::Failure;
@@ -24,16 +25,20 @@ pub struct Pool {
     idle: RefCell<Vec<Connection>>,
     /// One permit per open connection, so that a paused node cannot use up the descriptors.
     permits: Semaphore,
+    /// A request that waits longer for a permit is not sent. It would time out in flight and
+    /// close its connection, and an overloaded server would then do nothing but accept new ones.
+    max_permit_wait: Duration,
 }
 
 impl Pool {
-    pub fn new(endpoint: Endpoint, max_connection_count: usize) -> Self {
-        Self { endpoint, idle: RefCell::default(), permits: Semaphore::new(max_connection_count.max(1)) }
+    pub fn new(endpoint: Endpoint, max_connection_count: usize, max_permit_wait: Duration) -> Self {
+        let permits = Semaphore::new(max_connection_count.max(1));
+        Self { endpoint, idle: RefCell::default(), permits, max_permit_wait }
     }
 
     /// Opens a connection that does not return to the pool.
     pub async fn open_connection(&self) -> Result<(Connection, SemaphorePermit<'_>), Failure> {
-        let permit = self.acquire_permit().await;
+        let permit = self.acquire_permit().await?;
         Ok((Connection::open(self.endpoint.address).await?, permit))
     }
 
@@ -70,13 +75,14 @@ impl Pool {
         is_idempotent: bool,
         handle_response: impl FnOnce(Response<'_>) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
-        let _permit = self.acquire_permit().await;
+        let _permit = self.acquire_permit().await?;
         loop {
             let idle = std::iter::from_fn(|| self.idle.borrow_mut().pop()).find(Connection::is_open);
             let may_resend = is_idempotent && idle.is_some();
             let mut connection = match idle {
                 Some(connection) => connection,
-                None => Connection::open(self.endpoint.address).await?,
+                // Boxing the rare path keeps the future of every read small.
+                None => Box::pin(Connection::open(self.endpoint.address)).await?,
             };
             let error = match connection.exchange(&self.endpoint.host, request).await {
                 Ok(response) => {
@@ -92,17 +98,23 @@ impl Pool {
         }
     }
 
-    async fn acquire_permit(&self) -> SemaphorePermit<'_> {
-        self.permits.acquire().await.expect("the semaphore is never closed")
+    async fn acquire_permit(&self) -> Result<SemaphorePermit<'_>, Failure> {
+        if let Ok(permit) = self.permits.try_acquire() {
+            return Ok(permit);
+        }
+        let result = Box::pin(tokio::time::timeout(self.max_permit_wait, self.permits.acquire())).await;
+        let permit = result.ok().and_then(Result::ok);
+        permit.ok_or_else(|| Failure::Failed("every connection that the generator may open was busy".into()))
     }
 }
 
-pub async fn limit_duration<T>(
+/// Not an `async fn`, whose state would hold `future` twice.
+pub fn limit_duration<T>(
     timeout: Duration,
     future: impl Future<Output = Result<T, Failure>>,
-) -> Result<T, Failure> {
-    let result = tokio::time::timeout(timeout, future).await;
-    result.unwrap_or_else(|_| Err(Failure::Failed(format!("no answer within timeout={timeout:?}"))))
+) -> impl Future<Output = Result<T, Failure>> {
+    let describe_timeout = move |_| Err(Failure::Failed(format!("no answer within timeout={timeout:?}")));
+    tokio::time::timeout(timeout, future).unwrap_or_else(describe_timeout)
 }
 
 /// Repeats an unmeasured step for up to a minute while it is refused or fails.

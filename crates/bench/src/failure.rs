@@ -27,6 +27,11 @@ impl Failure {
         }
     }
 
+    /// Returns the message if the server answered with an `ERR` packet, as it does to an unknown oid.
+    pub fn get_error_packet(&self) -> Option<&str> {
+        if let Self::Failed(message) = self { message.strip_prefix("ERR ") } else { None }
+    }
+
     pub fn from_malformed(subject: &str, bytes: &[u8]) -> Self {
         Self::Wrong(format!("malformed {subject}: {}", format_excerpt(bytes)))
     }

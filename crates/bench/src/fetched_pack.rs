@@ -1,12 +1,12 @@
 //! Decodes and checks fetched packs.
 //!
-//! The decoder is separate from the server's, which accepts only packs that are closed under links,
-//! and whose defects a shared decoder would hide.
+//! The server's `index_pack` cannot do this: it accepts only packs that are closed under links.
 
 use bytes::Bytes;
-use flate2::{Decompress, FlushDecompress, Status};
 use foldhash::{HashMap, HashSet};
+use refquorum_git::delta::apply_delta;
 use refquorum_git::object::{Commit, TreeIterator};
+use refquorum_git::pack::{EntryType, inflate_bytes, read_entry_header, read_pack_header};
 use refquorum_git::{Object, ObjectKind};
 use refquorum_types::{ObjectFormat, ObjectId};
 
@@ -15,17 +15,11 @@ use crate::monorepo::compute_oid;
 
 const OID_LENGTH: usize = 20;
 
-enum EntryType {
-    Whole(ObjectKind),
-    OffsetDelta(usize),
-    RefDelta(ObjectId),
-}
-
 /// The objects of a pack.
 #[derive(Default)]
 pub struct FetchedPack {
     objects: HashMap<ObjectId, Object>,
-    oids_by_offset: HashMap<usize, ObjectId>,
+    oids_by_offset: HashMap<u64, ObjectId>,
 }
 
 impl FetchedPack {
@@ -82,12 +76,13 @@ impl FetchedPack {
     /// Succeeds when `target` is found or, without one, when every entry is resolved.
     fn decode_entries(&mut self, pack: &[u8], target: Option<ObjectId>) -> Option<()> {
         let content = &pack[..pack.len().checked_sub(OID_LENGTH)?];
-        let (entry_count, mut input) = content.strip_prefix(b"PACK\0\0\0\x02")?.split_first_chunk()?;
-        let (mut inflater, mut unresolved) = (Decompress::new(true), Vec::new());
-        for _ in 0..u32::from_be_bytes(*entry_count) {
-            let offset = content.len() - input.len();
-            let (entry_type, size) = read_entry_header(&mut input, offset)?;
-            let data = inflate_entry(&mut inflater, &mut input, size)?;
+        let (mut input, mut unresolved) = (content, Vec::new());
+        for _ in 0..read_pack_header(&mut input).ok()? {
+            let offset = (content.len() - input.len()) as u64;
+            let (entry_type, size) = read_entry_header(&mut input, ObjectFormat::Sha1).ok()?;
+            let (data, stream_length) = inflate_bytes(input, size)?;
+            let data = Bytes::from(data);
+            input = &input[stream_length..];
             if self.resolve_entry(offset, &entry_type, &data).is_none() {
                 unresolved.push((offset, entry_type, data));
             } else if target.is_some_and(|target| self.objects.contains_key(&target)) {
@@ -105,95 +100,22 @@ impl FetchedPack {
         }
     }
 
-    fn resolve_entry(&mut self, offset: usize, entry_type: &EntryType, data: &Bytes) -> Option<()> {
-        let apply_to =
-            |base: &Object| Some(Object { kind: base.kind, data: apply_delta(&base.data, data)?.into() });
+    fn resolve_entry(&mut self, offset: u64, entry_type: &EntryType, data: &Bytes) -> Option<()> {
+        let apply_to = |base: &Object| {
+            Some(Object { kind: base.kind, data: apply_delta(&base.data, data).ok()?.into() })
+        };
         let object = match entry_type {
             EntryType::Whole(kind) => Object { kind: *kind, data: data.clone() },
-            EntryType::OffsetDelta(base_offset) => {
-                apply_to(&self.objects[self.oids_by_offset.get(base_offset)?])?
+            EntryType::OffsetDelta { distance } => {
+                apply_to(&self.objects[self.oids_by_offset.get(&offset.checked_sub(*distance)?)?])?
             }
-            EntryType::RefDelta(base) => apply_to(self.objects.get(base)?)?,
+            EntryType::RefDelta { base } => apply_to(self.objects.get(base)?)?,
         };
         let oid = compute_oid(object.kind, &object.data);
         self.oids_by_offset.insert(offset, oid);
         self.objects.insert(oid, object);
         Some(())
     }
-}
-
-fn read_byte(input: &mut &[u8]) -> Option<usize> {
-    input.split_off_first().map(|byte| usize::from(*byte))
-}
-
-/// Reads a little-endian base-128 integer.
-fn read_varint(input: &mut &[u8]) -> Option<usize> {
-    let mut value = 0;
-    for shift in (0..56).step_by(7) {
-        let byte = read_byte(input)?;
-        value |= (byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return Some(value);
-        }
-    }
-    None
-}
-
-fn read_entry_header(input: &mut &[u8], offset: usize) -> Option<(EntryType, usize)> {
-    let first_byte = read_byte(input)?;
-    let size = first_byte & 15 | if first_byte < 0x80 { 0 } else { read_varint(input)? << 4 };
-    let entry_type = match first_byte >> 4 & 7 {
-        1 => EntryType::Whole(ObjectKind::Commit),
-        2 => EntryType::Whole(ObjectKind::Tree),
-        3 => EntryType::Whole(ObjectKind::Blob),
-        4 => EntryType::Whole(ObjectKind::Tag),
-        6 => {
-            let mut byte = read_byte(input)?;
-            let mut distance = byte & 0x7f;
-            while byte >= 0x80 {
-                byte = read_byte(input)?;
-                distance = distance.checked_add(1)?.checked_mul(0x80)? | byte & 0x7f;
-            }
-            EntryType::OffsetDelta(offset.checked_sub(distance)?)
-        }
-        7 => EntryType::RefDelta(ObjectId::from_bytes_or_panic(input.split_off(..OID_LENGTH)?)),
-        _ => return None,
-    };
-    Some((entry_type, size))
-}
-
-fn inflate_entry(inflater: &mut Decompress, input: &mut &[u8], size: usize) -> Option<Bytes> {
-    inflater.reset(true);
-    let mut data = Vec::new();
-    loop {
-        data.reserve_exact((size.checked_sub(data.len())? + 1).min(data.len() + (1 << 20)));
-        let rest = &input[inflater.total_in() as usize..];
-        match inflater.decompress_vec(rest, &mut data, FlushDecompress::None).ok()? {
-            Status::Ok => {}
-            Status::BufError => return None,
-            Status::StreamEnd => break,
-        }
-    }
-    *input = &input[inflater.total_in() as usize..];
-    (data.len() == size).then(|| data.into())
-}
-
-fn apply_delta(base: &[u8], mut delta: &[u8]) -> Option<Vec<u8>> {
-    let (base_size, result_size) = (read_varint(&mut delta)?, read_varint(&mut delta)?);
-    let mut result = Vec::with_capacity(result_size.min(base.len() + delta.len()));
-    while let Some(opcode) = read_byte(&mut delta).filter(|_| result.len() < result_size) {
-        if opcode < 0x80 {
-            result.extend_from_slice(delta.split_off(..opcode)?);
-            continue;
-        }
-        let mut operands = 0;
-        for index in (0..7).filter(|index| opcode >> index & 1 == 1) {
-            operands |= read_byte(&mut delta)? << (8 * index);
-        }
-        let (offset, length) = (operands & 0xffff_ffff, operands >> 32);
-        result.extend_from_slice(base.get(offset..offset + if length == 0 { 0x10000 } else { length })?);
-    }
-    (base_size == base.len() && result.len() == result_size).then_some(result)
 }
 
 #[cfg(test)]
@@ -239,9 +161,6 @@ mod tests {
         FetchedPack::decode_pack(&pack).unwrap().get_object(&compute_oid(ObjectKind::Blob, &target)).unwrap();
         for bytes in iterate_mutations(&pack, 3000) {
             assert_eq!(FetchedPack::decode_pack(&bytes).is_ok(), bytes == pack);
-        }
-        for bytes in iterate_mutations(&delta, 3000) {
-            assert!(apply_delta(&base, &bytes).map_or(0, |result| result.len()) <= bytes.len() * base.len());
         }
     }
 }

@@ -29,7 +29,10 @@ pub fn compute_oid(kind: ObjectKind, data: &[u8]) -> ObjectId {
 }
 
 pub fn create_pack_writer() -> PackWriter {
-    PackWriter::new(ObjectFormat::Sha1)
+    let mut writer = PackWriter::new(ObjectFormat::Sha1);
+    // At Git's default level, compression takes over half of the generator's CPU time for a push.
+    writer.set_compression_level(1);
+    writer
 }
 
 pub fn finish_pack(writer: PackWriter) -> Vec<u8> {

@@ -55,12 +55,21 @@ pub struct Latencies {
     pub refused_count: u64,
     pub failed_count: u64,
     pub wrong_count: u64,
+    /// Answers that arrived in the phase, whichever phase their requests belong to.
+    pub completion_count: u64,
 }
 
 impl Default for Latencies {
     fn default() -> Self {
         let answers = Histogram::new(2).expect("2 is a valid number of significant digits");
-        Self { answers, max_answer: Duration::ZERO, refused_count: 0, failed_count: 0, wrong_count: 0 }
+        Self {
+            answers,
+            max_answer: Duration::ZERO,
+            refused_count: 0,
+            failed_count: 0,
+            wrong_count: 0,
+            completion_count: 0,
+        }
     }
 }
 
@@ -83,10 +92,7 @@ impl Latencies {
         self.refused_count += other.refused_count;
         self.failed_count += other.failed_count;
         self.wrong_count += other.wrong_count;
-    }
-
-    pub fn get_answer_count(&self) -> u64 {
-        self.answers.len()
+        self.completion_count += other.completion_count;
     }
 
     pub fn get_request_count(&self) -> u64 {

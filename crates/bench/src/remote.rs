@@ -5,8 +5,10 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
-use crate::client::Pool;
+use crate::arguments::BULK_TIMEOUT;
+use crate::client::{Pool, limit_duration, retry_step};
 use crate::failure::Failure;
+use crate::fetched_pack::FetchedPack;
 use crate::history::{Outcome, RefValue};
 use crate::http::{Request, Response};
 use crate::protocol::{self, FetchRequest, RefUpdate};
@@ -118,6 +120,22 @@ impl<'a> Remote<'a> {
 
     pub async fn fetch_pack(&self, request: &FetchRequest<'_>) -> Result<Vec<u8>, Failure> {
         self.post_upload_pack(&protocol::encode_fetch(request), protocol::parse_fetch_response).await
+    }
+
+    /// Checks that `pack`, the answer to `request`, has the first requested commit.
+    pub async fn check_commit_presence(
+        &self,
+        request: &FetchRequest<'_>,
+        pack: &[u8],
+    ) -> Result<(), Failure> {
+        let result = FetchedPack::check_commit_presence(pack, request.wants[0]);
+        if result.is_ok() || !request.is_thin || FetchedPack::decode_pack(pack).is_ok() {
+            return result;
+        }
+        // In a repacked repository, the commit can be a delta against one that the client has.
+        let whole_request = FetchRequest { is_thin: false, ..*request };
+        let pack = limit_duration(BULK_TIMEOUT, self.fetch_pack(&whole_request)).await?;
+        FetchedPack::check_commit_presence(&pack, request.wants[0])
     }
 
     async fn post_upload_pack<T>(
@@ -249,6 +267,6 @@ impl<'a> Remote<'a> {
                 }
             }
         };
-        crate::client::retry_step(attempt_push).await
+        retry_step(attempt_push).await
     }
 }

@@ -35,6 +35,7 @@ struct Row {
     /// A site, `all` for all live nodes, or `faulted`.
     site: String,
     request_count: u64,
+    /// Answers that arrived during the phase. Under overload, fewer than the requests sent.
     answers_per_second: f64,
     refused_count: u64,
     failed_count: u64,
@@ -185,7 +186,7 @@ fn build_phase(run: &Run, recorder: &Recorder, phases: &[Phase], first: &Phase) 
         operation,
         site: site_labels[label_index].to_owned(),
         request_count: latencies.get_request_count(),
-        answers_per_second: round_value(latencies.get_answer_count() as f64 / seconds),
+        answers_per_second: round_value(latencies.completion_count as f64 / seconds),
         refused_count: latencies.refused_count,
         failed_count: latencies.failed_count,
         wrong_count: latencies.wrong_count,
@@ -198,7 +199,7 @@ fn build_phase(run: &Run, recorder: &Recorder, phases: &[Phase], first: &Phase) 
         is_disturbed: first.kind == PhaseKind::Disturbed,
         intervals,
         seconds: round_value(seconds),
-        rows: rows.into_iter().map(build_row).collect(),
+        rows: rows.into_iter().map(build_row).filter(|row| row.request_count > 0).collect(),
         generator_lag: (lag.get_request_count() > 0)
             .then(|| Percentiles::from_quantiles(|quantile| lag.get_quantile(quantile))),
         generator_cpu_cores: round_value(generator_seconds / seconds),

@@ -42,11 +42,15 @@ pub enum PhaseKind {
 pub struct PhaseId(usize);
 
 impl PhaseId {
+    pub fn get_index(self) -> usize {
+        self.0 / PHASE_KIND_COUNT
+    }
+
     /// Returns the index of the phase for a request that started in `self` and ended in `last`.
     pub fn select_index(self, last: Self) -> usize {
         let has_kind = |id: Self, kind: PhaseKind| id.0 % PHASE_KIND_COUNT == kind as usize;
         let is_overtaken = has_kind(self, PhaseKind::Baseline) && has_kind(last, PhaseKind::Disturbed);
-        (if is_overtaken { last.0 } else { self.0 }) / PHASE_KIND_COUNT
+        (if is_overtaken { last } else { self }).get_index()
     }
 }
 
@@ -129,6 +133,11 @@ impl Run {
         if self.progress.is_hidden() {
             eprintln!("[{:7.1} s] {name}", start.as_secs_f64());
         }
+    }
+
+    /// Ends the last measured phase.
+    pub fn begin_final_checks(&self) {
+        self.begin_phase(PhaseKind::Unmeasured, "final checks");
     }
 
     /// Runs a phase in which this thread only waits.

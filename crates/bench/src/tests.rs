@@ -35,14 +35,14 @@ fn run_command(arguments: &str) -> anyhow::Result<(ExitCode, Value)> {
     Ok((exit_code, serde_json::from_slice(&std::fs::read(directory.path().join("report.json"))?)?))
 }
 
-/// Runs a scenario that must have no wrong answer, and at least one answer to each of `operations`.
+/// Runs a scenario that must have no wrong answer, and only answers to each of `operations`.
 fn check_scenario(arguments: &str, operations: &[&str]) -> Value {
     let (exit_code, report) = run_command(arguments).unwrap();
     assert_eq!(exit_code, ExitCode::SUCCESS, "{}", report["wrong_answers"]);
     let rows =
         || report["phases"].as_array().unwrap().iter().flat_map(|phase| phase["rows"].as_array().unwrap());
     for operation in operations {
-        let is_answered = |row: &Value| row["operation"] == *operation && row["answers_per_second"] != 0.0;
+        let is_answered = |row: &Value| row["operation"] == *operation && row["max_ms"].is_number();
         assert!(rows().any(is_answered), "no answer to {operation}: {}", report["misses"]);
     }
     report

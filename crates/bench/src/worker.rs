@@ -107,7 +107,7 @@ impl WorkerGroup {
     }
 }
 
-pub fn join_thread<T>(thread: std::thread::ScopedJoinHandle<'_, T>) -> T {
+fn join_thread<T>(thread: std::thread::ScopedJoinHandle<'_, T>) -> T {
     thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
@@ -153,7 +153,10 @@ impl<'a> Worker<'a> {
             run,
             index,
             thread_count: group.thread_count,
-            pools: endpoints.iter().map(|endpoint| Pool::new(endpoint.clone(), pool_size)).collect(),
+            pools: endpoints
+                .iter()
+                .map(|endpoint| Pool::new(endpoint.clone(), pool_size, run.timeout / 2))
+                .collect(),
             random: create_random(
                 run.seed,
                 group.name,
@@ -194,7 +197,7 @@ impl<'a> Worker<'a> {
 
     /// Records that `attempt` is sent now.
     pub fn record_lag(&self, attempt: Attempt) {
-        let phase_index = attempt.phase_id.select_index(attempt.phase_id);
+        let phase_index = attempt.phase_id.get_index();
         let lag = attempt.scheduled_at.elapsed();
         self.recorder.borrow_mut().lags.entry(phase_index).or_default().add_result(lag, Ok(()));
     }
@@ -212,6 +215,17 @@ impl<'a> Worker<'a> {
     /// Records a request that ends now.
     pub fn record_result(&self, attempt: Attempt, operation: Operation, result: Result<(), Failure>) {
         self.record_result_at(attempt, operation, Instant::now(), result);
+    }
+
+    /// Records a request whose answer arrived at the time in `result`, and was checked afterwards.
+    pub fn record_checked_result(
+        &self,
+        attempt: Attempt,
+        operation: Operation,
+        result: Result<Instant, Failure>,
+    ) {
+        let end = result.as_ref().map_or_else(|_| Instant::now(), |end| *end);
+        self.record_result_at(attempt, operation, end, result.map(drop));
     }
 
     /// Records a request that ended at `end`, before its answer was checked.
@@ -249,9 +263,12 @@ impl<'a> Worker<'a> {
         latency: Duration,
         result: &Result<(), Failure>,
     ) {
-        let phase_index = attempt.phase_id.select_index(self.run.get_phase_id());
+        let (last_phase_id, rows) = (self.run.get_phase_id(), &mut self.recorder.borrow_mut().rows);
+        let phase_index = attempt.phase_id.select_index(last_phase_id);
         let key = RowKey { phase_index, operation, site_index: self.find_live_site(attempt) };
-        self.recorder.borrow_mut().rows.entry(key).or_default().add_result(latency, result.as_ref().copied());
+        rows.entry(key).or_default().add_result(latency, result.as_ref().copied());
+        let completion_key = RowKey { phase_index: last_phase_id.get_index(), ..key };
+        rows.entry(completion_key).or_default().completion_count += u64::from(result.is_ok());
     }
 
     /// Adds a push to the time series.
@@ -313,16 +330,11 @@ impl Drop for Worker<'_> {
 pub type BackgroundJob<'a> = Box<dyn FnOnce(&AtomicBool) -> Result<()> + Send + 'a>;
 
 /// Runs `jobs` on threads of their own for as long as `drive` runs on this one.
-pub fn run_with_background(
-    run: &Run,
-    jobs: Vec<BackgroundJob<'_>>,
-    drive: impl FnOnce() -> Result<()>,
-) -> Result<()> {
+pub fn run_with_background(jobs: Vec<BackgroundJob<'_>>, drive: impl FnOnce() -> Result<()>) -> Result<()> {
     let is_stopping = &AtomicBool::new(false);
     std::thread::scope(|scope| {
         let threads: Vec<_> = jobs.into_iter().map(|job| scope.spawn(move || job(is_stopping))).collect();
         let result = drive();
-        run.begin_phase(crate::run::PhaseKind::Unmeasured, "final checks");
         is_stopping.store(true, Ordering::Relaxed);
         threads.into_iter().map(join_thread).fold(result, Result::and)
     })

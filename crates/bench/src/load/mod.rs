@@ -133,8 +133,9 @@ impl Workload<'_> {
         };
         let has_long_advertisements =
             !options.is_post_only && (options.is_unscoped || !run.target.is_cluster());
+        // Checking a long advertisement blocks its thread for milliseconds.
         let push_thread_count =
-            count_threads(options.push_rate, if has_long_advertisements { 40.0 } else { 4000.0 });
+            count_threads(options.push_rate, if has_long_advertisements { 16.0 } else { 4000.0 });
         let push_queues = pushes::PushQueues::new(self, options, push_thread_count);
         let git_clients = git_clients::GitClients::set_up(self, options)?;
         let fetch_rate = options.read_rate * options.read_mix.fetch;
@@ -142,7 +143,6 @@ impl Workload<'_> {
 
         // Each kind of request has its own threads, so that checking a clone delays no push or read.
         let jobs: Vec<BackgroundJob<'_>> = vec![
-            Box::new(|stop| push_queues.build_pushes(stop)),
             Box::new(|stop| push_queues.send_pushes(create_group("push", push_thread_count, 20), stop)),
             Box::new(|stop| {
                 self.move_main(
@@ -175,9 +175,11 @@ impl Workload<'_> {
             }),
             Box::new(|stop| git_clients.send_pushes(stop)),
         ];
-        run_with_background(run, jobs, || {
+        run_with_background(jobs, || {
             run.wait_in_phase(PhaseKind::Unmeasured, "warm-up", options.warm_up)?;
-            drive()
+            let result = drive();
+            run.begin_final_checks();
+            result
         })?;
         self.check_final_state()
     }

@@ -22,7 +22,7 @@ use crate::random::{create_random, draw_zipf_rank};
 use crate::recorder::Operation;
 use crate::remote::{Remote, get_body, resolve_outcome};
 use crate::run::count_threads;
-use crate::worker::{Attempt, Worker, WorkerGroup};
+use crate::worker::{Attempt, Worker, WorkerGroup, run_with_background};
 
 /// Only pushes up to this size count toward the push percentiles.
 const MAX_SMALL_PUSH_SIZE: usize = 64 << 10;
@@ -30,7 +30,7 @@ const DELETION_PERCENT: u32 = 2;
 const FORCED_UPDATE_PERCENT: u32 = 5;
 /// How far the builders run ahead of the senders.
 const LOOKAHEAD_SECONDS: f64 = 0.3;
-const PUSHES_PER_BUILDER_SECOND: f64 = 2000.0;
+const PUSHES_PER_BUILDER_SECOND: f64 = 1500.0;
 /// Builders and senders poll the queues, so that sending a push never has to wake a thread.
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -74,14 +74,22 @@ pub struct PushQueues<'a> {
     workload: &'a Workload<'a>,
     options: &'a LoadOptions,
     queues: Vec<Mutex<VecDeque<(usize, PreparedPush)>>>,
+    /// While a queue is empty, only the oldest scheduled push polls it.
+    poll_locks: Vec<tokio::sync::Mutex<()>>,
 }
 
 impl<'a> PushQueues<'a> {
     pub fn new(workload: &'a Workload<'a>, options: &'a LoadOptions, sender_count: usize) -> Self {
-        Self { workload, options, queues: (0..sender_count).map(|_| Mutex::default()).collect() }
+        let queues = (0..sender_count).map(|_| Mutex::default()).collect();
+        Self {
+            workload,
+            options,
+            queues,
+            poll_locks: (0..sender_count).map(|_| Default::default()).collect(),
+        }
     }
 
-    pub fn build_pushes(&self, is_stopping: &AtomicBool) -> Result<()> {
+    fn build_pushes(&self, is_stopping: &AtomicBool) -> Result<()> {
         let total_length = (self.options.push_rate * LOOKAHEAD_SECONDS) as usize;
         let max_length = total_length
             .max(16)
@@ -142,26 +150,30 @@ impl<'a> PushQueues<'a> {
         PreparedPush::new(RefUpdate { name, old, new }, &pack)
     }
 
+    /// Builds and sends pushes until `is_stopping`. The builders outlast the last scheduled push.
     pub fn send_pushes(&self, group: WorkerGroup, is_stopping: &AtomicBool) -> Result<()> {
-        group.run_open_loop(self.workload.run, self.options.push_rate, is_stopping, async |worker, time| {
-            self.send_next_push(worker, time, is_stopping).await
+        let send_push = async |worker: &Worker<'_>, time| self.send_next_push(worker, time).await;
+        run_with_background(vec![Box::new(|stop| self.build_pushes(stop))], || {
+            group.run_open_loop(self.workload.run, self.options.push_rate, is_stopping, send_push)
         })
     }
 
-    async fn send_next_push(&self, worker: &Worker<'_>, scheduled_at: Instant, is_stopping: &AtomicBool) {
+    async fn send_next_push(&self, worker: &Worker<'_>, scheduled_at: Instant) {
         let operation = if self.options.is_post_only { Operation::PushPost } else { Operation::WholePush };
         let attempt = worker.begin_attempt_now().replace_start(scheduled_at);
+        let poll_guard = self.poll_locks[worker.index].lock().await;
         let (agent_index, push) = loop {
             if let Some(entry) = self.queues[worker.index].lock().pop_front() {
                 break entry;
             }
-            if scheduled_at.elapsed() > worker.run.timeout || is_stopping.load(Ordering::Relaxed) {
+            if scheduled_at.elapsed() > worker.run.timeout {
                 let failure =
                     Failure::Failed("the generator had no push: too few cores or idle branches".into());
                 return worker.record_result(attempt, operation, Err(failure));
             }
             tokio::time::sleep(QUEUE_POLL_INTERVAL).await;
         };
+        drop(poll_guard);
         worker.record_lag(attempt);
         let operation = if push.body.len() > MAX_SMALL_PUSH_SIZE { Operation::LargePush } else { operation };
         let agent = &self.workload.agents[agent_index];

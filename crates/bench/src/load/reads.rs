@@ -132,8 +132,7 @@ impl Workload<'_> {
             let attempt = worker.begin_attempt_now().replace_start(scheduled_at);
             let listing = self.read_listing(self.draw_reader(worker, attempt.node_index), "refs/");
             let result = limit_duration(self.run.timeout, listing).await;
-            let end = *result.as_ref().unwrap_or(&Instant::now());
-            worker.record_result_at(attempt, Operation::FullListing, end, result.map(drop));
+            worker.record_checked_result(attempt, Operation::FullListing, result);
         })
     }
 
@@ -149,42 +148,34 @@ impl Workload<'_> {
                     value.and_then(|oid| branch.find_commit(oid)).unwrap_or_else(|| self.get_main_tip());
                 let (wants, haves) = (&[commit.oid], commit.parent.as_slice());
                 let request = FetchRequest { wants, haves, depth: None, is_thin: !is_fully_checked };
-                match remote.fetch_pack(&request).await {
-                    Ok(pack) => Ok((commit, pack)),
-                    Err(failure) => Err(self.classify_fetch_failure(remote, branch, value, failure).await),
+                let pack = self.fetch_value(remote, branch, value, &request).await?;
+                let end = Instant::now();
+                match is_fully_checked {
+                    true => FetchedPack::decode_pack(&pack)?.check_objects(&commit.new_oids)?,
+                    false => remote.check_commit_presence(&request, &pack).await?,
                 }
+                Ok(end)
             };
             let result = limit_duration(self.run.timeout, fetch).await;
-            let end = Instant::now();
-            let result = result.and_then(|(commit, pack)| match is_fully_checked {
-                true => FetchedPack::decode_pack(&pack)?.check_objects(&commit.new_oids),
-                false => FetchedPack::check_commit_presence(&pack, commit.oid),
-            });
-            worker.record_result_at(attempt, Operation::OneCommitFetch, end, result);
+            worker.record_checked_result(attempt, Operation::OneCommitFetch, result);
         })
     }
 
-    /// A server may call a commit unknown only if the branch no longer points to it.
-    async fn classify_fetch_failure(
+    /// Fetches after `branch` was read as `value`. The commit may be unknown only if the branch moved.
+    async fn fetch_value(
         &self,
         remote: Remote<'_>,
         branch: &Branch,
         value: RefValue,
-        failure: Failure,
-    ) -> Failure {
-        match &failure {
-            Failure::Failed(message) if message.starts_with("ERR ") && value.is_some() => {
-                match self.read_ref(remote, self.get_ref(branch)).await {
-                    Ok(current) if current == value => Failure::Wrong(format!(
-                        "cannot fetch the value of {}: {message}",
-                        self.get_ref(branch).name
-                    )),
-                    Err(wrong @ Failure::Wrong(_)) => wrong,
-                    _ => failure,
-                }
-            }
-            _ => failure,
+        request: &FetchRequest<'_>,
+    ) -> Result<Vec<u8>, Failure> {
+        let (result, tracked) = (remote.fetch_pack(request).await, self.get_ref(branch));
+        if let Some(message) = result.as_ref().err().and_then(Failure::get_error_packet)
+            && self.read_ref(remote, tracked).await? == value
+        {
+            return Err(Failure::Wrong(format!("cannot fetch the value of {}: {message}", tracked.name)));
         }
+        result
     }
 
     pub(super) fn send_clones(&self, group: WorkerGroup, rate: f64, is_stopping: &AtomicBool) -> Result<()> {
@@ -196,12 +187,7 @@ impl Workload<'_> {
                 let value = self.read_ref(remote, self.get_ref(&self.main)).await?;
                 let tip = value.expect("the history allows main no absence after the setup");
                 let request = FetchRequest { wants: &[tip], depth: Some(1), ..FetchRequest::default() };
-                match remote.fetch_pack(&request).await {
-                    Ok(pack) => Ok((tip, pack)),
-                    Err(failure) => {
-                        Err(self.classify_fetch_failure(remote, &self.main, value, failure).await)
-                    }
-                }
+                Ok((tip, self.fetch_value(remote, &self.main, value, &request).await?))
             };
             let result = limit_duration(BULK_TIMEOUT, clone).await;
             let end = Instant::now();

@@ -60,12 +60,15 @@ impl Workload<'_> {
             let haves: Vec<ObjectId> = batch.iter().filter_map(|chain| chain.first()?.parent).collect();
             self.check_every_node(async |remote| {
                 let request = FetchRequest { wants: &wants, haves: &haves, ..FetchRequest::default() };
-                let pack = match remote.fetch_pack(&request).await {
-                    Err(Failure::Failed(message)) if message.starts_with("ERR ") => {
-                        Err(Failure::Wrong(message))
+                let pack = remote.fetch_pack(&request).await.map_err(|failure| {
+                    match failure.get_error_packet() {
+                        Some(message) => {
+                            Failure::Wrong(format!("cannot fetch an acknowledged commit: {message}"))
+                        }
+                        None => failure,
                     }
-                    result => FetchedPack::decode_pack(&result?),
-                }?;
+                })?;
+                let pack = FetchedPack::decode_pack(&pack)?;
                 batch.iter().flatten().try_for_each(|commit| pack.check_objects(&commit.new_oids))
             })
         })

@@ -6,7 +6,6 @@ use anyhow::Result;
 
 use crate::arguments::parse_count;
 use crate::client::{limit_duration, retry_step};
-use crate::failure::Failure;
 use crate::history::RefValue;
 use crate::load::{MonorepoOptions, Workload, WorkloadPlan};
 use crate::monorepo::{create_pack_writer, finish_pack};
@@ -109,9 +108,11 @@ fn measure_listings(workload: &Workload<'_>, phase_name: &str) -> Result<()> {
             let attempt = worker.begin_attempt_now();
             let listing =
                 workload.read_listing(worker.get_remote(attempt.node_index, &workload.repository), "refs/");
-            let result: Result<Instant, Failure> = limit_duration(workload.run.timeout, listing).await;
-            let end = *result.as_ref().unwrap_or(&Instant::now());
-            worker.record_result_at(attempt, Operation::FullListing, end, result.map(drop));
+            worker.record_checked_result(
+                attempt,
+                Operation::FullListing,
+                limit_duration(workload.run.timeout, listing).await,
+            );
         }
         Ok(())
     })?;

@@ -218,19 +218,13 @@ impl<'a> FetchBenchmark<'a> {
         let timeout = if request.haves.is_empty() { BULK_TIMEOUT } else { self.run.timeout };
         let result = limit_duration(timeout, remote.fetch_pack(request)).await;
         let end = Instant::now();
-        let mut result = result.map(|pack| {
+        let check_pack = async {
+            let pack = result?;
             self.pack_count.fetch_add(1, Ordering::Relaxed);
             self.pack_bytes.fetch_add(pack.len() as u64, Ordering::Relaxed);
-            FetchedPack::check_commit_presence(&pack, request.wants[0])
-        });
-        if request.is_thin && matches!(result, Ok(Err(_))) {
-            // In a repacked repository the commit can be a delta against one that the client has.
-            let pack =
-                limit_duration(timeout, remote.fetch_pack(&FetchRequest { is_thin: false, ..*request }))
-                    .await;
-            result = pack.map(|pack| FetchedPack::check_commit_presence(&pack, request.wants[0]));
-        }
-        let result = result.flatten();
+            remote.check_commit_presence(request, &pack).await
+        };
+        let result = check_pack.await;
         worker.record_result_at(attempt, operation, end, result.clone());
         result.is_ok()
     }
@@ -266,7 +260,7 @@ impl<'a> FetchBenchmark<'a> {
         };
         run.begin_phase(PhaseKind::Baseline, "simultaneous_fetch");
         let result = (0..self.options.round_count).try_for_each(|_| run_round());
-        run.begin_phase(PhaseKind::Unmeasured, "final checks");
+        run.begin_final_checks();
         if value.is_some() {
             let deletion = RefUpdate { name, old: value, new: None };
             run_on_worker(run, async |worker| {

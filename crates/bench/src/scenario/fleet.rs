@@ -1,7 +1,7 @@
 //! Many repositories: creation, idle cost, cold reads, and Zipf-skewed traffic over all of them.
 
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -71,8 +71,6 @@ struct Fleet<'a> {
     /// The branch that this run pushes to, in each repository that it has used.
     work_refs: Vec<OnceLock<Box<TrackedRef>>>,
     work_ref_name: String,
-    /// The oldest repositories, which get no traffic before their cold read.
-    cold_count: usize,
 }
 
 pub fn run_scenario(run: &Run, options: &FleetOptions) -> Result<()> {
@@ -85,8 +83,10 @@ pub fn run_scenario(run: &Run, options: &FleetOptions) -> Result<()> {
         main_oids: (0..count).map(|_| OnceLock::new()).collect(),
         work_refs: (0..count).map(|_| OnceLock::new()).collect(),
         work_ref_name: format!("refs/heads/run-{:x}", rand::random::<u64>()),
-        cold_count: MAX_COLD_SAMPLE_COUNT.min(count / 10),
     };
+    // A run with --skip-creation must not repeat the commits of the earlier run.
+    run.next_stream_index
+        .fetch_add(u64::from(options.skip_creation) * rand::random::<u64>(), Ordering::Relaxed);
     run.report_value("repository_count", count);
     let group = WorkerGroup::from_concurrency(run, "fleet", options.concurrency);
     if !options.skip_creation {
@@ -109,8 +109,10 @@ pub fn run_scenario(run: &Run, options: &FleetOptions) -> Result<()> {
     }
 
     run.begin_phase(PhaseKind::Baseline, "cold reads");
+    // The oldest repositories have had no request since their creation.
+    let cold_count = MAX_COLD_SAMPLE_COUNT.min(count.div_ceil(10));
     let cold_group = WorkerGroup::from_concurrency(run, "cold", COLD_READ_CONCURRENCY);
-    cold_group.run_closed_loop(run, fleet.cold_count, COLD_READ_CONCURRENCY, async |worker, index| {
+    cold_group.run_closed_loop(run, cold_count, COLD_READ_CONCURRENCY, async |worker, index| {
         let node_index = worker.draw_index(worker.pools.len());
         worker.pools[node_index].open_idle_connections(1).await?;
         for operation in [Operation::ColdRefLookup, Operation::WarmRefLookup] {
@@ -131,7 +133,9 @@ pub fn run_scenario(run: &Run, options: &FleetOptions) -> Result<()> {
             })
         }),
     ];
-    run_with_background(run, jobs, || run.wait_in_phase(PhaseKind::Baseline, "traffic", options.duration))?;
+    run_with_background(jobs, || {
+        run.wait_in_phase(PhaseKind::Baseline, "traffic", options.duration).map(|()| run.begin_final_checks())
+    })?;
     group.run_closed_loop(run, count, options.concurrency, async |worker, index| {
         if let Some(tracked) =
             fleet.work_refs[index].get().filter(|tracked| tracked.get_history().get_current().is_some())

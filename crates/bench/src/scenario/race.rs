@@ -10,7 +10,7 @@ use rand::RngExt;
 
 use super::HEALTHY_PHASE;
 use crate::arguments::parse_count;
-use crate::client::limit_duration;
+use crate::client::{Pool, limit_duration};
 use crate::clock::Timer;
 use crate::history::Outcome;
 use crate::load::{LoadOptions, Workload, WorkloadPlan, convert_outcome};
@@ -105,10 +105,7 @@ fn run_round(workload: &Workload<'_>, racer_count: usize) -> Result<Vec<Racer>> 
         let pushes: Vec<_> = worker.iterate_share(racer_count).enumerate().map(build_push).collect();
         // A connection that cannot be opened now is opened again, and measured, in the race.
         let open_connections = |pool| {
-            limit_duration(
-                run.timeout,
-                crate::client::Pool::open_idle_connections(pool, pushes.len().div_ceil(node_count)),
-            )
+            limit_duration(run.timeout, Pool::open_idle_connections(pool, pushes.len().div_ceil(node_count)))
         };
         join_all(worker.pools.iter().map(open_connections)).await;
         barrier.wait();
