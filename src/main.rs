@@ -32,6 +32,8 @@ enum Command {
     Dev(refquorum_dev::DevArguments),
     /// Generate load and check every answer
     Bench(Box<refquorum_bench::BenchArguments>),
+    /// Record a client history while nodes fail, and check it against the guarantees
+    Check(refquorum_check::CheckArguments),
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -41,6 +43,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Keys(command) => keys::run_keys_command(command)?,
         Command::Dev(arguments) => refquorum_dev::run_dev(arguments)?,
         Command::Bench(arguments) => return refquorum_bench::run_bench(*arguments),
+        Command::Check(arguments) => return refquorum_check::run_check(&arguments),
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -14,7 +14,7 @@ mod http;
 mod load;
 mod monorepo;
 mod plot;
-mod protocol;
+pub mod protocol;
 mod random;
 mod recorder;
 mod ref_table;
@@ -35,6 +35,9 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 pub use arguments::BenchArguments;
+pub use failure::Failure;
+pub use fetched_pack::FetchedPack;
+pub use history::Outcome;
 
 use crate::arguments::Scenario;
 use crate::run::Run;

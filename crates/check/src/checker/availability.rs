@@ -1,0 +1,96 @@
+//! Checks which requests must be answered, and which must be refused, during each recorded fault.
+
+use refquorum_types::{QUORUM_SIZE, SEAT_COUNT};
+
+use super::{Guarantee, Violation};
+use crate::history::{Fault, Operation, Request, Response, SECOND, Time};
+
+/// The limit for a refusal, and for the detection of a failure or a recovery of several nodes.
+const DETECTION_TIMEOUT: Time = 2 * SECOND;
+/// The upload of a larger pack is not bounded by `DETECTION_TIMEOUT`.
+const MAX_TIMED_PACK_SIZE: usize = 64 << 10;
+
+fn list_affected_nodes(fault: &Fault) -> Vec<&String> {
+    fault.stopped_nodes.iter().chain(&fault.isolated_nodes).chain(&fault.unstable_nodes).collect()
+}
+
+/// Returns true if `node` runs but reaches no majority from `effect_time` to `undo_time`.
+fn lacks_majority(fault: &Fault, node: &String) -> bool {
+    let is_reachable = |peer: &&String| {
+        !fault.stopped_nodes.contains(peer)
+            && fault.isolated_nodes.contains(peer) == fault.isolated_nodes.contains(node)
+    };
+    is_reachable(&node) && fault.nodes.iter().filter(is_reachable).count() < QUORUM_SIZE
+}
+
+fn excuses_failure(fault: &Fault, operation: &Operation) -> bool {
+    let overlaps_interval = |start, end| operation.end >= start && operation.start <= end;
+    let affected_nodes = list_affected_nodes(fault);
+    if affected_nodes.contains(&&operation.node) || affected_nodes.len() > SEAT_COUNT - QUORUM_SIZE {
+        overlaps_interval(fault.start, fault.end + DETECTION_TIMEOUT)
+    } else {
+        affected_nodes.len() > 1 && overlaps_interval(fault.start, fault.effect_time + DETECTION_TIMEOUT)
+    }
+}
+
+fn find_refusal_violation(fault: &Fault, operation: &Operation) -> Option<(Guarantee, &'static str)> {
+    let is_timed = match &operation.request {
+        // Objects are immutable, and a collection is local.
+        Request::Fetch { .. } | Request::CollectGarbage => return None,
+        Request::UpdateRefs(transaction) => transaction.pack_size <= MAX_TIMED_PACK_SIZE,
+        _ => true,
+    };
+    if operation.start < fault.effect_time || !lacks_majority(fault, &operation.node) {
+        return None;
+    }
+    if is_timed && operation.end.min(fault.undo_time) > operation.start + DETECTION_TIMEOUT {
+        return Some((Guarantee::RefusalTime, "no answer within 2 s without a majority"));
+    }
+    match &operation.response {
+        _ if operation.end >= fault.undo_time => None,
+        Response::Refused(message) if message.contains("no quorum") => None,
+        Response::Refused(_) => {
+            Some((Guarantee::RefusalTime, "the refusal does not name the missing quorum"))
+        }
+        // A coordinator that has not yet detected the failure may have sent its Accept.
+        Response::Unknown(_)
+            if !operation.request.is_read() && operation.start < fault.effect_time + DETECTION_TIMEOUT =>
+        {
+            None
+        }
+        Response::Unknown(_) | Response::Invalid(_) | Response::NotSent => {
+            Some((Guarantee::RefusalTime, "not refused without a majority"))
+        }
+        _ => Some((Guarantee::Refusal, "answered without a majority")),
+    }
+}
+
+pub fn check_refusals(operation: &Operation, faults: &[&Fault], violations: &mut Vec<Violation>) {
+    for fault in faults {
+        if let Some((guarantee, message)) = find_refusal_violation(fault, operation) {
+            violations.push(Violation::from_operation(
+                guarantee,
+                format!("{message} ({})", fault.description),
+                operation,
+            ));
+        }
+    }
+}
+
+/// Reads and uncontended writes must be answered, unless a fault excuses them.
+pub fn check_availability(operation: &Operation, faults: &[&Fault], violations: &mut Vec<Violation>) {
+    let is_covered = match &operation.request {
+        Request::UpdateRefs(transaction) => transaction.is_uncontended,
+        request => request.is_read(),
+    };
+    let has_failed =
+        matches!(operation.response, Response::Refused(_) | Response::NotSent | Response::Unknown(_));
+    if is_covered && has_failed && !faults.iter().any(|fault| excuses_failure(fault, operation)) {
+        let last_fault = faults.iter().rfind(|fault| fault.start <= operation.end);
+        let message = format!(
+            "not answered with a majority (last fault: {})",
+            last_fault.map_or("none", |fault| &fault.description)
+        );
+        violations.push(Violation::from_operation(Guarantee::Availability, message, operation));
+    }
+}

@@ -1,0 +1,128 @@
+//! Checks a history against the guarantees. It uses nothing but the records.
+
+mod atomicity;
+mod availability;
+mod catalog;
+mod refs;
+mod repository;
+mod search;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use refquorum_types::SEAT_COUNT;
+
+use self::repository::RepositoryHistory;
+use crate::history::{Operation, Record, Replica, Request, Response, Time};
+use crate::workload::get_catalog_set;
+
+/// See `docs/guarantees.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Guarantee {
+    Durability,
+    Linearizability,
+    Closure,
+    Atomicity,
+    Refusal,
+    Outcomes,
+    NameConflicts,
+    Catalog,
+    Convergence,
+    Recovery,
+    RefusalTime,
+    Availability,
+}
+
+impl Guarantee {
+    /// Returns true if an overloaded machine can violate the guarantee by itself.
+    pub fn depends_on_speed(self) -> bool {
+        matches!(self, Self::RefusalTime | Self::Availability)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Violation {
+    pub guarantee: Guarantee,
+    pub message: String,
+    pub operation: Option<Operation>,
+}
+
+impl Violation {
+    fn from_operation(guarantee: Guarantee, message: impl Into<String>, operation: &Operation) -> Self {
+        Self { guarantee, message: message.into(), operation: Some(operation.clone()) }
+    }
+}
+
+pub fn has_converged(replicas: &[Replica]) -> bool {
+    let is_current = |replica: &Replica| {
+        replica.state == "voting"
+            && replica.ref_digest.is_some()
+            && replica.ref_digest == replicas[0].ref_digest
+    };
+    replicas.len() == SEAT_COUNT && replicas.iter().all(is_current)
+}
+
+/// Returns the violations, ordered by guarantee and time.
+pub fn check_history(records: &[Record]) -> Vec<Violation> {
+    let (mut operations, mut faults, mut violations) = (Vec::new(), Vec::new(), Vec::new());
+    let mut add_violation =
+        |guarantee, message| violations.push(Violation { guarantee, message, operation: None });
+    let mut healing_time = Time::MAX;
+    for record in records {
+        match record {
+            Record::Operation(operation) => operations.push(operation),
+            Record::Fault(fault) => faults.push(fault),
+            Record::Healed(time) => healing_time = *time,
+            Record::Replicas { repository, replicas } if !has_converged(replicas) => {
+                add_violation(
+                    Guarantee::Convergence,
+                    format!("the replicas of {repository} are {replicas:?}"),
+                );
+            }
+            Record::Clone { node, repository, error: Some(error) } => {
+                add_violation(Guarantee::Closure, format!("clone of {repository} through {node}: {error}"));
+            }
+            Record::RecoveryFailure { message, .. } => add_violation(Guarantee::Recovery, message.clone()),
+            Record::Replicas { .. } | Record::Clone { .. } => {}
+        }
+    }
+    if healing_time == Time::MAX {
+        add_violation(Guarantee::Recovery, "the history ends before the final reads".into());
+    }
+
+    let mut repositories: BTreeMap<&str, Vec<&Operation>> = BTreeMap::new();
+    let mut catalog_sets: BTreeMap<&str, Vec<&Operation>> = BTreeMap::new();
+    for operation in operations {
+        match get_catalog_set(&operation.repository) {
+            Some(set_name) => catalog_sets.entry(set_name).or_default().push(operation),
+            None => repositories.entry(&operation.repository).or_default().push(operation),
+        }
+        if let Response::Invalid(_) = operation.response {
+            let is_fetch = matches!(operation.request, Request::Fetch { .. });
+            let guarantee = if is_fetch { Guarantee::Closure } else { Guarantee::Outcomes };
+            violations.push(Violation::from_operation(
+                guarantee,
+                "the interface does not allow this answer",
+                operation,
+            ));
+        }
+        availability::check_refusals(operation, &faults, &mut violations);
+        // Without fault records, faults came from outside at unknown times.
+        if !faults.is_empty() && get_catalog_set(&operation.repository).is_none() {
+            availability::check_availability(operation, &faults, &mut violations);
+        }
+    }
+    for operations in repositories.into_values() {
+        let history = RepositoryHistory::new(operations);
+        refs::check_read_values(&history, &mut violations);
+        refs::check_registers(&history, healing_time, &mut violations);
+        refs::check_fetches(&history, &mut violations);
+        atomicity::check_atomicity(&history, &mut violations);
+    }
+    catalog_sets.values().for_each(|operations| catalog::check_catalog(operations, &mut violations));
+    violations.sort_by_key(|violation| {
+        (violation.guarantee, violation.operation.as_ref().map(|operation| operation.end))
+    });
+    violations
+}

@@ -1,0 +1,99 @@
+//! The operations on one repository, indexed by the values that they wrote and observed.
+
+use std::collections::{BTreeSet, HashMap};
+
+use crate::history::{Operation, Refs, Request, Response, Time, Transaction, Update};
+
+/// A ref name and an oid.
+pub type RefValue<'a> = (&'a str, &'a str);
+
+/// A transaction that was acknowledged or has an unknown outcome.
+pub struct Write<'a> {
+    pub operation_index: usize,
+    pub transaction: &'a Transaction,
+    pub start: Time,
+    /// The time of the acknowledgement, or of the first read that proves the effect.
+    pub end: Option<Time>,
+}
+
+pub struct Read<'a> {
+    pub operation_index: usize,
+    pub operation: &'a Operation,
+    pub patterns: &'a [String],
+    pub refs: &'a Refs,
+}
+
+#[derive(Default)]
+pub struct RepositoryHistory<'a> {
+    pub operations: Vec<&'a Operation>,
+    /// Every name in a transaction.
+    pub names: BTreeSet<&'a str>,
+    pub writes: Vec<Write<'a>>,
+    pub reads: Vec<Read<'a>>,
+    /// Indexes of `writes`, with the update that sets the value.
+    pub writers: HashMap<RefValue<'a>, Vec<(usize, &'a Update)>>,
+    /// The earliest end and the latest start of the reads that returned a value.
+    pub read_times: HashMap<RefValue<'a>, (Time, Time)>,
+}
+
+impl<'a> RepositoryHistory<'a> {
+    pub fn new(operations: Vec<&'a Operation>) -> Self {
+        let mut history = Self::default();
+        for (operation_index, operation) in operations.iter().copied().enumerate() {
+            match (&operation.request, &operation.response) {
+                (Request::UpdateRefs(transaction), _) => {
+                    history.add_write(operation_index, operation, transaction)
+                }
+                (Request::ReadRefs(patterns), Response::Refs(refs)) => {
+                    history.add_read(Read { operation_index, operation, patterns, refs });
+                }
+                _ => {}
+            }
+        }
+        history.operations = operations;
+        history.resolve_unknown_writes();
+        history
+    }
+
+    /// Returns the write and update that set `value`, unless several may have.
+    pub fn find_only_writer(&self, value: RefValue<'_>) -> Option<(&Write<'a>, &'a Update)> {
+        match self.writers.get(&value)?[..] {
+            [(index, update)] => Some((&self.writes[index], update)),
+            _ => None,
+        }
+    }
+
+    fn add_write(&mut self, operation_index: usize, operation: &Operation, transaction: &'a Transaction) {
+        self.names.extend(transaction.updates.iter().map(|update| update.name.as_str()));
+        if operation.response.is_success() || operation.response.is_indefinite() {
+            for update in &transaction.updates {
+                if let Some(oid) = &update.new_oid {
+                    self.writers.entry((&update.name, oid)).or_default().push((self.writes.len(), update));
+                }
+            }
+            let end = operation.response.is_success().then_some(operation.end);
+            self.writes.push(Write { operation_index, transaction, start: operation.start, end });
+        }
+    }
+
+    fn add_read(&mut self, read: Read<'a>) {
+        let Operation { start, end, .. } = *read.operation;
+        for (name, oid) in read.refs {
+            let times = self.read_times.entry((name, oid)).or_insert((end, start));
+            *times = (times.0.min(end), times.1.max(start));
+        }
+        self.reads.push(read);
+    }
+
+    /// Once a read has returned a value that only one transaction sets, that whole transaction has committed.
+    fn resolve_unknown_writes(&mut self) {
+        for (value, writers) in &self.writers {
+            if let ([(index, _)], Some((read_end, _))) = (&writers[..], self.read_times.get(value)) {
+                let write = &mut self.writes[*index];
+                if *read_end >= write.start {
+                    write.end = Some(write.end.map_or(*read_end, |end| end.min(*read_end)));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,291 @@
+//! The operations of the history, on each route that carries them.
+
+use refquorum_bench::protocol::{self, FetchRequest, RefUpdate};
+use refquorum_bench::{Failure, FetchedPack, Outcome};
+use refquorum_dev::NodeDescription;
+use refquorum_types::ObjectId;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::json;
+use ureq::Agent;
+
+use crate::history::{Operation, Record, Recorder, Refs, Request, Response, Transaction, matches_pattern};
+use crate::http::{HttpRequest, classify_rejection, format_message, send_request};
+
+const UPLOAD_PACK_HEADERS: &[(&str, &str)] =
+    &[("Content-Type", "application/x-git-upload-pack-request"), ("Git-Protocol", "version=2")];
+const RECEIVE_PACK_HEADERS: &[(&str, &str)] = &[("Content-Type", "application/x-git-receive-pack-request")];
+
+/// One repository, through one node, with one token. Every method appends one operation to the history.
+#[derive(Clone, Copy)]
+pub struct Remote<'a> {
+    pub agent: &'a Agent,
+    pub recorder: &'a Recorder,
+    pub node: &'a NodeDescription,
+    pub repository: &'a str,
+    pub token: &'a str,
+}
+
+#[derive(Deserialize)]
+struct JsonRef {
+    name: String,
+    oid: String,
+}
+
+pub fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, Response> {
+    serde_json::from_slice(body)
+        .map_err(|error| Response::Invalid(format!("{error} in {}", format_message(body))))
+}
+
+pub fn parse_oid(hex: &str) -> ObjectId {
+    ObjectId::from_hex(hex.as_bytes()).expect("every oid is validated when it is received")
+}
+
+fn classify_failure(failure: Failure) -> Response {
+    match failure {
+        Failure::Failed(message) if message.contains("no quorum") || message.contains("overloaded") => {
+            Response::Refused(message)
+        }
+        Failure::Refused(message) => Response::Refused(message),
+        Failure::Failed(message) => classify_rejection(message),
+        Failure::Wrong(message) => Response::Invalid(message),
+    }
+}
+
+fn collect_refs(
+    patterns: &[String],
+    refs: impl IntoIterator<Item = (String, String)>,
+) -> Result<Response, Response> {
+    let mut collected = Refs::new();
+    for (name, oid) in refs {
+        let is_sorted = collected.last_key_value().is_none_or(|(last_name, _)| *last_name < name);
+        if !is_sorted || !matches_pattern(patterns, &name) || ObjectId::from_hex(oid.as_bytes()).is_err() {
+            return Err(Response::Invalid(format!(
+                "{name} {oid} is malformed, out of order or not requested"
+            )));
+        }
+        collected.insert(name, oid);
+    }
+    Ok(Response::Refs(collected))
+}
+
+fn collect_git_refs<'a>(
+    patterns: &[String],
+    lines: impl Iterator<Item = Result<(&'a [u8], ObjectId), Failure>>,
+) -> Result<Response, Response> {
+    let refs = lines.map(|line| line.map(|(name, oid)| (format_message(name), oid.to_string())));
+    collect_refs(patterns, refs.collect::<Result<Vec<_>, _>>().map_err(classify_failure)?)
+}
+
+impl Remote<'_> {
+    pub fn record_operation(
+        &self,
+        interface: &str,
+        request: Request,
+        execute_request: impl FnOnce() -> Result<Response, Response>,
+    ) -> Response {
+        let start = self.recorder.get_time();
+        let response = execute_request().unwrap_or_else(|response| response);
+        self.recorder.append_record(&Record::Operation(Operation {
+            start,
+            end: self.recorder.get_time(),
+            node: self.node.name.clone(),
+            interface: interface.into(),
+            repository: self.repository.into(),
+            request,
+            response: response.clone(),
+        }));
+        response
+    }
+
+    /// Sends a request that is not recorded by itself.
+    pub fn send_request(&self, request: &HttpRequest<'_>) -> Result<Vec<u8>, Response> {
+        send_request(self.agent, &self.node.url, self.token, request)
+    }
+
+    pub fn get_api_path(&self, suffix: &str) -> String {
+        format!("/api/v1/repos/{}{suffix}", self.repository)
+    }
+
+    fn post_service(
+        &self,
+        service: &str,
+        headers: &[(&str, &str)],
+        body: Vec<u8>,
+    ) -> Result<Vec<u8>, Response> {
+        self.send_request(&HttpRequest {
+            method: "POST",
+            path: format!("/{}.git/{service}", self.repository),
+            headers,
+            body,
+        })
+    }
+
+    fn record_write(&self, interface: &str, request: Request, http_request: &HttpRequest<'_>) -> Response {
+        self.record_operation(interface, request, || {
+            self.send_request(http_request).map(|_| Response::Success)
+        })
+    }
+
+    fn read_json_ref(&self, interface: &str, name: &str, path: String) -> Response {
+        let patterns = vec![name.to_owned()];
+        self.record_operation(interface, Request::ReadRefs(patterns.clone()), || {
+            match self.send_request(&HttpRequest::from_path("GET", path)) {
+                Err(Response::Rejected(_, message)) if message.contains("\"ref_not_found\"") => {
+                    Ok(Response::Refs(Refs::new()))
+                }
+                result => parse_json(&result?)
+                    .and_then(|JsonRef { name, oid }| collect_refs(&patterns, [(name, oid)])),
+            }
+        })
+    }
+
+    pub fn look_up_ref(&self, name: &str) -> Response {
+        self.read_json_ref("lookup", name, self.get_api_path(&format!("/{name}")))
+    }
+
+    /// Waits at most a second for the ref to differ from `known_oid`.
+    pub fn watch_ref(&self, name: &str, known_oid: &str) -> Response {
+        self.read_json_ref(
+            "long poll",
+            name,
+            self.get_api_path(&format!("/{name}?after={known_oid}&timeout_seconds=1")),
+        )
+    }
+
+    pub fn list_json_refs(&self, prefix: &str) -> Response {
+        #[derive(Deserialize)]
+        struct Listing {
+            refs: Vec<JsonRef>,
+        }
+        let patterns = vec![format!("{prefix}*")];
+        self.record_operation("listing", Request::ReadRefs(patterns.clone()), || {
+            let request = HttpRequest::from_path("GET", self.get_api_path(&format!("/refs?prefix={prefix}")));
+            let listing: Listing = parse_json(&self.send_request(&request)?)?;
+            collect_refs(&patterns, listing.refs.into_iter().map(|JsonRef { name, oid }| (name, oid)))
+        })
+    }
+
+    pub fn list_git_refs(&self, prefix: &str) -> Response {
+        let patterns = vec![format!("{prefix}*")];
+        self.record_operation("ls-refs", Request::ReadRefs(patterns.clone()), || {
+            let body = self.post_service(
+                "git-upload-pack",
+                UPLOAD_PACK_HEADERS,
+                protocol::encode_list_refs(prefix),
+            )?;
+            collect_git_refs(&patterns, protocol::iterate_listed_refs(&body))
+        })
+    }
+
+    /// `patterns` are the refs that the token's advertisement of `service` covers.
+    pub fn read_advertisement(&self, service: &str, patterns: &[String]) -> Response {
+        self.record_operation("advertisement", Request::ReadRefs(patterns.to_vec()), || {
+            let path = format!("/{}.git/info/refs?service={service}", self.repository);
+            let body = self.send_request(&HttpRequest::from_path("GET", path))?;
+            collect_git_refs(patterns, protocol::iterate_advertised_refs(&body).map_err(classify_failure)?)
+        })
+    }
+
+    pub fn push_refs(&self, transaction: Transaction, pack: &[u8]) -> Response {
+        let updates: Vec<_> = transaction
+            .updates
+            .iter()
+            .map(|update| RefUpdate {
+                name: &update.name,
+                old: update.old_oid.as_deref().map(parse_oid),
+                new: update.new_oid.as_deref().map(parse_oid),
+            })
+            .collect();
+        let (body, ref_count) = (protocol::encode_push(&updates, pack), updates.len());
+        let interface = if ref_count > 1 { "atomic push" } else { "push" };
+        self.record_operation(
+            interface,
+            Request::UpdateRefs(Transaction { pack_size: pack.len(), ..transaction }),
+            || {
+                let body = self.post_service("git-receive-pack", RECEIVE_PACK_HEADERS, body)?;
+                Ok(match protocol::parse_push_response(200, &body, ref_count) {
+                    Ok(Outcome::Acknowledged) => Response::Success,
+                    // The cause of an atomic failure can be on any line of the report.
+                    Ok(Outcome::Stale | Outcome::Rejected(_)) => classify_rejection(format_message(&body)),
+                    Ok(Outcome::Refused(message)) => Response::Refused(message),
+                    Ok(Outcome::Unknown(message)) => Response::Unknown(message),
+                    Err(failure) => Response::Invalid(failure.to_string()),
+                })
+            },
+        )
+    }
+
+    pub fn post_transaction(&self, transaction: Transaction) -> Response {
+        let body = json!({"updates": transaction.updates});
+        let http_request = HttpRequest::from_json("POST", self.get_api_path("/ref-transactions"), &body);
+        self.record_write("ref transaction", Request::UpdateRefs(transaction), &http_request)
+    }
+
+    pub fn fetch_closure(&self, ref_name: &str, oid: &str) -> Response {
+        let tip = parse_oid(oid);
+        self.record_operation("fetch", Request::Fetch { ref_name: ref_name.into(), oid: oid.into() }, || {
+            let request = protocol::encode_fetch(&FetchRequest { wants: &[tip], ..FetchRequest::default() });
+            let body = self.post_service("git-upload-pack", UPLOAD_PACK_HEADERS, request)?;
+            let pack = protocol::parse_fetch_response(&body).map_err(classify_failure)?;
+            FetchedPack::decode_pack(&pack)
+                .and_then(|pack| pack.check_closure(tip, false))
+                .map_err(classify_failure)?;
+            Ok(Response::Success)
+        })
+    }
+
+    pub fn collect_garbage(&self) -> Response {
+        let http_request =
+            HttpRequest::from_json("POST", self.get_api_path("/gc"), &json!({"retention_seconds": 0}));
+        self.record_write("gc", Request::CollectGarbage, &http_request)
+    }
+
+    pub fn create_repository(&self, default_branch: &str) -> Response {
+        let http_request =
+            HttpRequest::from_json("PUT", self.get_api_path(""), &json!({"default_branch": default_branch}));
+        self.record_write(
+            "create repository",
+            Request::CreateRepository { default_branch: default_branch.into() },
+            &http_request,
+        )
+    }
+
+    pub fn delete_repository(&self) -> Response {
+        self.record_write(
+            "delete repository",
+            Request::DeleteRepository,
+            &HttpRequest::from_path("DELETE", self.get_api_path("")),
+        )
+    }
+
+    pub fn rename_repository(&self, new_name: &str) -> Response {
+        let http_request = HttpRequest::from_json("PATCH", self.get_api_path(""), &json!({"name": new_name}));
+        self.record_write(
+            "rename repository",
+            Request::RenameRepository { new_name: new_name.into() },
+            &http_request,
+        )
+    }
+
+    pub fn describe_repository(&self) -> Response {
+        #[derive(Deserialize)]
+        struct Description {
+            default_branch: String,
+        }
+        self.record_operation("describe repository", Request::DescribeRepository, || {
+            let body = self.send_request(&HttpRequest::from_path("GET", self.get_api_path("")))?;
+            Ok(Response::DefaultBranch(parse_json::<Description>(&body)?.default_branch))
+        })
+    }
+}
+
+impl Response {
+    /// Returns the value of `name` if this is the answer of a read that covers it.
+    pub fn find_ref_value(&self, name: &str) -> Option<Option<String>> {
+        match self {
+            Self::Refs(refs) => Some(refs.get(name).cloned()),
+            _ => None,
+        }
+    }
+}

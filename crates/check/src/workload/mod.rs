@@ -1,0 +1,189 @@
+//! The clients. Each is a thread that sends one request at a time through one node.
+
+mod catalog;
+mod refs;
+
+use std::collections::{HashSet, VecDeque};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::thread::{self, Scope};
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use parking_lot::{Mutex, RwLock};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use refquorum_dev::{ClusterDescription, NodeDescription};
+use serde::Deserialize;
+use serde_json::json;
+use ureq::Agent;
+
+pub use self::catalog::get_catalog_set;
+pub use self::refs::CONTENDED_REFS;
+use self::refs::RefClient;
+use crate::client::{Remote, parse_json};
+use crate::commits::CommitStore;
+use crate::history::{Recorder, Response, Transaction, Update};
+use crate::http::{HttpRequest, create_agent};
+
+/// Only moves forward, so every value that it has had stays reachable.
+pub const MAIN_BRANCH: &str = "refs/heads/main";
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+const COLLECTION_INTERVAL: Duration = Duration::from_millis(400);
+const CATALOG_CLIENT_COUNT: usize = 3;
+
+pub struct Workload<'a> {
+    pub recorder: &'a Recorder,
+    pub admin_token: String,
+    /// Changes when a fault adds or removes a node.
+    pub nodes: RwLock<Vec<NodeDescription>>,
+    /// Holds the contended refs and one branch per client.
+    pub shared_repository: String,
+    /// Holds refs that are written once, so that a lost write is never overwritten.
+    pub probe_repository: String,
+    pub commits: CommitStore,
+    owner: String,
+    seed: u64,
+    is_stopped: AtomicBool,
+    /// The index of the set of repository names that the catalog clients use now.
+    catalog_set_index: AtomicUsize,
+    /// Values that a client has just deleted or overwritten by force.
+    discarded_oids: Mutex<VecDeque<String>>,
+    /// The pairs of ref name and oid that a client has tried to write, so that each value keeps one writer.
+    used_values: Mutex<HashSet<(String, String)>>,
+    /// The values among which one ref moves back and forth.
+    reverted_values: Mutex<Vec<String>>,
+}
+
+pub fn create_transaction(name: &str, old_oid: Option<String>, new_oid: Option<String>) -> Transaction {
+    Transaction { updates: vec![Update { name: name.into(), old_oid, new_oid }], ..Transaction::default() }
+}
+
+impl<'a> Workload<'a> {
+    /// Creates the repositories under a new owner name, so that runs on one cluster do not interfere.
+    pub fn create_repositories(
+        recorder: &'a Recorder,
+        cluster: ClusterDescription,
+        seed: u64,
+    ) -> Result<Self> {
+        ensure!(!cluster.nodes.is_empty(), "the cluster has no nodes");
+        let owner = format!("check-{:08x}", rand::random::<u32>());
+        let workload = Self {
+            recorder,
+            admin_token: cluster.admin_token,
+            nodes: RwLock::new(cluster.nodes),
+            shared_repository: format!("{owner}/shared"),
+            probe_repository: format!("{owner}/probes"),
+            commits: CommitStore::new(),
+            owner,
+            seed,
+            is_stopped: AtomicBool::new(false),
+            catalog_set_index: AtomicUsize::new(0),
+            discarded_oids: Mutex::default(),
+            used_values: Mutex::default(),
+            reverted_values: Mutex::default(),
+        };
+        let (agent, node) = (create_agent(), workload.get_node(0));
+        for repository in [&workload.shared_repository, &workload.probe_repository] {
+            let response = workload.create_remote(&agent, &node, repository).create_repository("main");
+            ensure!(response.is_success(), "cannot create {repository} through {}: {response:?}", node.name);
+        }
+        Ok(workload)
+    }
+
+    pub fn get_node(&self, index: usize) -> NodeDescription {
+        let nodes = self.nodes.read();
+        nodes[index % nodes.len()].clone()
+    }
+
+    pub fn create_remote<'b>(
+        &'b self,
+        agent: &'b Agent,
+        node: &'b NodeDescription,
+        repository: &'b str,
+    ) -> Remote<'b> {
+        Remote { agent, recorder: self.recorder, node, repository, token: &self.admin_token }
+    }
+
+    pub fn create_random(&self, purpose: &str, index: usize) -> StdRng {
+        let mut seed = [0; 32];
+        seed[..8].copy_from_slice(&self.seed.to_le_bytes());
+        seed[8..16].copy_from_slice(&(index as u64).to_le_bytes());
+        seed[16..].iter_mut().zip(purpose.bytes()).for_each(|(target, byte)| *target = byte);
+        StdRng::from_seed(seed)
+    }
+
+    /// Starts the clients, which run until `stop_clients`.
+    pub fn spawn_clients<'scope>(
+        &'scope self,
+        scope: &'scope Scope<'scope, '_>,
+        clients_per_node: usize,
+    ) -> Result<()> {
+        let node_count = self.nodes.read().len();
+        let clients = (0..node_count * clients_per_node).map(|index| RefClient::new(self, index));
+        for mut client in clients.collect::<Result<Vec<_>>>()? {
+            scope.spawn(move || self.repeat_action(|| client.run_action()));
+        }
+        for index in 0..CATALOG_CLIENT_COUNT {
+            let (agent, mut random) = (create_agent(), self.create_random("catalog", index));
+            scope.spawn(move || self.repeat_action(|| self.run_catalog_action(&agent, &mut random)));
+        }
+        // These requests are open loop, so they also queue in the sockets of a paused node.
+        let mut probe_index = 0;
+        scope.spawn(move || {
+            self.repeat_action(|| {
+                let index = probe_index;
+                scope.spawn(move || self.send_write_probe(index));
+                scope.spawn(move || self.send_read_probe(index));
+                probe_index += 1;
+                PROBE_INTERVAL / node_count as u32
+            });
+        });
+        let mut random = self.create_random("collection", 0);
+        scope.spawn(move || {
+            self.repeat_action(|| {
+                let node = self.get_node(random.random_range(..usize::MAX));
+                scope.spawn(move || {
+                    self.create_remote(&create_agent(), &node, &self.shared_repository).collect_garbage()
+                });
+                COLLECTION_INTERVAL
+            });
+        });
+        Ok(())
+    }
+
+    pub fn stop_clients(&self) {
+        self.is_stopped.store(true, Ordering::Relaxed);
+    }
+
+    /// `run_action` returns the delay before its next call.
+    fn repeat_action(&self, mut run_action: impl FnMut() -> Duration) {
+        while !self.is_stopped.load(Ordering::Relaxed) {
+            thread::sleep(run_action());
+        }
+    }
+
+    fn send_write_probe(&self, index: usize) {
+        let commit = self.commits.create_commit(&mut self.create_random("probe", index), None, 100);
+        let transaction = create_transaction(&format!("refs/heads/probes/{index}"), None, Some(commit.oid));
+        self.create_remote(&create_agent(), &self.get_node(index), &self.probe_repository)
+            .push_refs(Transaction { is_uncontended: true, ..transaction }, &commit.pack);
+    }
+
+    fn send_read_probe(&self, index: usize) {
+        self.create_remote(&create_agent(), &self.get_node(index), &self.shared_repository)
+            .list_json_refs("refs/");
+    }
+
+    fn create_token(&self, patterns: &[String]) -> Result<String> {
+        #[derive(Deserialize)]
+        struct IssuedToken {
+            token: String,
+        }
+        let body = json!({"repository": self.shared_repository, "write": patterns, "ttl_seconds": 86_400});
+        self.create_remote(&create_agent(), &self.get_node(0), &self.shared_repository)
+            .send_request(&HttpRequest::from_json("POST", "/api/v1/tokens".into(), &body))
+            .and_then(|body| parse_json::<IssuedToken>(&body))
+            .map(|issued| issued.token)
+            .map_err(|response: Response| anyhow!("cannot create a token: {response:?}"))
+    }
+}
