@@ -11,6 +11,9 @@ use refquorum_git::{EntryHeader, EntrySource, IndexedPack, ObjectKind, PackData,
 use refquorum_storage::{StateBatch, Storage, StorageOptions};
 use refquorum_types::{GroupId, ObjectFormat, ObjectId, RepositoryId, RepositoryKey};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const OBJECT_COUNT: u64 = 9;
 const OBJECT_BYTES: u64 = 680;
 const BRANCH_COUNT: u64 = 20_000;

@@ -6,12 +6,15 @@
 mod applier;
 mod indexer;
 pub mod keys;
+mod memtable;
 mod verify;
+mod view;
 
 use std::io;
 use std::ops::Bound;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use applier::Applier;
 pub use indexer::{IndexQueue, run_indexer};
@@ -20,7 +23,7 @@ use lsm_tree::config::{
     BloomConstructionPolicy, CompressionPolicy, FilterPolicy, FilterPolicyEntry, PinningPolicy,
 };
 use lsm_tree::{
-    AbstractTree, AnyTree, Cache, CompressionType, Config, DescriptorTable, Guard, KvPair, Memtable, SeqNo,
+    AbstractTree, AnyTree, Cache, CompressionType, Config, DescriptorTable, Guard, KvPair, SeqNo,
     SequenceNumberCounter, Slice,
 };
 use parking_lot::{Mutex, MutexGuard, RwLock};
@@ -30,17 +33,21 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use self::keys::{Key, Location};
+use self::memtable::{BufferedMemtable, is_buffered};
+use self::view::{Tables, View};
 use crate::error::create_corruption_error;
 use crate::health::Health;
 use crate::record::{decode_value, encode_value};
 
 const MAX_OPEN_TABLE_COUNT: usize = 256;
+const READER_GRACE_PERIOD: Duration = Duration::from_millis(5);
 const TABLE_BYTES: u64 = 16 << 20;
 /// Checkpoints wait for compaction from this number of runs in level 0.
 const MAX_LEVEL_0_RUN_COUNT: usize = 20;
 
 pub struct Index {
     tree: AnyTree,
+    view: RwLock<Arc<View>>,
     health: Arc<Health>,
     next_seqno: SequenceNumberCounter,
     /// Snapshots see the writes below this number. Readers hold the lock while they select a tree version,
@@ -52,6 +59,7 @@ pub struct Index {
 /// Snapshots see all writes of a writer at once, when it is dropped.
 pub struct IndexWriter<'a> {
     index: &'a Index,
+    memtable: Arc<BufferedMemtable>,
     _guard: MutexGuard<'a, ()>,
 }
 
@@ -80,11 +88,32 @@ impl Index {
             .map_err(convert_error)?;
         next_seqno.set(tree.get_highest_seqno().map_or(1, |seqno| seqno + 1));
         let visible_seqno = RwLock::new(next_seqno.get());
-        Ok(Self { tree, health, next_seqno, visible_seqno, write_lock: Mutex::default() })
+        let view = View {
+            active: BufferedMemtable::new(tree.active_memtable()),
+            sealed: None,
+            tables: Arc::new(Tables::from_tree(&tree)),
+        };
+        Ok(Self {
+            tree,
+            view: RwLock::new(Arc::new(view)),
+            health,
+            next_seqno,
+            visible_seqno,
+            write_lock: Mutex::default(),
+        })
     }
 
     pub fn begin_write(&self) -> IndexWriter<'_> {
-        IndexWriter { index: self, _guard: self.write_lock.lock() }
+        let _guard = self.write_lock.lock();
+        IndexWriter { index: self, memtable: self.get_view().active.clone(), _guard }
+    }
+
+    fn get_view(&self) -> Arc<View> {
+        self.view.read().clone()
+    }
+
+    fn update_view(&self, update: impl FnOnce(&mut View)) {
+        update(Arc::make_mut(&mut self.view.write()));
     }
 
     /// Reads from a snapshot, which never contains part of a record.
@@ -95,7 +124,7 @@ impl Index {
 
     /// Reads the latest value, even while its record is being applied.
     pub fn get_latest<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
-        let value = self.tree.get(key, SeqNo::MAX).map_err(|error| self.report_error(error))?;
+        let value = self.get_view().get_value(key).map_err(|error| self.report_error(error))?;
         value.map(|value| decode_value(&value)).transpose()
     }
 
@@ -105,6 +134,7 @@ impl Index {
     }
 
     /// Iterates over a snapshot of the keys that start with `prefix` and are greater than `start_after`.
+    /// Object keys need `visit_pages`.
     pub fn scan_prefix(
         &self,
         prefix: &[u8],
@@ -117,18 +147,24 @@ impl Index {
         }
         let is_in_range = start_after.is_none_or(|key| key.starts_with(prefix));
         let visible_seqno = self.visible_seqno.read();
-        let guards = is_in_range.then(|| self.tree.range((start, end), *visible_seqno, None));
+        // The buffer keeps only the latest value of a key, so its keys have no snapshots.
+        let seqno = if is_buffered(prefix) { SeqNo::MAX } else { *visible_seqno };
+        let guards = is_in_range.then(|| self.tree.range((start, end), seqno, None));
         guards.into_iter().flatten().map(|guard| guard.into_inner().map_err(|error| self.report_error(error)))
     }
 
     /// Passes the keys that start with `prefix` to `visit_page`, a page at a time. Each page comes from its
-    /// own snapshot, so a long scan does not retain old memtables and tables.
+    /// own snapshot, so a long scan does not retain old memtables and tables. It may miss keys
+    /// that are written after its start.
     pub fn visit_pages(
         &self,
         prefix: &[u8],
         page_length: usize,
         mut visit_page: impl FnMut(&[KvPair]) -> io::Result<()>,
     ) -> io::Result<()> {
+        if is_buffered(prefix) {
+            self.get_view().iterate_memtables().for_each(|memtable| memtable.drain_buffer(prefix));
+        }
         let mut start_after = None;
         loop {
             let page: Vec<_> = self
@@ -145,11 +181,11 @@ impl Index {
     }
 
     pub fn get_memtable_bytes(&self) -> u64 {
-        self.tree.active_memtable().size()
+        self.get_view().active.get_size()
     }
 
     pub fn get_disk_bytes(&self) -> u64 {
-        self.tree.disk_space()
+        self.get_view().tables.iterate_tables().map(|table| table.metadata.file_size).sum()
     }
 
     pub fn needs_compaction_first(&self) -> bool {
@@ -157,16 +193,22 @@ impl Index {
     }
 
     /// Must be called at a record boundary. Pass the result to `flush_memtable`.
-    pub fn seal_memtable(&self) -> Option<Arc<Memtable>> {
-        self.tree.rotate_memtable()
+    pub fn seal_memtable(&self) -> Option<Arc<BufferedMemtable>> {
+        self.tree.rotate_memtable()?;
+        let active = BufferedMemtable::new(self.tree.active_memtable());
+        self.update_view(|view| view.sealed = Some(std::mem::replace(&mut view.active, active)));
+        self.get_view().sealed.clone()
     }
 
     /// Writes the sealed `memtable` to synced tables.
-    pub fn flush_memtable(&self, memtable: Arc<Memtable>) -> io::Result<()> {
+    pub fn flush_memtable(&self, memtable: Arc<BufferedMemtable>) -> io::Result<()> {
+        memtable.drain_buffer(&[]);
         let watermark = *self.visible_seqno.read();
         self.tree.flush(&self.tree.get_flush_lock(), watermark).map_err(|error| self.report_error(error))?;
         self.drop_old_versions()?;
-        // Holding the last reference moves the deallocation out of the tree's lock.
+        self.update_view(|view| view.sealed = None);
+        // Deallocation takes tens of milliseconds, so no reader should be left with the last reference.
+        std::thread::sleep(READER_GRACE_PERIOD);
         drop(memtable);
         Ok(())
     }
@@ -183,6 +225,12 @@ impl Index {
     }
 
     fn drop_old_versions(&self) -> io::Result<()> {
+        let tables = Arc::new(Tables::from_tree(&self.tree));
+        self.update_view(|view| {
+            if tables.version_id > view.tables.version_id {
+                view.tables = tables;
+            }
+        });
         // An empty write makes snapshots use the latest version.
         drop(self.begin_write());
         let watermark = *self.visible_seqno.read();
@@ -197,7 +245,7 @@ impl Index {
 
 impl IndexWriter<'_> {
     pub fn put_bytes(&self, key: &[u8], value: &[u8]) {
-        self.index.tree.insert(key, value, self.index.next_seqno.next());
+        self.memtable.write_value(key, Some(value.into()), self.index.next_seqno.next());
     }
 
     pub fn put_value(&self, key: &[u8], value: &impl Serialize) {
@@ -205,7 +253,7 @@ impl IndexWriter<'_> {
     }
 
     pub fn delete_key(&self, key: &[u8]) {
-        self.index.tree.remove(key, self.index.next_seqno.next());
+        self.memtable.write_value(key, None, self.index.next_seqno.next());
     }
 
     /// Makes the writes so far visible to snapshots.

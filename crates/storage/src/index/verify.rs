@@ -4,7 +4,6 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::Path;
 
-use lsm_tree::AbstractTree;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 use super::{Index, convert_error};
@@ -28,11 +27,10 @@ impl Index {
     /// Reads every table and passes the length of each chunk to `consume_bytes`.
     pub fn verify_tables(&self, mut consume_bytes: impl FnMut(u64) -> io::Result<()>) -> io::Result<()> {
         let mut buffer = vec![0; 256 << 10];
-        let table_ids: Vec<_> = self.tree.current_version().iter_tables().map(|table| table.id()).collect();
+        let table_ids: Vec<_> = self.get_view().tables.iterate_tables().map(|table| table.id()).collect();
         for table_id in table_ids {
             // Compaction verifies the blocks of each table that it replaces.
-            let table =
-                self.tree.current_version().iter_tables().find(|table| table.id() == table_id).cloned();
+            let table = self.get_view().tables.iterate_tables().find(|table| table.id() == table_id).cloned();
             let Some(table) = table else { continue };
             let mut file = File::open(&*table.path).map_err(|error| self.report_error(error.into()))?;
             let mut hasher = Xxh3Default::new();
