@@ -19,8 +19,9 @@ use crate::error::{create_corruption_error, create_stopped_error};
 
 const FIRST_SEGMENT_BYTES: u64 = 1 << 20;
 const FILL_CHUNK_BYTES: u64 = 256 << 10;
-/// The pause after each chunk of zeros while the log writer still has room.
-const FILL_PAUSE: Duration = Duration::from_millis(2);
+/// The pause before each chunk of zeros lasts up to `MAX_FILL_PAUSE_STEP_COUNT` of these steps.
+const FILL_PAUSE_STEP: Duration = Duration::from_millis(2);
+const MAX_FILL_PAUSE_STEP_COUNT: usize = 16;
 const PARTIAL_SEGMENT_NAME: &str = "partial";
 
 /// A file named `<number>-<size>`. The size in the name exposes a truncated file.
@@ -53,6 +54,8 @@ pub struct Ring {
     max_free_bytes: u64,
     next_number: AtomicU64,
     total_bytes: AtomicU64,
+    /// Bytes written to the current segment.
+    pub current_offset: AtomicU64,
     state: Mutex<RingState>,
     changed: Condvar,
 }
@@ -96,6 +99,7 @@ impl Ring {
             max_free_bytes: 2 * (options.checkpoint_bytes + max_segment_bytes),
             next_number: AtomicU64::new(next_number),
             total_bytes: AtomicU64::new(segments.iter().map(|segment| segment.size).sum()),
+            current_offset: AtomicU64::new(0),
             state: Mutex::default(),
             changed: Condvar::new(),
         };
@@ -124,6 +128,7 @@ impl Ring {
         state.is_writer_waiting = false;
         let next = state.free.pop_front().ok_or_else(create_stopped_error)?;
         state.current_size = next.size;
+        self.current_offset.store(0, Ordering::Relaxed);
         state.full.push_back(std::mem::replace(current, Segment { end_position: 0, ..next }));
         self.changed.notify_all();
         Ok(())
@@ -158,14 +163,16 @@ impl Ring {
             });
             let size = (2 * state.current_size).min(self.max_segment_bytes);
             drop(state);
-            let Some(segment) = self.create_segment(size, || self.pause_preparer())? else { return Ok(()) };
+            let Some(segment) = self.create_segment(size, |offset| self.pause_preparer(offset))? else {
+                return Ok(());
+            };
             self.state.lock().free.push_back(segment);
             self.changed.notify_all();
         }
     }
 
     pub fn create_first_segment(&self) -> io::Result<Segment> {
-        self.create_segment(FIRST_SEGMENT_BYTES.min(self.max_segment_bytes), || true)?
+        self.create_segment(FIRST_SEGMENT_BYTES.min(self.max_segment_bytes), |_| true)?
             .ok_or_else(create_stopped_error)
     }
 
@@ -174,25 +181,33 @@ impl Ring {
         self.changed.notify_all();
     }
 
+    /// Zeros compete with the log's syncs, so they are written only as fast as needed: four bytes per byte
+    /// of log, which completes a segment of twice the size halfway through the current one.
     /// Returns whether the ring is still open.
-    fn pause_preparer(&self) -> bool {
+    fn pause_preparer(&self, filled_bytes: u64) -> bool {
         let mut state = self.state.lock();
-        self.changed.wait_while_for(
-            &mut state,
-            |state| !state.is_writer_waiting && !state.is_closed,
-            FILL_PAUSE,
-        );
+        for _ in 0..MAX_FILL_PAUSE_STEP_COUNT {
+            let is_behind = filled_bytes < 4 * self.current_offset.load(Ordering::Relaxed);
+            if is_behind || state.is_writer_waiting || state.is_closed {
+                break;
+            }
+            self.changed.wait_for(&mut state, FILL_PAUSE_STEP);
+        }
         !state.is_closed
     }
 
-    /// Returns `None` if `should_continue`, which runs before each chunk, returns false.
-    fn create_segment(&self, size: u64, should_continue: impl Fn() -> bool) -> io::Result<Option<Segment>> {
+    /// Returns `None` if `should_continue`, which gets the offset of each chunk, returns false.
+    fn create_segment(
+        &self,
+        size: u64,
+        should_continue: impl Fn(u64) -> bool,
+    ) -> io::Result<Option<Segment>> {
         let partial_path = self.directory.join(PARTIAL_SEGMENT_NAME);
         let file = open_direct(&partial_path)?;
         file.set_len(0)?;
         let mut zeros = AlignedBuffer::new(FILL_CHUNK_BYTES as usize);
         for offset in (0..size).step_by(FILL_CHUNK_BYTES as usize) {
-            if !should_continue() {
+            if !should_continue(offset) {
                 return fs::remove_file(partial_path).map(|()| None);
             }
             file.write_all_at(&zeros.as_mut_slice()[..FILL_CHUNK_BYTES.min(size - offset) as usize], offset)?;

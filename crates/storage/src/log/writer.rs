@@ -3,6 +3,7 @@
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use super::frame::{AlignedBuffer, FrameHeader, HEADER_BYTES};
 use super::ring::{Ring, Segment};
@@ -76,6 +77,7 @@ impl FrameWriter {
         tail.segment.file.write_all_at(frame, tail.offset)?;
         tail.segment.file.sync_data()?;
         tail.offset += frame.len() as u64;
+        self.ring.current_offset.store(tail.offset, Ordering::Relaxed);
         tail.sequence += 1;
         tail.position = header.get_end();
         tail.segment.end_position = tail.segment.end_position.max(tail.position);

@@ -9,6 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
@@ -25,6 +26,8 @@ use crate::record::decode_value;
 const MAX_OPEN_FILE_COUNT: usize = 256;
 /// Writeback starts after this many bytes, so that a checkpoint has no burst of dirty pages to sync.
 const WRITEBACK_BYTES: u64 = 256 << 10;
+const SPOOL_WRITEBACK_BYTES: u64 = 1 << 20;
+const SPOOL_WRITEBACK_PAUSE: Duration = Duration::from_millis(1);
 /// A file with live entries is compacted once a quarter of it, and at least this much, is dead.
 const MIN_DEAD_BYTES: u64 = 64 << 10;
 
@@ -113,6 +116,16 @@ impl DataFiles {
     /// Makes `spool_file` a durable data file. It is deleted at the next start unless a record names it.
     pub fn adopt_file(&self, spool_file: NamedTempFile) -> io::Result<u64> {
         let file = self.next_file.fetch_add(1, Ordering::Relaxed);
+        // One sync of the whole file would stall the log's syncs until the disk has written all of it.
+        let length = spool_file.as_file().metadata()?.len();
+        for chunk_index in 0..length / SPOOL_WRITEBACK_BYTES {
+            start_writeback(
+                spool_file.as_file(),
+                chunk_index * SPOOL_WRITEBACK_BYTES,
+                SPOOL_WRITEBACK_BYTES,
+            )?;
+            std::thread::sleep(SPOOL_WRITEBACK_PAUSE);
+        }
         spool_file.as_file().sync_all()?;
         spool_file.persist(self.get_path(file))?;
         sync_directory(&self.directory)?;
@@ -185,6 +198,11 @@ pub fn is_worth_compacting(usage: &FileUsage) -> bool {
     !usage.is_hidden && (usage.live_bytes == 0 || dead_bytes >= MIN_DEAD_BYTES.max(usage.total_bytes / 4))
 }
 
+/// This advice starts the writeback of dirty pages without waiting for it, and evicts only clean pages.
+fn start_writeback(file: &File, offset: u64, length: u64) -> io::Result<()> {
+    Ok(rustix::fs::fadvise(file, offset, NonZeroU64::new(length), Advice::DontNeed)?)
+}
+
 /// Copies packs from log records to the shared files. Replay writes the same bytes at the same offsets.
 #[derive(Default)]
 pub struct DataWriter {
@@ -225,13 +243,11 @@ impl DataWriter {
         current.buffer_offset += self.buffer.len() as u64;
         self.buffer.clear();
         let writeback_end = current.buffer_offset - current.buffer_offset % WRITEBACK_BYTES;
-        if let Some(length) = NonZeroU64::new(writeback_end - current.writeback_offset) {
-            // This advice starts the writeback of dirty pages without waiting, and leaves them cached.
-            rustix::fs::fadvise(
+        if writeback_end > current.writeback_offset {
+            start_writeback(
                 &current.descriptor,
                 current.writeback_offset,
-                Some(length),
-                Advice::DontNeed,
+                writeback_end - current.writeback_offset,
             )?;
             current.writeback_offset = writeback_end;
         }
