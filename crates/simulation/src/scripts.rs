@@ -141,15 +141,14 @@ fn run_reply_after_restart(simulation: &mut Simulation) -> Result<(), Violation>
     read_all_refs(simulation, 0)?;
     // Node 0 asks for a complete reply again only after an interval.
     simulation.advance_time(STEP_DURATION)?;
-    // The first replies of nodes 1 and 3 are empty because the digests are equal. The second hold only e.
+    // The first replies of nodes 1 and 3 are empty because the digests are equal. The next hold only e.
     simulation.set_message_filter(|envelope| match envelope.message {
         _ if envelope.receiver != 0 => Delivery::Deliver,
         Message::BarrierReply(_) => Delivery::Hold,
         _ => Delivery::Drop,
     });
-    read_all_refs(simulation, 0)?;
+    simulation.start_read(0, Selector::Prefix("".into()), true);
     create_refs(simulation, 1, &["refs/e"])?;
-    read_all_refs(simulation, 0)?;
     simulation.crash_node(0);
     simulation.start_node(0);
     allow_messages(simulation, |envelope| is_between(envelope, &[0, 1, 3]));
