@@ -20,7 +20,7 @@ first commit of the simulation; the generator has changed since. Times are virtu
 | Found by | Defect | Fix | Effect |
 | --- | --- | --- | --- |
 | Seeds 8, 104, 348 | No purge started if the first tombstone was the directory's own, and the timer ran forever. | The name itself is a candidate directory. | |
-| Seed 7403 | A protected Prepare whose proposal had ended without a write refused all updates of its names until the timeout. For a purge that is 200 ms plus 50 µs per ref. | An exclusive proposal sends `Release` when it ends. | |
+| Reading the code, after seed 7403 showed refusals of the highest ballot | A protected Prepare whose proposal had ended without a write refused all updates of its names until the timeout. For a purge that is 200 ms plus 50 µs per ref. | An exclusive proposal sends `Release` when it ends. | |
 | Reading the code | An update that a purge or rename superseded could end as unknown, because its name moved beyond its version. | Each change resolves the local transactions at once. If it applied another transaction, they were not applied. | No unknown outcome in 67,000 pushes beside 80 renames. |
 | Continuous race | After two refusals a near coordinator waited for the far replica. | It ends the attempt when no near majority remains. | Near p99 from 47 to 11 ms. The slowest answer in a single race rose from 7.6 to 12.4 ms. |
 | Pushes without an attachment | A fetch waited 3 ms, and for 13 ms after any earlier fetch, even a successful one. | It starts at once, and the retry delay is per transaction. | From 18.8 to 2.8 ms. |
