@@ -129,6 +129,7 @@ impl ShardedProxy {
 
 /// Runs `dev proxy` until its standard input ends.
 pub(crate) fn run_shard(near_rtt: Duration, far_rtt: Duration) -> Result<()> {
+    crate::raise_descriptor_limit()?;
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let _guard = runtime.enter();
     let proxy = DelayProxy::start_threads(near_rtt, far_rtt)?;
