@@ -13,7 +13,7 @@ use futures_util::stream::FuturesUnordered;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::client::Pool;
+use crate::client::{Endpoint, Pool};
 use crate::clock::{Schedule, Timer};
 use crate::failure::Failure;
 use crate::random::create_random;
@@ -23,13 +23,15 @@ use crate::run::{PhaseId, Run};
 
 /// How often a worker publishes its request count and checks whether to stop.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A request holds its connection longest at the site `far`, so its nodes get more of them.
+const FAR_CONNECTION_WEIGHT: usize = 3;
 
 /// A group of threads with the same job.
 #[derive(Clone, Copy)]
 pub struct WorkerGroup {
     pub name: &'static str,
     pub thread_count: usize,
-    /// Shared evenly by the threads and the nodes.
+    /// Divided among the threads and the nodes.
     pub connection_count: usize,
 }
 
@@ -147,16 +149,18 @@ pub struct Worker<'a> {
 impl<'a> Worker<'a> {
     fn new(run: &'a Run, group: WorkerGroup, index: usize) -> Self {
         let endpoints = &run.target.endpoints;
-        let pool_size = group.connection_count.div_ceil(group.thread_count * endpoints.len());
+        let get_weight = |endpoint: &Endpoint| if endpoint.site == "far" { FAR_CONNECTION_WEIGHT } else { 1 };
+        let total_weight = group.thread_count * endpoints.iter().map(get_weight).sum::<usize>();
+        let create_pool = |endpoint: &Endpoint| {
+            let size = (group.connection_count * get_weight(endpoint)).div_ceil(total_weight);
+            Pool::new(endpoint.clone(), size, run.timeout / 2)
+        };
         let find_site = |site: &String| run.site_names.iter().position(|name| name == site);
         Self {
             run,
             index,
             thread_count: group.thread_count,
-            pools: endpoints
-                .iter()
-                .map(|endpoint| Pool::new(endpoint.clone(), pool_size, run.timeout / 2))
-                .collect(),
+            pools: endpoints.iter().map(create_pool).collect(),
             random: create_random(
                 run.seed,
                 group.name,
