@@ -5,6 +5,7 @@
 
 mod admission;
 mod anti_entropy;
+mod attachment;
 mod blocking;
 mod catalog;
 mod collection;

@@ -10,12 +10,13 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use crate::anti_entropy::ListChanges;
+use crate::attachment::store_attachment;
 use crate::inspection::InspectReplica;
 use crate::listing::ListNames;
 use crate::register::{ReadRegister, SwapRegister};
 use crate::replicas::{Envelope, ReplicaHandle};
 use crate::rpc::{Rpc, RpcResult, build_response, decode_value, encode_value, serve_rpc};
-use crate::transfer::{PACK_PATH, PullObjects, store_attachment};
+use crate::transfer::{PACK_PATH, PullObjects};
 use crate::{Cluster, Error, Result};
 
 /// Marks a proxied client request, and counts the nodes that it has passed.
@@ -131,7 +132,7 @@ impl Cluster {
             // A replica whose disk cannot keep up stops voting, and catches up later.
             return;
         } else {
-            store_attachment(handle, attachment)
+            store_attachment(handle, attachment, std::time::Instant::now())
         };
         self.drive_without_flush(handle, |replica| replica.handle_message(sender, epoch, message));
     }

@@ -9,8 +9,8 @@ use refquorum_replication::{
 use refquorum_storage::{InsertError, Pin};
 use refquorum_types::{ObjectId, RefName, RefTarget};
 
+use crate::attachment::encode_attachment;
 use crate::catalog::ROOT_NAME;
-use crate::transfer::encode_attachment;
 use crate::{Cluster, Error, Repository, Result};
 
 /// A pack up to this size travels with the Accept and shares the vote's fsync. A larger one would delay

@@ -1,48 +1,29 @@
-//! Moves objects between replicas: small packs on the Accept, everything else as a fetch.
+//! Fetches objects from another replica: for large pushes, missed attachments and catch-up.
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use foldhash::HashMap;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use refquorum_git::{IndexedPack, Limits, ObjectReader, PackData, PackOptions, index_pack, write_pack};
-use refquorum_storage::{InsertError, Pin};
+use refquorum_git::{Limits, ObjectReader, PackData, PackOptions, index_pack, write_pack};
+use refquorum_storage::Pin;
 use refquorum_transport::Body;
 use refquorum_transport::body::{BodyReader, create_channel_body};
 use refquorum_types::{NodeId, ObjectId, QUORUM_SIZE, RepositoryId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use crate::attachment::retry_attachments;
 use crate::replicas::ReplicaHandle;
-use crate::rpc::{Rpc, RpcResult, encode_value, read_value};
+use crate::rpc::{Rpc, RpcResult, read_value};
 use crate::{Cluster, Error, MAX_INLINE_PACK_SIZE, Result};
 
 pub(crate) const PACK_PATH: &str = "/pack";
 /// Number of other branches that a fetch offers as common history.
 const SAMPLED_BRANCH_COUNT: usize = 16;
-
-/// Returns the attachment of an Accept: the manifest, then the pack.
-pub(crate) fn encode_attachment(pack: &IndexedPack) -> Option<Bytes> {
-    let PackData::Memory(data) = &pack.data else { return None };
-    (data.len() <= 2 * MAX_INLINE_PACK_SIZE)
-        .then(|| [&encode_value(&pack.manifest)[..], data].concat().into())
-}
-
-/// Stores a pack that its coordinator has validated. After a failure, the replica fetches the objects.
-pub(crate) fn store_attachment(handle: &ReplicaHandle, attachment: Bytes) -> Option<Pin> {
-    let result = postcard::take_from_bytes(&attachment)
-        .map_err(|error| InsertError::InvalidManifest(error.to_string()))
-        .map(|(manifest, data)| IndexedPack { manifest, data: PackData::Memory(attachment.slice_ref(data)) })
-        .and_then(|pack| handle.objects.insert_pack(pack));
-    if let Err(error @ (InsertError::InvalidManifest(_) | InsertError::Io(_))) = &result {
-        tracing::warn!(repository = ?handle.id, %error, "cannot store a replicated pack");
-    }
-    result.ok()
-}
 
 /// The objects that a replica is fetching. The channel of each closes when its fetch ends.
 #[derive(Default)]
@@ -183,7 +164,10 @@ impl Cluster {
                 max_blob_size: u64::MAX,
                 ..cluster.pack_limits.clone()
             };
-            Ok(handle.objects.insert_pack(index_pack(data, &cluster.build_reader(&handle), &limits)?)?)
+            let pin =
+                handle.objects.insert_pack(index_pack(data, &cluster.build_reader(&handle), &limits)?)?;
+            retry_attachments(&handle);
+            Ok(pin)
         };
         self.run_blocking(store_pack).await
     }

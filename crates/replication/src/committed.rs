@@ -27,24 +27,26 @@ pub(crate) struct Statistics {
 impl Statistics {
     fn add_register(&mut self, name: &RefName, stored: &StoredRegister) {
         self.names_by_sequence.insert(stored.sequence, name.clone());
-        self.digest ^= hash_register(name, &stored.register);
+        self.digest = self.digest.wrapping_add(hash_register(name, &stored.register));
         self.tombstone_count += usize::from(stored.register.value.is_none());
     }
 
     fn remove_register(&mut self, name: &RefName, stored: &StoredRegister) {
         self.names_by_sequence.remove(&stored.sequence);
-        self.digest ^= hash_register(name, &stored.register);
+        self.digest = self.digest.wrapping_sub(hash_register(name, &stored.register));
         self.tombstone_count -= usize::from(stored.register.value.is_none());
     }
 }
 
+/// The seed includes the random proposer id, so a client cannot choose refs whose hashes cancel out.
 fn hash_register(name: &RefName, register: &Register) -> u128 {
     let value_bytes = match &register.value {
         Some(Value::Object(target)) => target.oid.as_slice(),
         Some(Value::Data(data)) => data,
         None => &[],
     };
-    xxh3_128_with_seed(name.as_str().as_bytes(), xxh3_64_with_seed(value_bytes, register.version))
+    let seed = xxh3_64_with_seed(&register.version.to_le_bytes(), register.transaction.proposer);
+    xxh3_128_with_seed(name.as_str().as_bytes(), xxh3_64_with_seed(value_bytes, seed))
 }
 
 impl Committed {

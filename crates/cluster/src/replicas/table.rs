@@ -19,6 +19,7 @@ use super::host::NodeHost;
 use super::records::load_state;
 use crate::Cluster;
 use crate::admission::Admission;
+use crate::attachment::DeferredAttachments;
 use crate::transfer::Transfers;
 
 const SHARD_COUNT: usize = 64;
@@ -37,6 +38,7 @@ pub(crate) struct ReplicaHandle {
     pub cache_key: CacheKey,
     pub admission: Admission,
     pub transfers: Transfers,
+    pub deferred_attachments: DeferredAttachments,
     /// Known once a client has opened the repository on this node.
     pub default_branch: OnceLock<RefName>,
     pub caller_cache: OnceLock<Box<dyn Any + Send + Sync>>,
@@ -100,6 +102,7 @@ impl Cluster {
                 cache_key: CacheKey::from_repository(repository),
                 admission: Admission::default(),
                 transfers: Transfers::default(),
+                deferred_attachments: DeferredAttachments::default(),
                 default_branch: OnceLock::new(),
                 caller_cache: OnceLock::new(),
                 replica: OnceLock::new(),
@@ -167,6 +170,7 @@ impl Cluster {
             let mut handles = shard.write();
             let evicted = handles.extract_if(|_, handle| {
                 let idle_passes = handle.idle_passes.fetch_add(1, Ordering::Relaxed);
+                handle.deferred_attachments.remove_expired();
                 // The shard lock prevents new references, so a count of 1 proves that nobody uses the handle.
                 idle_passes >= 2
                     && Arc::strong_count(handle) == 1
