@@ -94,7 +94,7 @@ pub fn run_keys_command(command: KeysCommand) -> Result<()> {
         }
         KeysCommand::AdminToken { ttl, key_file } => {
             let keys = TokenKeys::load_file(&key_file.path)?;
-            println!("{ttl:?}{}", keys.get_signing_key().id);
+            println!("{}", refquorum_server::sign_admin_token(&keys, ttl));
         }
     }
     Ok(())

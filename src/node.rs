@@ -30,10 +30,10 @@ pub fn run_node(config_file: &Path) -> Result<()> {
         .thread_name("worker")
         .enable_all()
         .build()?;
-    let result = runtime.block_on(async { anyhow::bail!("the server is not available yet") });
+    let result = runtime.block_on(refquorum_server::run_node(config));
     // Everything acknowledged is durable, so unfinished background work must not delay the exit.
     runtime.shutdown_background();
-    result
+    Ok(result?)
 }
 
 pub fn initialize_node(config_file: &Path) -> Result<()> {

@@ -1,1 +1,27 @@
-//! Git smart HTTP and the JSON API.
+//! The client-facing HTTP layer of a node: Git smart HTTP, the JSON API, tokens and metrics.
+//!
+//! `route` parses a request, `dispatch` authenticates it and calls a handler in `smart_http` or `api`, and
+//! `proxy` passes it to a peer if the handler cannot answer here. `docs/api.md` is the reference.
+
+mod api;
+mod blocking;
+mod body;
+mod budget;
+mod call;
+mod client_stream;
+mod dispatch;
+mod error;
+mod listener;
+mod listing;
+mod metrics;
+mod node;
+mod proxy;
+mod response;
+mod route;
+mod smart_http;
+mod tls;
+mod token;
+
+pub use error::NodeError;
+pub use node::run_node;
+pub use token::sign_admin_token;

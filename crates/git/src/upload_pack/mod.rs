@@ -10,7 +10,8 @@ mod shallow;
 
 pub use fetch::{FetchRequest, FetchResponse};
 pub use refs::{
-    ListRefsRequest, RefSelection, RefSnapshot, encode_v0_advertisement, encode_v2_advertisement,
+    ListRefsRequest, RefSelection, RefSnapshot, encode_peeled_ref, encode_v0_advertisement,
+    encode_v0_advertisement_start, encode_v0_ref, encode_v2_advertisement,
 };
 pub use request::{Request, parse_request};
 

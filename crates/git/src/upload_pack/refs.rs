@@ -37,32 +37,63 @@ impl RefSelection {
 
 /// Appends the complete v0 discovery response.
 pub fn encode_v0_advertisement(output: &mut Vec<u8>, format: ObjectFormat, refs: &dyn RefSnapshot) {
-    encode_service_line(output, "git-upload-pack");
-    let head_name = refs.get_head_name();
-    let mut has_first_line = false;
-    if let Some(head) = refs.find_ref(head_name) {
-        encode_first_ref_line(
-            output,
-            format,
-            Some((HEAD, &head.oid)),
-            format_args!("{V0_CAPABILITIES} symref=HEAD:{head_name}"),
-        );
-        has_first_line = true;
-    }
-    refs.visit_refs(ALL_REFS_PREFIX, &mut |name, target| {
-        if std::mem::replace(&mut has_first_line, true) {
-            encode_ref_line(output, name, &target.oid);
-        } else {
-            encode_first_ref_line(output, format, Some((name, &target.oid)), V0_CAPABILITIES);
-        }
-        if let Some(peeled) = target.peeled {
-            encode_line(output, format_args!("{peeled} {name}^{{}}"));
-        }
+    let mut has_refs = false;
+    refs.visit_refs(ALL_REFS_PREFIX, &mut |name, target| match std::mem::replace(&mut has_refs, true) {
+        true => encode_v0_ref(output, name, target),
+        false => encode_v0_advertisement_start(output, format, refs, Some((name, target))),
     });
-    if !has_first_line {
-        encode_first_ref_line(output, format, None, V0_CAPABILITIES);
+    if !has_refs {
+        encode_v0_advertisement_start(output, format, refs, None);
     }
     encode_flush(output);
+}
+
+/// Appends the v0 discovery response up to and including `first_ref`, which is `None` only without refs.
+/// Continue with [`encode_v0_ref`], and end with a flush.
+pub fn encode_v0_advertisement_start(
+    output: &mut Vec<u8>,
+    format: ObjectFormat,
+    refs: &dyn RefSnapshot,
+    first_ref: Option<(&str, &RefTarget)>,
+) {
+    encode_service_line(output, "git-upload-pack");
+    let Some((name, target)) = first_ref else {
+        return encode_first_ref_line(output, format, None, V0_CAPABILITIES);
+    };
+    let head_name = refs.get_head_name();
+    if let Some(head) = refs.find_ref(head_name) {
+        let capabilities = format_args!("{V0_CAPABILITIES} symref=HEAD:{head_name}");
+        encode_first_ref_line(output, format, Some((HEAD, &head.oid)), capabilities);
+        encode_ref_line(output, name, &target.oid);
+    } else {
+        encode_first_ref_line(output, format, Some((name, &target.oid)), V0_CAPABILITIES);
+    }
+    encode_peeled_line(output, name, target);
+}
+
+/// Appends the line of a ref, and for an annotated tag the line `NAME^{}`.
+pub fn encode_v0_ref(output: &mut Vec<u8>, name: &str, target: &RefTarget) {
+    encode_ref_line(output, name, &target.oid);
+    encode_peeled_line(output, name, target);
+}
+
+fn encode_peeled_line(output: &mut Vec<u8>, name: &str, target: &RefTarget) {
+    if let Some(peeled) = target.peeled {
+        encode_line(output, format_args!("{peeled} {name}^{{}}"));
+    }
+}
+
+/// Appends the line of a ref for an `ls-refs` request with `peel`.
+pub fn encode_peeled_ref(output: &mut Vec<u8>, name: &str, target: &RefTarget) {
+    match target.peeled {
+        None => encode_ref_line(output, name, &target.oid),
+        Some(peeled) => encode_packet(output, |payload| {
+            append_oid(payload, &target.oid);
+            [" ", name, " peeled:"].iter().for_each(|text| payload.extend_from_slice(text.as_bytes()));
+            append_oid(payload, &peeled);
+            payload.push(b'\n');
+        }),
+    }
 }
 
 /// Appends the complete v2 discovery response, which lists no refs.
@@ -110,7 +141,12 @@ impl ListRefsRequest {
         RefSelection { includes_head: self.includes_head, names: Vec::new(), prefixes: self.prefixes.clone() }
     }
 
-    pub fn encode_response(&self, output: &mut Vec<u8>, refs: &dyn RefSnapshot) {
+    pub fn includes_peeled(&self) -> bool {
+        self.includes_peeled
+    }
+
+    /// Appends the line of `HEAD`, if it is requested. It starts the response.
+    pub fn encode_head(&self, output: &mut Vec<u8>, refs: &dyn RefSnapshot) {
         if self.includes_head {
             let head_name = refs.get_head_name();
             match refs.find_ref(head_name) {
@@ -124,21 +160,15 @@ impl ListRefsRequest {
                 None => {}
             }
         }
+    }
+
+    pub fn encode_response(&self, output: &mut Vec<u8>, refs: &dyn RefSnapshot) {
+        self.encode_head(output, refs);
         for prefix in &self.prefixes {
-            refs.visit_refs(
-                prefix,
-                &mut |name, target| match target.peeled.filter(|_| self.includes_peeled) {
-                    None => encode_ref_line(output, name, &target.oid),
-                    Some(peeled) => encode_packet(output, |payload| {
-                        append_oid(payload, &target.oid);
-                        [" ", name, " peeled:"]
-                            .iter()
-                            .for_each(|text| payload.extend_from_slice(text.as_bytes()));
-                        append_oid(payload, &peeled);
-                        payload.push(b'\n');
-                    }),
-                },
-            );
+            refs.visit_refs(prefix, &mut |name, target| match self.includes_peeled {
+                true => encode_peeled_ref(output, name, target),
+                false => encode_ref_line(output, name, &target.oid),
+            });
         }
         encode_flush(output);
     }

@@ -1,0 +1,239 @@
+//! Creates a commit from file changes, and moves a branch to it.
+//!
+//! An idempotency key is a trailer of the commit message, so it is replicated with the commit. A retry fails
+//! its compare-and-swap, and then finds the commit of the first attempt on the branch.
+
+use std::sync::Arc;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use http::StatusCode;
+use refquorum_cluster::{RefUpdate, Repository};
+use refquorum_git::object::{FileMode, Signature};
+use refquorum_git::{BuiltCommit, CommitRequest, FileChange, ObjectReader, PackData, build_commit};
+use refquorum_types::ObjectId;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::contents::{load_commit, pin_object, pin_ref};
+use super::refs::apply_transaction;
+use super::{confirm_error, parse_oid_field, parse_ref_name};
+use crate::call::Call;
+use crate::error::{Error, Result};
+use crate::response::{Response, build_json_response};
+use crate::token::get_unix_milliseconds;
+
+const MAX_KEY_LENGTH: usize = 128;
+/// A retry looks at this many recent changes of the branch, and this many commits below each start.
+const SEARCHED_CHANGE_COUNT: usize = 250;
+const SEARCHED_COMMIT_COUNT: usize = 4096;
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct CreateCommitRequest {
+    /// The full name of the ref to move.
+    r#ref: String,
+    /// The expected value of the ref. Null means absent.
+    #[serde(deserialize_with = "Option::deserialize")]
+    #[schema(required)]
+    old_oid: Option<String>,
+    /// The default is `old_oid`. Set it to start a new branch from an existing commit.
+    parent_oid: Option<String>,
+    message: String,
+    author: Identity,
+    /// The default is `author`.
+    committer: Option<Identity>,
+    changes: Vec<Change>,
+    /// 1 to 128 visible ASCII characters. It becomes the trailer `Idempotency-Key` of the message.
+    idempotency_key: Option<String>,
+}
+
+#[derive(Clone, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Identity {
+    name: String,
+    email: String,
+}
+
+/// Has exactly one of `content`, `content_base64` and `delete`.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Change {
+    path: String,
+    content: Option<String>,
+    content_base64: Option<String>,
+    /// Deletes a file or a directory, which must exist. Deletions apply before writes.
+    #[serde(default)]
+    delete: bool,
+    /// `100644`, `100755` or `120000`. The default is `100755` if the file was executable, else `100644`.
+    mode: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct CreatedCommit {
+    oid: String,
+    tree: String,
+}
+
+impl Identity {
+    fn into_signature(self, unix_seconds: i64) -> Signature {
+        Signature { name: self.name, email: self.email, unix_seconds, utc_offset_minutes: 0 }
+    }
+}
+
+impl Change {
+    fn into_file_change(self, reader: ObjectReader<'_>, parent: Option<ObjectId>) -> Result<FileChange> {
+        let reject_change =
+            |reason: &str| Error::from_invalid(format_args!("change of {:?}: {reason}", self.path));
+        let path = self.path.as_bytes().to_vec();
+        let content = match (self.content, self.content_base64, self.delete) {
+            (None, None, true) => return Ok(FileChange::Delete { path }),
+            (Some(text), None, false) => text.into_bytes(),
+            (None, Some(text), false) => STANDARD
+                .decode(text.replace(['\r', '\n'], ""))
+                .map_err(|error| reject_change(&format!("invalid content_base64: {error}")))?,
+            _ => return Err(reject_change("expected exactly one of content, content_base64 and delete")),
+        };
+        let mode = match self.mode.as_deref() {
+            Some("100644") => FileMode::FILE,
+            Some("100755") => FileMode::EXECUTABLE,
+            Some("120000") => FileMode::SYMLINK,
+            Some(_) => return Err(reject_change("expected mode 100644, 100755 or 120000")),
+            None => {
+                let old_entry = parent.map(|parent| reader.find_path(&parent, &path)).transpose()?.flatten();
+                let old_mode = old_entry.and_then(|(mode, _)| mode.normalize_mode());
+                old_mode.filter(|mode| *mode == FileMode::EXECUTABLE).unwrap_or(FileMode::FILE)
+            }
+        };
+        Ok(FileChange::Write { path, mode, content: content.into() })
+    }
+}
+
+impl CreateCommitRequest {
+    fn into_commit_request(
+        self,
+        reader: ObjectReader<'_>,
+        parent: Option<ObjectId>,
+    ) -> Result<CommitRequest> {
+        let mut message = format!("{}\n", self.message.trim_end());
+        if let Some(key) = &self.idempotency_key {
+            if !(1..=MAX_KEY_LENGTH).contains(&key.len()) || !key.bytes().all(|byte| byte.is_ascii_graphic())
+            {
+                return Err(Error::from_invalid(format_args!(
+                    "idempotency_key: expected 1 to {MAX_KEY_LENGTH} visible ASCII characters"
+                )));
+            }
+            message += &format!("\nIdempotency-Key: {key}\n");
+        }
+        let unix_seconds = (get_unix_milliseconds() / 1000).cast_signed();
+        let changes = self.changes.into_iter().map(|change| change.into_file_change(reader, parent));
+        Ok(CommitRequest {
+            parent,
+            changes: changes.collect::<Result<_>>()?,
+            committer: self.committer.unwrap_or_else(|| self.author.clone()).into_signature(unix_seconds),
+            author: self.author.into_signature(unix_seconds),
+            message,
+        })
+    }
+}
+
+/// Create a commit from file changes, and compare and swap a ref to it.
+#[utoipa::path(post, path = "/repos/{owner}/{name}/commits", request_body = CreateCommitRequest, responses(
+    (status = 201, description = "Durable on a majority", body = CreatedCommit),
+    (status = 200, description = "An earlier request with the same key and content created it", body = CreatedCommit),
+))]
+pub(crate) async fn create_commit(call: &Call<'_>, repository: &Repository) -> Result<Response> {
+    let request: CreateCommitRequest = call.parse_json().await?;
+    let name = parse_ref_name(&request.r#ref)?;
+    call.claims.check_write(&name)?;
+    let parse_field = |field, value: &Option<String>| {
+        parse_oid_field(repository.get_object_format(), field, value.as_deref())
+    };
+    let (old_oid, parent) =
+        match (parse_field("old_oid", &request.old_oid), parse_field("parent_oid", &request.parent_oid)) {
+            (Ok(old_oid), Ok(parent)) => (old_oid, parent.or(old_oid)),
+            (Err(error), _) | (_, Err(error)) => return Err(confirm_error(repository, error).await),
+        };
+    repository.check_current()?;
+    let _pin = match parent {
+        Some(oid) => {
+            Some(pin_object(repository, oid).await?.ok_or(refquorum_git::Error::MissingObject { oid })?)
+        }
+        None => None,
+    };
+
+    let (has_key, task_repository) = (request.idempotency_key.is_some(), repository.clone());
+    let build_pack = move || {
+        let reader = task_repository.get_reader();
+        let request = request.into_commit_request(reader, parent)?;
+        Ok((build_commit(&reader, &request)?, Arc::new(request)))
+    };
+    let (BuiltCommit { oid, tree, pack }, request) = call.server.blocking_tasks.run_task(build_pack).await?;
+    let update = RefUpdate { name, old_oid, new_oid: Some(oid) };
+    let (status, oid) = match apply_transaction(
+        repository,
+        std::slice::from_ref(&update),
+        Some(PackData::Memory(pack)),
+    )
+    .await
+    {
+        Ok(()) => (StatusCode::CREATED, oid),
+        Err(error) if has_key && error.classify_error().1 == "stale_ref" => (
+            StatusCode::OK,
+            find_earlier_commit(call, repository, &update, request, tree).await?.ok_or(error)?,
+        ),
+        Err(error) => return Err(error),
+    };
+    Ok(build_json_response(status, &CreatedCommit { oid: oid.to_string(), tree: tree.to_string() }))
+}
+
+/// Looks for a commit that differs from `request` only in its time, and that the ref has pointed to.
+async fn find_earlier_commit(
+    call: &Call<'_>,
+    repository: &Repository,
+    update: &RefUpdate,
+    request: Arc<CommitRequest>,
+    tree: ObjectId,
+) -> Result<Option<ObjectId>> {
+    // The history finds a commit that a forced update has since removed from the branch.
+    let history = repository.list_history(&update.name, SEARCHED_CHANGE_COUNT).await?;
+    let successors = history.iter().filter(|change| change.old_oid == update.old_oid);
+    let mut starts: Vec<_> = successors.filter_map(|change| change.new_oid).collect();
+    let current = pin_ref(repository, &update.name).await?;
+    starts.extend(current.as_ref().map(|(oid, _)| *oid));
+    let (pin, repository) = (repository.pin_objects(starts.clone()).await?, repository.clone());
+    let search_starts = move || {
+        let starts = starts.into_iter().filter(|oid| !pin.get_missing().contains(oid));
+        let search_start =
+            |start| search_first_parents(repository.get_reader(), start, &request, tree).transpose();
+        starts.into_iter().find_map(search_start).transpose()
+    };
+    call.server.blocking_tasks.run_task(search_starts).await
+}
+
+fn search_first_parents(
+    reader: ObjectReader<'_>,
+    start: ObjectId,
+    request: &CommitRequest,
+    tree: ObjectId,
+) -> Result<Option<ObjectId>> {
+    let is_same_identity = |header: &[u8], Signature { name, email, .. }: &Signature| {
+        header.starts_with(format!("{name} <{email}> ").as_bytes())
+    };
+    let mut next_oid = Some(start);
+    for _ in 0..SEARCHED_COMMIT_COUNT {
+        let Some(oid) = next_oid.filter(|_| next_oid != request.parent) else { break };
+        let is_match = load_commit(reader, oid, |commit| {
+            next_oid = commit.parents.first().copied();
+            commit.tree == tree
+                && commit.parents[..] == *request.parent.as_slice()
+                && commit.get_message() == request.message.as_bytes()
+                && is_same_identity(commit.author, &request.author)
+                && is_same_identity(commit.committer, &request.committer)
+        })?;
+        if is_match {
+            return Ok(Some(oid));
+        }
+    }
+    Ok(None)
+}

@@ -1,0 +1,45 @@
+//! The JSON API. Each handler carries its part of the OpenAPI document.
+//!
+//! A new route needs a variant in `route.rs`, an arm in `dispatch.rs`, and an entry in `openapi.rs`.
+
+pub(crate) mod commits;
+pub(crate) mod contents;
+pub(crate) mod openapi;
+pub(crate) mod refs;
+pub(crate) mod repositories;
+pub(crate) mod tokens;
+
+use refquorum_cluster::Repository;
+use refquorum_git::object::parse_oid;
+use refquorum_types::{ObjectFormat, ObjectId, RefName};
+
+use crate::error::{Error, Result};
+
+fn parse_ref_name(name: &str) -> Result<RefName> {
+    RefName::parse_bytes(name.as_bytes()).map_err(Error::from_invalid)
+}
+
+/// Accepts `main` for `refs/heads/main`.
+fn parse_branch_name(name: &str) -> Result<RefName> {
+    parse_ref_name(&format!("refs/heads/{}", name.strip_prefix("refs/heads/").unwrap_or(name)))
+}
+
+/// Parses the value of the request field `field`, where `None` stands for an absent ref.
+fn parse_oid_field(format: ObjectFormat, field: &str, value: Option<&str>) -> Result<Option<ObjectId>> {
+    let parse_value = |value: &str| {
+        parse_oid(format, value.as_bytes()).filter(|oid| !oid.is_null()).ok_or_else(|| {
+            let value: String = value.chars().take(100).collect();
+            Error::from_invalid(format_args!(
+                "{field}={value:?}, expected a full {} oid or null",
+                format.as_str()
+            ))
+        })
+    };
+    value.map(parse_value).transpose()
+}
+
+/// Returns `error` only if the repository still exists. The local replica may belong to an earlier
+/// repository with the same name and another object format.
+async fn confirm_error(repository: &Repository, error: Error) -> Error {
+    Box::pin(repository.read_refs([])).await.map_or_else(Error::from, |_| error)
+}

@@ -1,0 +1,102 @@
+//! The OpenAPI document. `docs/openapi.json` is a copy, which a test keeps current.
+
+use std::sync::LazyLock;
+
+use serde_json::{Value, json};
+use utoipa::OpenApi;
+
+use super::{commits, contents, refs, repositories, tokens};
+use crate::response::{ErrorResponse, JSON_TYPE, Response, build_ok_response};
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "refquorum", description = "Any node answers for any repository."),
+    servers((url = "/api/v1")),
+    components(schemas(ErrorResponse)),
+    paths(
+        repositories::list_repositories,
+        repositories::create_repository,
+        repositories::describe_repository,
+        repositories::delete_repository,
+        repositories::rename_repository,
+        repositories::list_replicas,
+        repositories::collect_garbage,
+        refs::list_refs,
+        refs::read_ref,
+        refs::update_refs,
+        refs::list_history,
+        contents::read_commit,
+        contents::read_tree,
+        contents::read_file,
+        commits::create_commit,
+        tokens::issue_token,
+    )
+)]
+struct Document;
+
+static DOCUMENT: LazyLock<String> = LazyLock::new(|| {
+    let mut document = serde_json::to_value(Document::openapi()).expect("the document is valid JSON");
+    document["components"]["securitySchemes"] =
+        json!({"bearer": {"type": "http", "scheme": "bearer"}, "basic": {"type": "http", "scheme": "basic"}});
+    document["security"] = json!([{"bearer": []}, {"basic": []}]);
+    for (path, item) in document["paths"].as_object_mut().into_iter().flatten() {
+        item.as_object_mut().into_iter().flatten().for_each(|(_, operation)| complete_operation(operation));
+        let names = path.split('/').filter_map(|part| part.strip_prefix('{')?.strip_suffix('}'));
+        item["parameters"] = names.map(describe_path_parameter).collect();
+    }
+    format!("{document:#}\n")
+});
+
+/// Adds what all operations share.
+fn complete_operation(operation: &mut Value) {
+    operation["responses"]["default"] = json!({
+        "description": "After 4xx or 503 a write did not happen and never will. After 504 it may have.",
+        "content": {"application/json": {"schema": {"$ref": "#/components/schemas/ErrorResponse"}}},
+    });
+}
+
+fn describe_path_parameter(name: &str) -> Value {
+    let description = match name {
+        "owner" => "The part of the repository name before the slash",
+        "ref" => "A full ref name, such as `refs/heads/main`",
+        "revision" => "`HEAD`, a full ref name or a full oid",
+        "path" => "Relative to the root of the tree",
+        _ => "A name",
+    };
+    json!({"name": name, "in": "path", "required": true, "description": description, "schema": {"type": "string"}})
+}
+
+pub(crate) fn serve_document() -> Response {
+    build_ok_response(JSON_TYPE, DOCUMENT.as_str())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::route::Route;
+
+    #[test]
+    fn checked_in_document_is_current() {
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/openapi.json");
+        if std::env::var_os("UPDATE_OPENAPI").is_some() {
+            std::fs::write(path, &*DOCUMENT).unwrap();
+        }
+        let is_current = std::fs::read_to_string(path).unwrap() == *DOCUMENT;
+        assert!(
+            is_current,
+            "docs/openapi.json is outdated; run UPDATE_OPENAPI=1 cargo test -p refquorum-server"
+        );
+    }
+
+    #[test]
+    fn every_documented_operation_has_a_route() {
+        let document = serde_json::to_value(Document::openapi()).unwrap();
+        for (path, item) in document["paths"].as_object().unwrap() {
+            let path = format!("/api/v1{}", path.replace("{ref}", "refs/heads/a").replace(['{', '}'], ""));
+            for method in item.as_object().unwrap().keys() {
+                let route = Route::parse_request(&method.to_uppercase().parse().unwrap(), &path, None);
+                assert!(route.is_ok(), "{method} {path}");
+            }
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! Reads, lists, watches and updates refs.
+
+use std::time::{Duration, SystemTime};
+
+use http::StatusCode;
+use refquorum_cluster::{HistoryEntry, RefError, RefUpdate, Repository, Selector};
+use refquorum_git::PackData;
+use refquorum_types::{ObjectId, RefName, RefTarget};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{confirm_error, parse_oid_field, parse_ref_name};
+use crate::call::{Call, decode_component};
+use crate::error::{Error, Result};
+use crate::listing::{LineFormat, ListingWriter, encode_json_ref};
+use crate::response::{JSON_TYPE, Response, build_json_response, build_ok_response};
+
+const MAX_WAIT_SECONDS: u64 = 300;
+const DEFAULT_HISTORY_LENGTH: usize = 50;
+const MAX_HISTORY_LENGTH: usize = 250;
+
+/// Describes the output of [`encode_json_ref`].
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "only the schema is used")]
+struct Ref {
+    name: String,
+    oid: String,
+}
+
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "only the schema is used")]
+struct RefList {
+    refs: Vec<Ref>,
+}
+
+pub(super) fn build_missing_ref_error(name: &RefName) -> Error {
+    Error::from_not_found("ref_not_found", format_args!("ref {name} not found"))
+}
+
+async fn parse_ref_path(repository: &Repository, component: &str) -> Result<RefName> {
+    match RefName::parse_bytes(&decode_component(component)) {
+        Ok(name) => Ok(name),
+        Err(error) => Err(confirm_error(repository, Error::from_not_found("ref_not_found", error)).await),
+    }
+}
+
+/// Read a ref, or wait until it changes.
+#[utoipa::path(get, path = "/repos/{owner}/{name}/{ref}", params(
+    ("wait_seconds" = Option<u32>, Query, description = "Wait up to this long, at most 300, while the ref equals `known_oid`"),
+    ("known_oid" = Option<String>, Query, description = "Without it, `wait_seconds` waits while the ref is absent"),
+), responses((status = 200, description = "The current value", body = Ref)))]
+pub(crate) async fn read_ref(call: &Call<'_>, repository: &Repository, name: &str) -> Result<Response> {
+    let name = parse_ref_path(repository, name).await?;
+    let target = match call.parse_parameter("wait_seconds")? {
+        None => repository.read_refs([Selector::Name(name.clone())]).await?.get_ref(name.as_str()),
+        Some(wait_seconds) => Box::pin(wait_for_ref(call, repository, &name, wait_seconds)).await?,
+    };
+    let mut output = Vec::with_capacity(name.as_str().len() + 96);
+    encode_json_ref(&mut output, name.as_str(), &target.ok_or_else(|| build_missing_ref_error(&name))?);
+    Ok(build_ok_response(JSON_TYPE, output))
+}
+
+async fn wait_for_ref(
+    call: &Call<'_>,
+    repository: &Repository,
+    name: &RefName,
+    wait_seconds: u64,
+) -> Result<Option<RefTarget>> {
+    if wait_seconds > MAX_WAIT_SECONDS {
+        return Err(Error::from_invalid(format_args!(
+            "wait_seconds={wait_seconds} exceeds {MAX_WAIT_SECONDS}"
+        )));
+    }
+    let known_oid = call.parse_parameter::<String>("known_oid")?;
+    let known_oid = parse_oid_field(repository.get_object_format(), "known_oid", known_oid.as_deref())?;
+    if let Some(mut guard) = call.server.shutdown.create_guard() {
+        tokio::select! {
+            target = repository.wait_for_change(name, known_oid, Duration::from_secs(wait_seconds)) => {
+                return Ok(target?);
+            }
+            () = guard.wait_for_shutdown() => {}
+        }
+    }
+    Ok(repository.wait_for_change(name, known_oid, Duration::ZERO).await?)
+}
+
+/// List refs in byte order, as one atomic view.
+#[utoipa::path(get, path = "/repos/{owner}/{name}/refs", params(
+    ("prefix" = Option<String>, Query, description = "A byte prefix of the full names"),
+), responses((status = 200, description = "The refs", body = RefList)))]
+pub(crate) async fn list_refs(call: &Call<'_>, repository: &Repository) -> Result<Response> {
+    let prefix = call.parse_parameter::<String>("prefix")?.unwrap_or_default();
+    let prefix = if "refs/".starts_with(&prefix) { "refs/" } else { &prefix };
+    let snapshot = &repository.read_refs([Selector::Prefix(prefix.into())]).await?;
+    let mut writer = ListingWriter::new(call, repository, snapshot, LineFormat::Json);
+    writer.buffer.extend_from_slice(b"{\"refs\":[");
+    writer.append_refs(prefix, encode_json_ref).await?;
+    writer.buffer.extend_from_slice(b"]}");
+    Ok(writer.finish_response(JSON_TYPE))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct TransactionRequest {
+    updates: Vec<UpdateRequest>,
+}
+
+/// Both oids are required, so that a misspelled field cannot delete a ref. Null means absent.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct UpdateRequest {
+    name: String,
+    #[serde(deserialize_with = "Option::deserialize")]
+    #[schema(required)]
+    old_oid: Option<String>,
+    #[serde(deserialize_with = "Option::deserialize")]
+    #[schema(required)]
+    new_oid: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct TransactionResult {
+    updated_ref_count: usize,
+}
+
+/// Compare and swap refs atomically.
+#[utoipa::path(post, path = "/repos/{owner}/{name}/ref-transactions", request_body = TransactionRequest, responses(
+    (status = 200, description = "Durable on a majority", body = TransactionResult),
+))]
+pub(crate) async fn update_refs(call: &Call<'_>, repository: &Repository) -> Result<Response> {
+    let request: TransactionRequest = call.parse_json().await?;
+    let (format, claims) = (repository.get_object_format(), call.claims.clone());
+    let parse_update = move |update: &UpdateRequest| {
+        let name = parse_ref_name(&update.name)?;
+        claims.check_write(&name)?;
+        let old_oid = parse_oid_field(format, "old_oid", update.old_oid.as_deref())?;
+        Ok(RefUpdate {
+            name,
+            old_oid,
+            new_oid: parse_oid_field(format, "new_oid", update.new_oid.as_deref())?,
+        })
+    };
+    let parse_updates = move || request.updates.iter().map(parse_update).collect::<Result<Vec<_>>>();
+    let updates = match call.server.blocking_tasks.run_sized_task(call.body.len(), parse_updates).await {
+        Ok(updates) if updates.is_empty() => return Err(Error::from_invalid("updates is empty")),
+        Ok(updates) => updates,
+        Err(error) => return Err(confirm_error(repository, error).await),
+    };
+    repository.check_current()?;
+    apply_transaction(repository, &updates, None).await?;
+    Ok(build_json_response(StatusCode::OK, &TransactionResult { updated_ref_count: updates.len() }))
+}
+
+pub(super) async fn apply_transaction(
+    repository: &Repository,
+    updates: &[RefUpdate],
+    pack: Option<PackData>,
+) -> Result<()> {
+    let results = repository.update_refs(updates, true, pack).await?;
+    let failures =
+        updates.iter().zip(&results).filter_map(|(update, result)| Some((update, result.as_ref().err()?)));
+    match failures.min_by_key(|(_, error)| **error == RefError::AtomicFailure) {
+        Some((update, error)) => Err(Error::from_ref_error(&update.name, error)),
+        None => Ok(()),
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+struct RefHistory {
+    /// Newest first.
+    changes: Vec<RefChange>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct RefChange {
+    old_oid: Option<String>,
+    new_oid: Option<String>,
+    /// When the answering replica applied the change.
+    unix_milliseconds: u64,
+}
+
+/// List the changes of a ref within the retention period. A replica that caught up reports several updates as one.
+#[utoipa::path(get, path = "/repos/{owner}/{name}/history/{ref}", params(
+    ("limit" = Option<u32>, Query, description = "1 to 250; the default is 50"),
+), responses((status = 200, description = "The changes", body = RefHistory)))]
+pub(crate) async fn list_history(call: &Call<'_>, repository: &Repository, name: &str) -> Result<Response> {
+    let limit = call.parse_limit(DEFAULT_HISTORY_LENGTH, MAX_HISTORY_LENGTH)?;
+    let entries = repository.list_history(&parse_ref_path(repository, name).await?, limit).await?;
+    let format_oid = |oid: Option<ObjectId>| oid.map(|oid| oid.to_string());
+    let convert_entry = |entry: HistoryEntry| RefChange {
+        old_oid: format_oid(entry.old_oid),
+        new_oid: format_oid(entry.new_oid),
+        unix_milliseconds: entry.time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis()
+            as u64,
+    };
+    Ok(build_json_response(
+        StatusCode::OK,
+        &RefHistory { changes: entries.into_iter().map(convert_entry).collect() },
+    ))
+}

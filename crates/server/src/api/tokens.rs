@@ -1,0 +1,83 @@
+//! Issues tokens.
+
+use std::time::Duration;
+
+use http::StatusCode;
+use refquorum_cluster::Error as ClusterError;
+use refquorum_types::{RepositoryKey, RepositoryName};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::call::Call;
+use crate::error::{Error, Result};
+use crate::response::{Response, build_json_response};
+use crate::token::{Claims, Grant, RefPattern, WriteScope};
+
+const DEFAULT_TTL_SECONDS: u64 = 3600;
+const MAX_TTL_SECONDS: u64 = 10 * 366 * 24 * 3600;
+const MAX_PATTERN_COUNT: usize = 64;
+/// Keeps a token within the header limits of common clients and proxies.
+const MAX_TOTAL_PATTERN_LENGTH: usize = 4096;
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct TokenRequest {
+    /// `OWNER/NAME`. If the repository exists, the token is invalid for a later one with the same name.
+    repository: String,
+    /// Full ref names, or prefixes that end in `*`. Without any, the token is read-only.
+    #[serde(default)]
+    write: Vec<String>,
+    /// The default is 3600.
+    ttl_seconds: Option<u64>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct IssuedToken {
+    token: String,
+    /// Identifies the token without granting anything.
+    id: String,
+    /// Unix seconds, rounded up.
+    expires_at: u64,
+}
+
+/// Issue a token for one repository. Needs an admin token.
+#[utoipa::path(post, path = "/tokens", request_body = TokenRequest, responses(
+    (status = 201, description = "Valid on every node", body = IssuedToken),
+))]
+pub(crate) async fn issue_token(call: &Call<'_>) -> Result<Response> {
+    let request: TokenRequest = call.parse_json().await?;
+    let name = RepositoryName::parse_str(&request.repository).map_err(Error::from_invalid)?;
+    let ttl_seconds = request.ttl_seconds.unwrap_or(DEFAULT_TTL_SECONDS);
+    if !(1..=MAX_TTL_SECONDS).contains(&ttl_seconds) {
+        return Err(Error::from_invalid(format_args!(
+            "ttl_seconds={ttl_seconds}, expected 1 to {MAX_TTL_SECONDS}"
+        )));
+    }
+    if request.write.len() > MAX_PATTERN_COUNT
+        || request.write.iter().map(String::len).sum::<usize>() > MAX_TOTAL_PATTERN_LENGTH
+    {
+        return Err(Error::from_invalid(format_args!(
+            "write exceeds {MAX_PATTERN_COUNT} patterns or {MAX_TOTAL_PATTERN_LENGTH} bytes"
+        )));
+    }
+    let patterns =
+        request.write.iter().map(|pattern| RefPattern::parse_str(pattern)).collect::<Result<_>>()?;
+    let key = find_repository_key(call, &name).await?;
+    let grant = Grant::Repository { name, key, write_scope: WriteScope::new(patterns) };
+    let claims = Claims::new(grant, Duration::from_secs(ttl_seconds));
+    let token = IssuedToken {
+        token: call.server.tokens.sign_claims(&claims),
+        id: format!("{:032x}", u128::from_be_bytes(claims.id)),
+        expires_at: claims.expiry_unix_milliseconds.div_ceil(1000),
+    };
+    Ok(build_json_response(StatusCode::CREATED, &token))
+}
+
+async fn find_repository_key(call: &Call<'_>, name: &RepositoryName) -> Result<Option<RepositoryKey>> {
+    let repository = match call.open_repository(name).await {
+        Err(Error::Cluster(ClusterError::RepositoryNotFound(_))) => return Ok(None),
+        result => result?,
+    };
+    repository.read_refs([]).await?;
+    Ok(Some(repository.get_id().key.clone()))
+}

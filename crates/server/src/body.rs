@@ -1,0 +1,166 @@
+//! Reads request bodies: decompression, the slow-client timeout, and buffering within the memory budget.
+
+use std::io::Write;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use flate2::write::GzDecoder;
+use http::header::{CONTENT_ENCODING, EXPECT};
+use http::{HeaderMap, StatusCode};
+use http_body_util::BodyExt;
+use hyper::body::Body as _;
+use refquorum_transport::Body;
+
+use crate::budget::{ByteBudget, Reservation};
+use crate::error::{Error, Result};
+
+/// A decompression step ends once it has this much output, so that other tasks can run.
+const DECODED_CHUNK_SIZE: usize = 32 << 10;
+
+pub(crate) struct RequestBody {
+    body: Body,
+    timeout: Duration,
+    decoder: Option<Box<Decoder>>,
+    /// The client sends the body only after the first read, which answers `Expect: 100-continue`.
+    awaits_continue: bool,
+    is_finished: bool,
+    has_failed: bool,
+}
+
+struct Decoder {
+    writer: GzDecoder<Vec<u8>>,
+    input: Bytes,
+}
+
+impl RequestBody {
+    pub fn new(body: Body, headers: &HeaderMap, timeout: Duration) -> Self {
+        let is_finished = body.is_end_stream();
+        let awaits_continue = !is_finished && headers.contains_key(EXPECT);
+        Self { body, timeout, decoder: None, awaits_continue, is_finished, has_failed: false }
+    }
+
+    /// Applies the `Content-Encoding` header. Call it before the first read.
+    pub fn select_encoding(&mut self, headers: &HeaderMap) -> Result<()> {
+        let Some(encoding) = headers.get(CONTENT_ENCODING).filter(|_| !self.is_finished) else {
+            return Ok(());
+        };
+        match &encoding.as_bytes().to_ascii_lowercase()[..] {
+            b"identity" => {}
+            b"gzip" | b"x-gzip" => {
+                self.decoder =
+                    Some(Box::new(Decoder { writer: GzDecoder::new(Vec::new()), input: Bytes::new() }));
+            }
+            _ => {
+                let message = format!("unsupported Content-Encoding {encoding:?}, expected gzip");
+                return Err(Error::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "unsupported_encoding", message));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether it is known that [`Self::read_chunk`] would return `None`.
+    pub fn is_finished(&self) -> bool {
+        self.is_finished && self.decoder.is_none()
+    }
+
+    async fn read_encoded_chunk(&mut self) -> Result<Option<Bytes>> {
+        if self.is_finished {
+            return Ok(None);
+        }
+        self.awaits_continue = false;
+        let frame = tokio::time::timeout(self.timeout, self.body.frame()).await;
+        self.has_failed = matches!(frame, Err(_) | Ok(Some(Err(_))));
+        let frame = frame.map_err(|_| {
+            let message = format!("the client sent nothing for slow_client_timeout={:?}", self.timeout);
+            Error::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message)
+        })?;
+        let frame = frame
+            .transpose()
+            .map_err(|error| Error::from_malformed(format_args!("cannot read the request body: {error}")))?;
+        self.is_finished = frame.is_none() || self.body.is_end_stream();
+        Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
+    }
+
+    /// Returns the next decompressed bytes, which may be empty, or `None` at the end.
+    pub async fn read_chunk(&mut self) -> Result<Option<Bytes>> {
+        let Some(mut decoder) = self.decoder.take() else { return self.read_encoded_chunk().await };
+        let reject_stream = |error| Error::from_malformed(format_args!("invalid gzip body: {error}"));
+        if decoder.input.is_empty() {
+            match self.read_encoded_chunk().await? {
+                Some(chunk) => decoder.input = chunk,
+                None => return Ok(Some(decoder.writer.finish().map_err(reject_stream)?.into())),
+            }
+        } else {
+            tokio::task::yield_now().await;
+        }
+        while !decoder.input.is_empty() && decoder.writer.get_ref().len() < DECODED_CHUNK_SIZE {
+            match decoder.writer.write(&decoder.input).map_err(reject_stream)? {
+                0 => return Err(Error::from_malformed("invalid gzip body: data follows the trailer")),
+                length => decoder.input.advance(length),
+            }
+        }
+        let output = std::mem::take(decoder.writer.get_mut());
+        self.decoder = Some(decoder);
+        Ok(Some(output.into()))
+    }
+
+    /// Reads the whole body, which may have at most `max_size` bytes after decompression.
+    pub async fn read_to_end(&mut self, budget: &Arc<ByteBudget>, max_size: u64) -> Result<Bytes> {
+        if self.is_finished() {
+            return Ok(Bytes::new());
+        }
+        let check_size = |size| match size > max_size {
+            true => Err(Error::from_size_limit("max_request_size", max_size)),
+            false => Ok(()),
+        };
+        check_size(self.body.size_hint().lower())?;
+        let mut buffer = Buffer::new(budget);
+        while let Some(chunk) = self.read_chunk().await? {
+            check_size((buffer.as_ref().len() + chunk.len()) as u64)?;
+            buffer.append_bytes(&chunk)?;
+        }
+        Ok(Bytes::from_owner(buffer))
+    }
+
+    /// Discards the rest for at most `duration`, and returns whether the body ended. A client that is still
+    /// sending when the connection closes sees a reset instead of the response.
+    pub async fn discard_rest(&mut self, duration: Duration) -> bool {
+        if !self.is_finished && !self.awaits_continue && !self.has_failed {
+            let discard = async { while let Ok(Some(_)) = self.read_encoded_chunk().await {} };
+            self.has_failed |= tokio::time::timeout(duration, discard).await.is_err();
+        }
+        self.is_finished
+    }
+}
+
+/// Received bytes, counted against a budget until they are dropped.
+pub(crate) struct Buffer {
+    bytes: Vec<u8>,
+    reservation: Reservation,
+}
+
+impl Buffer {
+    pub fn new(budget: &Arc<ByteBudget>) -> Self {
+        Self { bytes: Vec::new(), reservation: budget.create_reservation() }
+    }
+
+    pub fn append_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        self.reservation.set_size(self.bytes.len() + bytes.len())?;
+        self.bytes.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    /// Removes and returns the bytes from `offset` on.
+    pub fn split_off(&mut self, offset: usize) -> Result<Vec<u8>> {
+        let tail = self.bytes.split_off(offset);
+        self.bytes.shrink_to_fit();
+        self.reservation.set_size(offset).map(|()| tail)
+    }
+}
+
+impl AsRef<[u8]> for Buffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}

@@ -1,0 +1,118 @@
+//! An authenticated request, as the handlers see it.
+
+use std::borrow::Cow;
+use std::fmt::Display;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use http::HeaderValue;
+use http::request::Parts;
+use percent_encoding::percent_decode_str;
+use refquorum_cluster::Repository;
+use refquorum_types::RepositoryName;
+use serde::de::DeserializeOwned;
+use tokio::sync::Notify;
+
+use crate::error::{Error, Result};
+use crate::node::Server;
+use crate::route::find_parameter;
+use crate::token::Claims;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Origin<'a> {
+    /// The signal follows each flush of the client's connection.
+    Client(&'a Arc<Notify>),
+    Peer {
+        hop_count: u8,
+    },
+}
+
+/// Identifies a request in the response headers and in the logs of every node that it passes.
+#[derive(Clone, Copy)]
+pub(crate) struct RequestId([u8; 16]);
+
+impl RequestId {
+    pub fn generate_new() -> Self {
+        let value: u64 = rand::random();
+        Self(std::array::from_fn(|index| b"0123456789abcdef"[(value >> (4 * index)) as usize & 15]))
+    }
+
+    pub fn parse_bytes(bytes: &[u8]) -> Option<Self> {
+        bytes.try_into().ok().filter(|_| bytes.iter().all(u8::is_ascii_hexdigit)).map(Self)
+    }
+
+    pub fn as_str(&self) -> &str {
+        str::from_utf8(&self.0).expect("a request id is hexadecimal")
+    }
+
+    pub fn to_header_value(self) -> HeaderValue {
+        HeaderValue::from_bytes(&self.0).expect("a request id is hexadecimal")
+    }
+}
+
+pub(crate) struct Call<'a> {
+    pub server: &'a Arc<Server>,
+    pub head: &'a Parts,
+    pub claims: &'a Arc<Claims>,
+    pub request_id: RequestId,
+    /// The number of other nodes that the request has passed.
+    pub hop_count: u8,
+    /// The decompressed body. It is empty for a push, which reads its body itself.
+    pub body: Bytes,
+}
+
+/// Decodes a part of a path or a query exactly once. `+` stays `+`, because no ref name has a space.
+pub(crate) fn decode_component(component: &str) -> Cow<'_, [u8]> {
+    percent_decode_str(component).into()
+}
+
+pub(crate) fn parse_repository_name(component: &str) -> Result<RepositoryName> {
+    RepositoryName::parse_str(&percent_decode_str(component).decode_utf8_lossy())
+        .map_err(|error| Error::from_not_found("repository_not_found", error))
+}
+
+impl Call<'_> {
+    /// Opens the local replica, if the token is valid for it.
+    pub async fn open_repository(&self, name: &RepositoryName) -> Result<Repository> {
+        let repository = self.server.cluster.open_repository(name, self.hop_count).await?;
+        if let Err(error) = self.claims.check_serial(repository.get_id()) {
+            // The cached name may belong to an earlier repository, in which case this fails with `Moved`.
+            Box::pin(repository.read_refs([])).await?;
+            return Err(error);
+        }
+        Ok(repository)
+    }
+
+    pub fn parse_parameter<T: FromStr<Err: Display>>(&self, name: &str) -> Result<Option<T>> {
+        let reject_value =
+            |reason: &dyn Display| Error::from_invalid(format_args!("query parameter {name}: {reason}"));
+        let parse_value = |value| {
+            let text = percent_decode_str(value).decode_utf8().map_err(|error| reject_value(&error))?;
+            text.parse().map_err(|error| reject_value(&error))
+        };
+        find_parameter(self.head.uri.query(), name).map(parse_value).transpose()
+    }
+
+    /// Parses the parameter `limit`, which is between 1 and `max_limit`.
+    pub fn parse_limit(&self, default_limit: usize, max_limit: usize) -> Result<usize> {
+        let limit = self.parse_parameter("limit")?.unwrap_or(default_limit);
+        match (1..=max_limit).contains(&limit) {
+            true => Ok(limit),
+            false => Err(Error::from_invalid(format_args!("limit={limit}, expected 1 to {max_limit}"))),
+        }
+    }
+
+    /// An empty body counts as `{}`.
+    pub async fn parse_json<T: DeserializeOwned + Send + 'static>(&self) -> Result<T> {
+        let body = self.body.clone();
+        let parse_body = move || {
+            let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body).trim_ascii_end();
+            serde_json::from_slice(if json.is_empty() { b"{}" } else { json }).map_err(|error| {
+                let message = format!("invalid JSON body: {error}");
+                if error.is_data() { Error::from_invalid(message) } else { Error::from_malformed(message) }
+            })
+        };
+        self.server.blocking_tasks.run_sized_task(self.body.len(), parse_body).await
+    }
+}

@@ -1,0 +1,83 @@
+//! A client's connection, with a timeout on writes and a signal after each flush.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::Notify;
+use tokio::time::Sleep;
+
+pub(crate) struct ClientStream<S> {
+    stream: S,
+    write_timeout: Duration,
+    /// Runs while the stream accepts no byte.
+    write_timer: Option<Pin<Box<Sleep>>>,
+    flush_signal: Arc<Notify>,
+}
+
+impl<S: Unpin> ClientStream<S> {
+    /// `flush_signal` notifies its waiters whenever everything written so far has reached the socket.
+    pub fn new(stream: S, write_timeout: Duration, flush_signal: Arc<Notify>) -> Self {
+        Self { stream, write_timeout, write_timer: None, flush_signal }
+    }
+
+    fn poll_with_timeout<T>(
+        &mut self,
+        context: &mut Context<'_>,
+        poll_stream: impl FnOnce(Pin<&mut S>, &mut Context<'_>) -> Poll<io::Result<T>>,
+    ) -> Poll<io::Result<T>> {
+        if let Poll::Ready(result) = poll_stream(Pin::new(&mut self.stream), context) {
+            self.write_timer = None;
+            return Poll::Ready(result);
+        }
+        let timer = self.write_timer.get_or_insert_with(|| Box::pin(tokio::time::sleep(self.write_timeout)));
+        ready!(timer.as_mut().poll(context));
+        let message = format!("the client received nothing for slow_client_timeout={:?}", self.write_timeout);
+        Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, message)))
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for ClientStream<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_read(context, buffer)
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for ClientStream<S> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        data: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_with_timeout(context, |stream, context| stream.poll_write(context, data))
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_with_timeout(context, |stream, context| stream.poll_write_vectored(context, slices))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.poll_with_timeout(context, S::poll_flush))?;
+        self.flush_signal.notify_waiters();
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.poll_with_timeout(context, S::poll_shutdown)
+    }
+}

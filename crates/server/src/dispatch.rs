@@ -1,0 +1,174 @@
+//! Authenticates a request, calls its handler, and proxies it if the handler cannot answer on this node.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use http::header::{AUTHORIZATION, CONNECTION};
+use http::request::Parts;
+use http::{HeaderName, HeaderValue, Request};
+use refquorum_cluster::Error as ClusterError;
+use refquorum_transport::Body;
+use refquorum_transport::body::create_full_body;
+use refquorum_types::RepositoryName;
+
+use crate::api::{commits, contents, openapi, refs, repositories, tokens};
+use crate::body::RequestBody;
+use crate::call::{Call, Origin, RequestId, parse_repository_name};
+use crate::error::{Error, Result};
+use crate::metrics::RouteClass;
+use crate::node::Server;
+use crate::proxy::forward_call;
+use crate::response::{Response, TEXT_TYPE, build_error_response, build_ok_response};
+use crate::route::{API_PREFIX, AdminRoute, PublicRoute, RepositoryRoute, Route};
+use crate::smart_http::{advertisement, fetch, push};
+
+pub(crate) const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-request-id");
+/// Bounds the attempts of a request whose repository keeps being renamed or deleted.
+pub(crate) const MAX_ATTEMPT_COUNT: usize = 3;
+/// How long a failed request may take to send the rest of its body before its connection is closed.
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) async fn handle_request(
+    server: &Arc<Server>,
+    request: Request<Body>,
+    origin: Origin<'_>,
+) -> Response {
+    let started_at = Instant::now();
+    let (head, body) = request.into_parts();
+    let mut body = RequestBody::new(body, &head.headers, server.get_limits().slow_client_timeout);
+    let request_id = match origin {
+        Origin::Client(_) => None,
+        Origin::Peer { .. } => head.headers.get(REQUEST_ID_HEADER),
+    };
+    let request_id = request_id
+        .and_then(|id| RequestId::parse_bytes(id.as_bytes()))
+        .unwrap_or_else(RequestId::generate_new);
+
+    let (class, result) = match Route::parse_request(&head.method, head.uri.path(), head.uri.query()) {
+        Ok(route) => {
+            (route.get_class(), serve_route(server, route, &head, &mut body, origin, request_id).await)
+        }
+        Err(error) => (RouteClass::Other, Err(error)),
+    };
+    let mut response = result.unwrap_or_else(|error| {
+        error.log_error(request_id.as_str());
+        build_error_response(&error, head.uri.path().starts_with(API_PREFIX))
+    });
+    if !body.is_finished() && !Box::pin(body.discard_rest(DISCARD_TIMEOUT)).await {
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
+    if let Origin::Client(_) = origin {
+        response.headers_mut().insert(REQUEST_ID_HEADER, request_id.to_header_value());
+        server.metrics.record_request(class, response.status(), started_at.elapsed());
+    }
+    response
+}
+
+async fn serve_route(
+    server: &Arc<Server>,
+    route: Route<'_>,
+    head: &Parts,
+    body: &mut RequestBody,
+    origin: Origin<'_>,
+    request_id: RequestId,
+) -> Result<Response> {
+    let authenticate = || {
+        check_running(server)?;
+        server.tokens.verify_header(head.headers.get(AUTHORIZATION))
+    };
+    let (claims, name) = match route {
+        Route::Public(route) => return serve_public_route(server, route),
+        Route::Admin(_) => (authenticate()?, None),
+        Route::Repository(name, _) | Route::Push(name) => {
+            (authenticate()?, Some(parse_repository_name(name)?))
+        }
+    };
+    name.as_ref().map_or_else(|| claims.check_admin(), |name| claims.check_repository(name))?;
+    body.select_encoding(&head.headers)?;
+    let hop_count = match origin {
+        Origin::Client(_) => 0,
+        Origin::Peer { hop_count } => hop_count,
+    };
+    let mut call = Call { server, head, claims: &claims, request_id, hop_count, body: Bytes::new() };
+    if let (Route::Push(_), Some(name)) = (route, &name) {
+        return Box::pin(push::serve_push(&call, name, body, origin)).await;
+    }
+    call.body =
+        body.read_to_end(&server.budgets.request_memory, server.get_limits().max_request_size).await?;
+
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let result = match (route, &name) {
+            (Route::Repository(_, route), Some(name)) => serve_repository_route(&call, name, route).await,
+            (Route::Admin(route), _) => Box::pin(serve_admin_route(&call, route)).await,
+            _ => unreachable!("the other routes have returned"),
+        };
+        match result {
+            Err(Error::Cluster(ClusterError::Moved)) => {}
+            Err(Error::Cluster(ClusterError::Elsewhere(nodes))) => {
+                let create_body = || Ok(create_full_body(call.body.clone()));
+                return Box::pin(forward_call(&call, &nodes, route.is_write(), create_body)).await;
+            }
+            result => return result,
+        }
+    }
+    Err(ClusterError::Moved.into())
+}
+
+fn check_running(server: &Server) -> Result<()> {
+    if server.shutdown.has_started() {
+        Err(Error::from_overload("the node is shutting down"))
+    } else {
+        Ok(())
+    }
+}
+
+fn serve_public_route(server: &Server, route: PublicRoute) -> Result<Response> {
+    match route {
+        PublicRoute::Health => Ok(build_ok_response(TEXT_TYPE, "ok\n")),
+        PublicRoute::Readiness if !server.cluster.is_ready() => {
+            Err(ClusterError::NoQuorum("the node does not yet vote in every seat that it holds".into())
+                .into())
+        }
+        PublicRoute::Readiness => check_running(server).map(|()| build_ok_response(TEXT_TYPE, "ready\n")),
+        PublicRoute::Metrics => Ok(server.metrics.build_response(&server.budgets)),
+        PublicRoute::OpenApi => Ok(openapi::serve_document()),
+    }
+}
+
+async fn serve_admin_route(call: &Call<'_>, route: AdminRoute<'_>) -> Result<Response> {
+    match route {
+        AdminRoute::IssueToken => tokens::issue_token(call).await,
+        AdminRoute::ListRepositories { owner } => repositories::list_repositories(call, owner).await,
+        AdminRoute::CreateRepository(name) => repositories::create_repository(call, name).await,
+        AdminRoute::DeleteRepository(name) => repositories::delete_repository(call, name).await,
+        AdminRoute::RenameRepository(name) => repositories::rename_repository(call, name).await,
+        AdminRoute::CollectGarbage(name) => repositories::collect_garbage(call, name).await,
+    }
+}
+
+/// The handlers of the less frequent routes are boxed, which keeps the future of every request small.
+async fn serve_repository_route(
+    call: &Call<'_>,
+    name: &RepositoryName,
+    route: RepositoryRoute<'_>,
+) -> Result<Response> {
+    let repository = &call.open_repository(name).await?;
+    match route {
+        RepositoryRoute::ReadRef { name } => refs::read_ref(call, repository, name).await,
+        RepositoryRoute::UploadPack => fetch::serve_upload_pack(call, repository).await,
+        RepositoryRoute::FetchDiscovery => Box::pin(advertisement::advertise_fetch(call, repository)).await,
+        RepositoryRoute::PushDiscovery => Box::pin(advertisement::advertise_push(call, repository)).await,
+        RepositoryRoute::Describe => Box::pin(repositories::describe_repository(repository)).await,
+        RepositoryRoute::ListReplicas => Box::pin(repositories::list_replicas(repository)).await,
+        RepositoryRoute::ListRefs => Box::pin(refs::list_refs(call, repository)).await,
+        RepositoryRoute::UpdateRefs => Box::pin(refs::update_refs(call, repository)).await,
+        RepositoryRoute::ListHistory { name } => Box::pin(refs::list_history(call, repository, name)).await,
+        RepositoryRoute::ReadCommit { revision } => {
+            Box::pin(contents::read_commit(call, repository, revision)).await
+        }
+        RepositoryRoute::ReadTree { path } => Box::pin(contents::read_tree(call, repository, path)).await,
+        RepositoryRoute::ReadFile { path } => Box::pin(contents::read_file(call, repository, path)).await,
+        RepositoryRoute::CreateCommit => Box::pin(commits::create_commit(call, repository)).await,
+    }
+}

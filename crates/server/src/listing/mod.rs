@@ -1,0 +1,149 @@
+//! Responses that list refs. Each is built from exactly one snapshot.
+//!
+//! A prefix with few refs is encoded for the request. A prefix with many comes from cached chunks, of which
+//! only the changed ones are encoded again. See `journal/listing-cache.md`.
+
+mod cache;
+mod chunks;
+mod segments;
+
+use std::io::Write;
+
+pub(crate) use cache::ListingCache;
+use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
+use http::{HeaderMap, HeaderValue, StatusCode};
+use refquorum_cluster::{RefSnapshot, Repository};
+use refquorum_git::{receive_pack, upload_pack};
+use refquorum_types::RefTarget;
+
+use self::chunks::ListingKey;
+use self::segments::{Encoding, Segment, join_segments};
+use crate::call::Call;
+use crate::error::Result;
+use crate::response::{Response, build_ok_response, build_response};
+use crate::smart_http::RepositoryCache;
+
+/// A prefix with more refs is served from the cache.
+const MAX_UNCACHED_REF_COUNT: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LineFormat {
+    /// `OID NAME`, for a push advertisement and for `ls-refs` without `peel`.
+    Plain,
+    /// An annotated tag has a second line, `OID NAME^{}`.
+    PeeledV0,
+    /// An annotated tag has the attribute `peeled:OID`.
+    PeeledV2,
+    /// An element of a JSON array, after a comma.
+    Json,
+}
+
+impl LineFormat {
+    pub fn encode_ref(self, output: &mut Vec<u8>, name: &str, target: &RefTarget) {
+        match self {
+            Self::Plain => receive_pack::encode_ref_line(output, name, &target.oid),
+            Self::PeeledV0 => upload_pack::encode_v0_ref(output, name, target),
+            Self::PeeledV2 => upload_pack::encode_peeled_ref(output, name, target),
+            Self::Json => {
+                output.push(b',');
+                encode_json_ref(output, name, target);
+            }
+        }
+    }
+}
+
+/// Appends `{"name":NAME,"oid":OID}`.
+pub(crate) fn encode_json_ref(output: &mut Vec<u8>, name: &str, target: &RefTarget) {
+    let mut write_fields = || {
+        output.write_all(b"{\"name\":")?;
+        serde_json::to_writer(&mut *output, name)?;
+        output.write_all(b",\"oid\":\"")?;
+        target.oid.write_hex_to(output)?;
+        output.write_all(b"\"}")
+    };
+    write_fields().expect("writing to a Vec cannot fail");
+}
+
+fn accepts_gzip(headers: &HeaderMap) -> bool {
+    let accepts_coding = |coding: &str| {
+        let (name, weight) = coding.split_once(';').unwrap_or((coding, ""));
+        let weight = weight.trim().strip_prefix("q=").and_then(|weight| weight.parse::<f32>().ok());
+        name.trim().eq_ignore_ascii_case("gzip") && weight != Some(0.0)
+    };
+    let codings = headers.get(ACCEPT_ENCODING).and_then(|value| value.to_str().ok());
+    codings.is_some_and(|codings| codings.split(',').any(accepts_coding))
+}
+
+pub(crate) struct ListingWriter<'a> {
+    call: &'a Call<'a>,
+    repository: &'a Repository,
+    snapshot: &'a RefSnapshot,
+    format: LineFormat,
+    /// What precedes `buffer`. It is empty unless a prefix came from the cache.
+    segments: Vec<Segment>,
+    /// The caller appends its own lines here.
+    pub buffer: Vec<u8>,
+}
+
+impl<'a> ListingWriter<'a> {
+    pub fn new(
+        call: &'a Call<'a>,
+        repository: &'a Repository,
+        snapshot: &'a RefSnapshot,
+        format: LineFormat,
+    ) -> Self {
+        Self { call, repository, snapshot, format, segments: Vec::new(), buffer: Vec::with_capacity(512) }
+    }
+
+    fn get_encoding(&self) -> Encoding {
+        if accepts_gzip(&self.call.head.headers) { Encoding::Gzip } else { Encoding::Identity }
+    }
+
+    /// Appends the refs that start with `prefix`. `encode_first_ref` encodes the first, if there is one.
+    pub async fn append_refs(
+        &mut self,
+        prefix: &str,
+        encode_first_ref: impl FnOnce(&mut Vec<u8>, &str, &RefTarget),
+    ) -> Result<()> {
+        let has_more_refs = {
+            let mut refs = self.snapshot.iterate_prefix(prefix);
+            let Some((name, target)) = refs.next() else { return Ok(()) };
+            encode_first_ref(&mut self.buffer, name.as_str(), &target);
+            let Some(second_ref) = refs.next() else { return Ok(()) };
+            let refs: Vec<_> = std::iter::once(second_ref).chain(refs).take(MAX_UNCACHED_REF_COUNT).collect();
+            if refs.len() < MAX_UNCACHED_REF_COUNT {
+                for (name, target) in &refs {
+                    self.format.encode_ref(&mut self.buffer, name.as_str(), target);
+                }
+            }
+            refs.len() == MAX_UNCACHED_REF_COUNT
+        };
+        if has_more_refs {
+            return Box::pin(self.append_cached_refs(prefix)).await;
+        }
+        // A request can name thousands of prefixes.
+        tokio::task::coop::consume_budget().await;
+        Ok(())
+    }
+
+    async fn append_cached_refs(&mut self, prefix: &str) -> Result<()> {
+        let key = ListingKey { prefix: prefix.into(), format: self.format, encoding: self.get_encoding() };
+        self.segments.push(Segment::store_bytes(key.encoding, std::mem::take(&mut self.buffer)));
+        let cache = &self.repository.get_cache::<RepositoryCache>().listings;
+        cache.append_segments(self.call.server, key, self.snapshot, &mut self.segments).await
+    }
+
+    pub fn finish_response(mut self, content_type: HeaderValue) -> Response {
+        if self.segments.is_empty() {
+            return build_ok_response(content_type, self.buffer);
+        }
+        let encoding = self.get_encoding();
+        self.segments.push(Segment::store_bytes(encoding, self.buffer));
+        let mut response =
+            build_response(StatusCode::OK, content_type, join_segments(encoding, self.segments));
+        if encoding == Encoding::Gzip {
+            response.headers_mut().insert(CONTENT_ENCODING, HeaderValue::from_static("gzip"));
+        }
+        response
+    }
+}

@@ -1,0 +1,174 @@
+//! Starts a node, reloads its keys on SIGHUP, and stops it on SIGTERM or SIGINT.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use refquorum_cluster::Cluster;
+use refquorum_config::units::{GIB, MIB};
+use refquorum_config::{Limits, NodeConfig, TokenKeys};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+use tokio_rustls::TlsAcceptor;
+
+use crate::NodeError;
+use crate::blocking::BlockingTasks;
+use crate::budget::ByteBudget;
+use crate::call::Origin;
+use crate::dispatch::handle_request;
+use crate::listener::{accept_connections, bind_listener};
+use crate::metrics::Metrics;
+use crate::tls::load_acceptor;
+use crate::token::TokenAuthority;
+
+/// How long requests in progress may take after SIGTERM or SIGINT.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The state that all requests share.
+pub(crate) struct Server {
+    pub cluster: Arc<Cluster>,
+    pub tokens: TokenAuthority,
+    pub tls_acceptor: Option<RwLock<TlsAcceptor>>,
+    pub budgets: Budgets,
+    pub blocking_tasks: BlockingTasks,
+    pub metrics: Metrics,
+    pub shutdown: Shutdown,
+}
+
+pub(crate) struct Budgets {
+    pub request_memory: Arc<ByteBudget>,
+    pub spool_files: Arc<ByteBudget>,
+    pub response_cache: Arc<ByteBudget>,
+}
+
+impl Budgets {
+    fn new(config: &NodeConfig) -> Self {
+        let Limits { max_request_size, max_pack_size, .. } = config.limits;
+        Self {
+            request_memory: ByteBudget::new(
+                "buffered request bodies",
+                max_request_size.saturating_mul(4).max(512 * MIB),
+            ),
+            spool_files: ByteBudget::new("uploads in progress", max_pack_size.saturating_mul(4).max(4 * GIB)),
+            response_cache: ByteBudget::new("cached advertisements", config.cache.response_size),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Shutdown {
+    has_started: AtomicBool,
+    sender: watch::Sender<bool>,
+}
+
+/// Delays the exit of the node until it is dropped.
+pub(crate) struct ShutdownGuard(watch::Receiver<bool>);
+
+impl Shutdown {
+    pub fn has_started(&self) -> bool {
+        self.has_started.load(Ordering::SeqCst)
+    }
+
+    /// Returns `None` once the shutdown has started.
+    pub fn create_guard(&self) -> Option<ShutdownGuard> {
+        Some(ShutdownGuard(self.sender.subscribe())).filter(|_| !self.has_started())
+    }
+
+    /// Starts the shutdown and waits until every guard is dropped.
+    async fn drain_requests(&self) {
+        self.has_started.store(true, Ordering::SeqCst);
+        self.sender.send_replace(true);
+        self.sender.closed().await;
+    }
+}
+
+impl ShutdownGuard {
+    pub async fn wait_for_shutdown(&mut self) {
+        self.0.wait_for(|has_started| *has_started).await.ok();
+    }
+}
+
+impl Server {
+    pub fn get_limits(&self) -> &Limits {
+        &self.cluster.get_config().limits
+    }
+
+    /// A file that fails to load leaves its previous content in use.
+    fn reload_files(&self) {
+        let config = self.cluster.get_config();
+        let reload_certificate = || match config.http.tls.as_ref().zip(self.tls_acceptor.as_ref()) {
+            Some((files, acceptor)) => load_acceptor(files).map(|loaded| *acceptor.write() = loaded),
+            None => Ok(()),
+        };
+        let token_keys = TokenKeys::load_file(&config.token_key_file);
+        let results = [
+            ("token keys", token_keys.map(|keys| self.tokens.replace_keys(keys)).map_err(NodeError::from)),
+            ("HTTPS certificate", reload_certificate()),
+            ("peer certificates", self.cluster.reload_credentials().map_err(NodeError::from)),
+        ];
+        for (subject, result) in results {
+            match result {
+                Ok(()) => tracing::info!("reloaded the {subject}"),
+                Err(error) => tracing::error!(%error, "cannot reload the {subject}"),
+            }
+        }
+    }
+}
+
+/// Runs a node until SIGTERM or SIGINT. A second signal skips the wait for requests in progress.
+pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
+    let listen_for = |kind| signal(kind).map_err(NodeError::Signal);
+    let mut hangups = listen_for(SignalKind::hangup())?;
+    let tokens = TokenAuthority::new(TokenKeys::load_file(&config.token_key_file)?);
+    let tls_acceptor = config.http.tls.as_ref().map(load_acceptor).transpose()?.map(RwLock::new);
+    let (address, budgets) = (config.http.listen_address, Budgets::new(&config));
+    let cluster = Cluster::start(config).await?;
+
+    let (mut terminations, mut interrupts) =
+        (listen_for(SignalKind::terminate())?, listen_for(SignalKind::interrupt())?);
+    let mut wait_for_stop_signal = async || {
+        tokio::select! {
+            _ = terminations.recv() => {}
+            _ = interrupts.recv() => {}
+        }
+    };
+    let listener = bind_listener(address).map_err(|reason| NodeError::Listen { address, reason })?;
+    let server = Arc::new(Server {
+        metrics: Metrics::new(&cluster),
+        blocking_tasks: BlockingTasks::new(cluster.clone()),
+        cluster,
+        tokens,
+        tls_acceptor,
+        budgets,
+        shutdown: Shutdown::default(),
+    });
+    let proxy_server = server.clone();
+    server.cluster.set_proxy_handler(Box::new(move |request, hop_count| {
+        let server = proxy_server.clone();
+        Box::pin(async move {
+            let _guard = server.shutdown.create_guard();
+            handle_request(&server, request, Origin::Peer { hop_count }).await
+        })
+    }));
+    let acceptor = tokio::spawn(accept_connections(server.clone(), listener));
+    tracing::info!(%address, is_https = server.tls_acceptor.is_some(), "listening for clients");
+
+    loop {
+        tokio::select! {
+            _ = hangups.recv() => server.reload_files(),
+            () = wait_for_stop_signal() => break,
+        }
+    }
+    tracing::info!("shutting down");
+    tokio::select! {
+        () = server.shutdown.drain_requests() => {}
+        () = wait_for_stop_signal() => {}
+        () = tokio::time::sleep(SHUTDOWN_TIMEOUT) => {
+            tracing::warn!("requests are still in progress after {SHUTDOWN_TIMEOUT:?}");
+        }
+    }
+    acceptor.abort();
+    server.cluster.shutdown().await;
+    Ok(())
+}

@@ -1,0 +1,183 @@
+//! Maps the method and path of a request to a route. Parts of a route are still percent-encoded.
+
+use http::{Method, StatusCode};
+
+use crate::error::{Error, Result};
+use crate::metrics::RouteClass;
+
+pub(crate) const API_PREFIX: &str = "/api/v1/";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Route<'a> {
+    /// Needs no token.
+    Public(PublicRoute),
+    /// Needs an admin token.
+    Admin(AdminRoute<'a>),
+    /// Needs a token for the repository with the given name.
+    Repository(&'a str, RepositoryRoute<'a>),
+    /// `git-receive-pack` on the repository with the given name. Its body is streamed.
+    Push(&'a str),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum PublicRoute {
+    Health,
+    Readiness,
+    Metrics,
+    OpenApi,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum AdminRoute<'a> {
+    IssueToken,
+    ListRepositories { owner: &'a str },
+    CreateRepository(&'a str),
+    DeleteRepository(&'a str),
+    RenameRepository(&'a str),
+    CollectGarbage(&'a str),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RepositoryRoute<'a> {
+    FetchDiscovery,
+    PushDiscovery,
+    UploadPack,
+    Describe,
+    ListReplicas,
+    ListRefs,
+    ReadRef { name: &'a str },
+    UpdateRefs,
+    ListHistory { name: &'a str },
+    ReadCommit { revision: &'a str },
+    ReadTree { path: &'a str },
+    ReadFile { path: &'a str },
+    CreateCommit,
+}
+
+impl<'a> Route<'a> {
+    pub fn parse_request(method: &Method, path: &'a str, query: Option<&str>) -> Result<Self> {
+        let method = if method == Method::HEAD { "GET" } else { method.as_str() };
+        if let Some(route) = find_route(method, path, query) {
+            return Ok(route);
+        }
+        let is_allowed = |method: &&str| find_route(method, path, query).is_some();
+        let allowed_methods: Vec<_> =
+            ["GET", "POST", "PUT", "DELETE"].into_iter().filter(is_allowed).collect();
+        if !allowed_methods.is_empty() {
+            let message =
+                format!("method {method} is not allowed, expected {}", allowed_methods.join(" or "));
+            Err(Error::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message))
+        } else if !path.starts_with(API_PREFIX) && path.ends_with("/info/refs") {
+            let message =
+                "expected /OWNER/NAME.git/info/refs with service=git-upload-pack or git-receive-pack";
+            Err(Error::from_not_found("route_not_found", message))
+        } else {
+            Err(Error::from_not_found("route_not_found", "no route matches the path"))
+        }
+    }
+
+    /// Returns whether a repeated request can have an effect that the first one did not have.
+    pub fn is_write(self) -> bool {
+        match self {
+            Self::Public(_) => false,
+            Self::Admin(route) => matches!(
+                route,
+                AdminRoute::CreateRepository(_)
+                    | AdminRoute::DeleteRepository(_)
+                    | AdminRoute::RenameRepository(_)
+            ),
+            Self::Repository(_, route) => {
+                matches!(route, RepositoryRoute::UpdateRefs | RepositoryRoute::CreateCommit)
+            }
+            Self::Push(_) => true,
+        }
+    }
+
+    pub fn get_class(self) -> RouteClass {
+        match self {
+            Self::Public(_) => RouteClass::Other,
+            Self::Push(_) => RouteClass::ReceivePack,
+            Self::Repository(_, RepositoryRoute::FetchDiscovery) => RouteClass::FetchDiscovery,
+            Self::Repository(_, RepositoryRoute::PushDiscovery) => RouteClass::PushDiscovery,
+            Self::Repository(_, RepositoryRoute::UploadPack) => RouteClass::UploadPack,
+            Self::Repository(_, RepositoryRoute::ReadRef { .. }) => RouteClass::Ref,
+            Self::Admin(_) | Self::Repository(..) => RouteClass::Api,
+        }
+    }
+}
+
+fn find_route<'a>(method: &str, path: &'a str, query: Option<&str>) -> Option<Route<'a>> {
+    // The owner `api` can have a repository `v1`, so a path under the prefix can still be a Git route.
+    let api_route = path.strip_prefix(API_PREFIX).and_then(|path| find_api_route(method, path));
+    api_route.or_else(|| match (method, path) {
+        ("GET", "/healthz") => Some(Route::Public(PublicRoute::Health)),
+        ("GET", "/readyz") => Some(Route::Public(PublicRoute::Readiness)),
+        ("GET", "/metrics") => Some(Route::Public(PublicRoute::Metrics)),
+        _ => find_git_route(method, path.strip_prefix('/')?, query),
+    })
+}
+
+/// Splits `OWNER/NAME/REST` into `OWNER/NAME` and `REST`.
+fn split_repository(path: &str) -> Option<(&str, &str)> {
+    let name_start = path.find('/')? + 1;
+    Some(match path[name_start..].find('/') {
+        Some(length) => (&path[..name_start + length], &path[name_start + length + 1..]),
+        None => (path, ""),
+    })
+}
+
+fn find_git_route<'a>(method: &str, path: &'a str, query: Option<&str>) -> Option<Route<'a>> {
+    let (name, rest) = split_repository(path)?;
+    let name = name.strip_suffix(".git").unwrap_or(name);
+    let route = match (method, rest) {
+        ("GET", "info/refs") => match find_parameter(query, "service")? {
+            "git-upload-pack" => RepositoryRoute::FetchDiscovery,
+            "git-receive-pack" => RepositoryRoute::PushDiscovery,
+            _ => return None,
+        },
+        ("POST", "git-upload-pack") => RepositoryRoute::UploadPack,
+        ("POST", "git-receive-pack") => return Some(Route::Push(name)),
+        _ => return None,
+    };
+    Some(Route::Repository(name, route))
+}
+
+fn find_api_route<'a>(method: &str, path: &'a str) -> Option<Route<'a>> {
+    match (method, path.split_once('/').unwrap_or((path, ""))) {
+        (_, ("repos", rest)) if rest.contains('/') => find_repository_route(method, rest),
+        ("GET", ("repos", owner)) => Some(Route::Admin(AdminRoute::ListRepositories { owner })),
+        ("POST", ("tokens", "")) => Some(Route::Admin(AdminRoute::IssueToken)),
+        ("GET", ("openapi.json", "")) => Some(Route::Public(PublicRoute::OpenApi)),
+        _ => None,
+    }
+}
+
+fn find_repository_route<'a>(method: &str, path: &'a str) -> Option<Route<'a>> {
+    let (name, rest) = split_repository(path)?;
+    let (collection, item) = rest.split_once('/').unwrap_or((rest, ""));
+    let route = match (method, collection, item) {
+        ("PUT", "", "") => return Some(Route::Admin(AdminRoute::CreateRepository(name))),
+        ("DELETE", "", "") => return Some(Route::Admin(AdminRoute::DeleteRepository(name))),
+        ("POST", "rename", "") => return Some(Route::Admin(AdminRoute::RenameRepository(name))),
+        ("POST", "gc", "") => return Some(Route::Admin(AdminRoute::CollectGarbage(name))),
+        ("GET", "", "") => RepositoryRoute::Describe,
+        ("GET", "replicas", "") => RepositoryRoute::ListReplicas,
+        ("GET", "refs", "") => RepositoryRoute::ListRefs,
+        ("GET", "refs", _) => RepositoryRoute::ReadRef { name: rest },
+        ("POST", "ref-transactions", "") => RepositoryRoute::UpdateRefs,
+        ("GET", "history", name) => RepositoryRoute::ListHistory { name },
+        ("POST", "commits", "") => RepositoryRoute::CreateCommit,
+        ("GET", "commits", revision) if !revision.is_empty() => RepositoryRoute::ReadCommit { revision },
+        ("GET", "trees", path) => RepositoryRoute::ReadTree { path },
+        ("GET", "files", path) => RepositoryRoute::ReadFile { path },
+        // A client may encode the slashes of a ref name.
+        ("GET", _, _) if rest.starts_with("refs%2") => RepositoryRoute::ReadRef { name: rest },
+        _ => return None,
+    };
+    Some(Route::Repository(name, route))
+}
+
+/// Returns the encoded value of the first query parameter called `name`.
+pub(crate) fn find_parameter<'a>(query: Option<&'a str>, name: &str) -> Option<&'a str> {
+    query?.split('&').find_map(|pair| pair.strip_prefix(name)?.strip_prefix('='))
+}

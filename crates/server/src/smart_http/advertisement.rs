@@ -1,0 +1,92 @@
+//! Discovery: `GET info/refs`.
+
+use http::HeaderValue;
+use refquorum_cluster::{Repository, Selector};
+use refquorum_git::pkt_line::encode_flush;
+use refquorum_git::receive_pack::encode_advertisement_start;
+use refquorum_git::upload_pack::{ProtocolVersion, encode_v0_advertisement_start, encode_v2_advertisement};
+use refquorum_types::RefTarget;
+
+use super::{FetchRefs, RepositoryCache, get_protocol_version};
+use crate::call::Call;
+use crate::error::Result;
+use crate::listing::{LineFormat, ListingWriter};
+use crate::response::{Response, build_ok_response};
+use crate::token::{RefPattern, WriteScope};
+
+const FETCH_TYPE: HeaderValue = HeaderValue::from_static("application/x-git-upload-pack-advertisement");
+const PUSH_TYPE: HeaderValue = HeaderValue::from_static("application/x-git-receive-pack-advertisement");
+
+pub(crate) async fn advertise_fetch(call: &Call<'_>, repository: &Repository) -> Result<Response> {
+    let format = repository.get_object_format();
+    if get_protocol_version(call) == ProtocolVersion::V2 {
+        // This lists no ref. The `ls-refs` that follows proves that the repository still exists.
+        let mut output = Vec::with_capacity(256);
+        encode_v2_advertisement(&mut output, format);
+        return Ok(build_ok_response(FETCH_TYPE, output));
+    }
+    let snapshot = &repository.read_all_refs().await?;
+    let encode_start = |output: &mut Vec<u8>, first_ref: Option<(&str, &RefTarget)>| {
+        encode_v0_advertisement_start(output, format, &FetchRefs { repository, snapshot }, first_ref);
+    };
+    let mut writer = ListingWriter::new(call, repository, snapshot, LineFormat::PeeledV0);
+    let mut has_refs = false;
+    let encode_first_ref = |output: &mut Vec<u8>, name: &str, target: &RefTarget| {
+        has_refs = true;
+        encode_start(output, Some((name, target)));
+    };
+    writer.append_refs("refs/", encode_first_ref).await?;
+    if !has_refs {
+        encode_start(&mut writer.buffer, None);
+    }
+    encode_flush(&mut writer.buffer);
+    Ok(writer.finish_response(FETCH_TYPE))
+}
+
+/// Lists the refs that the token may write, the default branch, and `.have` lines for its history.
+pub(crate) async fn advertise_push(call: &Call<'_>, repository: &Repository) -> Result<Response> {
+    call.claims.check_push()?;
+    let (write_scope, default_branch) = (call.claims.get_write_scope(), repository.get_default_branch());
+    let listed_scope =
+        WriteScope::new([write_scope.get_patterns(), &[RefPattern::Name(default_branch.clone())]].concat());
+    let selectors = listed_scope.get_patterns().iter().map(|pattern| match pattern {
+        RefPattern::Name(name) => Selector::Name(name.clone()),
+        RefPattern::Prefix(prefix) => Selector::Prefix(prefix.clone()),
+    });
+    let selectors: Vec<_> = selectors.collect();
+    let snapshot = &repository.read_refs_for_push(selectors, &write_scope.list_ballot_scopes()).await?;
+
+    let format = repository.get_object_format();
+    let mut writer = ListingWriter::new(call, repository, snapshot, LineFormat::Plain);
+    let (mut has_refs, mut has_writable_ref) = (false, false);
+    let mut encode_ref = |output: &mut Vec<u8>, name: &str, target: &RefTarget| {
+        has_writable_ref |= write_scope.has_match(name);
+        match std::mem::replace(&mut has_refs, true) {
+            true => LineFormat::Plain.encode_ref(output, name, target),
+            false => encode_advertisement_start(output, format, Some((name, &target.oid))),
+        }
+    };
+    for pattern in listed_scope.get_patterns() {
+        match pattern {
+            RefPattern::Prefix(prefix) => writer.append_refs(prefix, &mut encode_ref).await?,
+            RefPattern::Name(name) => {
+                if let Some(target) = snapshot.get_ref(name.as_str()) {
+                    encode_ref(&mut writer.buffer, name.as_str(), &target);
+                }
+            }
+        }
+    }
+    if !has_refs {
+        encode_advertisement_start(&mut writer.buffer, format, None);
+    }
+    if let Some(tip) = snapshot.get_ref(default_branch.as_str()) {
+        let cache = &repository.get_cache::<RepositoryCache>().haves;
+        if let Some(haves) = cache.get_list(call.server, repository, tip.oid).await? {
+            let lines = if has_writable_ref { haves.get_sparse_lines() } else { haves.get_dense_lines() };
+            writer.buffer.reserve(lines.len() + 4);
+            writer.buffer.extend_from_slice(&lines);
+        }
+    }
+    encode_flush(&mut writer.buffer);
+    Ok(writer.finish_response(PUSH_TYPE))
+}

@@ -1,0 +1,119 @@
+//! `POST git-upload-pack`: `ls-refs` and `fetch`.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use http::{HeaderValue, StatusCode};
+use refquorum_cluster::{Error as ClusterError, RefSnapshot, Repository, Selector};
+use refquorum_git::Error as GitError;
+use refquorum_git::pkt_line::{encode_error, encode_flush};
+use refquorum_git::upload_pack::{FetchRequest, ListRefsRequest, RefSelection, Request, parse_request};
+use refquorum_transport::Body;
+use refquorum_transport::body::create_full_body;
+use refquorum_types::{RefName, RefTarget};
+use smallvec::SmallVec;
+
+use super::{FetchRefs, get_protocol_version};
+use crate::call::Call;
+use crate::error::{Error, Result};
+use crate::listing::{LineFormat, ListingWriter};
+use crate::response::{Response, build_ok_response, build_response};
+
+const RESULT_TYPE: HeaderValue = HeaderValue::from_static("application/x-git-upload-pack-result");
+/// A request that names more refs and prefixes reads all refs.
+const MAX_SELECTOR_COUNT: usize = 64;
+
+pub(crate) async fn serve_upload_pack(call: &Call<'_>, repository: &Repository) -> Result<Response> {
+    match serve_command(call, repository).await {
+        Err(Error::Cluster(ClusterError::Git(error))) if error.is_client_error() => {
+            // An outdated replica of an earlier repository with this name must not reject the request.
+            if matches!(error, GitError::InvalidRequest(_)) {
+                Box::pin(repository.read_refs([])).await?;
+            }
+            let mut output = Vec::new();
+            encode_error(&mut output, error);
+            Ok(build_ok_response(RESULT_TYPE, output))
+        }
+        result => result,
+    }
+}
+
+async fn serve_command(call: &Call<'_>, repository: &Repository) -> Result<Response> {
+    let (version, format, body) =
+        (get_protocol_version(call), repository.get_object_format(), call.body.clone());
+    let parse_body = move || Ok(parse_request(version, format, &body)?);
+    match call.server.blocking_tasks.run_sized_task(call.body.len(), parse_body).await? {
+        Request::Probe => Ok(build_ok_response(RESULT_TYPE, "")),
+        Request::ListRefs(request) => list_refs(call, repository, &request).await,
+        Request::Fetch(request) => Box::pin(serve_fetch(call, repository, Arc::new(request))).await,
+    }
+}
+
+fn build_selectors(repository: &Repository, selection: &RefSelection) -> SmallVec<[Selector; 4]> {
+    if selection.names.len() + selection.prefixes.len() > MAX_SELECTOR_COUNT {
+        return smallvec::smallvec![Selector::Prefix("".into())];
+    }
+    let head = selection.includes_head.then(|| repository.get_default_branch().clone());
+    let names = head.into_iter().chain(selection.names.iter().map(|name| RefName::from_trusted(name)));
+    let prefixes = selection.prefixes.iter().map(|prefix| Selector::Prefix(prefix.as_str().into()));
+    names.map(Selector::Name).chain(prefixes).collect()
+}
+
+async fn list_refs(call: &Call<'_>, repository: &Repository, request: &ListRefsRequest) -> Result<Response> {
+    let selection = request.get_ref_selection();
+    let snapshot = &repository.read_refs(build_selectors(repository, &selection)).await?;
+    let format = if request.includes_peeled() { LineFormat::PeeledV2 } else { LineFormat::Plain };
+    let mut writer = ListingWriter::new(call, repository, snapshot, format);
+    request.encode_head(&mut writer.buffer, &FetchRefs { repository, snapshot });
+    for prefix in &selection.prefixes {
+        let encode_ref =
+            |output: &mut Vec<u8>, name: &str, target: &RefTarget| format.encode_ref(output, name, target);
+        writer.append_refs(prefix, encode_ref).await?;
+    }
+    encode_flush(&mut writer.buffer);
+    Ok(writer.finish_response(RESULT_TYPE))
+}
+
+async fn serve_fetch(
+    call: &Call<'_>,
+    repository: &Repository,
+    request: Arc<FetchRequest>,
+) -> Result<Response> {
+    // Objects are immutable, so a fetch by oid needs a barrier only before it reports an unknown one.
+    let selection = request.get_ref_selection();
+    let snapshot = match selection.is_empty() {
+        true => repository.get_local_refs(),
+        false => repository.read_refs(build_selectors(repository, &selection)).await?,
+    };
+    let body = match generate_body(call, repository, request.clone(), snapshot).await {
+        Err(Error::Cluster(ClusterError::Git(
+            GitError::UnknownWant { .. } | GitError::MissingObject { .. },
+        ))) => generate_body(call, repository, request, repository.read_all_refs().await?).await,
+        result => result,
+    };
+    Ok(build_response(StatusCode::OK, RESULT_TYPE, body?))
+}
+
+async fn generate_body(
+    call: &Call<'_>,
+    repository: &Repository,
+    request: Arc<FetchRequest>,
+    snapshot: RefSnapshot,
+) -> Result<Body> {
+    let (pin_oids, is_cheap) = {
+        let refs = FetchRefs { repository, snapshot: &snapshot };
+        (request.list_pin_oids(&refs), request.is_cheap(&refs))
+    };
+    let (pin, repository) = (repository.pin_objects(pin_oids).await?, repository.clone());
+    let write_response = move |output: &mut dyn Write| {
+        let (_pin, reader) = (pin, repository.get_reader());
+        let refs = FetchRefs { repository: &repository, snapshot: &snapshot };
+        Ok(request.prepare_response(&reader, &refs)?.write_response(&reader, output)?)
+    };
+    if !is_cheap {
+        return call.server.blocking_tasks.stream_output(call.request_id.as_str(), write_response).await;
+    }
+    let mut output = Vec::with_capacity(256);
+    write_response(&mut output)?;
+    Ok(create_full_body(output))
+}

@@ -1,0 +1,48 @@
+//! Git smart HTTP: discovery, `git-upload-pack` and `git-receive-pack`.
+
+pub(crate) mod advertisement;
+pub(crate) mod fetch;
+mod haves;
+pub(crate) mod push;
+mod upload;
+
+use http::HeaderName;
+use refquorum_cluster::{RefSnapshot, Repository};
+use refquorum_git::upload_pack::{self, ProtocolVersion};
+use refquorum_types::RefTarget;
+
+use crate::call::Call;
+use crate::listing::ListingCache;
+
+pub(crate) const GIT_PROTOCOL_HEADER: HeaderName = HeaderName::from_static("git-protocol");
+
+/// What the server keeps for a loaded repository.
+#[derive(Default)]
+pub(crate) struct RepositoryCache {
+    pub listings: ListingCache,
+    haves: haves::HaveCache,
+}
+
+fn get_protocol_version(call: &Call<'_>) -> ProtocolVersion {
+    ProtocolVersion::from_header(call.head.headers.get(GIT_PROTOCOL_HEADER).map(|value| value.as_bytes()))
+}
+
+/// A snapshot with the `HEAD` of its repository.
+struct FetchRefs<'a> {
+    repository: &'a Repository,
+    snapshot: &'a RefSnapshot,
+}
+
+impl upload_pack::RefSnapshot for FetchRefs<'_> {
+    fn get_head_name(&self) -> &str {
+        self.repository.get_default_branch().as_str()
+    }
+
+    fn find_ref(&self, name: &str) -> Option<RefTarget> {
+        self.snapshot.get_ref(name)
+    }
+
+    fn visit_refs(&self, prefix: &str, visit_ref: &mut dyn FnMut(&str, &RefTarget)) {
+        self.snapshot.iterate_prefix(prefix).for_each(|(name, target)| visit_ref(name.as_str(), &target));
+    }
+}

@@ -1,0 +1,259 @@
+//! `POST git-receive-pack`.
+//!
+//! The node that the client called receives the whole body and flushes the response headers. Only then does
+//! it commit the push or pass it to a peer, because libcurl sends a POST again if its connection closes
+//! before the first byte of the response.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures_util::{FutureExt, stream};
+use http::{HeaderValue, StatusCode};
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::Frame;
+use refquorum_cluster::{Error as ClusterError, RefError, RefUpdate, Repository};
+use refquorum_git::pkt_line::KEEPALIVE_PACKET;
+use refquorum_git::receive_pack::{Command, PushRequest, encode_fatal_message, encode_report};
+use refquorum_transport::Body;
+use refquorum_transport::body::box_body;
+use refquorum_types::{NodeId, RefName, RepositoryName};
+use tokio::sync::Notify;
+
+use super::upload::{CommandSection, Upload};
+use crate::body::RequestBody;
+use crate::call::{Call, Origin};
+use crate::dispatch::MAX_ATTEMPT_COUNT;
+use crate::error::{Error, Result};
+use crate::metrics::PushOutcome;
+use crate::proxy::forward_call;
+use crate::response::{Response, build_ok_response, build_response};
+
+const RESULT_TYPE: HeaderValue = HeaderValue::from_static("application/x-git-receive-pack-result");
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// `Ok`, or the `ng` reason.
+type CommandResult = Result<(), String>;
+
+pub(crate) async fn serve_push(
+    call: &Call<'_>,
+    name: &RepositoryName,
+    body: &mut RequestBody,
+    origin: Origin<'_>,
+) -> Result<Response> {
+    call.claims.check_push()?;
+    match call.open_repository(name).await {
+        Ok(_) | Err(Error::Cluster(ClusterError::Elsewhere(_) | ClusterError::Moved)) => {}
+        // Git shows the reason of a refusal only in a report.
+        Err(error) if error.classify_error().0 == StatusCode::SERVICE_UNAVAILABLE => {}
+        Err(error) => return Err(error),
+    }
+    let mut section = CommandSection::read_section(call.server, body).await?;
+    if section.request.commands.is_empty() {
+        return Ok(build_ok_response(RESULT_TYPE, ""));
+    }
+    let upload = match check_command_count(call, &section.request) {
+        Ok(()) => section.read_pack(call.server, body).await,
+        Err(error) => Err(error),
+    };
+    let upload = match upload {
+        Ok(upload) => upload,
+        Err(error) => {
+            // Git reads the response only after it has sent the whole body.
+            body.discard_rest(call.server.get_limits().slow_client_timeout).await;
+            let report = report_failure(call, &section.request, &error, Instant::now());
+            return Ok(build_ok_response(RESULT_TYPE, report));
+        }
+    };
+    let Origin::Client(flush_signal) = origin else {
+        return Ok(build_ok_response(RESULT_TYPE, complete_push(call, name, &section, upload).await));
+    };
+
+    let sends_keepalives = section.request.capabilities.side_band;
+    let (server, head, claims) = (call.server.clone(), call.head.clone(), call.claims.clone());
+    let (name, request_id) = (name.clone(), call.request_id);
+    let report = async move {
+        let call = Call {
+            server: &server,
+            head: &head,
+            claims: &claims,
+            request_id,
+            hop_count: 0,
+            body: Bytes::new(),
+        };
+        complete_push(&call, &name, &section, upload).await
+    };
+    Ok(build_response(
+        StatusCode::OK,
+        RESULT_TYPE,
+        create_report_body(flush_signal.clone(), sends_keepalives, report),
+    ))
+}
+
+/// Returns a body that starts `report` once the response headers have reached the socket.
+fn create_report_body(
+    flush_signal: Arc<Notify>,
+    sends_keepalives: bool,
+    report: impl Future<Output = Bytes> + Send + 'static,
+) -> Body {
+    // The connection polls a body only after it has buffered the headers, so the next flush includes them.
+    let report = async move {
+        flush_signal.notified().await;
+        report.await
+    };
+    let frames = stream::unfold(Some(report.boxed()), move |report| async move {
+        let mut report = report?;
+        let (data, report) = match sends_keepalives {
+            true => match tokio::time::timeout(KEEPALIVE_INTERVAL, &mut report).await {
+                Ok(data) => (data, None),
+                Err(_) => (Bytes::from_static(KEEPALIVE_PACKET), Some(report)),
+            },
+            false => (report.await, None),
+        };
+        Some((Ok::<_, Infallible>(Frame::data(data)), report))
+    });
+    box_body(StreamBody::new(frames))
+}
+
+fn check_command_count(call: &Call<'_>, request: &PushRequest) -> Result<()> {
+    let max_count = call.server.get_limits().max_refs_per_push;
+    match request.commands.len() > max_count {
+        true => Err(Error::from_size_limit("max_refs_per_push", max_count as u64)),
+        false => Ok(()),
+    }
+}
+
+/// Commits or forwards the push, and returns the response body.
+async fn complete_push(
+    call: &Call<'_>,
+    name: &RepositoryName,
+    section: &CommandSection,
+    mut upload: Upload,
+) -> Bytes {
+    let (started_at, request) = (Instant::now(), &section.request);
+    let mut attempt_count = 0;
+    let error = loop {
+        attempt_count += 1;
+        let is_spooled = upload.is_spooled();
+        let result = match open_current_repository(call, name, section, is_spooled).await {
+            Ok(repository) => apply_commands(call, &repository, request, &mut upload).await,
+            Err(Error::Cluster(ClusterError::Elsewhere(nodes))) => {
+                match Box::pin(forward_push(call, &nodes, &upload)).await {
+                    Ok(report) => return report,
+                    Err(error) => break error,
+                }
+            }
+            Err(error) => Err(error),
+        };
+        match result {
+            Ok(results) => {
+                let is_acknowledged = results.iter().all(Result::is_ok);
+                let outcome = if is_acknowledged { PushOutcome::Acknowledged } else { PushOutcome::Rejected };
+                call.server.metrics.record_push(outcome, started_at.elapsed());
+                let results = results.iter().map(|result| result.as_ref().copied().map_err(String::as_str));
+                return build_report(request, Ok(()), results);
+            }
+            Err(Error::Cluster(ClusterError::Moved))
+                if attempt_count < MAX_ATTEMPT_COUNT && upload.is_spooled() == is_spooled => {}
+            Err(error) => break error,
+        }
+    };
+    report_failure(call, request, &error, started_at)
+}
+
+async fn open_current_repository(
+    call: &Call<'_>,
+    name: &RepositoryName,
+    section: &CommandSection,
+    is_spooled: bool,
+) -> Result<Repository> {
+    let repository = call.open_repository(name).await?;
+    repository.check_current()?;
+    let format = repository.get_object_format();
+    // Neither a rejection nor a pack that can be used only once may go to an earlier owner of the name.
+    if is_spooled || format != section.format {
+        Box::pin(repository.read_refs([])).await?;
+    }
+    if format != section.format {
+        return Err(Error::from_invalid(format_args!(
+            "the client uses object format {}, and the repository uses {}",
+            section.format.as_str(),
+            format.as_str()
+        )));
+    }
+    Ok(repository)
+}
+
+async fn apply_commands(
+    call: &Call<'_>,
+    repository: &Repository,
+    request: &PushRequest,
+    upload: &mut Upload,
+) -> Result<Vec<CommandResult>> {
+    let mut updates = Vec::with_capacity(request.commands.len());
+    let mut add_update = |command: &Command| {
+        let name = RefName::parse_bytes(&command.name)
+            .map_err(|error| format!("invalid ref name: {}", error.reason))?;
+        call.claims.check_write(&name).map_err(|error| error.to_string())?;
+        updates.push(RefUpdate { name, old_oid: command.old_oid, new_oid: command.new_oid });
+        Ok(())
+    };
+    let mut results: Vec<CommandResult> = request.commands.iter().map(&mut add_update).collect();
+    let is_atomic = request.capabilities.atomic;
+    let update_results = if updates.is_empty() || (is_atomic && updates.len() < results.len()) {
+        vec![Err(RefError::AtomicFailure); updates.len()]
+    } else {
+        let pack = updates.iter().any(|update| update.new_oid.is_some()).then(|| upload.take_pack());
+        repository.update_refs(&updates, is_atomic, pack).await?
+    };
+    for (result, update_result) in results.iter_mut().filter(|result| result.is_ok()).zip(update_results) {
+        *result = update_result.map_err(|error| error.to_string());
+    }
+    Ok(results)
+}
+
+async fn forward_push(call: &Call<'_>, nodes: &[NodeId], upload: &Upload) -> Result<Bytes> {
+    let response = forward_call(call, nodes, true, || upload.create_body(call.server)).await?;
+    let (status, content) = (response.status(), response.into_body().collect().await);
+    let content = content.map_err(|error| ClusterError::OutcomeUnknown(error.to_string()))?.to_bytes();
+    match status {
+        StatusCode::OK => Ok(content),
+        _ => Err(Error::new(status, "peer_error", String::from_utf8_lossy(&content).trim_end())),
+    }
+}
+
+fn build_report<'a>(
+    request: &'a PushRequest,
+    unpack_result: Result<(), &str>,
+    results: impl Iterator<Item = Result<(), &'a str>>,
+) -> Bytes {
+    let mut output = Vec::with_capacity(128);
+    let names = request.commands.iter().map(|command| &command.name[..]);
+    encode_report(&mut output, &request.capabilities, unpack_result, names.zip(results));
+    output.into()
+}
+
+/// Reports a failure of the whole push. An unknown outcome has no `ok` or `ng` line.
+fn report_failure(call: &Call<'_>, request: &PushRequest, error: &Error, started_at: Instant) -> Bytes {
+    error.log_error(call.request_id.as_str());
+    let outcome = match error.classify_error().0 {
+        StatusCode::GATEWAY_TIMEOUT => PushOutcome::Unknown,
+        StatusCode::SERVICE_UNAVAILABLE => PushOutcome::Refused,
+        _ => PushOutcome::Rejected,
+    };
+    call.server.metrics.record_push(outcome, started_at.elapsed());
+    let message = error.to_string();
+    // A client that requested no report would take an empty response for success.
+    if outcome == PushOutcome::Unknown || !request.capabilities.report_status {
+        let mut output = Vec::new();
+        encode_fatal_message(&mut output, &request.capabilities, &message);
+        return output.into();
+    }
+    let is_pack_error = matches!(error, Error::Cluster(ClusterError::Git(error)) if error.is_client_error());
+    build_report(
+        request,
+        if is_pack_error { Err(&message) } else { Ok(()) },
+        std::iter::repeat(Err(&*message)),
+    )
+}

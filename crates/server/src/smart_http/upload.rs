@@ -1,0 +1,152 @@
+//! Receives the body of a push. An upload holds no lock and no thread, so a stalled one delays nobody.
+
+use std::io::{self, Write};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use refquorum_cluster::MAX_INLINE_PACK_SIZE;
+use refquorum_git::PackData;
+use refquorum_git::receive_pack::{PushParser, PushRequest};
+use refquorum_transport::Body;
+use refquorum_transport::body::{create_channel_body, create_full_body};
+use refquorum_types::ObjectFormat;
+use tempfile::NamedTempFile;
+
+use crate::body::{Buffer, RequestBody};
+use crate::budget::Reservation;
+use crate::error::{Error, Result};
+use crate::node::Server;
+
+/// The length prefix, `shallow ` and a SHA-256 oid. Every command is longer.
+const FORMAT_DETECTION_LENGTH: usize = 76;
+
+/// The part of a push that precedes the pack.
+pub(super) struct CommandSection {
+    pub request: PushRequest,
+    pub format: ObjectFormat,
+    /// The command section, and whatever arrived of the pack with it.
+    buffer: Buffer,
+}
+
+/// A complete request body.
+pub(super) struct Upload {
+    /// The command section, followed by the pack unless that is in `spool_file`.
+    bytes: Bytes,
+    pack_offset: usize,
+    spool_file: Option<NamedTempFile>,
+    _spool_reservation: Option<Reservation>,
+}
+
+/// A node that proxies the push does not know the repository, so the first oid tells the format.
+fn detect_format(body: &[u8]) -> ObjectFormat {
+    let line = body.get(4..).unwrap_or_default();
+    let digits = line.strip_prefix(b"shallow ").unwrap_or(line).iter().take(64);
+    // The length prefix of the next packet can follow a SHA-1 oid directly, but not 24 more digits and
+    // the end of this packet.
+    let packet_length = str::from_utf8(&body[..body.len().min(4)]).ok();
+    let packet_length = packet_length.and_then(|prefix| usize::from_str_radix(prefix, 16).ok());
+    match digits.take_while(|byte| byte.is_ascii_hexdigit()).count() {
+        64 if packet_length >= Some(FORMAT_DETECTION_LENGTH) => ObjectFormat::Sha256,
+        _ => ObjectFormat::Sha1,
+    }
+}
+
+impl CommandSection {
+    pub async fn read_section(server: &Server, body: &mut RequestBody) -> Result<Self> {
+        let (mut buffer, mut parser) = (Buffer::new(&server.budgets.request_memory), None);
+        let max_size = server.get_limits().max_request_size;
+        loop {
+            let chunk = body.read_chunk().await?;
+            buffer.append_bytes(chunk.as_deref().unwrap_or_default())?;
+            if chunk.is_some() && buffer.as_ref().len() < FORMAT_DETECTION_LENGTH {
+                continue;
+            }
+            let format = detect_format(buffer.as_ref());
+            let request =
+                parser.get_or_insert_with(|| PushParser::new(format)).parse_body(buffer.as_ref())?;
+            let size = request.as_ref().map_or(buffer.as_ref().len(), |request| request.pack_offset);
+            match request {
+                _ if size as u64 > max_size => {
+                    return Err(Error::from_size_limit("max_request_size", max_size));
+                }
+                Some(request) => return Ok(Self { request, format, buffer }),
+                None if chunk.is_none() => {
+                    return Err(Error::from_invalid("the body ends before the end of the commands"));
+                }
+                None => {}
+            }
+        }
+    }
+
+    /// Reads the rest of the body. Call it once.
+    pub async fn read_pack(&mut self, server: &Server, body: &mut RequestBody) -> Result<Upload> {
+        let memory_budget = &server.budgets.request_memory;
+        let mut buffer = std::mem::replace(&mut self.buffer, Buffer::new(memory_budget));
+        let (pack_offset, max_size) = (self.request.pack_offset, server.get_limits().max_pack_size);
+        let check_size = |size: usize| match size as u64 > max_size {
+            true => Err(Error::from_size_limit("max_pack_size", max_size)),
+            false => Ok(()),
+        };
+        // Stalled uploads can hold half of the memory budget. Beyond that, even small packs wait in files.
+        let fits_memory = |buffer: &Buffer| buffer.as_ref().len() - pack_offset <= MAX_INLINE_PACK_SIZE;
+        while fits_memory(&buffer) && (body.is_finished() || !memory_budget.is_half_reserved()) {
+            check_size(buffer.as_ref().len() - pack_offset)?;
+            let Some(chunk) = body.read_chunk().await? else {
+                let bytes = Bytes::from_owner(buffer);
+                return Ok(Upload { bytes, pack_offset, spool_file: None, _spool_reservation: None });
+            };
+            buffer.append_bytes(&chunk)?;
+        }
+
+        let (mut reservation, mut size) = (server.budgets.spool_files.create_reservation(), 0);
+        let cluster = server.cluster.clone();
+        let mut file = server.cluster.run_blocking(move || cluster.create_spool_file()).await?;
+        let mut next_chunk = Some(Bytes::from(buffer.split_off(pack_offset)?));
+        while let Some(chunk) = next_chunk {
+            size += chunk.len();
+            check_size(size)?;
+            reservation.set_size(size)?;
+            file = server.cluster.run_blocking(move || file.write_all(&chunk).map(|()| file)).await?;
+            next_chunk = body.read_chunk().await?;
+        }
+        let spool_file = if size <= MAX_INLINE_PACK_SIZE {
+            buffer.append_bytes(&server.cluster.run_blocking(move || std::fs::read(file)).await?)?;
+            None
+        } else {
+            Some(file)
+        };
+        Ok(Upload {
+            bytes: Bytes::from_owner(buffer),
+            pack_offset,
+            spool_file,
+            _spool_reservation: Some(reservation),
+        })
+    }
+}
+
+impl Upload {
+    pub fn is_spooled(&self) -> bool {
+        self.spool_file.is_some()
+    }
+
+    /// A spool file can be taken only once.
+    pub fn take_pack(&mut self) -> PackData {
+        self.spool_file
+            .take()
+            .map_or_else(|| PackData::Memory(self.bytes.slice(self.pack_offset..)), PackData::File)
+    }
+
+    /// Returns the whole request body again, for a peer.
+    pub fn create_body(&self, server: &Arc<Server>) -> Result<Body> {
+        let Some(spool_file) = &self.spool_file else { return Ok(create_full_body(self.bytes.clone())) };
+        let (commands, mut file) = (self.bytes.clone(), spool_file.reopen()?);
+        let (mut writer, body) = create_channel_body();
+        // A failure leaves the body unfinished, which fails the request.
+        drop(server.cluster.run_blocking(move || {
+            writer.write_all(&commands)?;
+            io::copy(&mut file, &mut writer)?;
+            writer.finish()
+        }));
+        Ok(body)
+    }
+}

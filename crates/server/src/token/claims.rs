@@ -1,0 +1,100 @@
+//! What a token permits.
+
+use std::sync::LazyLock;
+use std::time::{Duration, SystemTime};
+
+use refquorum_types::{RefName, RepositoryId, RepositoryKey, RepositoryName};
+use serde::{Deserialize, Serialize};
+
+use super::{RefPattern, WriteScope};
+use crate::error::{Error, Result};
+
+static FULL_SCOPE: LazyLock<WriteScope> =
+    LazyLock::new(|| WriteScope::new(vec![RefPattern::Prefix("refs/".into())]));
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Claims {
+    /// Random. It names the token in a revocation, and is not a secret.
+    pub id: [u8; 16],
+    pub expiry_unix_milliseconds: u64,
+    grant: Grant,
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Grant {
+    Admin,
+    /// Reads the whole repository, and writes the refs in `write_scope`.
+    Repository {
+        name: RepositoryName,
+        /// The repository that had the name when the token was issued, if there was one.
+        key: Option<RepositoryKey>,
+        write_scope: WriteScope,
+    },
+}
+
+pub(crate) fn get_unix_milliseconds() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+impl Claims {
+    pub fn new(grant: Grant, ttl: Duration) -> Self {
+        let ttl_milliseconds = u64::try_from(ttl.as_millis()).unwrap_or(u64::MAX);
+        let expiry_unix_milliseconds = get_unix_milliseconds().saturating_add(ttl_milliseconds);
+        Self { id: rand::random(), expiry_unix_milliseconds, grant }
+    }
+
+    pub fn is_expired(&self) -> bool {
+        get_unix_milliseconds() >= self.expiry_unix_milliseconds
+    }
+
+    pub fn check_admin(&self) -> Result<()> {
+        match self.grant {
+            Grant::Admin => Ok(()),
+            Grant::Repository { .. } => Err(Error::from_forbidden("this request needs an admin token")),
+        }
+    }
+
+    /// The error is the same whether or not `requested_name` exists.
+    pub fn check_repository(&self, requested_name: &RepositoryName) -> Result<()> {
+        match &self.grant {
+            Grant::Repository { name, .. } if name != requested_name => {
+                Err(Error::from_forbidden(format_args!("the token is for {name}, not for {requested_name}")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn check_serial(&self, repository: &RepositoryId) -> Result<()> {
+        match &self.grant {
+            Grant::Repository { name, key: Some(key), .. } if *key != repository.key => {
+                Err(Error::from_forbidden(format_args!(
+                    "the token is for an earlier repository with the name {name}"
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn get_write_scope(&self) -> &WriteScope {
+        match &self.grant {
+            Grant::Admin => &FULL_SCOPE,
+            Grant::Repository { write_scope, .. } => write_scope,
+        }
+    }
+
+    pub fn check_push(&self) -> Result<()> {
+        match self.get_write_scope().get_patterns() {
+            [] => Err(Error::from_forbidden("permission denied: the token is read-only")),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn check_write(&self, name: &RefName) -> Result<()> {
+        match self.get_write_scope().has_match(name.as_str()) {
+            true => Ok(()),
+            false => {
+                Err(Error::from_forbidden(format_args!("permission denied: the token cannot write {name}")))
+            }
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Signed access tokens: `rq1.KEY_ID.CLAIMS.MAC`, with postcard claims and HMAC-SHA-256 in base64url.
+
+mod claims;
+mod scope;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use base64::Engine;
+use base64::engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD};
+pub(crate) use claims::{Claims, Grant, get_unix_milliseconds};
+use http::{HeaderValue, StatusCode};
+use parking_lot::RwLock;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use refquorum_config::{TokenKey, TokenKeys};
+use ring::{digest, hmac};
+pub(crate) use scope::{RefPattern, WriteScope};
+
+use crate::error::{Error, Result};
+
+const TOKEN_PREFIX: &str = "rq1.";
+const CACHE_SIZE: u64 = 32 << 20;
+/// Approximate memory of a cache entry without its patterns.
+const CACHE_ENTRY_SIZE: u64 = 256;
+
+/// Returns an admin token that is valid for `ttl` on every node that has the signing key of `keys`.
+pub fn sign_admin_token(keys: &TokenKeys, ttl: Duration) -> String {
+    sign_claims(keys, &Claims::new(Grant::Admin, ttl))
+}
+
+fn create_mac_key(key: &TokenKey) -> hmac::Key {
+    hmac::Key::new(hmac::HMAC_SHA256, &key.secret)
+}
+
+fn sign_claims(keys: &TokenKeys, claims: &Claims) -> String {
+    let mut payload = Vec::new();
+    postcard::to_extend(claims, &mut payload).expect("encoding into a vector cannot fail");
+    let key = keys.get_signing_key();
+    let message = format!("{TOKEN_PREFIX}{}.{}", key.id, URL_SAFE_NO_PAD.encode(payload));
+    format!("{message}.{}", URL_SAFE_NO_PAD.encode(hmac::sign(&create_mac_key(key), message.as_bytes())))
+}
+
+/// Checks the MAC in constant time, before the claims are parsed.
+fn verify_token(keys: &TokenKeys, token: &str) -> Option<Claims> {
+    let (message, mac) = token.rsplit_once('.')?;
+    let (key_id, payload) = message.strip_prefix(TOKEN_PREFIX)?.split_once('.')?;
+    let mac_key = create_mac_key(keys.find_key(key_id)?);
+    hmac::verify(&mac_key, message.as_bytes(), &URL_SAFE_NO_PAD.decode(mac).ok()?).ok()?;
+    postcard::from_bytes_exact(&URL_SAFE_NO_PAD.decode(payload).ok()?).ok()
+}
+
+/// Returns the bearer token, or the password of HTTP Basic.
+fn extract_token(header: &HeaderValue) -> Option<String> {
+    let (scheme, credentials) = header.to_str().ok()?.split_once(' ')?;
+    if scheme.eq_ignore_ascii_case("bearer") {
+        return Some(credentials.trim().into());
+    }
+    let pair = STANDARD.decode(credentials.trim()).ok().filter(|_| scheme.eq_ignore_ascii_case("basic"))?;
+    Some(String::from_utf8_lossy(&pair).split_once(':')?.1.trim().into())
+}
+
+pub(crate) fn build_unauthorized_error(message: &str) -> Error {
+    Error::new(StatusCode::UNAUTHORIZED, "unauthorized", message)
+}
+
+/// SHA-256 of an `Authorization` header. The time of a comparison of digests reveals nothing about a token.
+type HeaderDigest = [u8; digest::SHA256_OUTPUT_LEN];
+
+#[derive(Clone)]
+struct ClaimsWeighter;
+
+impl Weighter<HeaderDigest, Arc<Claims>> for ClaimsWeighter {
+    fn weight(&self, _digest: &HeaderDigest, claims: &Arc<Claims>) -> u64 {
+        CACHE_ENTRY_SIZE + claims.get_write_scope().estimate_size() as u64
+    }
+}
+
+/// Signs and verifies tokens with the current keys.
+pub(crate) struct TokenAuthority(RwLock<KeyState>);
+
+struct KeyState {
+    keys: TokenKeys,
+    verified_headers: Cache<HeaderDigest, Arc<Claims>, ClaimsWeighter>,
+}
+
+impl KeyState {
+    fn new(keys: TokenKeys) -> Self {
+        let entry_count = (CACHE_SIZE / CACHE_ENTRY_SIZE) as usize;
+        Self { keys, verified_headers: Cache::with_weighter(entry_count, CACHE_SIZE, ClaimsWeighter) }
+    }
+}
+
+impl TokenAuthority {
+    pub fn new(keys: TokenKeys) -> Self {
+        Self(RwLock::new(KeyState::new(keys)))
+    }
+
+    pub fn replace_keys(&self, keys: TokenKeys) {
+        *self.0.write() = KeyState::new(keys);
+    }
+
+    pub fn sign_claims(&self, claims: &Claims) -> String {
+        sign_claims(&self.0.read().keys, claims)
+    }
+
+    /// Returns the claims of the unexpired token in an `Authorization` header.
+    pub fn verify_header(&self, header: Option<&HeaderValue>) -> Result<Arc<Claims>> {
+        let header = header.ok_or_else(|| {
+            build_unauthorized_error("expected a token, as a bearer token or as the password of HTTP Basic")
+        })?;
+        let digest = digest::digest(&digest::SHA256, header.as_bytes());
+        let digest: HeaderDigest = digest.as_ref().try_into().expect("the length is that of SHA-256");
+        let state = self.0.read();
+        let claims = state.verified_headers.get(&digest).or_else(|| {
+            let claims = Arc::new(verify_token(&state.keys, &extract_token(header)?)?);
+            state.verified_headers.insert(digest, claims.clone());
+            Some(claims)
+        });
+        match claims {
+            None => Err(build_unauthorized_error("the token is invalid")),
+            Some(claims) if claims.is_expired() => Err(build_unauthorized_error("the token has expired")),
+            Some(claims) => Ok(claims),
+        }
+    }
+}
