@@ -95,9 +95,6 @@ pub struct Run {
 impl Run {
     pub fn start(target: Target, options: &CommonOptions) -> Result<Self> {
         let descriptor_limit = refquorum_dev::raise_descriptor_limit()?.min(MAX_DESCRIPTOR_COUNT) as usize;
-        // Each time the kernel doubles the descriptor table, it blocks every thread that opens a
-        // socket for tens of milliseconds. Opening the highest descriptor grows it once, now.
-        drop(rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), descriptor_limit as i32 - 1));
         let mut site_names: Vec<String> = Vec::new();
         for endpoint in &target.endpoints {
             site_names.extend((!site_names.contains(&endpoint.site)).then(|| endpoint.site.clone()));
