@@ -23,6 +23,15 @@ pub struct Directory {
     pub spool: PathBuf,
 }
 
+pub struct DirectoryLock(File);
+
+impl Drop for DirectoryLock {
+    /// Closing the file is not enough: a forked child shares the lock until it executes its program.
+    fn drop(&mut self) {
+        _ = self.0.unlock();
+    }
+}
+
 impl Directory {
     pub fn new(root: &Path) -> io::Result<Self> {
         fs::create_dir_all(root)?;
@@ -31,11 +40,10 @@ impl Directory {
         Ok(Self { root, log, index, data, spool })
     }
 
-    /// The lock lasts until the returned file is closed.
-    pub fn acquire_lock(&self) -> Result<File, OpenError> {
+    pub fn acquire_lock(&self) -> Result<DirectoryLock, OpenError> {
         let file = File::create(self.root.join(LOCK_FILE))?;
         match file.try_lock() {
-            Ok(()) => Ok(file),
+            Ok(()) => Ok(DirectoryLock(file)),
             Err(TryLockError::WouldBlock) => Err(OpenError::Locked(self.root.clone())),
             Err(TryLockError::Error(error)) => Err(error.into()),
         }

@@ -1,6 +1,5 @@
 //! The lifecycle and the write interface of a node's storage.
 
-use std::fs::File;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -13,7 +12,7 @@ use tempfile::NamedTempFile;
 use tokio::sync::oneshot;
 
 use crate::background::{RateLimiter, is_storage_thread, lower_thread_priority, spawn_thread};
-use crate::directory::Directory;
+use crate::directory::{Directory, DirectoryLock};
 use crate::engine::{Engine, ThreadState};
 use crate::index::keys::{Key, Table};
 use crate::index::run_indexer;
@@ -33,7 +32,7 @@ pub struct Storage {
 struct Threads {
     /// Joined in this order, after the log is closed.
     handles: Vec<JoinHandle<()>>,
-    directory_lock: Option<File>,
+    directory_lock: Option<DirectoryLock>,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -10,7 +10,7 @@ use refquorum_git::EntrySource;
 use refquorum_storage::{Corruption, OpenError, Storage};
 
 use crate::fixture::*;
-use crate::recovery::{crash_when_idle, list_log_blocks};
+use crate::recovery::{crash_when_idle, list_log_blocks, parse_empty_frame};
 
 const KEY_COUNT: u8 = 20;
 
@@ -48,20 +48,17 @@ fn detects_a_flipped_byte_in_any_frame_with_records() {
     let storage = fixture.open_storage();
     write_keys(&storage);
     let image = crash_when_idle(&fixture, &storage);
-    let mut checked_count = 0;
-    for (index, (path, offset)) in list_log_blocks(&image).into_iter().enumerate() {
-        if fs::read(&path).unwrap()[offset as usize + 40..][..8] == [0; 8] {
-            continue;
-        }
+    let mut blocks = list_log_blocks(&image);
+    blocks.retain(|block| parse_empty_frame(block).is_none());
+    assert_eq!(blocks.len(), usize::from(KEY_COUNT));
+    for (index, (path, offset)) in blocks.into_iter().enumerate() {
         // The first 40 bytes are the frame header.
         for byte_offset in [index as u64 * 2 % 40, 50] {
             let copy = image.copy_directory();
             flip_byte(&copy.get_path("log").join(path.file_name().unwrap()), offset + byte_offset);
             assert!(detect_damage(&copy), "index={index}, byte_offset={byte_offset}");
         }
-        checked_count += 1;
     }
-    assert_eq!(checked_count, KEY_COUNT + 1);
 }
 
 #[test]

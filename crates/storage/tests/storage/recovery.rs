@@ -20,6 +20,7 @@ const BLOCK_BYTES: u64 = 4096;
 pub fn list_log_blocks(fixture: &Fixture) -> Vec<(PathBuf, u64)> {
     let get_number = |path: &PathBuf| path.file_name()?.to_str()?.split('-').next()?.parse::<u64>().ok();
     let mut paths = fixture.list_files("log");
+    paths.retain(|path| get_number(path).is_some());
     paths.sort_by_key(get_number);
     let mut blocks = Vec::new();
     for path in paths {
@@ -48,12 +49,21 @@ fn cut_log(fixture: &Fixture, block_index: usize, mut offset: u64) -> Fixture {
     copy
 }
 
-/// Waits for the lazy sync and the empty frame after it, and returns the image of a crash.
+/// Returns the position of the empty frame in this block, if it holds one: a header and then only zeros.
+pub fn parse_empty_frame((path, offset): &(PathBuf, u64)) -> Option<LogPosition> {
+    let mut block = [0; BLOCK_BYTES as usize];
+    fs::File::open(path).unwrap().read_exact_at(&mut block, *offset).unwrap();
+    let is_empty = block[16..24].iter().chain(&block[40..]).all(|byte| *byte == 0);
+    is_empty.then(|| LogPosition(u64::from_le_bytes(block[8..16].try_into().unwrap())))
+}
+
+/// Waits for the empty frame after the last record, and returns the image of a crash.
 pub fn crash_when_idle(fixture: &Fixture, storage: &Storage) -> Fixture {
-    let sync_count = storage.get_statistics().sync_count;
-    storage.block_until_indexed(storage.put_metadata(b"end", None)).unwrap();
-    wait_until("an empty frame follows", || storage.get_statistics().sync_count >= sync_count + 2);
-    std::thread::sleep(3 * fixture.options.lazy_sync_delay);
+    index_all(storage);
+    let end = Some(storage.get_last_position());
+    wait_until("an empty frame follows", || {
+        list_log_blocks(fixture).iter().any(|block| parse_empty_frame(block) == end)
+    });
     fixture.copy_directory()
 }
 
