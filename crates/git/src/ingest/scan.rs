@@ -74,7 +74,7 @@ impl BufRead for PackInput<'_> {
 
 pub(super) fn check_object_size(kind: ObjectKind, size: u64, limits: &Limits) -> Result<()> {
     match kind {
-        ObjectKind::Blob => check_limit("max_blob_size", limits.max_blob_size, size),
+        ObjectKind::Blob => check_limit("max_object_size", limits.max_blob_size, size),
         _ => check_limit("max_commit_tree_or_tag_size", MAX_BUFFERED_OBJECT_SIZE, size),
     }
 }
@@ -119,7 +119,7 @@ pub(super) fn scan_pack(
                 Some(Hasher::start_object(format, kind, size))
             }
             _ => {
-                check_limit("max_blob_size", limits.max_blob_size.max(MAX_BUFFERED_OBJECT_SIZE), size)?;
+                check_limit("max_object_size", limits.max_blob_size.max(MAX_BUFFERED_OBJECT_SIZE), size)?;
                 None
             }
         };

@@ -223,7 +223,7 @@ fn enforces_limits() {
         ("max_pack_size", Limits { max_pack_size: exact.max_pack_size - 1, ..exact.clone() }),
         ("max_object_count", Limits { max_object_count: 6, ..exact.clone() }),
         ("max_inflated_size", Limits { max_inflated_size: 100, ..exact.clone() }),
-        ("max_blob_size", Limits { max_blob_size: 4, ..exact.clone() }),
+        ("max_object_size", Limits { max_blob_size: 4, ..exact.clone() }),
         ("max_tree_depth", Limits { max_tree_depth: 4, ..exact.clone() }),
     ];
     for (expected, limits) in cases {
