@@ -118,7 +118,7 @@ pub(super) const MUTATIONS: &[Mutation] = &[
     Mutation {
         name: "digest-ignores-versions",
         expectation: Unsafe,
-        substitutions: &[["replication/committed", "value_bytes, register.version)", "value_bytes, 0)"]],
+        substitutions: &[["replication/committed", "(value_bytes, seed)", "(value_bytes, seed & 0)"]],
     },
     Mutation {
         name: "equal-digest-omits-votes",
