@@ -138,9 +138,12 @@ fn count_message(messages: &mut BTreeMap<String, u64>, message: String, count: u
 
 impl Recorder {
     pub fn add_message(&mut self, node_name: &str, failure: &Failure) {
-        let is_wrong = matches!(failure, Failure::Wrong(_));
-        let messages = if is_wrong { &mut self.wrong_messages } else { &mut self.miss_messages };
-        count_message(messages, format!("{node_name}: {failure}"), 1);
+        match failure {
+            Failure::Wrong(_) => {
+                count_message(&mut self.wrong_messages, format!("{node_name}: {failure}"), 1)
+            }
+            _ => count_message(&mut self.miss_messages, failure.to_string(), 1),
+        }
     }
 
     pub fn merge_from(&mut self, other: Self) {

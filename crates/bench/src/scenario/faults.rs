@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::ValueEnum;
+use futures_util::StreamExt;
 use futures_util::future::try_join_all;
+use futures_util::stream::FuturesUnordered;
 use serde::Serialize;
 
 use super::HEALTHY_PHASE;
@@ -18,7 +20,7 @@ use crate::run::{PhaseKind, Run};
 use crate::worker::{Worker, run_on_worker};
 
 const MAX_RECOVERY_DURATION: Duration = Duration::from_secs(600);
-const PROBE_INTERVAL: Duration = Duration::from_millis(10);
+const PROBE_INTERVAL: Duration = Duration::from_millis(25);
 
 #[derive(clap::Args, Debug)]
 pub struct FaultOptions {
@@ -204,26 +206,35 @@ async fn measure_recovery(
 ) -> Result<Recovery> {
     let (run, remote) = (workload.run, worker.get_remote(node_index, &workload.repository));
     let node = &remote.pool.endpoint.name;
-    let wait_until = async |probe: &dyn Fn() -> _| loop {
-        match limit_duration(run.timeout, probe()).await {
-            Ok(()) => return Ok(round_value(end.elapsed().as_secs_f64())),
-            Err(failure @ Failure::Wrong(_)) => run.report_violation(node, failure),
-            Err(failure) => ensure!(
-                end.elapsed() < MAX_RECOVERY_DURATION,
-                "{node} did not recover from {label}: {failure}"
-            ),
-        }
-        run.check_interrupt()?;
-        tokio::time::sleep(PROBE_INTERVAL).await;
-    };
-    let probe_node = async |requires_readiness: bool| {
+    let send_probe = async |requires_readiness: bool| {
         if requires_readiness {
             return remote.check_readiness().await;
         }
         workload.read_ref(remote, workload.get_ref(&workload.main)).await.map(drop)
     };
-    let first_answer_seconds = wait_until(&|| probe_node(false)).await?;
-    let ready_seconds = wait_until(&|| probe_node(true)).await?;
+    // Probes overlap, because one that was sent too early can wait for its whole timeout.
+    let wait_for_answer = async |requires_readiness| {
+        let (mut probes, mut interval) = (FuturesUnordered::new(), tokio::time::interval(PROBE_INTERVAL));
+        loop {
+            tokio::select! {
+                Some(result) = probes.next() => match result {
+                    Ok(()) => return anyhow::Ok(round_value(end.elapsed().as_secs_f64())),
+                    Err(failure @ Failure::Wrong(_)) => run.report_violation(node, failure),
+                    Err(failure) => {
+                        let is_running = run.target.get_dev_cluster()?.read_description()?.get_node(node)?.pid.is_some();
+                        ensure!(is_running, "{node} exited during the recovery from {label}; see its log");
+                        ensure!(end.elapsed() < MAX_RECOVERY_DURATION, "{node} did not recover from {label}: {failure}");
+                    }
+                },
+                _ = interval.tick() => {
+                    run.check_interrupt()?;
+                    probes.push(limit_duration(run.timeout, send_probe(requires_readiness)));
+                }
+            }
+        }
+    };
+    let first_answer_seconds = wait_for_answer(false).await?;
+    let ready_seconds = wait_for_answer(true).await?;
     Ok(Recovery { fault: label.to_owned(), node: node.clone(), first_answer_seconds, ready_seconds })
 }
 
