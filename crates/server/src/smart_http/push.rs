@@ -43,17 +43,17 @@ pub(crate) async fn serve_push(
     origin: Origin<'_>,
 ) -> Result<Response> {
     call.claims.check_push()?;
-    match call.open_repository(name).await {
-        Ok(_) | Err(Error::Cluster(ClusterError::Elsewhere(_) | ClusterError::Moved)) => {}
-        // Git shows the reason of a refusal only in a report.
-        Err(error) if error.classify_error().0 == StatusCode::SERVICE_UNAVAILABLE => {}
+    let open_result = match call.open_repository(name).await {
+        Ok(_) | Err(Error::Cluster(ClusterError::Elsewhere(_) | ClusterError::Moved)) => Ok(()),
+        // Git shows the reason of a refusal only in a report. A second attempt would double the time to it.
+        Err(error) if error.classify_error().0 == StatusCode::SERVICE_UNAVAILABLE => Err(error),
         Err(error) => return Err(error),
-    }
+    };
     let mut section = CommandSection::read_section(call.server, body).await?;
     if section.request.commands.is_empty() {
         return Ok(build_ok_response(RESULT_TYPE, ""));
     }
-    let upload = match check_command_count(call, &section.request) {
+    let upload = match open_result.and_then(|()| check_command_count(call, &section.request)) {
         Ok(()) => section.read_pack(call.server, body).await,
         Err(error) => Err(error),
     };
