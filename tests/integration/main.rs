@@ -2,10 +2,13 @@
 
 mod api;
 mod command_line;
+mod contents;
 mod dev_cluster;
 mod failures;
 mod fetch;
 mod harness;
 mod invalid_push;
+mod node_process;
 mod push;
+mod smart_http;
 mod tokens;

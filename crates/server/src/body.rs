@@ -164,3 +164,68 @@ impl AsRef<[u8]> for Buffer {
         &self.bytes
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use flate2::Compression;
+    use flate2::write::GzEncoder;
+    use http_body_util::StreamBody;
+    use hyper::body::Frame;
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+    use refquorum_transport::body::box_body;
+
+    use super::*;
+
+    const MAX_SIZE: usize = 200_000;
+
+    fn compress_bytes(content: &[u8]) -> Vec<u8> {
+        let mut encoder = GzEncoder::new(Vec::new(), Compression::default());
+        encoder.write_all(content).unwrap();
+        encoder.finish().unwrap()
+    }
+
+    async fn decode_body(encoded: &[u8], chunk_size: usize, budget_size: u64) -> Result<Bytes, u16> {
+        let create_frame = |chunk: &[u8]| Ok::<_, Infallible>(Frame::data(Bytes::copy_from_slice(chunk)));
+        let frames: Vec<_> = encoded.chunks(chunk_size).map(create_frame).collect();
+        let headers = HeaderMap::from_iter([(CONTENT_ENCODING, "gzip".parse().unwrap())]);
+        let body = box_body(StreamBody::new(futures_util::stream::iter(frames)));
+        let mut body = RequestBody::new(body, &headers, Duration::from_secs(60));
+        body.select_encoding(&headers).unwrap();
+        let result = body.read_to_end(&ByteBudget::new("buffers", budget_size), MAX_SIZE as u64).await;
+        result.map_err(|error| error.classify_error().0.as_u16())
+    }
+
+    #[tokio::test]
+    async fn limits_the_decompressed_size() {
+        let content = vec![b'a'; MAX_SIZE];
+        let encoded = compress_bytes(&content);
+        for chunk_size in [1, 7, usize::MAX] {
+            assert_eq!(decode_body(&encoded, chunk_size, u64::MAX).await.unwrap(), content);
+        }
+        assert_eq!(decode_body(&compress_bytes(&[b'a'; MAX_SIZE + 1]), 100, u64::MAX).await, Err(413));
+        assert_eq!(decode_body(&encoded, 100, 1000).await, Err(503));
+    }
+
+    #[tokio::test]
+    async fn never_returns_damaged_content() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let content: Vec<u8> = (0..2000).map(|_| rng.random_range(b'a'..b'e')).collect();
+        let encoded = compress_bytes(&content);
+        for step in 0..3000 {
+            let (mut mutant, index) = (encoded.clone(), rng.random_range(0..encoded.len()));
+            match step % 3 {
+                0 => mutant.truncate(index),
+                1 => mutant[index] ^= 1 << rng.random_range(0..8),
+                _ => mutant.push(rng.random()),
+            }
+            // A flipped bit can be in a header field that no checksum covers.
+            match decode_body(&mutant, rng.random_range(1..200), u64::MAX).await {
+                Ok(actual) => assert!(step % 3 == 1 && actual == content, "step={step}"),
+                Err(status) => assert_eq!(status, 400, "step={step}"),
+            }
+        }
+    }
+}

@@ -15,10 +15,9 @@ use tokio_rustls::TlsAcceptor;
 use crate::NodeError;
 use crate::blocking::BlockingTasks;
 use crate::budget::ByteBudget;
-use crate::call::Origin;
-use crate::dispatch::handle_request;
 use crate::listener::{accept_connections, bind_listener};
 use crate::metrics::Metrics;
+use crate::proxy::serve_peer_request;
 use crate::tls::load_acceptor;
 use crate::token::TokenAuthority;
 
@@ -145,11 +144,7 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     });
     let proxy_server = server.clone();
     server.cluster.set_proxy_handler(Box::new(move |request, hop_count| {
-        let server = proxy_server.clone();
-        Box::pin(async move {
-            let _guard = server.shutdown.create_guard();
-            handle_request(&server, request, Origin::Peer { hop_count }).await
-        })
+        Box::pin(serve_peer_request(proxy_server.clone(), request, hop_count))
     }));
     let acceptor = tokio::spawn(accept_connections(server.clone(), listener));
     tracing::info!(%address, is_https = server.tls_acceptor.is_some(), "listening for clients");

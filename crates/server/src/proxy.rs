@@ -1,16 +1,42 @@
-//! Passes a request to a node that can answer it.
+//! Passes a request to a node that can answer it, and serves the requests that peers pass to this node.
 
-use http::Request;
+use std::sync::Arc;
+
 use http::header::{ACCEPT_ENCODING, AUTHORIZATION, CONNECTION, DATE, TRANSFER_ENCODING};
+use http::{HeaderName, HeaderValue, Request};
+use http_body_util::BodyExt;
+use hyper::body::Body as _;
 use refquorum_cluster::Error as ClusterError;
 use refquorum_transport::Body;
+use refquorum_transport::body::box_body;
 use refquorum_types::NodeId;
 
-use crate::call::Call;
-use crate::dispatch::REQUEST_ID_HEADER;
+use crate::call::{Call, Origin};
+use crate::dispatch::{REQUEST_ID_HEADER, handle_request};
 use crate::error::Result;
+use crate::node::Server;
 use crate::response::Response;
 use crate::smart_http::GIT_PROTOCOL_HEADER;
+
+/// Marks the refusal of a node that is shutting down, which another replica would not repeat.
+const SHUTDOWN_HEADER: HeaderName = HeaderName::from_static("refquorum-shutdown");
+
+/// Serves a request that a peer has proxied.
+pub(crate) async fn serve_peer_request(
+    server: Arc<Server>,
+    request: Request<Body>,
+    hop_count: u8,
+) -> Response {
+    let guard = server.shutdown.create_guard();
+    let mut response = handle_request(&server, request, Origin::Peer { hop_count }).await;
+    if guard.is_none() {
+        response.headers_mut().insert(SHUTDOWN_HEADER, HeaderValue::from(1));
+    } else if response.body().size_hint().exact().is_none() {
+        // The closure holds the guard until the streamed body is dropped.
+        return response.map(|body| box_body(body.map_frame(move |frame| (frame, &guard).0)));
+    }
+    response
+}
 
 /// Tries `nodes` in order. A write goes to the next node only if it was not sent to the previous one.
 pub(crate) async fn forward_call(
@@ -31,6 +57,9 @@ pub(crate) async fn forward_call(
         }
         request.headers_mut().insert(REQUEST_ID_HEADER, call.request_id.to_header_value());
         last_error = match call.server.cluster.forward_request(&[*node], request, call.hop_count).await {
+            Ok(response) if response.headers().contains_key(SHUTDOWN_HEADER) => {
+                ClusterError::Overloaded("the replica is shutting down".into())
+            }
             Ok(mut response) => {
                 for name in [CONNECTION, TRANSFER_ENCODING, DATE] {
                     response.headers_mut().remove(name);

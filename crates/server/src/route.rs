@@ -181,3 +181,68 @@ fn find_repository_route<'a>(method: &str, path: &'a str) -> Option<Route<'a>> {
 pub(crate) fn find_parameter<'a>(query: Option<&'a str>, name: &str) -> Option<&'a str> {
     query?.split('&').find_map(|pair| pair.strip_prefix(name)?.strip_prefix('='))
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    fn parse_target<'a>(method: &str, target: &'a str) -> Result<Route<'a>, u16> {
+        let (path, query) =
+            target.split_once('?').map_or((target, None), |(path, query)| (path, Some(query)));
+        Route::parse_request(&method.parse().unwrap(), path, query)
+            .map_err(|error| error.classify_error().0.as_u16())
+    }
+
+    #[test]
+    fn maps_requests_to_routes() {
+        let create_route = |route| Ok(Route::Repository("a/b", route));
+        let cases = [
+            ("HEAD", "/healthz", Ok(Route::Public(PublicRoute::Health))),
+            (
+                "GET",
+                "/a/b.git/info/refs?x=1&service=git-upload-pack",
+                create_route(RepositoryRoute::FetchDiscovery),
+            ),
+            ("GET", "/a/b/info/refs?service=git-receive-pack", create_route(RepositoryRoute::PushDiscovery)),
+            ("GET", "/a/b.git/info/refs", Err(404)),
+            ("GET", "/a/b.git/git-upload-pack", Err(405)),
+            ("POST", "/api/v1/git-receive-pack", Ok(Route::Push("api/v1"))),
+            ("GET", "/api/v1/repos/a", Ok(Route::Admin(AdminRoute::ListRepositories { owner: "a" }))),
+            ("GET", "/api/v1/repos/a/b/refs", create_route(RepositoryRoute::ListRefs)),
+            (
+                "GET",
+                "/api/v1/repos/a/b/refs/h/gc",
+                create_route(RepositoryRoute::ReadRef { name: "refs/h/gc" }),
+            ),
+            (
+                "GET",
+                "/api/v1/repos/a/b/refs%2Fh%2Fx",
+                create_route(RepositoryRoute::ReadRef { name: "refs%2Fh%2Fx" }),
+            ),
+            ("GET", "/api/v1/repos/a/b/trees", create_route(RepositoryRoute::ReadTree { path: "" })),
+            ("DELETE", "/api/v1/repos/a/b/refs/heads/x", Err(405)),
+            ("DELETE", "/api/v1/repos/a/b//refs/heads/x", Err(404)),
+            ("GET", "/api/v2/repos/a/b", Err(404)),
+        ];
+        for (method, target, expected) in cases {
+            assert_eq!(parse_target(method, target), expected, "{method} {target}");
+        }
+    }
+
+    #[test]
+    fn only_fixed_paths_are_public() {
+        let parts =
+            ["/", "/", "/api/v1/", "repos/", "a", "\u{e9}", ".git", "refs", "%2", "?", "healthz", "gc", ".."];
+        let mut rng = StdRng::seed_from_u64(1);
+        for _ in 0..50_000 {
+            let target: String =
+                (0..rng.random_range(0..9)).map(|_| parts[rng.random_range(0..parts.len())]).collect();
+            let route = parse_target(["GET", "POST", "PUT", "DELETE"][rng.random_range(0..4)], &target);
+            let is_public = matches!(route, Ok(Route::Public(_)));
+            assert!(!is_public || target.split('?').next() == Some("/healthz"), "target={target}");
+        }
+    }
+}

@@ -4,6 +4,7 @@ mod cluster;
 mod git;
 mod http;
 mod remote;
+mod socket;
 
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
@@ -12,6 +13,7 @@ pub use cluster::{EAST_1, EAST_2, FAR_1, NODES, TestCluster, WEST_1, WEST_2};
 pub use git::GitRepository;
 pub use http::Response;
 pub use remote::Remote;
+pub use socket::build_creation;
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_refquorum");
 /// Bounds every wait. It detects hangs and says nothing about speed.

@@ -3,14 +3,17 @@
 //! An idempotency key is a trailer of the commit message, so it is replicated with the commit. A retry fails
 //! its compare-and-swap, and then finds the commit of the first attempt on the branch.
 
+use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use http::StatusCode;
 use refquorum_cluster::{RefUpdate, Repository};
-use refquorum_git::object::{FileMode, Signature};
-use refquorum_git::{BuiltCommit, CommitRequest, FileChange, ObjectReader, PackData, build_commit};
+use refquorum_git::object::{Commit, FileMode, Signature};
+use refquorum_git::{
+    BuiltCommit, CommitRequest, FileChange, ObjectKind, ObjectReader, PackData, build_commit,
+};
 use refquorum_types::ObjectId;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -24,9 +27,9 @@ use crate::response::{Response, build_json_response};
 use crate::token::get_unix_milliseconds;
 
 const MAX_KEY_LENGTH: usize = 128;
-/// A retry looks at this many recent changes of the branch, and this many commits below each start.
+/// A retry starts from this many recent values of the branch, and reads at most this many commits.
 const SEARCHED_CHANGE_COUNT: usize = 250;
-const SEARCHED_COMMIT_COUNT: usize = 4096;
+const SEARCHED_COMMIT_COUNT: usize = 10_000;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -197,41 +200,40 @@ async fn find_earlier_commit(
 ) -> Result<Option<ObjectId>> {
     // The history finds a commit that a forced update has since removed from the branch.
     let history = repository.list_history(&update.name, SEARCHED_CHANGE_COUNT).await?;
-    let successors = history.iter().filter(|change| change.old_oid == update.old_oid);
-    let mut starts: Vec<_> = successors.filter_map(|change| change.new_oid).collect();
     let current = pin_ref(repository, &update.name).await?;
-    starts.extend(current.as_ref().map(|(oid, _)| *oid));
+    let earlier_oids = history.iter().filter_map(|change| change.new_oid);
+    let mut starts: Vec<_> = current.iter().map(|(oid, _)| *oid).chain(earlier_oids).collect();
     let (pin, repository) = (repository.pin_objects(starts.clone()).await?, repository.clone());
-    let search_starts = move || {
-        let starts = starts.into_iter().filter(|oid| !pin.get_missing().contains(oid));
-        let search_start =
-            |start| search_first_parents(repository.get_reader(), start, &request, tree).transpose();
-        starts.into_iter().find_map(search_start).transpose()
+    starts.retain(|oid| !pin.get_missing().contains(oid));
+    let search_commits = move || {
+        let _pin = pin;
+        search_first_parents(repository.get_reader(), starts.into(), &request, tree)
     };
-    call.server.blocking_tasks.run_task(search_starts).await
+    call.server.blocking_tasks.run_task(search_commits).await
 }
 
+/// Searches breadth first from the commits in `queue`, and not below the parent of `request`.
 fn search_first_parents(
     reader: ObjectReader<'_>,
-    start: ObjectId,
+    mut queue: VecDeque<ObjectId>,
     request: &CommitRequest,
     tree: ObjectId,
 ) -> Result<Option<ObjectId>> {
     let is_same_identity = |header: &[u8], Signature { name, email, .. }: &Signature| {
         header.starts_with(format!("{name} <{email}> ").as_bytes())
     };
-    let mut next_oid = Some(start);
-    for _ in 0..SEARCHED_COMMIT_COUNT {
-        let Some(oid) = next_oid.filter(|_| next_oid != request.parent) else { break };
-        let is_match = load_commit(reader, oid, |commit| {
-            next_oid = commit.parents.first().copied();
+    let mut visited_oids: HashSet<_> = request.parent.into_iter().collect();
+    while let Some(oid) = queue.pop_front().filter(|_| visited_oids.len() < SEARCHED_COMMIT_COUNT) {
+        let is_commit = || Ok::<_, Error>(reader.peel_object(&oid)?.0 == ObjectKind::Commit);
+        let is_match = |commit: Commit<'_>| {
+            queue.extend(commit.parents.first());
             commit.tree == tree
                 && commit.parents[..] == *request.parent.as_slice()
                 && commit.get_message() == request.message.as_bytes()
                 && is_same_identity(commit.author, &request.author)
                 && is_same_identity(commit.committer, &request.committer)
-        })?;
-        if is_match {
+        };
+        if visited_oids.insert(oid) && is_commit()? && load_commit(reader, oid, is_match)? {
             return Ok(Some(oid));
         }
     }

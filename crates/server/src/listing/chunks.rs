@@ -122,3 +122,83 @@ impl<S: SortedRefs> ChunkedListing<S> {
         self.chunks.splice(index..end_index, chunks);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{BTreeMap, BTreeSet};
+    use std::io::Read;
+    use std::ops::Bound;
+
+    use futures_util::FutureExt;
+    use http_body_util::BodyExt;
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+    use refquorum_types::ObjectId;
+
+    use super::super::segments::join_segments;
+    use super::*;
+
+    type Refs = BTreeMap<RefName, RefTarget>;
+
+    impl SortedRefs for Refs {
+        fn iterate_from<'a>(&'a self, start: &str) -> impl Iterator<Item = (&'a RefName, RefTarget)> {
+            self.range::<str, _>((Bound::Included(start), Bound::Unbounded))
+                .map(|(name, target)| (name, *target))
+        }
+
+        fn iterate_differences<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a RefName> {
+            let names = self.keys().chain(other.keys()).filter(|name| self.get(*name) != other.get(*name));
+            names.collect::<BTreeSet<_>>().into_iter()
+        }
+    }
+
+    /// Writes or deletes a run of names, in the listed directory or beside it.
+    fn change_refs(refs: &mut Refs, rng: &mut StdRng) {
+        let (directory, is_deletion) =
+            (["a", "b", "b", "b", "c"][rng.random_range(0..5)], rng.random_bool(0.5));
+        let start = rng.random_range(0..1200usize).saturating_sub(200);
+        for number in (start..1000).take([1, 1, 40, 300, 1000][rng.random_range(0..5)]) {
+            let name = RefName::from_trusted(&format!("refs/{directory}/{number:04}"));
+            let oid = ObjectId::from_bytes_or_panic(&rng.random::<[u8; 20]>());
+            match is_deletion {
+                true => refs.remove(&name),
+                false => refs.insert(name, RefTarget { oid, peeled: (number % 7 == 0).then_some(oid) }),
+            };
+        }
+    }
+
+    #[test]
+    fn encodes_exactly_the_last_snapshot() {
+        for (seed, encoding) in [(1, Encoding::Identity), (2, Encoding::Gzip)] {
+            let key = ListingKey { prefix: "refs/b/".into(), format: LineFormat::PeeledV0, encoding };
+            let (mut listing, mut rng) = (ChunkedListing::new(key.clone()), StdRng::seed_from_u64(seed));
+            let mut refs = Refs::new();
+            for step in 0..400 {
+                (0..rng.random_range(1..4)).for_each(|_| change_refs(&mut refs, &mut rng));
+                listing.update_listing(&refs);
+                let mut expected = vec![b'x'; if step % 50 == 0 { 70_000 } else { step % 2 }];
+                let mut segments = vec![Segment::store_bytes(encoding, expected.clone())];
+                segments.extend(listing.iterate_segments().cloned());
+                for (name, target) in
+                    refs.iter().filter(|(name, _)| name.as_str().starts_with("refs/b/")).skip(1)
+                {
+                    key.format.encode_ref(&mut expected, name.as_str(), target);
+                }
+                let body =
+                    join_segments(encoding, segments).collect().now_or_never().unwrap().unwrap().to_bytes();
+                let mut actual = Vec::new();
+                match encoding {
+                    Encoding::Identity => actual.extend(body),
+                    Encoding::Gzip => {
+                        flate2::read::GzDecoder::new(&body[..]).read_to_end(&mut actual).unwrap();
+                    }
+                }
+                assert!(actual == expected, "seed={seed}, step={step}");
+                assert!(
+                    listing.chunks.len() <= 1 + refs.len() / (CHUNK_REF_COUNT / 4),
+                    "seed={seed}, step={step}"
+                );
+            }
+        }
+    }
+}

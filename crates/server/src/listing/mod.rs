@@ -147,3 +147,18 @@ impl<'a> ListingWriter<'a> {
         response
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parses_accepted_encodings() {
+        let cases =
+            [("deflate, gzip, br", true), ("GZIP;q=0.5", true), ("gzip; q=0", false), ("identity", false)];
+        for (value, expected) in cases {
+            let headers = HeaderMap::from_iter([(ACCEPT_ENCODING, HeaderValue::from_static(value))]);
+            assert_eq!(accepts_gzip(&headers), expected, "value={value}");
+        }
+    }
+}

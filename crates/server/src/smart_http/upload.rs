@@ -41,8 +41,7 @@ pub(super) struct Upload {
 fn detect_format(body: &[u8]) -> ObjectFormat {
     let line = body.get(4..).unwrap_or_default();
     let digits = line.strip_prefix(b"shallow ").unwrap_or(line).iter().take(64);
-    // The length prefix of the next packet can follow a SHA-1 oid directly, but not 24 more digits and
-    // the end of this packet.
+    // Without an LF, the digits of the next packet follow the SHA-1 oid of a `shallow` line directly.
     let packet_length = str::from_utf8(&body[..body.len().min(4)]).ok();
     let packet_length = packet_length.and_then(|prefix| usize::from_str_radix(prefix, 16).ok());
     match digits.take_while(|byte| byte.is_ascii_hexdigit()).count() {
@@ -148,5 +147,26 @@ impl Upload {
             writer.finish()
         }));
         Ok(body)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn detects_the_object_format() {
+        let (sha1, sha256) = ("a".repeat(40), "a".repeat(64));
+        let cases = [
+            (format!("0064{sha1} {sha1} refs/heads/abc"), ObjectFormat::Sha1),
+            (format!("0094{sha256} {sha256} refs/heads/abc"), ObjectFormat::Sha256),
+            (format!("0034shallow {sha1}0064{sha1} "), ObjectFormat::Sha1),
+            (format!("004cshallow {sha256}0094"), ObjectFormat::Sha256),
+            ("0000".into(), ObjectFormat::Sha1),
+            (String::new(), ObjectFormat::Sha1),
+        ];
+        for (body, expected) in cases {
+            assert_eq!(detect_format(body.as_bytes()), expected, "body={body}");
+        }
     }
 }

@@ -124,3 +124,71 @@ impl TokenAuthority {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    const TTL: Duration = Duration::from_secs(60);
+
+    fn verify_text(authority: &TokenAuthority, header: &str) -> Result<(), String> {
+        let claims = authority.verify_header(Some(&header.parse().unwrap()));
+        claims.and_then(|claims| claims.check_admin()).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn accepts_bearer_and_basic_credentials() {
+        let keys = TokenKeys::generate_new();
+        let (token, authority) = (sign_admin_token(&keys, TTL), TokenAuthority::new(keys));
+        let cases = [
+            (format!("Bearer {token}"), true),
+            (format!("bearer  {token}"), true),
+            (format!("Basic {}", STANDARD.encode(format!("git:{token}"))), true),
+            (format!("BASIC {}", STANDARD.encode(format!(":{token}\n"))), true),
+            (format!("Basic {}", STANDARD.encode(format!("{token}:"))), false),
+            (format!("Digest {token}"), false),
+            (token.clone(), false),
+        ];
+        for (header, expected) in cases {
+            assert_eq!(verify_text(&authority, &header).is_ok(), expected, "header={header}");
+        }
+    }
+
+    #[test]
+    fn rejects_expired_tokens_and_removed_keys_even_when_cached() {
+        let mut keys = TokenKeys::generate_new();
+        let authority = TokenAuthority::new(keys.clone());
+        let expired_header = format!("Bearer {}", sign_admin_token(&keys, Duration::ZERO));
+        for _ in 0..2 {
+            assert_eq!(verify_text(&authority, &expired_header).unwrap_err(), "the token has expired");
+        }
+        let header = format!("Bearer {}", sign_admin_token(&keys, Duration::MAX));
+        let (old_id, new_id) = (keys.get_signing_key().id.clone(), keys.add_key().id.clone());
+        keys.promote_key(&new_id).unwrap();
+        authority.replace_keys(keys.clone());
+        verify_text(&authority, &header).unwrap();
+        keys.remove_key(&old_id).unwrap();
+        authority.replace_keys(keys);
+        assert_eq!(verify_text(&authority, &header).unwrap_err(), "the token is invalid");
+    }
+
+    #[test]
+    fn rejects_every_mutation_of_a_token() {
+        let (keys, mut rng) = (TokenKeys::generate_new(), StdRng::seed_from_u64(1));
+        let token = sign_admin_token(&keys, TTL);
+        for _ in 0..20_000 {
+            let (mut mutant, index) = (token.clone(), rng.random_range(0..token.len()));
+            let character = char::from(rng.random_range(b'!'..=b'~'));
+            match rng.random_range(0..4) {
+                0 => mutant.truncate(index),
+                1 => mutant.insert(index, character),
+                2 => drop(mutant.remove(index)),
+                _ => mutant.replace_range(index..=index, &character.to_string()),
+            }
+            assert_eq!(verify_token(&keys, &mutant).is_some(), mutant == token, "mutant={mutant}");
+        }
+    }
+}

@@ -79,3 +79,46 @@ impl WriteScope {
         self.0.iter().map(|pattern| 2 * size_of::<RefPattern>() + pattern.as_str().len()).sum()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_scope(patterns: &[&str]) -> WriteScope {
+        WriteScope::new(patterns.iter().map(|pattern| RefPattern::parse_str(pattern).unwrap()).collect())
+    }
+
+    #[test]
+    fn matches_names_and_byte_prefixes() {
+        let cases = [
+            ("refs/heads/a/*", "refs/heads/a/b/c", true),
+            ("refs/heads/a/*", "refs/heads/a", false),
+            ("refs/heads/a/*", "refs/heads/ab/c", false),
+            ("refs/heads/a-*", "refs/heads/a-1", true),
+            ("refs/heads/a", "refs/heads/a", true),
+            ("refs/heads/a", "refs/heads/a/b", false),
+            ("refs/*", "refs/tags/v1", true),
+        ];
+        for (pattern, name, expected) in cases {
+            assert_eq!(parse_scope(&[pattern]).has_match(name), expected, "pattern={pattern}, name={name}");
+        }
+    }
+
+    #[test]
+    fn rejects_invalid_patterns() {
+        for pattern in
+            ["", "*", "main", "heads/*", "refs/heads/", "refs/heads/*/a", "refs/heads/**", "refs/a..b/*"]
+        {
+            assert!(RefPattern::parse_str(pattern).is_err(), "pattern={pattern}");
+        }
+    }
+
+    #[test]
+    fn sorts_patterns_and_removes_covered_ones() {
+        let actual =
+            parse_scope(&["refs/h/b", "refs/h/a/x", "refs/h/a", "refs/h/a*", "refs/h/b", "refs/h/b/*"]);
+        let actual: Vec<_> = actual.get_patterns().iter().map(RefPattern::as_str).collect();
+        assert_eq!(actual, ["refs/h/a", "refs/h/b", "refs/h/b/"]);
+        assert!(parse_scope(&["refs/h/a", "refs/h/a*"]).has_match("refs/h/ab"));
+    }
+}
