@@ -22,6 +22,8 @@ const MIN_PEER_INTERVAL: Duration = Duration::from_millis(500);
 const CONCURRENT_REPOSITORY_COUNT: usize = 64;
 /// After this long, one repository's catch-up no longer delays the next poll of the peer.
 const REPOSITORY_TIMEOUT: Duration = Duration::from_secs(10);
+/// While seats are being copied, the skipped changes are read again at this interval.
+const REWIND_INTERVAL: Duration = Duration::from_mins(1);
 
 /// The log position that each peer last announced in a heartbeat.
 #[derive(Default)]
@@ -38,6 +40,15 @@ impl AntiEntropy {
 pub(crate) struct ChangeCursor {
     storage_id: u64,
     position: LogPosition,
+}
+
+/// How far this node has read the changes of one peer.
+#[derive(Clone, Copy)]
+struct PollState {
+    cursor: ChangeCursor,
+    /// The cursor before the first change that was skipped because its seat was being copied, and the time
+    /// of that. The copy may predate the change, so the poll returns there.
+    skipped: Option<(ChangeCursor, Instant)>,
 }
 
 /// Lists the changed repositories in which the caller has a seat, as of `map_version` or later.
@@ -60,21 +71,24 @@ impl Rpc for ListChanges {
 
     async fn execute(self, cluster: &Arc<Cluster>, caller: NodeId) -> RpcResult<ChangePage> {
         let membership = &cluster.shared.membership;
-        let map = membership
-            .get_map()
-            .filter(|map| map.version >= self.map_version)
-            .ok_or("the cluster map is outdated")?;
         let storage_id = membership.get_storage_id();
         let start =
             if self.cursor.storage_id == storage_id { self.cursor.position } else { LogPosition::default() };
         let storage = cluster.shared.storage.clone();
         let indexed_position = storage.get_indexed_position();
         let changes = cluster.run_blocking(move || storage.list_changes(start, PAGE_SIZE)).await?;
+        // The map is read after the changes, so it includes every seat whose copy may predate one of them.
+        let map = membership
+            .get_map()
+            .filter(|map| map.version >= self.map_version && membership.can_vote())
+            .ok_or("the cluster map is outdated, or the node does not vote")?;
         let has_more = changes.len() == PAGE_SIZE;
         let last_position = changes.last().map_or(start, |change| change.position);
         let position = if has_more { last_position } else { last_position.max(indexed_position) };
+        // The changes of a seat that is being copied come from its sources, which list them as well.
         let is_shared = |id: &RepositoryId| {
-            map.get_group(id.group).is_some_and(|group| group.find_seat(caller).is_some())
+            membership.get_voting_group(id.group).is_some()
+                && map.get_group(id.group).is_some_and(|group| group.find_seat(caller).is_some())
         };
         let digests = changes
             .into_iter()
@@ -90,7 +104,7 @@ impl Rpc for ListChanges {
 
 impl Cluster {
     pub(crate) async fn run_anti_entropy(self: Arc<Self>) {
-        let mut polls: HashMap<NodeId, JoinHandle<Option<ChangeCursor>>> = HashMap::default();
+        let mut polls: HashMap<NodeId, JoinHandle<Option<PollState>>> = HashMap::default();
         loop {
             let round_end = tokio::time::Instant::now() + MIN_PEER_INTERVAL;
             let peers: Vec<NodeId> = self.anti_entropy.0.lock().keys().copied().collect();
@@ -98,42 +112,57 @@ impl Cluster {
                 if polls.get(&peer).is_some_and(|poll| !poll.is_finished()) {
                     continue;
                 }
-                let cursor = match polls.remove(&peer) {
+                let state = match polls.remove(&peer) {
                     Some(poll) => poll.await.ok().flatten(),
                     None => None,
                 };
-                polls.insert(peer, tokio::spawn(self.clone().poll_peer(peer, cursor)));
+                polls.insert(peer, tokio::spawn(self.clone().poll_peer(peer, state)));
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
             tokio::time::sleep_until(round_end).await;
         }
     }
 
-    /// Merges the changes of `peer` after `cursor`, and returns the new cursor. `None` means the stored one.
-    async fn poll_peer(self: Arc<Self>, peer: NodeId, cursor: Option<ChangeCursor>) -> Option<ChangeCursor> {
-        let announced_position = self.anti_entropy.0.lock().get(&peer).copied();
-        if cursor.map(|cursor| cursor.position) == announced_position
-            || self.shared.transport.get_round_trip(peer).is_none()
+    /// Merges the changes of `peer` after `state`, and returns the new state. `None` means the stored cursor.
+    async fn poll_peer(self: Arc<Self>, peer: NodeId, mut state: Option<PollState>) -> Option<PollState> {
+        let membership = &self.shared.membership;
+        if let Some((cursor, time)) = state.and_then(|state| state.skipped)
+            && (membership.count_joining_seats() == 0 || time.elapsed() >= REWIND_INTERVAL)
         {
-            return cursor;
+            state = Some(PollState { cursor, skipped: None });
         }
-        let result = self.merge_peer_changes(peer, cursor).await;
+        let announced_position = self.anti_entropy.0.lock().get(&peer).copied();
+        if state.map(|state| state.cursor.position) == announced_position
+            || self.shared.transport.get_round_trip(peer).is_none()
+            || !membership.can_vote()
+        {
+            return state;
+        }
+        let result = self.merge_peer_changes(peer, state).await;
         result.inspect_err(|error| tracing::debug!(%peer, %error, "anti-entropy failed")).ok()
     }
 
     async fn merge_peer_changes(
         self: &Arc<Self>,
         peer: NodeId,
-        cursor: Option<ChangeCursor>,
-    ) -> RpcResult<ChangeCursor> {
+        state: Option<PollState>,
+    ) -> RpcResult<PollState> {
         let key = [CURSOR_KEY_PREFIX, &peer.0.to_be_bytes()].concat();
-        let mut cursor = match cursor {
-            Some(cursor) => cursor,
-            None => read_metadata(&self.shared.storage, &key)?.unwrap_or_default(),
+        let PollState { mut cursor, mut skipped } = match state {
+            Some(state) => state,
+            None => PollState {
+                cursor: read_metadata(&self.shared.storage, &key)?.unwrap_or_default(),
+                skipped: None,
+            },
         };
         loop {
-            let map_version = self.shared.membership.get_map().ok_or("the node has no cluster map")?.version;
-            let page = self.call_node(peer, ListChanges { cursor, map_version }).await?;
+            let map_version = self.require_map()?.version;
+            let mut page = self.call_node(peer, ListChanges { cursor, map_version }).await?;
+            let change_count = page.digests.len();
+            page.digests.retain(|(id, _)| self.shared.membership.get_voting_group(id.group).is_some());
+            if page.digests.len() < change_count {
+                skipped.get_or_insert((cursor, Instant::now()));
+            }
             cursor = page.next_cursor;
             // An empty page is not logged: that would change the log position, and the peer would poll again.
             if !page.digests.is_empty() {
@@ -145,10 +174,12 @@ impl Cluster {
                 let results: Vec<RpcResult<()>> =
                     merges.buffer_unordered(CONCURRENT_REPOSITORY_COUNT).collect().await;
                 results.into_iter().collect::<RpcResult<()>>()?;
-                self.shared.storage.put_metadata(&key, Some(&encode_value(&cursor)));
+                if skipped.is_none() {
+                    self.shared.storage.put_metadata(&key, Some(&encode_value(&cursor)));
+                }
             }
             if !page.has_more {
-                return Ok(cursor);
+                return Ok(PollState { cursor, skipped });
             }
         }
     }

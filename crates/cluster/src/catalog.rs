@@ -101,8 +101,7 @@ fn build_contention_error(name: &RepositoryName) -> Error {
 
 impl Cluster {
     fn get_catalog_id(&self, name: &RepositoryName) -> Result<RepositoryId> {
-        let map = self.shared.membership.get_map();
-        let map = map.ok_or_else(|| Error::NoQuorum("this node has not joined the cluster yet".into()))?;
+        let map = self.require_map()?;
         Ok(RepositoryId {
             group: map.get_group_for_name(name),
             key: RepositoryKey::CatalogEntry(name.clone()),
@@ -149,6 +148,9 @@ impl Cluster {
         if self.shared.membership.get_voting_group(entry.repository.group).is_none() {
             return Err(self.build_elsewhere_error(entry.repository.group));
         }
+        if hop_count == 0 && self.repairs.is_damaged(&entry.repository) {
+            return Err(self.build_elsewhere_error(entry.repository.group));
+        }
         let handle = self.open_replica(&entry.repository).await?;
         handle.default_branch.get_or_init(|| entry.default_branch.clone());
         Ok(Repository { cluster: self.clone(), handle, entry, hop_count })
@@ -169,6 +171,10 @@ impl Cluster {
             .await?
             .filter(Resolution::is_valid)
             .ok_or_else(|| Error::RepositoryNotFound(name.clone()))
+    }
+
+    pub(crate) async fn find_repository_group(self: &Arc<Self>, name: &RepositoryName) -> Result<GroupId> {
+        Ok(self.resolve_valid_name(name).await?.entry.repository.group)
     }
 
     pub(crate) async fn has_repository(self: &Arc<Self>, name: &RepositoryName) -> Result<bool> {

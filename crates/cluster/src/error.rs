@@ -36,6 +36,12 @@ pub enum Error {
     Io(#[from] io::Error),
 }
 
+impl From<refquorum_placement::PlacementError> for Error {
+    fn from(error: refquorum_placement::PlacementError) -> Self {
+        Self::InvalidRequest(error.to_string())
+    }
+}
+
 impl Error {
     pub(crate) fn from_refused_update() -> Self {
         Self::NoQuorum(format!(

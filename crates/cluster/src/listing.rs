@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use refquorum_types::{GroupId, NodeId, QUORUM_SIZE, RepositoryName};
+use refquorum_types::{Epoch, GroupId, NodeId, QUORUM_SIZE, RepositoryName};
 use serde::{Deserialize, Serialize};
 
 use crate::rpc::{Rpc, RpcResult};
@@ -31,8 +31,8 @@ pub(crate) struct ListNames {
 
 impl Rpc for ListNames {
     const PATH: &'static str = "/names";
-    /// The groups in which the receiver votes, and the names.
-    type Response = (Vec<GroupId>, BTreeSet<RepositoryName>);
+    /// The groups in which the receiver votes, with their epochs, and the names.
+    type Response = (Vec<(GroupId, Epoch)>, BTreeSet<RepositoryName>);
 
     async fn execute(self, cluster: &Arc<Cluster>, _caller: NodeId) -> RpcResult<Self::Response> {
         let (storage, groups) =
@@ -41,7 +41,7 @@ impl Rpc for ListNames {
         let list_names = move || {
             let start_after = self.start_after.as_ref().map(RepositoryName::as_str);
             let mut names = BTreeSet::new();
-            for group in &groups {
+            for (group, _) in &groups {
                 names.extend(storage.list_catalog_names(*group, &self.prefix, start_after, self.limit)?);
                 while names.len() > self.limit {
                     names.pop_last();
@@ -51,7 +51,8 @@ impl Rpc for ListNames {
         };
         let (mut groups, names) = cluster.run_blocking(list_names).await?;
         // A seat that moved away meanwhile may have lost its names.
-        groups.retain(|group| cluster.shared.membership.get_voting_group(*group).is_some());
+        let voting_groups = cluster.shared.membership.list_voting_groups();
+        groups.retain(|group| voting_groups.binary_search(group).is_ok());
         Ok((groups, names))
     }
 }
@@ -65,19 +66,21 @@ impl Cluster {
         start_after: Option<RepositoryName>,
         limit: usize,
     ) -> Result<RepositoryPage> {
-        let map = self.shared.membership.get_map();
-        let map = map.ok_or_else(|| Error::NoQuorum("this node has not joined the cluster yet".into()))?;
+        let map = self.require_map()?;
         let request = ListNames { prefix: prefix.into(), start_after, limit };
         let nodes = map.nodes.iter().map(|node| node.id).filter(|node| self.is_node_responsive(*node));
         let responses = join_all(nodes.map(|node| self.call_node(node, request.clone()))).await;
 
-        // A committed entry has a vote or a register on at least one replica of every majority.
-        let (mut voter_counts, mut candidates) = (vec![0; map.groups.len()], BTreeSet::new());
+        // A committed entry has a vote or a register on at least one replica of every majority of one epoch.
+        let (mut epochs, mut candidates) = (vec![Vec::new(); map.groups.len()], BTreeSet::new());
         for (groups, names) in responses.into_iter().flatten() {
-            groups.into_iter().for_each(|group| voter_counts[group.0 as usize] += 1);
+            groups.into_iter().for_each(|(group, epoch)| epochs[group.0 as usize].push(epoch));
             candidates.extend(names);
         }
-        if let Some(group) = voter_counts.iter().position(|count| *count < QUORUM_SIZE) {
+        let has_majority = |epochs: &[Epoch]| {
+            epochs.iter().any(|epoch| epochs.iter().filter(|other| *other == epoch).count() >= QUORUM_SIZE)
+        };
+        if let Some(group) = epochs.iter().position(|epochs| !has_majority(epochs)) {
             return Err(Error::NoQuorum(format!(
                 "fewer than {QUORUM_SIZE} replicas of placement group {group} answered"
             )));

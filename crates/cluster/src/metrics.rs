@@ -18,6 +18,9 @@ pub(crate) struct Counters {
     pub failed_fetches: Counter,
     pub validated_packs: Counter,
     pub collections: Counter,
+    pub copied_repositories: Counter,
+    pub copied_bytes: Counter,
+    pub repaired_objects: Counter,
 }
 
 struct ClusterCollector(Arc<Cluster>);
@@ -70,6 +73,9 @@ impl Collector for ClusterCollector {
                 storage.sync_duration.as_micros() as u64,
             ),
             ("scrubbed_bytes", "Bytes that the scrub has verified", storage.scrubbed_bytes),
+            ("copied_repositories", "Repositories copied for new seats", counters.copied_repositories.get()),
+            ("copied_bytes", "Size of the packs copied for new seats", counters.copied_bytes.get()),
+            ("repaired_objects", "Damaged objects replaced from a peer", counters.repaired_objects.get()),
             ("corruptions", "Failed checksums of stored data", storage.corruption_count),
         ];
         for (name, help, value) in totals {
@@ -81,6 +87,11 @@ impl Collector for ClusterCollector {
                 "unresponsive_peers",
                 "Peers that do not answer heartbeats",
                 cluster.count_unresponsive_peers() as u64,
+            ),
+            (
+                "joining_seats",
+                "Seats whose copy is not complete",
+                cluster.shared.membership.count_joining_seats() as u64,
             ),
             ("loaded_replicas", "Replicas in memory", cluster.replicas.count_replicas() as u64),
             ("log_bytes", "Disk space of the log", storage.log_bytes),

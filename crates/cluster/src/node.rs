@@ -20,9 +20,10 @@ use tokio::runtime::Handle;
 use crate::anti_entropy::AntiEntropy;
 use crate::blocking::BlockingPool;
 use crate::catalog::NameCache;
-use crate::membership::Membership;
+use crate::membership::{Membership, open_storage};
 use crate::metrics::Counters;
 use crate::peer::PeerEndpoint;
+use crate::repair::RepairQueue;
 use crate::replicas::{ReplicaTable, Timers};
 use crate::rpc::{decode_value, encode_value};
 use crate::{ProxyHandler, StartError};
@@ -65,6 +66,7 @@ pub struct Cluster {
     pub(crate) blocking_pool: BlockingPool,
     pub(crate) runtime: Handle,
     pub(crate) proxy_handler: OnceLock<ProxyHandler>,
+    pub(crate) repairs: Arc<RepairQueue>,
     pub(crate) counters: Counters,
 }
 
@@ -98,15 +100,16 @@ fn read_credentials(config: &NodeConfig) -> Result<Credentials, StartError> {
 impl Cluster {
     /// Opens the storage and connects to the peers. [`Self::is_ready`] tells when the node votes.
     pub async fn start(config: NodeConfig) -> Result<Arc<Self>, StartError> {
-        let storage = Storage::open(build_storage_options(&config))?;
+        let repairs = Arc::new(RepairQueue::default());
+        let storage = open_storage(repairs.install_callbacks(build_storage_options(&config)))?;
+        let node_id = NodeId::from_name(&config.name);
+        let membership = Membership::load(&config, &storage, node_id).await?;
         let options = TransportOptions::new(
             &config.name,
             config.peer_network.listen_address,
             read_credentials(&config)?,
         );
         let transport = Transport::bind(options).await?;
-        let node_id = NodeId::from_name(&config.name);
-        let membership = Membership::load(&storage, node_id)?;
 
         // The wall clock makes a repeated generation unlikely even on a disk that was restored unnoticed.
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
@@ -144,11 +147,13 @@ impl Cluster {
             blocking_pool: BlockingPool::new()?,
             runtime: Handle::current(),
             proxy_handler: OnceLock::new(),
+            repairs,
             counters: Counters::default(),
         });
         cluster.start_timer_thread()?;
-        cluster.start_membership();
         cluster.shared.transport.start(Arc::new(PeerEndpoint(cluster.clone())));
+        cluster.start_membership();
+        tokio::spawn(cluster.clone().run_repairs());
         tokio::spawn(cluster.clone().run_eviction());
         tokio::spawn(cluster.clone().run_anti_entropy());
         tokio::spawn(cluster.clone().run_collections());

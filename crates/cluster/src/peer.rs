@@ -1,6 +1,7 @@
 //! Dispatches the frames, heartbeats and requests of peers, and proxies client requests.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use http::{HeaderName, HeaderValue, Request, Response};
@@ -13,7 +14,11 @@ use crate::anti_entropy::ListChanges;
 use crate::attachment::store_attachment;
 use crate::inspection::InspectReplica;
 use crate::listing::ListNames;
+use crate::membership::{
+    DescribeNode, ExportPacks, ExportSeat, FetchState, OfferState, RegisterNode, Report,
+};
 use crate::register::{ReadRegister, SwapRegister};
+use crate::repair::ReadEntry;
 use crate::replicas::{Envelope, ReplicaHandle};
 use crate::rpc::{Rpc, RpcResult, build_response, decode_value, encode_value, serve_rpc};
 use crate::transfer::{PACK_PATH, PullObjects};
@@ -24,7 +29,10 @@ const HOP_COUNT_HEADER: HeaderName = HeaderName::from_static("refquorum-hop-coun
 /// One hop reaches the name's group, one a renamed repository's group, and one a current replica.
 const MAX_HOP_COUNT: u8 = 3;
 
-/// Bounds the frames that wait for a large replica to load. Further ones are dropped.
+/// How long a frame of a newer epoch waits for this node to adopt that epoch.
+const EPOCH_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// Bounds the frames that wait for a large replica to load, or for their epoch. Further ones are dropped.
 static WAITING_FRAMES: Semaphore = Semaphore::const_new(1024);
 
 /// Serves a client request that a peer has proxied, given its hop count.
@@ -34,6 +42,7 @@ pub type ProxyHandler = Box<dyn Fn(Request<Body>, u8) -> BoxFuture<'static, Resp
 struct Heartbeat {
     ballot_round: u64,
     indexed_position: LogPosition,
+    membership: Report,
 }
 
 pub(crate) struct PeerEndpoint(pub Arc<Cluster>);
@@ -45,11 +54,12 @@ impl PeerHandler for PeerEndpoint {
         }
     }
 
-    fn build_heartbeat(&self, _receiver: NodeId) -> Bytes {
+    fn build_heartbeat(&self, receiver: NodeId) -> Bytes {
         let shared = &self.0.shared;
         let heartbeat = Heartbeat {
             ballot_round: shared.ballot_clock.get_round(),
             indexed_position: shared.storage.get_indexed_position(),
+            membership: shared.membership.build_report(receiver),
         };
         encode_value(&heartbeat).into()
     }
@@ -57,8 +67,11 @@ impl PeerHandler for PeerEndpoint {
     fn handle_heartbeat(&self, sender: NodeId, payload: Bytes) {
         match decode_value::<Heartbeat>(&payload) {
             Ok(heartbeat) => {
-                self.0.shared.ballot_clock.observe_round(heartbeat.ballot_round);
-                self.0.anti_entropy.record_position(sender, heartbeat.indexed_position);
+                self.0.handle_report(sender, heartbeat.membership);
+                if !self.0.shared.membership.is_foreign_peer(sender) {
+                    self.0.shared.ballot_clock.observe_round(heartbeat.ballot_round);
+                    self.0.anti_entropy.record_position(sender, heartbeat.indexed_position);
+                }
             }
             Err(error) => tracing::warn!(%sender, %error, "dropped a heartbeat"),
         }
@@ -66,6 +79,9 @@ impl PeerHandler for PeerEndpoint {
 
     fn handle_request(&self, caller: NodeId, request: Request<Body>) -> BoxFuture<'static, Response<Body>> {
         let cluster = self.0.clone();
+        if cluster.shared.membership.is_foreign_peer(caller) {
+            return Box::pin(async { build_response(Err("the caller belongs to another cluster".into())) });
+        }
         let Some(hop_count) = request.headers().get(HOP_COUNT_HEADER) else {
             return Box::pin(
                 async move { build_response(cluster.serve_peer_request(caller, request).await) },
@@ -94,19 +110,25 @@ impl Cluster {
         attachment: Bytes,
     ) -> std::io::Result<()> {
         let envelope: Envelope = decode_value(header)?;
-        if self
-            .shared
-            .membership
-            .get_voting_group(envelope.0.group)
-            .is_none_or(|group| group.epoch != envelope.1)
-        {
+        let (membership, group, epoch) = (&self.shared.membership, envelope.0.group, envelope.1);
+        let is_current = membership.get_voting_group(group).is_some_and(|group| group.epoch == epoch);
+        if membership.is_foreign_peer(sender) || !(is_current || membership.is_future_epoch(group, epoch)) {
             return Ok(());
         }
-        if let Some(handle) = self.try_open_replica(&envelope.0)? {
+        if is_current && let Some(handle) = self.try_open_replica(&envelope.0)? {
             self.deliver_message(&handle, sender, envelope, attachment);
         } else if let Ok(permit) = WAITING_FRAMES.try_acquire() {
             let cluster = self.clone();
             self.runtime.spawn(async move {
+                let membership = &cluster.shared.membership;
+                if !is_current {
+                    tokio::time::timeout(EPOCH_TIMEOUT, membership.wait_for_epoch(sender, group, epoch))
+                        .await
+                        .ok();
+                    if membership.get_voting_group(group).is_none() {
+                        return;
+                    }
+                }
                 match cluster.open_replica(&envelope.0).await {
                     Ok(handle) => cluster.deliver_message(&handle, sender, envelope, attachment),
                     Err(error) => tracing::error!(repository = ?envelope.0, %error, "cannot load a replica"),
@@ -147,6 +169,13 @@ impl Cluster {
             ReadRegister::PATH => serve_rpc::<ReadRegister>(self, caller, body).await,
             SwapRegister::PATH => serve_rpc::<SwapRegister>(self, caller, body).await,
             InspectReplica::PATH => serve_rpc::<InspectReplica>(self, caller, body).await,
+            FetchState::PATH => serve_rpc::<FetchState>(self, caller, body).await,
+            OfferState::PATH => serve_rpc::<OfferState>(self, caller, body).await,
+            RegisterNode::PATH => serve_rpc::<RegisterNode>(self, caller, body).await,
+            DescribeNode::PATH => serve_rpc::<DescribeNode>(self, caller, body).await,
+            ExportSeat::PATH => serve_rpc::<ExportSeat>(self, caller, body).await,
+            ExportPacks::PATH => serve_rpc::<ExportPacks>(self, caller, body).await,
+            ReadEntry::PATH => serve_rpc::<ReadEntry>(self, caller, body).await,
             path => Err(format!("unknown peer request {path:?}").into()),
         }
     }

@@ -8,8 +8,10 @@ use foldhash::HashMap;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use refquorum_git::{Limits, ObjectReader, PackData, PackOptions, index_pack, write_pack};
-use refquorum_storage::Pin;
+use refquorum_git::{
+    CacheKey, Limits, ObjectCache, ObjectReader, PackData, PackOptions, index_pack, write_pack,
+};
+use refquorum_storage::{Pin, Storage};
 use refquorum_transport::Body;
 use refquorum_transport::body::{BodyReader, create_channel_body};
 use refquorum_types::{NodeId, ObjectId, QUORUM_SIZE, RepositoryId};
@@ -31,10 +33,29 @@ pub(crate) struct Transfers(Mutex<HashMap<ObjectId, watch::Receiver<()>>>);
 
 /// Asks for a pack of those of `wants` that the receiver has.
 #[derive(Clone, Serialize, Deserialize)]
-struct PackRequest {
-    repository: RepositoryId,
-    wants: Vec<ObjectId>,
-    haves: Vec<ObjectId>,
+pub(crate) struct PackRequest {
+    pub repository: RepositoryId,
+    pub wants: Vec<ObjectId>,
+    pub haves: Vec<ObjectId>,
+}
+
+impl PackRequest {
+    /// Blocks.
+    pub fn write_response(
+        self,
+        storage: &Storage,
+        cache: &ObjectCache,
+        output: &mut dyn Write,
+    ) -> RpcResult<()> {
+        let Self { repository, mut wants, mut haves } = self;
+        let objects = storage.open_objects(&repository);
+        let pin = objects.pin(&[&wants[..], &haves].concat())?;
+        let absent: foldhash::HashSet<_> = pin.get_missing().iter().collect();
+        wants.retain(|oid| !absent.contains(oid));
+        haves.retain(|oid| !absent.contains(oid));
+        let reader = ObjectReader::new(&*objects, cache, CacheKey::from_repository(&repository));
+        Ok(write_pack(&reader, &wants, &haves, &PackOptions::PEER, output)?)
+    }
 }
 
 /// Asks the receiver to fetch from the caller. The response tells whether it has all `wants` afterwards.
@@ -155,21 +176,24 @@ impl Cluster {
             .post_value(source, PACK_PATH, &PackRequest { repository: handle.id.clone(), wants, haves })
             .await?;
         let (cluster, handle) = (self.clone(), handle.clone());
-        let store_pack = move || {
-            let data = cluster.receive_pack(BodyReader::new(body))?;
-            // The limits of a push do not apply: the pack may hold many pushes.
-            let limits = Limits {
-                max_pack_size: u64::MAX,
-                max_object_count: u64::MAX,
-                max_blob_size: u64::MAX,
-                ..cluster.pack_limits.clone()
-            };
-            let pin =
-                handle.objects.insert_pack(index_pack(data, &cluster.build_reader(&handle), &limits)?)?;
-            retry_attachments(&handle);
-            Ok(pin)
+        self.run_blocking(move || cluster.store_peer_pack(&handle, BodyReader::new(body))).await
+    }
+
+    /// Reads, validates and stores a pack. Blocks.
+    pub(crate) fn store_peer_pack(&self, handle: &ReplicaHandle, reader: impl Read) -> RpcResult<Pin> {
+        let data = self.receive_pack(reader)?;
+        // The limits of a push do not apply: the pack may hold many pushes.
+        let limits = Limits {
+            max_pack_size: u64::MAX,
+            max_object_count: u64::MAX,
+            max_blob_size: u64::MAX,
+            max_expansion_ratio: u64::MAX,
+            max_tree_depth: usize::MAX,
+            ..self.pack_limits.clone()
         };
-        self.run_blocking(store_pack).await
+        let pin = handle.objects.insert_pack(index_pack(data, &self.build_reader(handle), &limits)?)?;
+        retry_attachments(handle);
+        Ok(pin)
     }
 
     fn receive_pack(&self, mut reader: impl Read) -> io::Result<PackData> {
@@ -189,15 +213,11 @@ impl Cluster {
     }
 
     pub(crate) async fn serve_pack(self: &Arc<Self>, body: Body) -> RpcResult<Body> {
-        let PackRequest { repository, mut wants, haves } = read_value(body).await?;
-        let (cluster, handle) = (self.clone(), self.open_replica(&repository).await?);
+        let request: PackRequest = read_value(body).await?;
+        let (cluster, repository) = (self.clone(), request.repository.clone());
         let (mut writer, body) = create_channel_body();
         let write_response = move || -> RpcResult<()> {
-            let pin = handle.objects.pin(&[&wants[..], &haves].concat())?;
-            let absent: foldhash::HashSet<_> = pin.get_missing().iter().collect();
-            wants.retain(|oid| !absent.contains(oid));
-            let haves: Vec<ObjectId> = haves.into_iter().filter(|oid| !absent.contains(oid)).collect();
-            write_pack(&cluster.build_reader(&handle), &wants, &haves, &PackOptions::PEER, &mut writer)?;
+            request.write_response(&cluster.shared.storage, &cluster.object_cache, &mut writer)?;
             Ok(writer.finish()?)
         };
         drop(self.run_blocking(move || {

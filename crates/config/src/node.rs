@@ -39,6 +39,9 @@ pub struct NodeConfig {
     /// How long a node is unreachable before its seats move to other nodes.
     #[serde(default = "get_default_replacement_timeout", deserialize_with = "deserialize_duration")]
     pub replacement_timeout: Duration,
+    /// Bytes per second that the node receives for the seats that it copies.
+    #[serde(default = "get_default_copy_rate", deserialize_with = "deserialize_size")]
+    pub copy_rate: u64,
     #[serde(default)]
     pub log_format: LogFormat,
     pub http: HttpConfig,
@@ -177,6 +180,10 @@ fn get_default_retention() -> Duration {
 
 fn get_default_replacement_timeout() -> Duration {
     Duration::from_mins(30)
+}
+
+fn get_default_copy_rate() -> u64 {
+    128 * MIB
 }
 
 impl NodeConfig {

@@ -103,6 +103,7 @@ fn check_ranges(config: &NodeConfig) -> Result<(), Violation> {
         ("weight", config.weight.into(), u64::MAX),
         ("group_count", config.group_count.into(), MAX_GROUP_COUNT.into()),
         ("worker_threads", config.worker_threads as u64, MAX_WORKER_THREADS as u64),
+        ("copy_rate", config.copy_rate, u64::MAX),
         ("limits.max_pack_size", limits.max_pack_size, u64::MAX),
         ("limits.max_object_size", limits.max_object_size, u64::MAX),
         ("limits.max_object_count", limits.max_object_count.into(), u64::MAX),

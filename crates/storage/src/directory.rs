@@ -84,6 +84,21 @@ impl Directory {
         self.root.parent().map_or(Ok(()), sync_directory)
     }
 
+    /// Moves the stored data into `destination`. After an interruption, the remainder still opens as corrupt.
+    pub fn move_contents(&self, destination: &Path) -> io::Result<()> {
+        fs::create_dir(destination)?;
+        let [format_file, damage_file] = [FORMAT_FILE, DAMAGE_FILE].map(|name| self.root.join(name));
+        for path in [&self.index, &self.log, &self.data, &format_file, &damage_file] {
+            if let Some(name) = path.file_name()
+                && path.try_exists()?
+            {
+                fs::rename(path, destination.join(name))?;
+                sync_directory(&self.root)?;
+            }
+        }
+        sync_directory(destination)
+    }
+
     /// Makes every later open fail with [`OpenError::Corrupt`].
     pub fn mark_damaged(&self, detail: &str) -> io::Result<()> {
         self.write_file(DAMAGE_FILE, detail.as_bytes())

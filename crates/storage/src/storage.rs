@@ -1,6 +1,7 @@
 //! The lifecycle and the write interface of a node's storage.
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
@@ -25,6 +26,7 @@ use crate::{ObjectStore, OpenError, StateBatch, StorageOptions};
 /// The storage of one node. Reads see the index, which lags the log: see [`Storage::wait_until_indexed`].
 pub struct Storage {
     pub(crate) engine: Arc<Engine>,
+    recovered_position: LogPosition,
     threads: Mutex<Threads>,
 }
 
@@ -57,12 +59,21 @@ impl Storage {
         let directory_lock = Some(directory.acquire_lock()?);
         let (engine, thread_state) = Engine::open(options, directory)?;
         let threads = Mutex::new(Threads { handles: Vec::new(), directory_lock });
-        let storage = Self { engine: Arc::new(engine), threads };
+        let storage =
+            Self { recovered_position: engine.log.get_last_position(), engine: Arc::new(engine), threads };
         storage.start_threads(thread_state)?;
         for repository in storage.scan_repositories(&Key::new(Table::Removal), None, usize::MAX)? {
             storage.open_objects(&repository).finish_removal()?;
         }
         Ok(Arc::new(storage))
+    }
+
+    /// Moves the contents of a closed `data_directory` into the new directory `destination`, which must be
+    /// on the same file system. The next open finds a new storage.
+    pub fn move_contents(data_directory: &Path, destination: &Path) -> Result<(), OpenError> {
+        let directory = Directory::new(data_directory)?;
+        let _lock = directory.acquire_lock()?;
+        Ok(directory.move_contents(destination)?)
     }
 
     fn start_threads(&self, state: ThreadState) -> io::Result<()> {
@@ -149,6 +160,11 @@ impl Storage {
     /// The blocking form of `wait_until_indexed`. It fails if the storage stops first.
     pub fn block_until_indexed(&self, position: LogPosition) -> io::Result<()> {
         self.engine.block_until_indexed(position)
+    }
+
+    /// Returns the end of the log as the open found it, before any background task appended to it.
+    pub fn get_recovered_position(&self) -> LogPosition {
+        self.recovered_position
     }
 
     pub fn get_last_position(&self) -> LogPosition {

@@ -1,91 +1,135 @@
-//! This node's copy of the cluster map, and the seats in which it votes.
+//! This node's copy of the cluster map, and the seats in which it votes. `docs/membership.md` states the rules.
+//!
+//! A node votes in a seat only if its storage is the one that the map names, no mark proves that storage
+//! rolled back, and the copy for the seat's current occupancy is durably complete.
+
+mod administration;
+mod data_directory;
+mod marks;
+mod peers;
+mod rebalancer;
+mod registration;
+mod revocation;
+mod seat_copy;
+mod seat_export;
+mod seats;
+mod state;
+mod synchronization;
+mod throttle;
+mod view;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
-use refquorum_config::NodeConfig;
-use refquorum_placement::{ClusterMap, NodeDescription};
-use refquorum_storage::Storage;
-use refquorum_transport::Peer;
-use refquorum_types::{Group, GroupId, NodeId};
+use arc_swap::ArcSwap;
+use refquorum_placement::ClusterMap;
+use refquorum_types::{Epoch, Group, GroupId, LogPosition, NodeId, QUORUM_SIZE};
+use tokio::sync::watch;
 
-use crate::node::{build_storage_options, read_metadata};
-use crate::rpc::encode_value;
-use crate::{Cluster, StartError};
+pub(crate) use administration::DescribeNode;
+pub use administration::{ClusterStatus, DedicatedGroup, NodeCommand, NodeReport, NodeStatus};
+pub use data_directory::initialize_node;
+pub(crate) use data_directory::open_storage;
+use marks::Marks;
+use peers::Peers;
+pub(crate) use peers::Report;
+pub(crate) use registration::RegisterNode;
+pub(crate) use seat_export::{ExportPacks, ExportSeat};
+pub(crate) use synchronization::{FetchState, OfferState};
+use throttle::Throttle;
+use view::View;
 
-const MAP_KEY: &[u8] = b"cluster_map";
+use crate::Cluster;
 
 pub(crate) struct Membership {
     node_id: NodeId,
-    map: Arc<ClusterMap>,
-}
-
-/// Creates the cluster on one founding node. Every founding node runs it once, with the same `peers`.
-pub fn initialize_node(config: &NodeConfig) -> Result<(), StartError> {
-    let storage = Storage::open(build_storage_options(config))?;
-    if storage.get_metadata(MAP_KEY)?.is_some() {
-        return Err(StartError::Membership(format!(
-            "{} is already initialized",
-            config.data_directory.display()
-        )));
-    }
-    let nodes = config.peers.iter().map(|peer| NodeDescription {
-        name: peer.name.clone(),
-        site: peer.site.clone(),
-        peer_address: peer.address.clone(),
-        weight: peer.weight,
-    });
-    let map = ClusterMap::create(nodes.collect(), config.group_count)?;
-    storage.block_until_indexed(storage.put_metadata(MAP_KEY, Some(&encode_value(&map))))?;
-    storage.shutdown();
-    Ok(())
+    view: ArcSwap<View>,
+    /// Serializes the changes of `view`, each of which waits for the log.
+    update_lock: tokio::sync::Mutex<()>,
+    view_changes: watch::Sender<()>,
+    /// The peer that last showed a newer map or revocation list.
+    newer_peer: watch::Sender<Option<NodeId>>,
+    marks: Marks,
+    peers: Peers,
+    /// The index holds every vote that this node cast under a map older than this version.
+    indexed_map_version: AtomicU64,
+    copy_throttle: Throttle,
 }
 
 impl Membership {
-    pub fn load(storage: &Storage, node_id: NodeId) -> Result<Self, StartError> {
-        let map = read_metadata(storage, MAP_KEY)?;
-        let map =
-            map.ok_or_else(|| StartError::Membership("the data directory is not initialized".into()))?;
-        Ok(Self { node_id, map: Arc::new(map) })
-    }
-
     /// Returns a number that changes whenever the result of [`Self::get_voting_group`] may.
     pub fn get_revision(&self) -> u64 {
-        self.map.version
+        self.view.load().revision
     }
 
     /// Returns the durably adopted map, or `None` before the node has joined.
     pub fn get_map(&self) -> Option<Arc<ClusterMap>> {
-        Some(self.map.clone())
+        self.view.load().state.map.clone()
     }
 
     /// Identifies this node's disk, and with it the meaning of its log positions.
     pub fn get_storage_id(&self) -> u64 {
-        self.map.get_node(self.node_id).map_or(0, |node| node.storage_id)
+        self.view.load().state.identity.storage_id
+    }
+
+    /// Returns whether the node votes in the seats that it has finished copying.
+    pub fn can_vote(&self) -> bool {
+        self.view.load().can_vote()
     }
 
     /// Returns the seats of `group` if this node votes in it.
     pub fn get_voting_group(&self, group: GroupId) -> Option<Group> {
-        self.map.get_group(group).copied().filter(|group| group.find_seat(self.node_id).is_some())
+        self.view.load().get_voting_group(group).copied()
     }
 
-    pub fn list_voting_groups(&self) -> Vec<GroupId> {
-        self.map.iterate_groups_of_node(self.node_id).map(|(id, _)| id).collect()
+    /// Returns the groups in which this node votes, sorted, with their epochs.
+    pub fn list_voting_groups(&self) -> Vec<(GroupId, Epoch)> {
+        let view = self.view.load();
+        view.voting_groups.iterate_groups().filter_map(|id| Some((id, view.get_group(id)?.epoch))).collect()
+    }
+
+    /// Returns the number of seats that this node holds and has not finished copying.
+    pub fn count_joining_seats(&self) -> usize {
+        self.view.load().joining_groups.count_groups()
+    }
+
+    /// Returns whether `epoch` is newer than the adopted epoch of `group`.
+    pub fn is_future_epoch(&self, group: GroupId, epoch: Epoch) -> bool {
+        self.view.load().get_group(group).is_some_and(|group| group.epoch < epoch)
+    }
+
+    /// Asks `peer` for its map, and returns once this node has adopted `epoch`.
+    pub async fn wait_for_epoch(&self, peer: NodeId, group: GroupId, epoch: Epoch) {
+        self.newer_peer.send_replace(Some(peer));
+        self.view_changes.subscribe().wait_for(|()| !self.is_future_epoch(group, epoch)).await.ok();
+    }
+
+    /// Records outside the data directory that the log is durable up to `position`. It must precede
+    /// every message that relies on that position.
+    pub fn advance_mark(&self, position: LogPosition) {
+        self.marks.advance_position(position);
     }
 }
 
 impl Cluster {
     pub(crate) fn start_membership(self: &Arc<Self>) {
-        let nodes = self.shared.membership.map.nodes.iter();
-        let peers = nodes.map(|node| Peer { name: node.name.clone(), address: node.peer_address.clone() });
-        self.shared.transport.set_peers(peers.collect());
+        self.update_peer_list();
+        tokio::spawn(self.clone().run_verification());
+        tokio::spawn(self.clone().run_mark_sync());
+        tokio::spawn(self.clone().run_registration());
+        tokio::spawn(self.clone().run_state_fetches());
+        tokio::spawn(self.clone().run_register_polls());
+        tokio::spawn(self.clone().run_seat_tasks());
+        tokio::spawn(self.clone().run_rebalancer());
     }
 
     /// Returns whether the node votes in every seat that it holds, and reaches a majority of each group.
     pub fn is_ready(&self) -> bool {
-        let groups = self.shared.membership.list_voting_groups();
-        groups
-            .into_iter()
-            .all(|group| self.list_responsive_replicas(group).len() + 1 >= refquorum_types::QUORUM_SIZE)
+        let view = self.shared.membership.view.load_full();
+        let has_majority = |group| self.list_responsive_replicas(group).len() + 1 >= QUORUM_SIZE;
+        view.can_vote()
+            && view.joining_groups.is_empty()
+            && view.voting_groups.iterate_groups().all(has_majority)
     }
 
     pub(crate) fn is_node_responsive(&self, node: NodeId) -> bool {
@@ -93,16 +137,20 @@ impl Cluster {
     }
 
     pub(crate) fn count_unresponsive_peers(&self) -> usize {
-        self.shared.membership.map.nodes.iter().filter(|node| !self.is_node_responsive(node.id)).count()
+        let Some(map) = self.shared.membership.get_map() else { return 0 };
+        map.nodes.iter().filter(|node| !self.is_node_responsive(node.id)).count()
     }
 
-    /// Returns the other responsive replicas of `group`, nearest first.
+    /// Returns the other responsive replicas of `group` that vote in it, nearest first.
     pub(crate) fn list_responsive_replicas(&self, group: GroupId) -> Vec<NodeId> {
-        let seats = self.shared.membership.map.get_group(group).into_iter().flat_map(|group| group.seats);
-        let peers = seats.map(|seat| seat.node).filter(|node| *node != self.shared.node_id);
-        let mut peers: Vec<_> =
-            peers.filter_map(|node| Some((self.shared.transport.get_round_trip(node)?, node))).collect();
-        peers.sort_unstable();
-        peers.into_iter().map(|(_, node)| node).collect()
+        let membership = &self.shared.membership;
+        let seats = membership.view.load().get_group(group).map(|group| group.seats);
+        let peers = seats.into_iter().flatten().map(|seat| seat.node);
+        let voters =
+            peers.filter(|node| membership.peers.test_report(*node, |report| report.is_voting(group)));
+        let mut voters: Vec<_> =
+            voters.filter_map(|node| Some((self.shared.transport.get_round_trip(node)?, node))).collect();
+        voters.sort_unstable();
+        voters.into_iter().map(|(_, node)| node).collect()
     }
 }

@@ -65,7 +65,10 @@ impl Cluster {
             }
             Effect::Sync(position) => {
                 let (cluster, handle) = (self.clone(), handle.clone());
-                let callback = move || cluster.drive_replica(&handle, Replica::handle_sync);
+                let callback = move || {
+                    cluster.shared.membership.advance_mark(cluster.shared.storage.get_durable_position());
+                    cluster.drive_replica(&handle, Replica::handle_sync);
+                };
                 self.shared.storage.notify_when_durable(position, Box::new(callback));
             }
             Effect::Fetch(request) => {

@@ -67,8 +67,12 @@ impl NodeHost {
         if name.as_str().contains('/') {
             self.effects.extend(self.watchers.remove(name).map(Effect::NotifyWatchers));
         } else {
-            self.effects.extend(self.watchers.drain().map(|(_, signal)| Effect::NotifyWatchers(signal)));
+            self.notify_all_watchers();
         }
+    }
+
+    pub fn notify_all_watchers(&mut self) {
+        self.effects.extend(self.watchers.drain().map(|(_, signal)| Effect::NotifyWatchers(signal)));
     }
 }
 

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::{Duration, SystemTime};
 
-use refquorum_replication::{Record, StoredRegister, StoredState, Value};
+use refquorum_replication::{Record, SeatCopy, StoredRegister, StoredState, Value};
 use refquorum_storage::{StateBatch, Storage};
 use refquorum_types::{RefName, RepositoryId};
 
@@ -103,4 +103,11 @@ pub(crate) fn read_stored_value(
         return Ok(None);
     };
     Ok(decode_value::<StoredRegister>(&bytes)?.register.value)
+}
+
+/// Reads one snapshot of the registers and votes from the index, without loading the replica.
+pub(crate) fn read_stored_seat_copy(storage: &Storage, repository: &RepositoryId) -> io::Result<SeatCopy> {
+    let state = load_state(storage, repository, usize::MAX)?.expect("no replica has usize::MAX keys");
+    let registers = state.registers.into_iter().map(|(name, stored)| (name, stored.register)).collect();
+    Ok(SeatCopy { registers, votes: state.votes })
 }

@@ -13,7 +13,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use refquorum_git::CacheKey;
 use refquorum_replication::{Registers, Replica};
 use refquorum_storage::ObjectStore;
-use refquorum_types::{RefName, RepositoryId};
+use refquorum_types::{GroupId, RefName, RepositoryId};
 
 use super::host::NodeHost;
 use super::records::load_state;
@@ -84,6 +84,17 @@ impl ReplicaTable {
     /// Returns the replica if it is in memory. This does not count as a use.
     pub fn find_replica(&self, repository: &RepositoryId) -> Option<Arc<ReplicaHandle>> {
         self.get_shard(repository).read().get(repository).filter(|handle| handle.is_loaded()).cloned()
+    }
+
+    /// Returns the replicas in memory for which `predicate` holds. This does not count as a use.
+    pub fn list_replicas(&self, predicate: impl Fn(&RepositoryId) -> bool) -> Vec<Arc<ReplicaHandle>> {
+        let mut handles = Vec::new();
+        for shard in &self.shards {
+            handles.extend(
+                shard.read().values().filter(|handle| handle.is_loaded() && predicate(&handle.id)).cloned(),
+            );
+        }
+        handles
     }
 
     pub fn count_replicas(&self) -> usize {
@@ -182,6 +193,21 @@ impl Cluster {
             drop(handles);
             drop(evicted);
         }
+    }
+
+    /// Unloads the replicas of `group` that nobody uses, and returns whether none remains.
+    pub(crate) fn unload_group(&self, group: GroupId) -> bool {
+        let mut is_unloaded = true;
+        for shard in &self.replicas.shards {
+            shard.write().retain(|repository, handle| {
+                let is_kept = repository.group != group
+                    || Arc::strong_count(handle) > 1
+                    || !self.unload_replica(handle, MAX_IDLE_PASSES, true);
+                is_unloaded &= repository.group != group || !is_kept;
+                is_kept
+            });
+        }
+        is_unloaded
     }
 
     /// Returns whether the replica was unloaded. The next load reads the index, so that must be current.

@@ -1,0 +1,196 @@
+//! The operator's view of the cluster, and the operator's changes to its map.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use refquorum_placement::{ClusterMap, MoveLimits, Node, NodeState};
+use refquorum_types::{NodeId, RepositoryName, SEAT_COUNT};
+use serde::{Deserialize, Serialize};
+
+use super::data_directory::measure_disk_space;
+use crate::rpc::{Rpc, RpcResult};
+use crate::{Cluster, Error, Result};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NodeCommand {
+    /// Moves the seats of a live node to other nodes.
+    Drain,
+    /// Marks the node dead, and refills its seats without it.
+    Replace,
+    /// Reverses `Drain` or `Replace`.
+    Activate,
+    /// Removes a node that holds no seat.
+    Remove,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ClusterStatus {
+    pub cluster_id: String,
+    pub map_version: u64,
+    pub group_count: usize,
+    /// Whether no seat can move, and every node that holds a seat votes in all of them under this map.
+    pub is_settled: bool,
+    pub nodes: Vec<NodeStatus>,
+    pub dedicated_groups: Vec<DedicatedGroup>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct NodeStatus {
+    pub name: String,
+    pub site: String,
+    pub peer_address: String,
+    pub weight: u32,
+    /// `active`, `draining` or `dead`.
+    pub state: &'static str,
+    pub seat_count: usize,
+    pub is_reachable: bool,
+    /// Absent if the node is unreachable.
+    #[serde(flatten)]
+    pub report: Option<NodeReport>,
+}
+
+/// What a node reports of itself.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub map_version: u64,
+    pub is_ready: bool,
+    pub voting_seat_count: usize,
+    pub joining_seat_count: usize,
+    /// Groups in which the node has no seat any more, and whose data it has not removed yet.
+    pub retained_group_count: usize,
+    /// Progress of the seat copies since the start of the process.
+    pub copied_repository_count: u64,
+    pub copied_bytes: u64,
+    pub stored_bytes: u64,
+    pub available_bytes: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct DedicatedGroup {
+    pub group: u32,
+    pub nodes: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DescribeNode;
+
+impl Rpc for DescribeNode {
+    const PATH: &'static str = "/describe-node";
+    const TIMEOUT: Duration = Duration::from_secs(1);
+    type Response = NodeReport;
+
+    async fn execute(self, cluster: &Arc<Cluster>, _caller: NodeId) -> RpcResult<NodeReport> {
+        let shared = &cluster.shared;
+        let (view, storage) = (shared.membership.view.load_full(), shared.storage.get_statistics());
+        let groups = view.state.occupancies.keys();
+        Ok(NodeReport {
+            map_version: view.state.get_map_version(),
+            is_ready: cluster.is_ready(),
+            voting_seat_count: view.voting_groups.count_groups(),
+            joining_seat_count: view.joining_groups.count_groups(),
+            retained_group_count: groups
+                .filter(|id| view.find_since_epoch(**id, shared.node_id).is_none())
+                .count(),
+            copied_repository_count: cluster.counters.copied_repositories.get(),
+            copied_bytes: cluster.counters.copied_bytes.get(),
+            stored_bytes: storage.log_bytes + storage.index_bytes + storage.data_bytes,
+            available_bytes: measure_disk_space(&shared.config.data_directory)?.0,
+        })
+    }
+}
+
+fn find_node(map: &ClusterMap, name: &str) -> Result<NodeId> {
+    let node = map.nodes.iter().find(|node| node.name == name).map(|node| node.id);
+    node.ok_or_else(|| Error::InvalidRequest(format!("node {name:?} is not in the cluster map")))
+}
+
+impl Cluster {
+    /// Describes the cluster by this node's map. This needs no majority.
+    pub async fn describe_cluster(self: &Arc<Self>) -> Result<ClusterStatus> {
+        let map = self.require_map()?;
+        let mut seat_counts = foldhash::HashMap::<NodeId, usize>::default();
+        for seat in map.groups.iter().flat_map(|group| &group.seats) {
+            *seat_counts.entry(seat.node).or_default() += 1;
+        }
+        let describe_node = |node: &Node| {
+            self.describe_node(node.clone(), seat_counts.get(&node.id).map_or(0, |count| *count))
+        };
+        let nodes = join_all(map.nodes.iter().map(describe_node)).await;
+        let is_node_settled = |node: &NodeStatus| {
+            let is_voting = |report: &NodeReport| {
+                (report.map_version, report.voting_seat_count) == (map.version, node.seat_count)
+            };
+            node.seat_count == 0 || node.report.as_ref().is_some_and(is_voting)
+        };
+        let dedicated_groups = map.dedicated_groups.iter().map(|(group, nodes)| DedicatedGroup {
+            group: group.0,
+            nodes: nodes.iter().filter_map(|node| Some(map.get_node(*node)?.name.clone())).collect(),
+        });
+        Ok(ClusterStatus {
+            cluster_id: format!("{:016x}", map.cluster_id),
+            map_version: map.version,
+            group_count: map.groups.len(),
+            is_settled: nodes.iter().all(is_node_settled)
+                && map.plan_moves(|_, _| true, MoveLimits::default()).is_empty(),
+            nodes,
+            dedicated_groups: dedicated_groups.collect(),
+        })
+    }
+
+    async fn describe_node(self: &Arc<Self>, node: Node, seat_count: usize) -> NodeStatus {
+        let report = match self.is_node_responsive(node.id) {
+            true => self.call_node(node.id, DescribeNode).await.ok(),
+            false => None,
+        };
+        let state = match node.state {
+            NodeState::Active => "active",
+            NodeState::Draining => "draining",
+            NodeState::Dead => "dead",
+        };
+        let Node { name, site, peer_address, weight, .. } = node;
+        NodeStatus {
+            name,
+            site,
+            peer_address,
+            weight,
+            state,
+            seat_count,
+            is_reachable: report.is_some(),
+            report,
+        }
+    }
+
+    /// Commits `command` and returns the new version of the map. The seats move in the background.
+    pub async fn change_node(self: &Arc<Self>, name: &str, command: NodeCommand) -> Result<u64> {
+        let edit = |map: &ClusterMap| {
+            let node = find_node(map, name)?;
+            Ok(Some(match command {
+                NodeCommand::Drain => map.drain_node(node)?,
+                NodeCommand::Replace => map.mark_node_dead(node)?,
+                NodeCommand::Activate => map.activate_node(node)?,
+                NodeCommand::Remove => map.remove_node(node)?,
+            }))
+        };
+        self.update_map(edit).await
+    }
+
+    /// Reserves the named nodes for the placement group of `repository`, or with `None` ends the reservation.
+    /// Returns the new version of the map.
+    pub async fn dedicate_repository(
+        self: &Arc<Self>,
+        repository: &RepositoryName,
+        node_names: Option<&[String]>,
+    ) -> Result<u64> {
+        let group = self.find_repository_group(repository).await?;
+        let edit = |map: &ClusterMap| {
+            let Some(names) = node_names else { return Ok(Some(map.release_group(group)?)) };
+            let nodes = names.iter().map(|name| find_node(map, name)).collect::<Result<Vec<_>>>()?;
+            let nodes = nodes.try_into().map_err(|_| {
+                Error::InvalidRequest(format!("nodes has {} names, expected {SEAT_COUNT}", names.len()))
+            })?;
+            Ok(Some(map.dedicate_group(group, nodes)?))
+        };
+        self.update_map(edit).await
+    }
+}

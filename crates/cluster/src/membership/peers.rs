@@ -1,0 +1,245 @@
+//! What heartbeats say about membership: versions, seats that do not vote, and marks.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use parking_lot::{Mutex, RwLock};
+use refquorum_placement::NodeState;
+use refquorum_storage::Storage;
+use refquorum_transport::Peer;
+use refquorum_types::{GroupId, NodeId, QUORUM_SIZE};
+use serde::{Deserialize, Serialize};
+
+use super::Membership;
+use super::marks::Mark;
+use super::state::put_value;
+use super::view::{GroupSet, View};
+use crate::Cluster;
+use crate::node::read_metadata;
+
+const PEER_MARKS_KEY: &[u8] = b"peer_marks";
+const MARK_SYNC_INTERVAL: Duration = Duration::from_secs(1);
+const VERIFICATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// After a start, the node waits this long for the marks of more peers than a majority needs.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The membership part of a heartbeat.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Report {
+    cluster_id: Option<u64>,
+    pub(super) map_version: u64,
+    revocation_version: u64,
+    is_member: bool,
+    can_vote: bool,
+    joining_groups: GroupSet,
+    pub(super) released_groups: GroupSet,
+    /// Absent until the sender has checked `receiver_mark` of the opposite direction, which this replaces.
+    sender_mark: Option<Mark>,
+    receiver_mark: Option<Mark>,
+}
+
+impl Report {
+    /// Returns whether the sender votes in `group`, given that it has a seat there.
+    pub(super) fn is_voting(&self, group: GroupId) -> bool {
+        self.can_vote && !self.joining_groups.contains_group(group)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Verdict {
+    /// The peer has newer state, which this node must adopt first.
+    Pending,
+    /// The peer has no evidence against this node's storage.
+    Consistent,
+    RolledBack,
+    ForeignCluster,
+}
+
+pub(super) struct Peers {
+    reports: RwLock<HashMap<NodeId, (Report, Verdict)>>,
+    marks: Mutex<BTreeMap<NodeId, Mark>>,
+    /// Keeps the lookup of a verdict off the path of frames.
+    has_seen_foreign_peer: AtomicBool,
+}
+
+impl Peers {
+    pub fn load(storage: &Storage) -> io::Result<Self> {
+        Ok(Self {
+            reports: RwLock::default(),
+            marks: Mutex::new(read_metadata(storage, PEER_MARKS_KEY)?.unwrap_or_default()),
+            has_seen_foreign_peer: AtomicBool::new(false),
+        })
+    }
+
+    /// Returns whether `node` is a peer in this cluster whose latest report satisfies `predicate`.
+    pub fn test_report(&self, node: NodeId, predicate: impl FnOnce(&Report) -> bool) -> bool {
+        let reports = self.reports.read();
+        reports
+            .get(&node)
+            .is_some_and(|(report, verdict)| *verdict != Verdict::ForeignCluster && predicate(report))
+    }
+
+    fn get_verdict(&self, node: NodeId) -> Option<Verdict> {
+        self.reports.read().get(&node).map(|(_, verdict)| *verdict)
+    }
+}
+
+impl Membership {
+    pub fn is_foreign_peer(&self, node: NodeId) -> bool {
+        self.peers.has_seen_foreign_peer.load(Ordering::Relaxed)
+            && self.peers.get_verdict(node) == Some(Verdict::ForeignCluster)
+    }
+
+    pub fn build_report(&self, receiver: NodeId) -> Report {
+        let view = self.view.load();
+        let is_checked = view.is_member && self.peers.get_verdict(receiver) == Some(Verdict::Consistent);
+        Report {
+            cluster_id: view.state.map.as_ref().map(|map| map.cluster_id),
+            map_version: view.state.get_map_version(),
+            revocation_version: view.state.revocations.version,
+            is_member: view.is_member,
+            can_vote: view.can_vote(),
+            joining_groups: view.joining_groups.clone(),
+            released_groups: view.released_groups.clone(),
+            sender_mark: is_checked.then(|| self.marks.get_mark(view.state.identity.storage_id)),
+            receiver_mark: self.peers.marks.lock().get(&receiver).copied(),
+        }
+    }
+}
+
+impl Cluster {
+    fn judge_report(&self, view: &View, report: &Report) -> Verdict {
+        let own_cluster_id = view.state.map.as_ref().map(|map| map.cluster_id);
+        // A mark of another storage id is either outdated, or contradicted by the peer's map.
+        let mark = report.receiver_mark.filter(|mark| mark.storage_id == view.state.identity.storage_id);
+        if own_cluster_id.zip(report.cluster_id).is_some_and(|(own, other)| own != other) {
+            Verdict::ForeignCluster
+        } else if mark
+            .is_some_and(|mark| !self.shared.membership.marks.is_in_history(&mark, &self.shared.storage))
+        {
+            Verdict::RolledBack
+        } else if report.map_version > view.state.get_map_version()
+            || report.revocation_version > view.state.revocations.version
+        {
+            Verdict::Pending
+        } else {
+            Verdict::Consistent
+        }
+    }
+
+    pub(crate) fn handle_report(self: &Arc<Self>, sender: NodeId, report: Report) {
+        let membership = &self.shared.membership;
+        let view = membership.view.load();
+        let verdict = self.judge_report(&view, &report);
+        if let Some(mark) = report.sender_mark.filter(|_| verdict != Verdict::ForeignCluster) {
+            membership.peers.marks.lock().insert(sender, mark);
+        }
+        let previous = membership.peers.reports.write().insert(sender, (report, verdict));
+        match verdict {
+            Verdict::Pending => drop(membership.newer_peer.send_replace(Some(sender))),
+            Verdict::ForeignCluster if previous.is_none_or(|(_, previous)| previous != verdict) => {
+                tracing::error!(peer = %sender, "refusing a peer that belongs to another cluster");
+                membership.peers.has_seen_foreign_peer.store(true, Ordering::Relaxed);
+            }
+            Verdict::RolledBack => {
+                let (cluster, storage_id) = (self.clone(), view.state.identity.storage_id);
+                self.runtime.spawn(async move { cluster.handle_rollback(sender, storage_id).await });
+            }
+            Verdict::Consistent | Verdict::ForeignCluster => {}
+        }
+    }
+
+    async fn handle_rollback(self: &Arc<Self>, peer: NodeId, storage_id: u64) {
+        self.update_state(move |state| {
+            if state.identity.storage_id == storage_id {
+                tracing::error!(%peer, "the data directory is older than a peer's mark; rebuilding from the peers");
+                state.replace_identity();
+            }
+        })
+        .await;
+    }
+
+    /// Lets the node vote once enough peers have had the chance to prove a rollback.
+    pub(super) async fn run_verification(self: Arc<Self>) {
+        let membership = &self.shared.membership;
+        let mut majority_since = None;
+        while !membership.view.load().state.is_verified {
+            let (witness_count, is_complete) = self.count_witnesses();
+            majority_since =
+                (witness_count + 1 >= QUORUM_SIZE).then(|| majority_since.unwrap_or_else(Instant::now));
+            if majority_since.is_some_and(|since| is_complete || since.elapsed() >= VERIFICATION_TIMEOUT) {
+                return self.update_state(|state| state.is_verified = true).await;
+            }
+            tokio::time::sleep(VERIFICATION_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the number of members with no evidence of a rollback, or 0 if a verdict is adverse, and whether
+    /// every peer that is not dead has reported.
+    fn count_witnesses(&self) -> (usize, bool) {
+        let Some(map) = self.shared.membership.get_map() else { return (0, false) };
+        let reports = self.shared.membership.peers.reports.read();
+        let (mut witness_count, mut is_complete) = (0, true);
+        for node in map.nodes.iter().filter(|node| node.id != self.shared.node_id) {
+            match reports.get(&node.id) {
+                Some((_, Verdict::RolledBack)) => return (0, false),
+                Some((report, Verdict::Consistent)) => witness_count += usize::from(report.is_member),
+                _ => is_complete &= node.state == NodeState::Dead,
+            }
+        }
+        (witness_count, is_complete)
+    }
+
+    /// Makes this node's mark and its marks of the peers durable.
+    pub(super) async fn run_mark_sync(self: Arc<Self>) {
+        let membership = &self.shared.membership;
+        let mut stored_marks = membership.peers.marks.lock().clone();
+        loop {
+            tokio::time::sleep(MARK_SYNC_INTERVAL).await;
+            let marks = membership.peers.marks.lock().clone();
+            if marks != stored_marks {
+                // This record does not advance the own mark, so an idle cluster stops writing.
+                put_value(&self.shared.storage, PEER_MARKS_KEY, Some(&marks));
+                stored_marks = marks;
+            }
+            if membership.marks.is_dirty() {
+                let shared = self.shared.clone();
+                self.run_blocking(move || shared.membership.marks.sync_file()).await;
+            }
+        }
+    }
+
+    /// Returns the nodes of the map and, until this node can vote, the other configured peers.
+    pub(super) fn list_peers(&self) -> Vec<Peer> {
+        let view = self.shared.membership.view.load();
+        let configured = self.shared.config.peers.iter().filter(|_| !view.can_vote());
+        let members = view.state.map.iter().flat_map(|map| &map.nodes);
+        let addresses: BTreeMap<_, _> = configured
+            .map(|peer| (&peer.name, &peer.address))
+            .chain(members.map(|node| (&node.name, &node.peer_address)))
+            .filter(|(name, _)| **name != self.shared.config.name)
+            .collect();
+        addresses
+            .into_iter()
+            .map(|(name, address)| Peer { name: name.clone(), address: address.clone() })
+            .collect()
+    }
+
+    pub(super) fn update_peer_list(&self) {
+        self.shared.transport.set_peers(self.list_peers());
+    }
+
+    /// Returns whether the occupant `node` is responsive, has the same map as `view`, and votes in `group`.
+    pub(super) fn is_confirmed_voter(&self, view: &View, group: GroupId, node: NodeId) -> bool {
+        if node == self.shared.node_id {
+            return view.voting_groups.contains_group(group);
+        }
+        let is_voting =
+            |report: &Report| report.map_version == view.state.get_map_version() && report.is_voting(group);
+        self.is_node_responsive(node) && self.shared.membership.peers.test_report(node, is_voting)
+    }
+}

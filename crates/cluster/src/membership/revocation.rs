@@ -1,0 +1,69 @@
+//! The list of revoked tokens: a system register of which every node keeps a durable copy.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use serde::{Deserialize, Serialize};
+
+use super::synchronization::REVOCATION_REGISTER;
+use crate::{Cluster, Error, Result};
+
+const MAX_REVOCATION_COUNT: usize = 50_000;
+/// An entry outlives its token by this many seconds, so that clock skew does not revive the token.
+const EXPIRY_MARGIN_SECONDS: u64 = 3600;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Revocations {
+    pub version: u64,
+    /// The Unix time at which each token expires.
+    expiry_times: BTreeMap<u64, u64>,
+}
+
+impl Revocations {
+    /// Returns the next version without the expired entries, or `None` if the token is already revoked.
+    fn add_token(&self, id: u64, expires_at: u64, now: u64) -> Result<Option<Self>> {
+        if self.expiry_times.get(&id).is_some_and(|time| *time >= expires_at) {
+            return Ok(None);
+        }
+        let mut expiry_times = self.expiry_times.clone();
+        expiry_times.retain(|_, time| time.saturating_add(EXPIRY_MARGIN_SECONDS) >= now);
+        expiry_times.insert(id, expires_at);
+        if expiry_times.len() > MAX_REVOCATION_COUNT {
+            return Err(Error::InvalidRequest(format!(
+                "{MAX_REVOCATION_COUNT} unexpired tokens are already revoked; rotate the token key instead"
+            )));
+        }
+        Ok(Some(Self { version: self.version + 1, expiry_times }))
+    }
+}
+
+impl Cluster {
+    /// Revokes the token `id`, which expires at the Unix time `expires_at`. When this returns, the responsive
+    /// nodes refuse the token. Any other node does so after its next heartbeat.
+    pub async fn revoke_token(self: &Arc<Self>, id: u64, expires_at: u64) -> Result<()> {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let add_token = |list: &Revocations| list.add_token(id, expires_at, now);
+        let revocations = self.update_system_register(REVOCATION_REGISTER, Arc::default(), add_token).await?;
+        self.spread_update(None, Some(revocations)).await
+    }
+
+    pub fn is_token_revoked(&self, id: u64) -> bool {
+        self.shared.membership.view.load().state.revocations.expiry_times.contains_key(&id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn prunes_an_entry_only_after_the_margin() {
+        let list = Revocations::default().add_token(1, 100, 0).unwrap().unwrap();
+        assert!(list.add_token(1, 100, 0).unwrap().is_none());
+        for (now, expected) in [(100 + EXPIRY_MARGIN_SECONDS, true), (101 + EXPIRY_MARGIN_SECONDS, false)] {
+            let next = list.add_token(2, u64::MAX, now).unwrap().unwrap();
+            assert_eq!((next.version, next.expiry_times.contains_key(&1)), (2, expected), "now={now}");
+        }
+    }
+}

@@ -1,0 +1,235 @@
+//! The new occupant of a seat copies a group, one page of repositories at a time, on a blocking thread.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io::Read;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use rand::seq::SliceRandom;
+use refquorum_replication::SeatCopy;
+use refquorum_storage::Pin;
+use refquorum_transport::body::BodyReader;
+use refquorum_types::{Epoch, GroupId, NodeId, ObjectId, QUORUM_SIZE, RepositoryId};
+
+use super::seat_export::{ExportPacks, ExportSeat, Selection, SourceRole};
+use super::state::put_value;
+use super::throttle::MeteredReader;
+use super::view::{Occupancy, Phase};
+use crate::Cluster;
+use crate::node::read_metadata;
+use crate::replicas::ReplicaHandle;
+use crate::rpc::{RpcResult, encode_value};
+use crate::transfer::{PACK_PATH, PackRequest};
+
+const CURSOR_KEY_PREFIX: &[u8] = b"seat_cursor/";
+/// Sources whose round trips differ by less than this share the load evenly.
+const ROUND_TRIP_RESOLUTION: Duration = Duration::from_millis(5);
+/// What one repository counts against `copy_rate`, in addition to its packs.
+const REPOSITORY_COST_BYTES: usize = 4096;
+/// The copy pauses while more bytes than this wait for the index, so that it never causes an overload.
+const MAX_BACKLOG_BYTES: u64 = 16 << 20;
+/// Bounds the snapshots of one repository whose objects the sources collect before they are fetched.
+const MAX_SNAPSHOT_COUNT: usize = 16;
+
+pub(super) type Sources = Vec<(NodeId, SourceRole)>;
+type Copies = [SeatCopy; QUORUM_SIZE];
+
+/// A repository whose import lacks objects.
+struct PendingImport {
+    handle: Arc<ReplicaHandle>,
+    copies: Copies,
+    wants: Vec<ObjectId>,
+}
+
+pub(super) struct SeatCopier {
+    pub cluster: Arc<Cluster>,
+    pub group: GroupId,
+    pub since_epoch: Epoch,
+    pub storage_id: u64,
+}
+
+impl Cluster {
+    /// Returns three other voters of `group`, nearest first, or else the previous occupant of this node's seat.
+    pub(super) fn select_sources(&self, group: GroupId) -> Option<Sources> {
+        let membership = &self.shared.membership;
+        let view = membership.view.load_full();
+        let mut voters = self.list_responsive_replicas(group);
+        voters.shuffle(&mut rand::rng());
+        voters.sort_by_cached_key(|node| {
+            self.shared
+                .transport
+                .get_round_trip(*node)
+                .map(|time| time.as_micros() / ROUND_TRIP_RESOLUTION.as_micros())
+        });
+        let describe_voter = |node| Some((node, SourceRole::Voter(view.find_since_epoch(group, node)?)));
+        let sources: Sources = voters.into_iter().filter_map(describe_voter).take(QUORUM_SIZE).collect();
+        if sources.len() == QUORUM_SIZE {
+            return Some(sources);
+        }
+        let nodes = view.state.map.iter().flat_map(|map| &map.nodes).map(|node| node.id);
+        let predecessors = nodes.filter(|node| {
+            membership.peers.test_report(*node, |report| report.released_groups.contains_group(group))
+                && self.is_node_responsive(*node)
+        });
+        let predecessor = rand::seq::IteratorRandom::choose(predecessors, &mut rand::rng())?;
+        Some(vec![(predecessor, SourceRole::Predecessor)])
+    }
+}
+
+impl SeatCopier {
+    /// Copies the repositories that an earlier call has not, and then lets the node vote.
+    pub fn copy_group(&self) -> RpcResult<()> {
+        let storage = &self.cluster.shared.storage;
+        let cursor_key = [CURSOR_KEY_PREFIX, &encode_value(&self.group)].concat();
+        self.set_phase(Phase::Incomplete);
+        let cursor: Option<(Epoch, RepositoryId)> = read_metadata(storage, &cursor_key)?;
+        let mut start_after = cursor.filter(|(epoch, _)| *epoch == self.since_epoch).map(|(_, end)| end);
+        loop {
+            let sources = self.cluster.select_sources(self.group).ok_or("too few sources are reachable")?;
+            let (repositories, end) = self.fetch_copies(&sources, Selection::Page { start_after })?;
+            self.import_page(&sources, repositories)?;
+            // The cursor follows the imports in the log, so it is never more durable than they are.
+            put_value(storage, &cursor_key, end.as_ref().map(|end| (self.since_epoch, end)).as_ref());
+            start_after = end;
+            if start_after.is_none() {
+                self.set_phase(Phase::Complete);
+                return Ok(());
+            }
+        }
+    }
+
+    fn set_phase(&self, phase: Phase) {
+        let (group, occupancy) =
+            (self.group, Occupancy { storage_id: self.storage_id, since_epoch: self.since_epoch, phase });
+        let update = self.cluster.update_state(move |state| _ = state.occupancies.insert(group, occupancy));
+        self.cluster.runtime.block_on(update);
+    }
+
+    /// Returns the copies in the range that the pages of all sources cover, and the end of that range.
+    fn fetch_copies(
+        &self,
+        sources: &Sources,
+        selection: Selection,
+    ) -> RpcResult<(BTreeMap<RepositoryId, Copies>, Option<RepositoryId>)> {
+        let Self { group, since_epoch, .. } = *self;
+        let requests = sources.iter().map(|&(node, role)| {
+            self.cluster
+                .call_node(node, ExportSeat { group, since_epoch, role, selection: selection.clone() })
+        });
+        let pages = self.cluster.runtime.block_on(try_join_all(requests))?;
+        let end = pages.iter().filter_map(|page| page.end.clone()).min();
+        let mut repositories = BTreeMap::<_, Copies>::new();
+        for (index, page) in pages.into_iter().enumerate() {
+            for (repository, copy) in page.copies {
+                if end.as_ref().is_none_or(|end| repository <= *end) {
+                    repositories.entry(repository).or_default()[index] = copy;
+                }
+            }
+        }
+        Ok((repositories, end))
+    }
+
+    fn import_page(&self, sources: &Sources, repositories: BTreeMap<RepositoryId, Copies>) -> RpcResult<()> {
+        let (mut pending_imports, mut separate_imports) = (VecDeque::new(), Vec::new());
+        for (repository, copies) in repositories {
+            self.wait_for_capacity(REPOSITORY_COST_BYTES);
+            let handle = self.cluster.runtime.block_on(self.cluster.open_replica(&repository))?;
+            pending_imports.extend(self.try_import(handle, copies));
+        }
+        while !pending_imports.is_empty() {
+            let build_request = |import: &PendingImport| PackRequest {
+                repository: import.handle.id.clone(),
+                wants: import.wants.clone(),
+                haves: list_local_oids(&import.handle),
+            };
+            let request = ExportPacks(pending_imports.iter().map(build_request).collect());
+            let packs = self.cluster.runtime.block_on(self.cluster.call_node(sources[0].0, request))?;
+            for (pack, import) in packs.into_iter().zip(std::iter::from_fn(|| pending_imports.pop_front())) {
+                match pack.and_then(|pack| self.store_pack(&import.handle, &pack[..]).ok()) {
+                    Some(_pin) => separate_imports.extend(self.try_import(import.handle, import.copies)),
+                    None => separate_imports.push(import),
+                }
+            }
+        }
+        separate_imports.into_iter().try_for_each(|import| self.import_repository(sources, import))
+    }
+
+    fn try_import(&self, handle: Arc<ReplicaHandle>, copies: Copies) -> Option<PendingImport> {
+        let result = self.cluster.drive_replica(&handle, |replica| replica.import_seat_copies(&copies));
+        self.cluster.counters.copied_repositories.inc_by(result.is_ok().into());
+        result.err().map(|wants| PendingImport { handle, copies, wants })
+    }
+
+    /// Fetches from each source in turn. If they have collected objects of the snapshot meanwhile, it takes a
+    /// new snapshot, for which it fetches only the difference.
+    fn import_repository(&self, sources: &Sources, mut import: PendingImport) -> RpcResult<()> {
+        let handle = import.handle.clone();
+        let (mut pins, mut known_oids) = (Vec::new(), list_local_oids(&handle));
+        let mut last_error = None;
+        for _ in 0..MAX_SNAPSHOT_COUNT {
+            known_oids.extend(&import.wants);
+            known_oids.sort_unstable();
+            known_oids.dedup();
+            for &(source, _) in sources {
+                let pin = handle.objects.pin(&known_oids)?;
+                let absent: foldhash::HashSet<_> = pin.get_missing().iter().copied().collect();
+                pins.clear();
+                pins.push(pin);
+                let wants: Vec<_> = import.wants.iter().copied().filter(|oid| absent.contains(oid)).collect();
+                if wants.is_empty() {
+                    break;
+                }
+                let haves = known_oids.iter().copied().filter(|oid| !absent.contains(oid)).collect();
+                match self.fetch_pack(&handle, source, wants, haves) {
+                    Ok(pin) => pins.push(pin),
+                    Err(error) => last_error = Some(error),
+                }
+            }
+            if self.try_import(handle.clone(), import.copies).is_none() {
+                return Ok(());
+            }
+            let (mut repositories, _) =
+                self.fetch_copies(sources, Selection::Repository(handle.id.clone()))?;
+            match self.try_import(handle.clone(), repositories.remove(&handle.id).unwrap_or_default()) {
+                Some(next) => import = next,
+                None => return Ok(()),
+            }
+        }
+        let cause = last_error.map_or("the sources lack them".into(), |error| error.to_string());
+        Err(format!("cannot fetch the objects of {:?}: {cause}", handle.id).into())
+    }
+
+    fn fetch_pack(
+        &self,
+        handle: &ReplicaHandle,
+        source: NodeId,
+        wants: Vec<ObjectId>,
+        haves: Vec<ObjectId>,
+    ) -> RpcResult<Pin> {
+        let request = PackRequest { repository: handle.id.clone(), wants, haves };
+        let body = self.cluster.runtime.block_on(self.cluster.post_value(source, PACK_PATH, &request))?;
+        self.store_pack(handle, BodyReader::new(body))
+    }
+
+    fn store_pack(&self, handle: &ReplicaHandle, reader: impl Read) -> RpcResult<Pin> {
+        let record_bytes = |byte_count| {
+            self.cluster.counters.copied_bytes.inc_by(byte_count as u64);
+            self.wait_for_capacity(byte_count);
+        };
+        self.cluster.store_peer_pack(handle, MeteredReader { reader, record_bytes })
+    }
+
+    fn wait_for_capacity(&self, byte_count: usize) {
+        let (storage, membership) = (&self.cluster.shared.storage, &self.cluster.shared.membership);
+        membership.copy_throttle.consume_bytes(byte_count);
+        if storage.get_backlog_bytes() > MAX_BACKLOG_BYTES {
+            self.cluster.runtime.block_on(storage.wait_until_indexed(storage.get_last_position()));
+        }
+    }
+}
+
+/// A restored disk, or an earlier occupancy, may have left a part of the repository.
+fn list_local_oids(handle: &ReplicaHandle) -> Vec<ObjectId> {
+    handle.get_registers().iterate_prefix("").filter_map(|(_, register)| register.get_oid()).collect()
+}

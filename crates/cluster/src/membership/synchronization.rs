@@ -1,0 +1,221 @@
+//! Changes the cluster map and the revocation list in their registers, and spreads the committed values.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use refquorum_placement::ClusterMap;
+use refquorum_replication::Value;
+use refquorum_types::{NodeId, RefName, RepositoryId};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::revocation::Revocations;
+use super::view::State;
+use crate::register::{ReadRegister, SwapRegister};
+use crate::replicas::read_stored_value;
+use crate::rpc::{Rpc, RpcResult, decode_value, encode_value};
+use crate::{Cluster, Error, Result};
+
+const MAP_REGISTER: &str = "map";
+pub(super) const REVOCATION_REGISTER: &str = "revocations";
+const MAX_ATTEMPT_COUNT: usize = 32;
+const REGISTER_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Committed values of the system registers. `None` means that the receiver already has the value.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct StateUpdate {
+    cluster_id: u64,
+    map: Option<Arc<ClusterMap>>,
+    revocations: Option<Arc<Revocations>>,
+}
+
+impl StateUpdate {
+    /// Returns this update without the parts that `state` has or must refuse.
+    fn select_newer_parts(self, state: &State) -> Self {
+        let is_acceptable = match &state.map {
+            Some(map) => map.cluster_id == self.cluster_id,
+            // The first map comes with the revocations, so that the node never accepts a revoked token.
+            None => self.map.is_some() && self.revocations.is_some(),
+        };
+        Self {
+            cluster_id: self.cluster_id,
+            map: self.map.filter(|map| is_acceptable && map.version > state.get_map_version()),
+            revocations: self
+                .revocations
+                .filter(|list| is_acceptable && list.version > state.revocations.version),
+        }
+    }
+}
+
+/// Asks for the state that is newer than the caller's.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FetchState {
+    map_version: u64,
+    revocation_version: u64,
+}
+
+impl Rpc for FetchState {
+    const PATH: &'static str = "/fetch-state";
+    const TIMEOUT: Duration = Duration::from_secs(2);
+    type Response = StateUpdate;
+
+    async fn execute(self, cluster: &Arc<Cluster>, _caller: NodeId) -> RpcResult<StateUpdate> {
+        let state = &cluster.shared.membership.view.load().state;
+        let map = state.map.clone().ok_or("the node has no cluster map")?;
+        let needs_revocations = self.map_version == 0 || state.revocations.version > self.revocation_version;
+        Ok(StateUpdate {
+            cluster_id: map.cluster_id,
+            map: (map.version > self.map_version).then_some(map),
+            revocations: needs_revocations.then(|| state.revocations.clone()),
+        })
+    }
+}
+
+/// Delivers an update sooner than a heartbeat would. The response follows its adoption.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct OfferState(StateUpdate);
+
+impl Rpc for OfferState {
+    const PATH: &'static str = "/offer-state";
+    const TIMEOUT: Duration = Duration::from_secs(1);
+    type Response = ();
+
+    async fn execute(self, cluster: &Arc<Cluster>, _caller: NodeId) -> RpcResult<()> {
+        cluster.adopt_update(self.0).await;
+        Ok(())
+    }
+}
+
+impl Cluster {
+    pub(crate) fn require_map(&self) -> Result<Arc<ClusterMap>> {
+        let map = self.shared.membership.get_map();
+        map.ok_or_else(|| Error::NoQuorum("this node has not joined the cluster yet".into()))
+    }
+
+    async fn adopt_update(self: &Arc<Self>, update: StateUpdate) {
+        let update = update.select_newer_parts(&self.shared.membership.view.load().state);
+        if update.map.is_none() && update.revocations.is_none() {
+            return;
+        }
+        let node_id = self.shared.node_id;
+        self.update_state(move |state| {
+            let update = update.select_newer_parts(state);
+            if let Some(map) = update.map {
+                tracing::info!(version = map.version, "adopting a cluster map");
+                state.adopt_map(node_id, map);
+            }
+            state.revocations = update.revocations.unwrap_or_else(|| state.revocations.clone());
+        })
+        .await;
+    }
+
+    pub(super) async fn fetch_state(self: &Arc<Self>, peer: NodeId) -> RpcResult<()> {
+        let view = self.shared.membership.view.load_full();
+        let (map_version, revocation_version) =
+            (view.state.get_map_version(), view.state.revocations.version);
+        let update = self.call_node(peer, FetchState { map_version, revocation_version }).await?;
+        self.adopt_update(update).await;
+        Ok(())
+    }
+
+    pub(super) async fn run_state_fetches(self: Arc<Self>) {
+        let mut newer_peer = self.shared.membership.newer_peer.subscribe();
+        loop {
+            let peer = *newer_peer.borrow_and_update();
+            if let Some(peer) = peer
+                && let Err(error) = self.fetch_state(peer).await
+            {
+                tracing::debug!(%peer, %error, "cannot fetch the cluster map");
+            }
+            newer_peer.changed().await.ok();
+        }
+    }
+
+    /// Adopts the values that the local system replica has committed, because their proposer may have failed
+    /// before it told anyone.
+    pub(super) async fn run_register_polls(self: Arc<Self>) {
+        let mut adopted_digest = None;
+        loop {
+            tokio::time::sleep(REGISTER_POLL_INTERVAL).await;
+            let poll = async {
+                let digest = self.shared.storage.get_digest(&RepositoryId::SYSTEM)?;
+                if digest != adopted_digest {
+                    let (map, revocations) = (
+                        self.read_local_register(MAP_REGISTER)?,
+                        self.read_local_register(REVOCATION_REGISTER)?,
+                    );
+                    self.adopt_update(StateUpdate {
+                        cluster_id: self.require_map()?.cluster_id,
+                        map,
+                        revocations,
+                    })
+                    .await;
+                }
+                Ok::<_, Error>(digest)
+            };
+            match poll.await {
+                Ok(digest) => adopted_digest = digest,
+                Err(error) => tracing::warn!(%error, "cannot read the system registers"),
+            }
+        }
+    }
+
+    fn read_local_register<T: DeserializeOwned>(&self, name: &str) -> std::io::Result<Option<T>> {
+        let value =
+            read_stored_value(&self.shared.storage, &RepositoryId::SYSTEM, &RefName::from_trusted(name))?;
+        value.as_ref().and_then(Value::get_data).map(|bytes| decode_value(bytes)).transpose()
+    }
+
+    /// Replaces the value of a system register by the result of `edit`, unless that is `None`, and returns
+    /// the committed value. An absent register stands for `initial`.
+    pub(super) async fn update_system_register<T: Serialize + DeserializeOwned>(
+        self: &Arc<Self>,
+        name: &str,
+        initial: Arc<T>,
+        edit: impl Fn(&T) -> Result<Option<T>>,
+    ) -> Result<Arc<T>> {
+        let (repository, name) = (RepositoryId::SYSTEM, RefName::from_trusted(name));
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let request = ReadRegister { repository: repository.clone(), name: name.clone() };
+            let expected = self.read_register(request).await?;
+            let current = expected.as_deref().map_or_else(|| Ok(initial.clone()), decode_value)?;
+            let Some(value) = edit(&current)? else { return Ok(current) };
+            let new = Some(Bytes::from(encode_value(&value)));
+            let (repository, name) = (repository.clone(), name.clone());
+            if self
+                .swap_register(SwapRegister { repository, name, expected, new, removes_descendants: false })
+                .await?
+            {
+                return Ok(Arc::new(value));
+            }
+        }
+        Err(Error::Overloaded(format!("concurrent requests keep changing the system register {name}")))
+    }
+
+    /// Commits the result of `edit`, unless that is `None`, and returns the version of the committed map.
+    pub(super) async fn update_map(
+        self: &Arc<Self>,
+        edit: impl Fn(&ClusterMap) -> Result<Option<ClusterMap>>,
+    ) -> Result<u64> {
+        // The register is absent only if no later map than the first was committed before the read.
+        let map = self.update_system_register(MAP_REGISTER, self.require_map()?, edit).await?;
+        self.spread_update(Some(map.clone()), None).await?;
+        Ok(map.version)
+    }
+
+    /// Returns once this node and the responsive peers have adopted the committed values.
+    pub(super) async fn spread_update(
+        self: &Arc<Self>,
+        map: Option<Arc<ClusterMap>>,
+        revocations: Option<Arc<Revocations>>,
+    ) -> Result<()> {
+        let own_map = self.require_map()?;
+        let update = StateUpdate { cluster_id: own_map.cluster_id, map, revocations };
+        let nodes = own_map.nodes.iter().map(|node| node.id).filter(|node| self.is_node_responsive(*node));
+        // A peer that misses the offer fetches the update after its next heartbeat.
+        join_all(nodes.map(|node| self.call_node(node, OfferState(update.clone())))).await;
+        Ok(())
+    }
+}

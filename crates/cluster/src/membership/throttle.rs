@@ -1,0 +1,45 @@
+//! Limits the rate at which all seat copies of a node receive data.
+
+use std::io::{self, Read};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+/// Unused time that later work may spend at once. It also keeps each sleep longer than the timer's resolution.
+const MAX_BURST: Duration = Duration::from_millis(5);
+
+pub(super) struct Throttle {
+    bytes_per_second: u64,
+    /// The time by which the rate has paid for all bytes so far.
+    paid_at: Mutex<Instant>,
+}
+
+impl Throttle {
+    pub fn new(bytes_per_second: u64) -> Self {
+        Self { bytes_per_second, paid_at: Mutex::new(Instant::now()) }
+    }
+
+    /// Blocks until the rate permits `byte_count` more bytes.
+    pub fn consume_bytes(&self, byte_count: usize) {
+        let cost = Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second as f64);
+        let (mut paid_at, now) = (self.paid_at.lock(), Instant::now());
+        *paid_at = now.max(*paid_at) + cost;
+        let delay = *paid_at - now;
+        drop(paid_at);
+        if delay > MAX_BURST {
+            std::thread::sleep(delay);
+        }
+    }
+}
+
+/// Passes the length of each read to `record_bytes`.
+pub(super) struct MeteredReader<R, F> {
+    pub reader: R,
+    pub record_bytes: F,
+}
+
+impl<R: Read, F: Fn(usize)> Read for MeteredReader<R, F> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.reader.read(buffer).inspect(|length| (self.record_bytes)(*length))
+    }
+}
