@@ -3,7 +3,7 @@
 use serde_json::Value;
 use ureq::http::{HeaderMap, Request};
 
-use super::{TIMEOUT, TestCluster};
+use super::{TIMEOUT, TestCluster, wait_until};
 
 #[derive(Debug)]
 pub struct Response {
@@ -78,5 +78,32 @@ impl TestCluster {
 
     pub fn call_api(&self, node_name: &str, method: &str, path: &str, body: &Value) -> Response {
         self.call_api_with_token(&self.description.admin_token, node_name, method, path, body)
+    }
+
+    /// Returns the cluster status of `node_name`, or `Value::Null` if that node is still starting.
+    fn read_cluster_status(&self, node_name: &str) -> Value {
+        let headers = [("Authorization", &*format!("Bearer {}", self.description.admin_token))];
+        let response = self.send_request(node_name, "GET", "/api/v1/cluster", &headers, &[]).ok();
+        response
+            .filter(|response| !response.is_refused())
+            .map_or(Value::Null, |response| response.expect_json(200))
+    }
+
+    /// Returns what `node_name` knows of the node `subject_name`, or `Value::Null`.
+    pub fn read_node_status(&self, node_name: &str, subject_name: &str) -> Value {
+        let status = self.read_cluster_status(node_name);
+        let mut nodes = status["nodes"].as_array().into_iter().flatten();
+        nodes.find(|node| node["name"] == subject_name).cloned().unwrap_or_default()
+    }
+
+    /// Waits until no seat moves or is being copied, and returns the cluster status.
+    #[track_caller]
+    pub fn wait_until_settled(&self, node_name: &str) -> Value {
+        let mut status = Value::Null;
+        wait_until("the cluster is settled", || {
+            status = self.read_cluster_status(node_name);
+            status["is_settled"] == true
+        });
+        status
     }
 }

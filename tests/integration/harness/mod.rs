@@ -3,6 +3,7 @@
 mod cluster;
 mod git;
 mod http;
+mod load;
 mod remote;
 mod socket;
 
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 pub use cluster::{EAST_1, EAST_2, FAR_1, NODES, TestCluster, WEST_1, WEST_2};
 pub use git::GitRepository;
 pub use http::Response;
+pub use load::Workload;
 pub use remote::Remote;
 pub use socket::build_creation;
 

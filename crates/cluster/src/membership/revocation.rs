@@ -17,12 +17,12 @@ const EXPIRY_MARGIN_SECONDS: u64 = 3600;
 pub(super) struct Revocations {
     pub version: u64,
     /// The Unix time at which each token expires.
-    expiry_times: BTreeMap<u64, u64>,
+    expiry_times: BTreeMap<u128, u64>,
 }
 
 impl Revocations {
     /// Returns the next version without the expired entries, or `None` if the token is already revoked.
-    fn add_token(&self, id: u64, expires_at: u64, now: u64) -> Result<Option<Self>> {
+    fn add_token(&self, id: u128, expires_at: u64, now: u64) -> Result<Option<Self>> {
         if self.expiry_times.get(&id).is_some_and(|time| *time >= expires_at) {
             return Ok(None);
         }
@@ -41,14 +41,14 @@ impl Revocations {
 impl Cluster {
     /// Revokes the token `id`, which expires at the Unix time `expires_at`. When this returns, the responsive
     /// nodes refuse the token. Any other node does so after its next heartbeat.
-    pub async fn revoke_token(self: &Arc<Self>, id: u64, expires_at: u64) -> Result<()> {
+    pub async fn revoke_token(self: &Arc<Self>, id: u128, expires_at: u64) -> Result<()> {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let add_token = |list: &Revocations| list.add_token(id, expires_at, now);
         let revocations = self.update_system_register(REVOCATION_REGISTER, Arc::default(), add_token).await?;
         self.spread_update(None, Some(revocations)).await
     }
 
-    pub fn is_token_revoked(&self, id: u64) -> bool {
+    pub fn is_token_revoked(&self, id: u128) -> bool {
         self.shared.membership.view.load().state.revocations.expiry_times.contains_key(&id)
     }
 }

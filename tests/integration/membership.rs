@@ -1,0 +1,139 @@
+//! Adding, draining, replacing, removing and dedicating nodes while clients write.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+const EAST_3: &str = "east-3";
+
+fn change_node(cluster: &TestCluster, node_name: &str, command: &str) -> Response {
+    cluster.call_api(WEST_1, "POST", &format!("cluster/nodes/{node_name}/{command}"), &Value::Null)
+}
+
+fn remove_node(cluster: &TestCluster, node_name: &str) -> Response {
+    cluster.call_api(WEST_1, "DELETE", &format!("cluster/nodes/{node_name}"), &Value::Null)
+}
+
+#[test]
+fn adds_drains_and_removes_a_node_under_load() {
+    let mut cluster = TestCluster::start_private(&["--set", "group_count=16"]);
+    assert_eq!(change_node(&cluster, EAST_1, "drain").expect_error(422), "invalid_request");
+    let node = cluster.add_node("east").unwrap();
+    cluster.description.nodes.push(node);
+    cluster.wait_until_ready(EAST_3, TIMEOUT).unwrap();
+    let workload = Workload::create(&cluster, 6);
+    workload.run_under_load(&[EAST_1, EAST_3, WEST_1, FAR_1], || {
+        cluster.wait_until_settled(WEST_1);
+        assert!(cluster.read_node_status(WEST_1, EAST_3)["seat_count"].as_u64() >= Some(10));
+        assert_contains(&remove_node(&cluster, EAST_1).expect_status(422).text, "still holds");
+        change_node(&cluster, EAST_1, "drain").expect_status(200);
+        wait_until("east-1 has removed its data", || {
+            let status = cluster.read_node_status(WEST_1, EAST_1);
+            status["seat_count"] == 0 && status["retained_group_count"] == 0
+        });
+        // The seats return to a node whose replicas of them were removed.
+        change_node(&cluster, EAST_1, "activate").expect_status(200);
+        change_node(&cluster, EAST_2, "drain").expect_status(200);
+        cluster.wait_until_settled(WEST_1);
+    });
+
+    // A node without seats creates, renames and lists.
+    assert_eq!(cluster.read_node_status(WEST_1, EAST_2)["seat_count"], 0);
+    cluster.call_api(EAST_2, "PUT", "repos/other/old", &Value::Null).expect_status(201);
+    cluster
+        .call_api(EAST_2, "POST", "repos/other/old/rename", &json!({"name": "other/new"}))
+        .expect_status(200);
+    let listing = cluster.call_api(EAST_2, "GET", "repos/other", &Value::Null).expect_status(200).text;
+    assert!(listing.contains("other/new") && !listing.contains("other/old"), "{listing}");
+
+    remove_node(&cluster, EAST_2).expect_status(200);
+    assert_eq!(cluster.wait_until_settled(WEST_1)["nodes"].as_array().unwrap().len(), 5);
+    cluster.kill_nodes(&[EAST_2, WEST_1, WEST_2]);
+    workload.assert_complete(EAST_1);
+}
+
+#[test]
+fn replaces_a_node_that_stays_down_but_not_a_site() {
+    let arguments =
+        ["--sites=east=3,west=3,far=1", "--set", "group_count=8", "--set", "replacement_timeout=3s"];
+    let cluster = TestCluster::start_private(&arguments);
+    let workload = Workload::create(&cluster, 3);
+    workload.run_under_load(&[EAST_2, FAR_1], || {
+        cluster.kill_nodes(&[WEST_1, WEST_2, "west-3"]);
+        std::thread::sleep(std::time::Duration::from_secs(4));
+        assert_eq!(cluster.read_node_status(EAST_2, WEST_1)["state"], "active");
+        cluster.restart_nodes(&[WEST_1, WEST_2, "west-3"]);
+        cluster.kill_node(EAST_1).unwrap();
+        wait_until("east-1 has no seat", || cluster.read_node_status(EAST_2, EAST_1)["seat_count"] == 0);
+        cluster.wait_until_settled(EAST_2);
+    });
+    assert_eq!(cluster.read_node_status(EAST_2, EAST_1)["state"], "dead");
+    cluster.kill_nodes(&[WEST_1, WEST_2, "west-3"]);
+    workload.assert_complete(EAST_3);
+}
+
+#[test]
+fn move_resumes_after_a_crash_and_survives_two_lost_disks() {
+    let arguments = ["--sites=east=3,west=2,far=1", "--set", "group_count=1", "--set", "copy_rate=32KiB"];
+    let cluster = TestCluster::start_private(&arguments);
+    let workload = Workload::create(&cluster, 2);
+    let has_seat = |node_name: &&str| cluster.read_node_status(WEST_1, node_name)["seat_count"] == 1;
+    let (occupants, spares): (Vec<_>, Vec<_>) = [EAST_1, EAST_2, EAST_3].into_iter().partition(has_seat);
+    workload.run_under_load(&[WEST_1, occupants[0]], || {
+        change_node(&cluster, occupants[0], "drain").expect_status(200);
+        wait_until("the copy begins", || {
+            cluster.read_node_status(WEST_1, spares[0])["joining_seat_count"] == 1
+        });
+        cluster.kill_node(spares[0]).unwrap();
+        workload.wait_for_pushes();
+    });
+
+    // Two voters remain, so only the previous occupant can complete the seat.
+    cluster.kill_nodes(&[WEST_1, WEST_2]);
+    for node_name in [WEST_1, WEST_2] {
+        fs::remove_dir_all(&cluster.get_node(node_name).data_directory).unwrap();
+    }
+    cluster.restart_nodes(&[spares[0], WEST_1, WEST_2]);
+    cluster.kill_nodes(&[occupants[0], occupants[1], FAR_1]);
+    workload.assert_complete(spares[0]);
+}
+
+#[test]
+fn dedicates_nodes_to_a_repository() {
+    let cluster = TestCluster::start_private(&["--sites=east=4,west=4,far=2", "--set", "group_count=8"]);
+    let workload = Workload::create(&cluster, 1);
+    let (remote, nodes) = (&workload.remotes[0], [EAST_3, "east-4", "far-2", "west-3", "west-4"]);
+    let path = format!("cluster/dedications/{}", remote.name);
+    cluster.call_api(EAST_1, "PUT", &path, &json!({"nodes": nodes[..4]})).expect_error(422);
+    workload.run_under_load(&[EAST_1, EAST_3], || {
+        cluster.call_api(EAST_1, "PUT", &path, &json!({"nodes": nodes})).expect_status(200);
+        cluster.wait_until_settled(EAST_1);
+    });
+    assert_eq!(remote.send_get(EAST_1, "").expect_json(200)["replicas"], json!(nodes));
+    assert!(nodes.iter().all(|node_name| cluster.read_node_status(EAST_1, node_name)["seat_count"] == 1));
+    workload.assert_complete(WEST_1);
+    cluster.call_api(EAST_1, "DELETE", &path, &Value::Null).expect_status(200);
+    assert_eq!(cluster.wait_until_settled(EAST_1)["dedicated_groups"], json!([]));
+}
+
+#[test]
+fn revoked_token_is_refused_by_every_node_also_after_a_restart() {
+    let cluster = TestCluster::start_private(&["--set", "group_count=8"]);
+    let remote = cluster.create_remote();
+    let [revoked, other] = [(); 2].map(|()| remote.issue_token(&[], 3600));
+    revoked.send_get(EAST_2, "").expect_status(200);
+    let request = json!({"token": revoked.token});
+    cluster.call_api_with_token(&other.token, EAST_1, "POST", "tokens/revoke", &request).expect_status(403);
+    cluster.call_api_with_token(&other.token, EAST_1, "GET", "cluster", &Value::Null).expect_status(403);
+    cluster.kill_node(FAR_1).unwrap();
+    cluster.call_api(EAST_1, "POST", "tokens/revoke", &request).expect_status(204);
+    revoked.send_get(EAST_1, "").expect_status(401);
+    cluster.kill_nodes(&NODES);
+    cluster.restart_nodes(&NODES);
+    for node_name in NODES {
+        revoked.send_get(node_name, "").expect_status(401);
+        other.send_get(node_name, "").expect_status(200);
+    }
+}
