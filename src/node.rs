@@ -1,7 +1,9 @@
 //! The `node` and `init` commands.
 
 use std::io::IsTerminal;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
+use std::process::Command;
 
 use anyhow::{Context, Result};
 use refquorum_config::{LogFormat, NodeConfig};
@@ -21,6 +23,14 @@ fn initialize_logging(log_format: LogFormat) -> Result<()> {
     Ok(())
 }
 
+/// Replaces this process by a new one with the same id and arguments, and returns only the error if that fails.
+fn restart_process() -> anyhow::Error {
+    let mut arguments = std::env::args_os();
+    let error =
+        Command::new("/proc/self/exe").arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
+    anyhow::Error::new(error).context("cannot restart after damage to the index")
+}
+
 pub fn run_node(config_file: &Path) -> Result<()> {
     let config = NodeConfig::load_file(config_file)?;
     initialize_logging(config.log_format)?;
@@ -30,10 +40,15 @@ pub fn run_node(config_file: &Path) -> Result<()> {
         .thread_name("worker")
         .enable_all()
         .build()?;
-    let result = runtime.block_on(refquorum_server::run_node(config));
+    let result = runtime.block_on(async {
+        tokio::select! {
+            result = refquorum_server::run_node(config) => Ok(result?),
+            () = refquorum_cluster::wait_for_index_damage() => Err(restart_process()),
+        }
+    });
     // Everything acknowledged is durable, so unfinished background work must not delay the exit.
     runtime.shutdown_background();
-    Ok(result?)
+    result
 }
 
 pub fn initialize_node(config_file: &Path) -> Result<()> {

@@ -12,7 +12,7 @@ use refquorum_transport::Body;
 use refquorum_transport::body::create_full_body;
 use refquorum_types::RepositoryName;
 
-use crate::api::{commits, contents, openapi, refs, repositories, tokens};
+use crate::api::{cluster, commits, contents, openapi, refs, repositories, tokens};
 use crate::body::RequestBody;
 use crate::call::{Call, Origin, RequestId, parse_repository_name};
 use crate::error::{Error, Result};
@@ -22,6 +22,7 @@ use crate::proxy::forward_call;
 use crate::response::{Response, TEXT_TYPE, build_error_response, build_ok_response};
 use crate::route::{API_PREFIX, AdminRoute, PublicRoute, RepositoryRoute, Route};
 use crate::smart_http::{advertisement, fetch, push};
+use crate::token::build_unauthorized_error;
 
 pub(crate) const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-request-id");
 /// Bounds the attempts of a request whose repository keeps being renamed or deleted.
@@ -75,7 +76,11 @@ async fn serve_route(
 ) -> Result<Response> {
     let authenticate = || {
         check_running(server)?;
-        server.tokens.verify_header(head.headers.get(AUTHORIZATION))
+        let claims = server.tokens.verify_header(head.headers.get(AUTHORIZATION))?;
+        match server.cluster.is_token_revoked(u128::from_be_bytes(claims.id)) {
+            true => Err(build_unauthorized_error("the token has been revoked")),
+            false => Ok(claims),
+        }
     };
     let (claims, name) = match route {
         Route::Public(route) => return serve_public_route(server, route),
@@ -144,6 +149,14 @@ async fn serve_admin_route(call: &Call<'_>, route: AdminRoute<'_>) -> Result<Res
         AdminRoute::DeleteRepository(name) => repositories::delete_repository(call, name).await,
         AdminRoute::RenameRepository(name) => repositories::rename_repository(call, name).await,
         AdminRoute::CollectGarbage(name) => repositories::collect_garbage(call, name).await,
+        AdminRoute::RevokeToken => tokens::revoke_token(call).await,
+        AdminRoute::DescribeCluster => cluster::describe_cluster(call).await,
+        AdminRoute::DrainNode(name) => cluster::drain_node(call, name).await,
+        AdminRoute::ReplaceNode(name) => cluster::replace_node(call, name).await,
+        AdminRoute::ActivateNode(name) => cluster::activate_node(call, name).await,
+        AdminRoute::RemoveNode(name) => cluster::remove_node(call, name).await,
+        AdminRoute::CreateDedication(name) => cluster::create_dedication(call, name).await,
+        AdminRoute::DeleteDedication(name) => cluster::delete_dedication(call, name).await,
     }
 }
 

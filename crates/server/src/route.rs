@@ -35,6 +35,14 @@ pub(crate) enum AdminRoute<'a> {
     DeleteRepository(&'a str),
     RenameRepository(&'a str),
     CollectGarbage(&'a str),
+    RevokeToken,
+    DescribeCluster,
+    DrainNode(&'a str),
+    ReplaceNode(&'a str),
+    ActivateNode(&'a str),
+    RemoveNode(&'a str),
+    CreateDedication(&'a str),
+    DeleteDedication(&'a str),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -147,9 +155,25 @@ fn find_api_route<'a>(method: &str, path: &'a str) -> Option<Route<'a>> {
         (_, ("repos", rest)) if rest.contains('/') => find_repository_route(method, rest),
         ("GET", ("repos", owner)) => Some(Route::Admin(AdminRoute::ListRepositories { owner })),
         ("POST", ("tokens", "")) => Some(Route::Admin(AdminRoute::IssueToken)),
+        ("POST", ("tokens", "revoke")) => Some(Route::Admin(AdminRoute::RevokeToken)),
+        (_, ("cluster", rest)) => find_cluster_route(method, rest).map(Route::Admin),
         ("GET", ("openapi.json", "")) => Some(Route::Public(PublicRoute::OpenApi)),
         _ => None,
     }
+}
+
+fn find_cluster_route<'a>(method: &str, path: &'a str) -> Option<AdminRoute<'a>> {
+    let (collection, item) = path.split_once('/').unwrap_or((path, ""));
+    Some(match (method, collection, item.split_once('/')) {
+        ("GET", "", _) if item.is_empty() => AdminRoute::DescribeCluster,
+        ("POST", "nodes", Some((node, "drain"))) => AdminRoute::DrainNode(node),
+        ("POST", "nodes", Some((node, "replace"))) => AdminRoute::ReplaceNode(node),
+        ("POST", "nodes", Some((node, "activate"))) => AdminRoute::ActivateNode(node),
+        ("DELETE", "nodes", None) => AdminRoute::RemoveNode(item),
+        ("PUT", "dedications", Some(_)) => AdminRoute::CreateDedication(item),
+        ("DELETE", "dedications", Some(_)) => AdminRoute::DeleteDedication(item),
+        _ => return None,
+    })
 }
 
 fn find_repository_route<'a>(method: &str, path: &'a str) -> Option<Route<'a>> {

@@ -95,8 +95,8 @@ impl Cluster {
     }
 
     async fn adopt_update(self: &Arc<Self>, update: StateUpdate) {
-        let update = update.select_newer_parts(&self.shared.membership.view.load().state);
-        if update.map.is_none() && update.revocations.is_none() {
+        let newer = update.clone().select_newer_parts(&self.shared.membership.view.load().state);
+        if newer.map.is_none() && newer.revocations.is_none() {
             return;
         }
         let node_id = self.shared.node_id;

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use serde_json::{Value, json};
 use utoipa::OpenApi;
 
-use super::{commits, contents, refs, repositories, tokens};
+use super::{cluster, commits, contents, refs, repositories, tokens};
 use crate::response::{ErrorResponse, JSON_TYPE, Response, build_ok_response};
 
 #[derive(OpenApi)]
@@ -30,6 +30,14 @@ use crate::response::{ErrorResponse, JSON_TYPE, Response, build_ok_response};
         contents::read_file,
         commits::create_commit,
         tokens::issue_token,
+        tokens::revoke_token,
+        cluster::describe_cluster,
+        cluster::drain_node,
+        cluster::replace_node,
+        cluster::activate_node,
+        cluster::remove_node,
+        cluster::create_dedication,
+        cluster::delete_dedication,
     )
 )]
 struct Document;

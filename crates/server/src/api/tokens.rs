@@ -10,8 +10,8 @@ use utoipa::ToSchema;
 
 use crate::call::Call;
 use crate::error::{Error, Result};
-use crate::response::{Response, build_json_response};
-use crate::token::{Claims, Grant, RefPattern, WriteScope};
+use crate::response::{Response, build_empty_response, build_json_response};
+use crate::token::{Claims, Grant, RefPattern, WriteScope, get_unix_milliseconds};
 
 const DEFAULT_TTL_SECONDS: u64 = 3600;
 const MAX_TTL_SECONDS: u64 = 10 * 366 * 24 * 3600;
@@ -80,4 +80,36 @@ async fn find_repository_key(call: &Call<'_>, name: &RepositoryName) -> Result<O
     };
     repository.read_refs([]).await?;
     Ok(Some(repository.get_id().key.clone()))
+}
+
+/// Has either `token` or `id`.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct RevocationRequest {
+    token: Option<String>,
+    id: Option<String>,
+    /// With `id`: the token's `expires_at`, after which the revocation is forgotten. The default is in ten years.
+    expires_at: Option<u64>,
+}
+
+/// Revoke a token. Needs an admin token.
+#[utoipa::path(post, path = "/tokens/revoke", request_body = RevocationRequest, responses(
+    (status = 204, description = "Refused by every responsive node, and by the others once they reconnect"),
+))]
+pub(crate) async fn revoke_token(call: &Call<'_>) -> Result<Response> {
+    let (id, expires_at) = match call.parse_json().await? {
+        RevocationRequest { token: Some(token), id: None, expires_at: None } => {
+            let claims = call.server.tokens.decode_token(token.trim());
+            let claims = claims.ok_or_else(|| Error::from_invalid("token is not signed by a current key"))?;
+            (u128::from_be_bytes(claims.id), claims.expiry_unix_milliseconds.div_ceil(1000))
+        }
+        RevocationRequest { token: None, id: Some(id), expires_at } => {
+            let id = u128::from_str_radix(&id, 16).ok().filter(|_| id.len() == 32);
+            let id = id.ok_or_else(|| Error::from_invalid("id is not 32 hexadecimal digits"))?;
+            (id, expires_at.unwrap_or(get_unix_milliseconds() / 1000 + MAX_TTL_SECONDS))
+        }
+        _ => return Err(Error::from_invalid("expected either token, or id with an optional expires_at")),
+    };
+    call.server.cluster.revoke_token(id, expires_at).await?;
+    Ok(build_empty_response())
 }

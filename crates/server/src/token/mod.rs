@@ -104,6 +104,11 @@ impl TokenAuthority {
         sign_claims(&self.0.read().keys, claims)
     }
 
+    /// Returns the claims of a validly signed token, which may have expired.
+    pub fn decode_token(&self, token: &str) -> Option<Claims> {
+        verify_token(&self.0.read().keys, token)
+    }
+
     /// Returns the claims of the unexpired token in an `Authorization` header.
     pub fn verify_header(&self, header: Option<&HeaderValue>) -> Result<Arc<Claims>> {
         let header = header.ok_or_else(|| {

@@ -1,0 +1,86 @@
+//! Describes the cluster and changes its membership. `docs/membership.md` lists the fields of the status.
+
+use http::StatusCode;
+use refquorum_cluster::NodeCommand;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::call::{Call, parse_repository_name};
+use crate::error::Result;
+use crate::response::{Response, build_json_response};
+
+#[derive(Serialize, ToSchema)]
+struct MapChange {
+    /// The version of the cluster map that contains the change.
+    map_version: u64,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Dedication {
+    /// Five node names, in the sites of the repository's current replicas.
+    nodes: Vec<String>,
+}
+
+fn build_change_response(map_version: u64) -> Response {
+    build_json_response(StatusCode::OK, &MapChange { map_version })
+}
+
+/// Describe the nodes, their seats and the progress of copies. Needs an admin token.
+#[utoipa::path(get, path = "/cluster", responses(
+    (status = 200, description = "The status by the called node's map", body = Object),
+))]
+pub(crate) async fn describe_cluster(call: &Call<'_>) -> Result<Response> {
+    Ok(build_json_response(StatusCode::OK, &call.server.cluster.describe_cluster().await?))
+}
+
+/// Move the seats of a live node to other nodes. Needs an admin token.
+#[utoipa::path(post, path = "/cluster/nodes/{node}/drain", responses(
+    (status = 200, description = "The seats move in the background", body = MapChange),
+))]
+pub(crate) async fn drain_node(call: &Call<'_>, node: &str) -> Result<Response> {
+    Ok(build_change_response(call.server.cluster.change_node(node, NodeCommand::Drain).await?))
+}
+
+/// Mark a node dead, and refill its seats without it. Needs an admin token.
+#[utoipa::path(post, path = "/cluster/nodes/{node}/replace", responses(
+    (status = 200, description = "The seats move in the background", body = MapChange),
+))]
+pub(crate) async fn replace_node(call: &Call<'_>, node: &str) -> Result<Response> {
+    Ok(build_change_response(call.server.cluster.change_node(node, NodeCommand::Replace).await?))
+}
+
+/// Let a draining or dead node hold seats again. Needs an admin token.
+#[utoipa::path(post, path = "/cluster/nodes/{node}/activate", responses(
+    (status = 200, description = "The seats move in the background", body = MapChange),
+))]
+pub(crate) async fn activate_node(call: &Call<'_>, node: &str) -> Result<Response> {
+    Ok(build_change_response(call.server.cluster.change_node(node, NodeCommand::Activate).await?))
+}
+
+/// Remove a node that holds no seat. Needs an admin token.
+#[utoipa::path(delete, path = "/cluster/nodes/{node}", responses(
+    (status = 200, description = "Removed", body = MapChange),
+))]
+pub(crate) async fn remove_node(call: &Call<'_>, node: &str) -> Result<Response> {
+    Ok(build_change_response(call.server.cluster.change_node(node, NodeCommand::Remove).await?))
+}
+
+/// Reserve five nodes for the placement group of a repository. Needs an admin token.
+#[utoipa::path(put, path = "/cluster/dedications/{owner}/{name}", request_body = Dedication, responses(
+    (status = 200, description = "The seats move in the background", body = MapChange),
+))]
+pub(crate) async fn create_dedication(call: &Call<'_>, name: &str) -> Result<Response> {
+    let (name, request) = (parse_repository_name(name)?, call.parse_json::<Dedication>().await?);
+    Ok(build_change_response(call.server.cluster.dedicate_repository(&name, Some(&request.nodes)).await?))
+}
+
+/// End the reservation for the placement group of a repository. Needs an admin token.
+#[utoipa::path(delete, path = "/cluster/dedications/{owner}/{name}", responses(
+    (status = 200, description = "The seats move in the background", body = MapChange),
+))]
+pub(crate) async fn delete_dedication(call: &Call<'_>, name: &str) -> Result<Response> {
+    Ok(build_change_response(
+        call.server.cluster.dedicate_repository(&parse_repository_name(name)?, None).await?,
+    ))
+}
