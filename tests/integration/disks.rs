@@ -100,8 +100,16 @@ fn mark_file_detects_a_restored_disk_that_no_reachable_peer_can() {
         cluster.start_node(node_name).unwrap();
     }
     wait_until("the rollback is logged", || read_log(&cluster, EAST_1).contains("older than its mark"));
-    wait_until("west-2 votes", || cluster.read_node_status(WEST_2, WEST_2)["voting_seat_count"] == 8);
-    assert!(workload.remotes[0].send_get(WEST_2, "/refs").is_refused());
+    for node_name in [EAST_1, FAR_1] {
+        wait_until("the node is reachable", || {
+            cluster.read_node_status(WEST_2, node_name)["is_reachable"] == true
+        });
+    }
+    // A node waits one second for further marks before it votes.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    for node_name in [EAST_1, WEST_2, FAR_1] {
+        assert!(workload.remotes[0].send_get(node_name, "/refs").is_refused(), "node_name={node_name}");
+    }
     cluster.restart_nodes(&NODES);
     workload.assert_complete(EAST_1);
 }
