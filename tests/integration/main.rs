@@ -7,6 +7,7 @@ mod dev_cluster;
 mod disks;
 mod failures;
 mod fetch;
+mod guarantees;
 mod harness;
 mod invalid_push;
 mod membership;

@@ -12,6 +12,7 @@ use ureq::Agent;
 use crate::history::{Operation, Record, Recorder, Refs, Request, Response, Transaction, matches_pattern};
 use crate::http::{HttpRequest, classify_rejection, format_message, send_request};
 
+pub const LONG_POLL_INTERFACE: &str = "long poll";
 const UPLOAD_PACK_HEADERS: &[(&str, &str)] =
     &[("Content-Type", "application/x-git-upload-pack-request"), ("Git-Protocol", "version=2")];
 const RECEIVE_PACK_HEADERS: &[(&str, &str)] = &[("Content-Type", "application/x-git-receive-pack-request")];
@@ -147,9 +148,9 @@ impl Remote<'_> {
     /// Waits at most a second for the ref to differ from `known_oid`.
     pub fn watch_ref(&self, name: &str, known_oid: &str) -> Response {
         self.read_json_ref(
-            "long poll",
+            LONG_POLL_INTERFACE,
             name,
-            self.get_api_path(&format!("/{name}?after={known_oid}&timeout_seconds=1")),
+            self.get_api_path(&format!("/{name}?known_oid={known_oid}&wait_seconds=1")),
         )
     }
 
@@ -260,7 +261,8 @@ impl Remote<'_> {
     }
 
     pub fn rename_repository(&self, new_name: &str) -> Response {
-        let http_request = HttpRequest::from_json("PATCH", self.get_api_path(""), &json!({"name": new_name}));
+        let http_request =
+            HttpRequest::from_json("POST", self.get_api_path("/rename"), &json!({"name": new_name}));
         self.record_write(
             "rename repository",
             Request::RenameRepository { new_name: new_name.into() },

@@ -3,6 +3,7 @@
 use refquorum_types::{QUORUM_SIZE, SEAT_COUNT};
 
 use super::{Guarantee, Violation};
+use crate::client::LONG_POLL_INTERFACE;
 use crate::history::{Fault, Operation, Request, Response, SECOND, Time};
 
 /// The limit for a refusal, and for the detection of a failure or a recovery of several nodes.
@@ -38,7 +39,7 @@ fn find_refusal_violation(fault: &Fault, operation: &Operation) -> Option<(Guara
         // Objects are immutable, and a collection is local.
         Request::Fetch { .. } | Request::CollectGarbage => return None,
         Request::UpdateRefs(transaction) => transaction.pack_size <= MAX_TIMED_PACK_SIZE,
-        _ => true,
+        _ => operation.interface != LONG_POLL_INTERFACE,
     };
     if operation.start < fault.effect_time || !lacks_majority(fault, &operation.node) {
         return None;

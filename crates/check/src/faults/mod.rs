@@ -1,6 +1,7 @@
 //! The seeded fault schedule. Each fault is injected, held, and undone, and every node must then become ready.
 
 mod disk;
+mod membership;
 
 use std::ops::Range;
 use std::thread;
@@ -42,6 +43,10 @@ pub enum FaultKind {
     /// Restores a disk from a copy that is a few seconds old.
     Restore,
     FlipBytes,
+    /// Adds a node, and drains and removes another, while other nodes restart, pause and are cut off.
+    Drain,
+    /// Kills a node for good, and replaces it by a new one.
+    Replace,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -141,14 +146,17 @@ impl Injector<'_> {
             FaultKind::IsolateSite => {
                 let description = self.cluster.read_description()?;
                 let site = &description.get_node(&self.fault.nodes[0])?.site;
-                let site_nodes = description.nodes.iter().filter(|node| node.site == *site);
-                self.isolate_nodes(site_nodes.map(|node| node.name.clone()).collect())
+                let is_in_site =
+                    |name: &&String| description.get_node(name).is_ok_and(|node| node.site == *site);
+                self.isolate_nodes(self.fault.nodes.iter().filter(is_in_site).cloned().collect())
             }
             FaultKind::Rapid => self.inject_rapid_faults(),
             FaultKind::EraseOne => self.damage_disks(1, Damage::Erase),
             FaultKind::EraseTwo => self.damage_disks(2, Damage::Erase),
             FaultKind::Restore => self.damage_disks(1, Damage::Restore),
             FaultKind::FlipBytes => self.damage_disks(1, Damage::FlipBytes),
+            FaultKind::Drain => self.exchange_node(false),
+            FaultKind::Replace => self.exchange_node(true),
         }
     }
 

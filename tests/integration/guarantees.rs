@@ -1,0 +1,34 @@
+//! A short run of `refquorum check`. See `docs/guarantees.md`.
+
+use crate::harness::*;
+
+/// Returns the number of successful operations in a row of the report.
+fn parse_success_count(report: &str, operation: &str) -> usize {
+    let counts = report.lines().find_map(|line| line.strip_prefix(operation));
+    counts.and_then(|counts| counts.split_whitespace().next()?.parse().ok()).unwrap_or(0)
+}
+
+#[test]
+fn keeps_the_guarantees_under_faults() {
+    let parent = create_directory();
+    let directory = parent.path().join("run");
+    let mut command = create_command(&["check", "--seed=1", "--clients-per-node=1", "--ignore-timing"]);
+    command.args(["--faults=isolate-two,kill-all,erase-two", "--dir"]).arg(&directory);
+    let report = expect_success(&mut command);
+    assert_contains(&report, "3 recorded faults");
+    for operation in ["push", "atomic push", "lookup", "listing", "fetch", "git clone"] {
+        assert!(parse_success_count(&report, operation) > 0, "no successful {operation} in:\n{report}");
+    }
+
+    // The same history fails once its acknowledged writes are relabeled as refused.
+    let history_file = directory.join("history.jsonl");
+    let check_file = || {
+        let mut command = create_command(&["check", "--ignore-timing", "--history"]);
+        command.arg(&history_file);
+        command
+    };
+    expect_success(&mut check_file());
+    let history = std::fs::read_to_string(&history_file).unwrap();
+    std::fs::write(&history_file, history.replace(r#""Success""#, r#"{"Refused":""}"#)).unwrap();
+    assert_contains(&expect_failure(&mut check_file()), "VIOLATED: Outcomes");
+}
