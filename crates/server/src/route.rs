@@ -88,11 +88,12 @@ impl<'a> Route<'a> {
     pub fn is_write(self) -> bool {
         match self {
             Self::Public(_) => false,
-            Self::Admin(route) => matches!(
+            Self::Admin(route) => !matches!(
                 route,
-                AdminRoute::CreateRepository(_)
-                    | AdminRoute::DeleteRepository(_)
-                    | AdminRoute::RenameRepository(_)
+                AdminRoute::IssueToken
+                    | AdminRoute::ListRepositories { .. }
+                    | AdminRoute::CollectGarbage(_)
+                    | AdminRoute::DescribeCluster
             ),
             Self::Repository(_, route) => {
                 matches!(route, RepositoryRoute::UpdateRefs | RepositoryRoute::CreateCommit)
