@@ -1,0 +1,64 @@
+# Checking the guarantees from outside
+
+## Problem
+
+The simulation runs the protocol alone. The HTTP layer, the catalog, the storage, the collector, proxying and seat
+copies are outside it. `refquorum check` was written from the product's stated guarantees by a model that wrote none
+of the product, and judges only what clients send and receive. It shares the Git object and pack code, and the
+load generator's request encoders and response parsers.
+
+## Choices
+
+| Question | Choice | Reason |
+| --- | --- | --- |
+| One model for a whole repository, or one per ref | One per ref | Unrelated refs have no global order, so a model of the repository would reject correct histories. Atomicity is checked separately, from the chains of old and new values. |
+| `porcupine-rs`, or an own search | Own, 170 lines | A stale atomic push or a name conflict says only that one of several refs had some value. That needs an operation which is tested but constrains nothing. The library was not tried. |
+| Unknown outcomes | Optional forever, but required once a read returns their unique value | This also catches an atomic push of which only one ref ever appears. Equal optional steps are tried once. No search reached the limit of 200,000 configurations. |
+| Unknown repository deletions and renames | Move to a new pair of names after about two | They apply in almost any state, so they would multiply the configurations. |
+| Disk faults | Half of them with two nodes behind and the other holders paused | With four current peers, a node that forgot its votes changes no answer. |
+
+The limits (2 s, 90 s) and the exemptions were fixed before the first run, and none has changed.
+
+To test the whole path, a temporary build answered reads from the local refs without a barrier. One `isolate-one`
+fault and 3,459 operations gave 91 violations: `Linearizability` 24, `Closure` 53, `Refusal` 13, `Catalog` 1.
+
+## Runs
+
+Release builds on a 32-core VM that other builds shared, at load averages of 44 to 144. "Network" stands for the
+ten faults that damage no disk and change no membership. The seeds up to 7 ran before seat copies existed.
+
+| Seed | Nodes | Faults | Fault count | Operations | Result |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 5 | network | 10 | 38,485 | pass |
+| 2 | 5 | network | 10 | 38,340 | pass |
+| 3 | 5 | rapid | 9 | 49,092 | pass |
+| 4 | 10 | network | 10 | 43,084 | finding 1 |
+| 4, after fix 1 | 10 | network | 10 | 51,083 | finding 2 |
+| 6 | 10 | pauses, partitions, stop-three | 12 | 54,668 | finding 2 |
+| 7 | 5 | rapid, kill-all, stop-three; 40 clients | 10 | 70,205 | pass |
+| 8 | 5 | erase-one, erase-two, restore | 8 | 63,090 | pass |
+| 9 | 5 | flip-bytes | 8 | 42,492 | pass |
+| 10 | 5 | drain, replace | 6 | 47,757 | pass |
+| 11 | 8 | drain, replace, erase-two | 7 | 31,094 | pass |
+| 12 | 5 | all | 16 | 45,488 | pass |
+| 13 | 5 | restore, erase-two, flip-bytes, rapid | 11 | 40,977 | pass |
+| 14 | 5 | `--cluster`, on the same machine: one node killed and one paused for 30 s | 1 | 7,560 | pass |
+| 15 | 5 | disks, membership, rapid, kill-all; 30 clients | 8 | 44,535 | pass |
+| 16 | 10 | membership, restore, rapid, isolate-two, stop-three | 10 | 37,324 | finding 3 |
+| 17 | 5 | one or more nodes stopped, isolate-one, erase-one | 13 | 35,432 | pass |
+
+In 740,706 operations and 159 faults there was no wrong answer, lost write or stuck ref. The four violations were
+one operation each. Separate machines and power loss were not part of these runs.
+
+## Findings
+
+1. **`RefusalTime`, fixed.** An isolated node refused a push after 3.02 s. The push handler opens the repository
+   before it reads the body, ignored a refusal there, and opened it again; each attempt waited 1.5 s for a
+   majority. It now reports the first refusal. The first attempt needs a majority only if the node must resolve
+   the name, which did not show on five nodes.
+2. **`Availability`, open.** A node without a seat proxied a push to a replica that had just been paused or cut off.
+   The push ended with an unknown outcome after 1.0 s, while four replicas were up. A second attempt is safe only
+   if the origin fixes the transaction's id.
+3. **`Availability`, open.** A push was refused with `no quorum` after 38 ms, as its node adopted a new map during a
+   rebalance. By the code, a coordinator that loses its seat abandons its proposals, and the push is not then
+   forwarded. The cause was not traced in a running node.
