@@ -10,6 +10,7 @@ use refquorum_git::ObjectKind;
 use refquorum_git::object::{FileMode, TreeEntry, encode_tree};
 use refquorum_types::ObjectId;
 
+use super::timing::TimingOptions;
 use crate::arguments::{BULK_TIMEOUT, parse_count, parse_rate};
 use crate::client::{limit_duration, retry_step};
 use crate::failure::Failure;
@@ -61,6 +62,8 @@ pub struct FleetOptions {
     /// Reads per second
     #[arg(long, default_value = "20000", value_parser = parse_rate, value_name = "RATE")]
     read_rate: f64,
+    #[command(flatten)]
+    timing: TimingOptions,
 }
 
 struct Fleet<'a> {
@@ -121,6 +124,8 @@ pub fn run_scenario(run: &Run, options: &FleetOptions) -> Result<()> {
         Ok(true)
     })?;
 
+    run.begin_phase(PhaseKind::Unmeasured, "before the traffic");
+    options.timing.wait_for_start(run)?;
     let jobs: Vec<BackgroundJob<'_>> = vec![
         Box::new(|stop| {
             fleet.send_traffic(options.read_rate, 15_000.0, stop, async |worker, time| {
@@ -134,7 +139,7 @@ pub fn run_scenario(run: &Run, options: &FleetOptions) -> Result<()> {
         }),
     ];
     run_with_background(jobs, || {
-        run.wait_in_phase(PhaseKind::Baseline, "traffic", options.duration).map(|()| run.begin_final_checks())
+        options.timing.wait_in_phases(run, "traffic", options.duration).map(|()| run.begin_final_checks())
     })?;
     group.run_closed_loop(run, count, options.concurrency, async |worker, index| {
         if let Some(tracked) =

@@ -7,6 +7,7 @@ pub mod fetch;
 pub mod fleet;
 pub mod main_job;
 pub mod race;
+mod timing;
 
 /// The name of the phase without a fault or an added load.
 const HEALTHY_PHASE: &str = "healthy";
