@@ -273,7 +273,7 @@ fn measure_monorepo(output_directory: &str) -> Result<()> {
         &workload.get_reader(),
         &tips,
         &[],
-        &PackOptions::PEER,
+        &PackOptions::THIN,
         &mut std::fs::File::create(format!("{output_directory}/all.pack"))?,
     )
 }

@@ -2,6 +2,7 @@
 
 use std::hash::Hash;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::fast::RandomState;
@@ -10,7 +11,7 @@ use quick_cache::{OptionsBuilder, Weighter};
 use refquorum_types::{ObjectId, RepositoryId};
 
 use crate::Object;
-use crate::generate::{CommitChanges, EntryVariant, LoadedEntry};
+use crate::generate::{BasePackCache, BasePackOptions, CommitChanges, EntryVariant, LoadedEntry};
 
 /// Approximate bytes of bookkeeping per item, in addition to the inline size of its key and value.
 const ITEM_OVERHEAD: usize = 96;
@@ -85,6 +86,7 @@ pub struct ObjectCache {
     /// Generated packs by the digest of their parameters. `None` marks a pack that is too large.
     pub(crate) packs: ByteCache<(CacheKey, ObjectId), Option<Bytes>>,
     pub(crate) max_shared_pack_size: usize,
+    pub(crate) base_packs: Option<BasePackCache>,
 }
 
 impl ObjectCache {
@@ -96,7 +98,22 @@ impl ObjectCache {
             commit_changes: create_cache(10 * percent, MAX_SHARD_COUNT),
             packs: create_cache(10 * percent, 1),
             max_shared_pack_size: (5 * percent).min(MAX_SHARED_PACK_SIZE) as usize,
+            base_packs: None,
         }
+    }
+
+    /// Also keeps the history of recently cloned branches in files.
+    pub fn enable_base_packs(self, options: BasePackOptions) -> Self {
+        Self { base_packs: (options.capacity_bytes > 0).then(|| BasePackCache::new(options)), ..self }
+    }
+
+    /// Deletes the base packs that no clone has used for `max_idle_time`. Blocks on the file system.
+    pub fn remove_idle_base_packs(&self, max_idle_time: Duration) {
+        self.base_packs.iter().for_each(|base_packs| base_packs.remove_idle_packs(max_idle_time));
+    }
+
+    pub fn get_base_pack_bytes(&self) -> u64 {
+        self.base_packs.as_ref().map_or(0, BasePackCache::get_size_bytes)
     }
 
     pub fn get_size_bytes(&self) -> u64 {

@@ -27,7 +27,10 @@ pub use entry::{
     Delta, EntryHeader, EntrySource, IndexedPack, ObjectKind, PackData, PackEntry, PackManifest, StoredEntry,
 };
 pub use error::{Error, Result, SyntaxError};
-pub use generate::{Filter, PackOptions, write_pack};
+pub use generate::{
+    BasePackOptions, Filter, HistoryNode, PackOptions, list_history, read_peer_pack, write_pack,
+    write_peer_pack,
+};
 pub use ingest::{Limits, index_pack};
 pub use memory_source::MemorySource;
 pub use object::{Object, hash_object};

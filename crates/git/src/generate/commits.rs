@@ -130,6 +130,18 @@ impl<'a> CommitGraph<'a> {
         self.list_commits(&wants, min_time.unwrap_or(i64::MIN), keep_alive)
     }
 
+    /// Returns the commits on the paths from `wants` that do not pass `boundary`, parents first.
+    pub(crate) fn select_until_boundary(
+        &mut self,
+        wants: &[ObjectId],
+        boundary: &[ObjectId],
+        keep_alive: &mut dyn FnMut() -> Result<()>,
+    ) -> Result<Vec<u32>> {
+        let wants = self.add_nodes(wants);
+        self.add_nodes(boundary).into_iter().for_each(|index| self.exclude_commit(index));
+        self.list_commits(&wants, i64::MIN, keep_alive)
+    }
+
     fn try_short_walk(&mut self, want: u32) -> Result<bool> {
         let mut visited = SmallVec::<[u32; MAX_SHORT_WALK_LENGTH]>::new();
         let mut pending = SmallVec::<[u32; 8]>::from_slice(&[want]);

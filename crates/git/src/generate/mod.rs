@@ -3,24 +3,34 @@
 //! 1. `commits` selects the commits that the receiver lacks.
 //! 2. `objects` lists their new trees and blobs, from the cached tree diffs of `changes`.
 //! 3. `writer` copies stored entries, and encodes an entry only if its base cannot be used.
+//!
+//! A full clone starts with a cached `base_pack`, and these steps produce only the rest.
 
+mod base_cache;
+mod base_pack;
 mod changes;
 mod commits;
 mod entries;
 mod filter;
 mod objects;
+mod peer;
 mod sharing;
 mod writer;
 
 use std::io::Write;
 
+pub(crate) use base_cache::BasePackCache;
+pub use base_cache::BasePackOptions;
 pub(crate) use changes::CommitChanges;
 pub(crate) use commits::CommitGraph;
 pub(crate) use entries::{EntryVariant, LoadedEntry, cache_stored_entry};
 pub use filter::Filter;
+use objects::list_objects;
+pub use peer::{HistoryNode, list_history, read_peer_pack, write_peer_pack};
 use refquorum_types::ObjectId;
 pub(crate) use sharing::write_shared_pack;
 
+use crate::pack::encode_pack_header;
 use crate::{Error, ObjectKind, ObjectReader, OidSet, Result};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -32,17 +42,19 @@ pub struct PackOptions {
 }
 
 impl PackOptions {
-    /// The options for a transfer between replicas.
-    pub const PEER: Self = Self { use_thin_pack: true, use_offset_deltas: true, filter: Filter::NONE };
+    /// The options that give the smallest complete pack.
+    pub const THIN: Self = Self { use_thin_pack: true, use_offset_deltas: true, filter: Filter::NONE };
 }
 
 pub(crate) type TypedOid = (ObjectId, ObjectKind);
 
 /// Everything that determines the content of a pack. All `wants`, `haves` and `shallow_commits` are stored.
-#[derive(Debug, Default, Hash)]
+#[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct PackSpecification {
     pub(crate) wants: Vec<TypedOid>,
     pub(crate) haves: Vec<TypedOid>,
+    /// The walk from `wants` ends only at `haves` themselves, so their history is not read.
+    pub(crate) has_exact_boundary: bool,
     /// Commits whose parents are followed neither from wants nor from haves.
     pub(crate) shallow_commits: Vec<ObjectId>,
     /// Annotated tags and their peeled targets. A tag is included if its target is.
@@ -74,9 +86,20 @@ fn generate_pack(
     output: &mut dyn Write,
 ) -> Result<()> {
     let reader = &ObjectReader { caches_entries: true, ..*reader };
-    let mut output = writer::PackOutput::new(reader.get_object_format(), output);
-    let objects = objects::list_objects(reader, specification, &mut || output.keep_alive())?;
-    writer::write_objects(reader, &objects, &specification.options, output)
+    let base = match &reader.cache.base_packs {
+        Some(base_packs) => base_packs.load_pack(reader, specification, output)?,
+        None => None,
+    };
+    let base = base.as_deref();
+    let mut output = writer::PackOutput::new(Some(reader.get_object_format()), output);
+    let increment =
+        base.map(|base| base_cache::subtract_base(reader, specification, base, &mut output)).transpose()?;
+    let list =
+        list_objects(reader, increment.as_ref().unwrap_or(specification), base, &mut || output.keep_alive())?;
+    let object_count = list.objects.len() + base.map_or(0, |base| base.object_count);
+    output.write_bytes(&encode_pack_header(object_count as u32))?;
+    base.map_or(Ok(()), |base| base.copy_entries(&mut output))?;
+    writer::write_entries(reader, &list, &specification.options, writer::EntryFormat::Git, output)
 }
 
 /// Returns the distinct `wants` with their kinds. `find_known_kind` can vouch for a want instead of the store.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use refquorum_types::ObjectId;
 
+use super::base_pack::BasePack;
 use super::changes::{Change, CommitChanges, compute_changes, load_changes};
 use super::entries::{LoadedEntry, load_object_size, load_whole_entry};
 use super::{CommitGraph, Filter, PackSpecification, TypedOid, peel_to_commits};
@@ -21,7 +22,9 @@ pub(super) struct PackObject {
 }
 
 #[derive(Default)]
-pub(super) struct ObjectList {
+pub(super) struct ObjectList<'a> {
+    /// Entries that precede `objects` in the pack.
+    pub(super) base: Option<&'a BasePack>,
     pub(super) objects: Vec<PackObject>,
     pub(super) indexes: OidMap<u32>,
     /// Objects outside the pack that the receiver's commits reach.
@@ -30,12 +33,29 @@ pub(super) struct ObjectList {
     pub(super) tag_entries: OidMap<Arc<LoadedEntry>>,
 }
 
-impl ObjectList {
+impl ObjectList<'_> {
     fn add_object(&mut self, oid: ObjectId, previous: Option<ObjectId>) {
         if let Entry::Vacant(slot) = self.indexes.entry(oid) {
             slot.insert(self.objects.len() as u32);
             self.objects.push(PackObject { oid, previous });
         }
+    }
+
+    pub(super) fn is_in_base(&self, oid: &ObjectId) -> Result<bool> {
+        self.base.map_or(Ok(false), |base| base.has_object(oid))
+    }
+
+    /// Removes the objects that a commit has restored from the base pack, because Git rejects duplicates.
+    fn remove_base_objects(&mut self) -> Result<()> {
+        if self.base.is_some() {
+            self.indexes.clear();
+            for PackObject { oid, previous } in std::mem::take(&mut self.objects) {
+                if !self.is_in_base(&oid)? {
+                    self.add_object(oid, previous);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Records an object of a parent commit. Parents are listed first, so it is in the pack or at the receiver.
@@ -45,34 +65,38 @@ impl ObjectList {
     }
 }
 
-struct Lister<'a> {
+struct Lister<'a, 'b> {
     reader: &'a ObjectReader<'a>,
     filter: Filter,
     /// False if the receiver has nothing, or if the depth of an object decides whether it has it.
     tracks_receiver_objects: bool,
-    list: ObjectList,
+    list: ObjectList<'b>,
     /// The smallest depth at which the entries of each tree were listed.
     tree_depths: OidMap<u32>,
     keep_alive: &'a mut dyn FnMut() -> Result<()>,
 }
 
-pub(super) fn list_objects(
+pub(super) fn list_objects<'b>(
     reader: &ObjectReader<'_>,
     specification: &PackSpecification,
+    base: Option<&'b BasePack>,
     keep_alive: &mut dyn FnMut() -> Result<()>,
-) -> Result<ObjectList> {
+) -> Result<ObjectList<'b>> {
     let filter = specification.options.filter;
     let have_commits = peel_to_commits(reader, &specification.haves)?;
     let want_commits = peel_to_commits(reader, &specification.wants)?;
     let mut graph = CommitGraph::new(reader, &specification.shallow_commits);
-    let commits = graph.select_commits(&want_commits, &have_commits, None, keep_alive)?;
+    let commits = match specification.has_exact_boundary {
+        true => graph.select_until_boundary(&want_commits, &have_commits, keep_alive)?,
+        false => graph.select_commits(&want_commits, &have_commits, None, keep_alive)?,
+    };
 
     let tracks_receiver_objects = !have_commits.is_empty() && filter.depth_limit.is_none();
     let mut lister = Lister {
         reader,
         filter,
         tracks_receiver_objects,
-        list: ObjectList::default(),
+        list: ObjectList { base, ..ObjectList::default() },
         tree_depths: OidMap::default(),
         keep_alive,
     };
@@ -111,11 +135,12 @@ pub(super) fn list_objects(
             }
         }
     }
+    lister.list.remove_base_objects()?;
     lister.add_optional_tags(&specification.optional_tags)?;
     Ok(lister.list)
 }
 
-impl Lister<'_> {
+impl Lister<'_, '_> {
     /// Adds a tag, tree or blob that the request names, regardless of the filter.
     fn add_requested_object(&mut self, oid: ObjectId, kind: ObjectKind) -> Result<()> {
         if self.list.receiver_oids.contains(&oid) {
@@ -203,7 +228,9 @@ impl Lister<'_> {
 
     fn add_optional_tags(&mut self, tags: &[(ObjectId, ObjectId)]) -> Result<()> {
         for (tag, target) in tags {
-            if !self.list.indexes.contains_key(target) || self.list.indexes.contains_key(tag) {
+            if self.list.indexes.contains_key(tag)
+                || !(self.list.indexes.contains_key(target) || self.list.is_in_base(target)?)
+            {
                 continue;
             }
             let mut chain = Vec::new();

@@ -9,10 +9,11 @@ use refquorum_types::{ObjectFormat, ObjectId};
 use super::PackOptions;
 use super::entries::{LoadedEntry, load_new_delta, load_stored_entry, load_whole_entry};
 use super::objects::ObjectList;
+use super::peer::encode_record;
 use crate::object::Hasher;
-use crate::pack::{EntryType, encode_entry_header, encode_pack_header};
+use crate::pack::{EntryType, encode_entry_header};
 use crate::zlib::CHUNK_SIZE;
-use crate::{EntryHeader, MAX_BUFFERED_OBJECT_SIZE, ObjectKind, ObjectReader, Result};
+use crate::{Delta, EntryHeader, MAX_BUFFERED_OBJECT_SIZE, ObjectKind, ObjectReader, Result};
 
 pub(super) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// The clock is read once per this many units of work.
@@ -22,10 +23,17 @@ const MAX_NEW_DELTA_DEPTH: u16 = 50;
 /// A smaller whole entry gains too little from a new delta.
 const MIN_DELTA_CANDIDATE_SIZE: u64 = 128;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum EntryFormat {
+    Git,
+    /// See the `peer` module. A whole entry stays whole, because it bounds the chains of the receiver's store.
+    Peer,
+}
+
 /// Buffers and hashes the bytes of a pack.
 pub(super) struct PackOutput<'a> {
     output: &'a mut dyn Write,
-    hasher: Hasher,
+    hasher: Option<Hasher>,
     buffer: Vec<u8>,
     written_size: u64,
     work_count: u32,
@@ -33,11 +41,12 @@ pub(super) struct PackOutput<'a> {
 }
 
 impl<'a> PackOutput<'a> {
-    pub(super) fn new(format: ObjectFormat, output: &'a mut dyn Write) -> Self {
+    /// The output ends with a checksum if `checksum_format` is given.
+    pub(super) fn new(checksum_format: Option<ObjectFormat>, output: &'a mut dyn Write) -> Self {
         Self {
             output,
-            hasher: Hasher::new(format),
-            buffer: Vec::with_capacity(4096),
+            hasher: checksum_format.map(Hasher::new),
+            buffer: Vec::new(),
             written_size: 0,
             work_count: 0,
             last_flush: Instant::now(),
@@ -60,20 +69,25 @@ impl<'a> PackOutput<'a> {
         self.written_size + self.buffer.len() as u64
     }
 
-    fn write_bytes(&mut self, data: &[u8]) -> Result<()> {
-        self.buffer.extend_from_slice(data);
-        if self.buffer.len() >= CHUNK_SIZE {
-            self.hasher.update(&self.buffer);
-            self.output.write_all(&self.buffer)?;
-            self.written_size += self.buffer.len() as u64;
+    pub(super) fn write_bytes(&mut self, data: &[u8]) -> Result<()> {
+        if self.buffer.len() + data.len() < CHUNK_SIZE {
+            self.buffer.extend_from_slice(data);
+        } else {
+            for part in [&self.buffer, data] {
+                self.hasher.iter_mut().for_each(|hasher| hasher.update(part));
+                self.output.write_all(part)?;
+                self.written_size += part.len() as u64;
+            }
             self.buffer.clear();
         }
         self.keep_alive()
     }
 
     fn finish_pack(mut self) -> Result<()> {
-        self.hasher.update(&self.buffer);
-        self.buffer.extend_from_slice(self.hasher.finish_hash()?.as_slice());
+        if let Some(mut hasher) = self.hasher {
+            hasher.update(&self.buffer);
+            self.buffer.extend_from_slice(hasher.finish_hash()?.as_slice());
+        }
         Ok(self.output.write_all(&self.buffer)?)
     }
 }
@@ -89,7 +103,7 @@ enum WriteState {
     },
 }
 
-/// A base that the receiver can resolve. `offset` is `None` outside the pack.
+/// A base that the receiver can resolve. `offset` is `None` outside the listed objects.
 #[derive(Clone, Copy)]
 struct UsableBase {
     offset: Option<u64>,
@@ -98,22 +112,25 @@ struct UsableBase {
 
 struct EntryWriter<'a, 'b> {
     reader: &'a ObjectReader<'a>,
-    list: &'a ObjectList,
+    list: &'a ObjectList<'a>,
+    format: EntryFormat,
     options: &'a PackOptions,
     states: Vec<WriteState>,
     output: PackOutput<'b>,
 }
 
-pub(super) fn write_objects(
+/// Writes the entries of `list`, and ends the output.
+pub(super) fn write_entries(
     reader: &ObjectReader<'_>,
-    list: &ObjectList,
+    list: &ObjectList<'_>,
     options: &PackOptions,
-    mut output: PackOutput<'_>,
+    format: EntryFormat,
+    output: PackOutput<'_>,
 ) -> Result<()> {
-    output.write_bytes(&encode_pack_header(list.objects.len() as u32))?;
     let mut writer = EntryWriter {
         reader,
         list,
+        format,
         options,
         states: vec![WriteState::Unvisited; list.objects.len()],
         output,
@@ -143,15 +160,32 @@ pub(super) fn write_objects(
 }
 
 impl EntryWriter<'_, '_> {
-    fn find_usable_base(&self, oid: &ObjectId, index: Option<usize>, kind: ObjectKind) -> Option<UsableBase> {
-        match index.map(|index| self.states[index]) {
+    fn find_usable_base(
+        &self,
+        oid: &ObjectId,
+        index: Option<usize>,
+        kind: ObjectKind,
+    ) -> Result<Option<UsableBase>> {
+        Ok(match index.map(|index| self.states[index]) {
             Some(WriteState::Written { offset, depth }) => Some(UsableBase { offset: Some(offset), depth }),
             Some(_) => None,
-            None => (self.options.use_thin_pack
-                && self.options.filter.includes_all(kind)
-                && self.list.receiver_oids.contains(oid))
-            .then_some(UsableBase { offset: None, depth: 0 }),
+            None => {
+                // With a base pack, the receiver's objects are those of that pack.
+                let allows_receiver_bases = self.list.base.is_some()
+                    || self.options.use_thin_pack && self.options.filter.includes_all(kind);
+                (allows_receiver_bases && self.list.receiver_oids.contains(oid)
+                    || self.list.is_in_base(oid)?)
+                .then_some(UsableBase { offset: None, depth: 0 })
+            }
+        })
+    }
+
+    /// A replica stores the entries as they arrive, so the depth of a base outside the pack counts too.
+    fn find_stored_depth(&self, oid: &ObjectId, mut base: UsableBase) -> Result<UsableBase> {
+        if self.format == EntryFormat::Peer && base.offset.is_none() {
+            base.depth = self.reader.get_entry(oid)?.header.delta.map_or(0, |delta| delta.depth);
         }
+        Ok(base)
     }
 
     /// `is_early_base` marks an object that is written ahead of its turn because an older version is a
@@ -165,18 +199,23 @@ impl EntryWriter<'_, '_> {
     ) -> Result<()> {
         let object = &self.list.objects[index];
         let header = &stored.header;
-        if let Some(base) =
-            header.delta.and_then(|delta| self.find_usable_base(&delta.base, base_index, header.kind))
+        if let Some(delta) = header.delta
+            && let Some(mut base) = self.find_usable_base(&delta.base, base_index, header.kind)?
         {
+            if self.format == EntryFormat::Peer && base.offset.is_none() {
+                base.depth = delta.depth.saturating_sub(1);
+            }
             return self.write_entry(index, &stored, Some(base));
         }
         let is_delta_candidate = header.delta.is_some()
             || (!is_early_base
+                && self.format == EntryFormat::Git
                 && header.compressed_size >= MIN_DELTA_CANDIDATE_SIZE
                 && header.size <= MAX_BUFFERED_OBJECT_SIZE);
         if let Some(previous) = object.previous.filter(|_| is_delta_candidate)
             && let previous_index = self.list.indexes.get(&previous).map(|index| *index as usize)
-            && let Some(base) = self.find_usable_base(&previous, previous_index, header.kind)
+            && let Some(base) = self.find_usable_base(&previous, previous_index, header.kind)?
+            && let base = self.find_stored_depth(&previous, base)?
             && base.depth < MAX_NEW_DELTA_DEPTH
             && let Some(entry) = load_new_delta(self.reader, &object.oid, &previous)?
         {
@@ -219,7 +258,14 @@ impl EntryWriter<'_, '_> {
                 (entry_type, delta.size, base.depth.saturating_add(1))
             }
         };
-        encode_entry_header(&mut self.output.buffer, entry_type, size);
+        match self.format {
+            EntryFormat::Git => encode_entry_header(&mut self.output.buffer, entry_type, size),
+            EntryFormat::Peer => {
+                let header =
+                    EntryHeader { delta: header.delta.map(|delta| Delta { depth, ..delta }), ..*header };
+                encode_record(&mut self.output.buffer, &(self.list.objects[index].oid, header));
+            }
+        }
         self.states[index] = WriteState::Written { offset, depth };
     }
 }

@@ -168,6 +168,7 @@ impl FetchRequest {
             let specification = PackSpecification {
                 wants,
                 haves,
+                has_exact_boundary: false,
                 shallow_commits: client_shallow,
                 optional_tags: Vec::new(),
                 options: self.options,

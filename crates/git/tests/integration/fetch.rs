@@ -340,7 +340,7 @@ fn answers_protocol_edge_cases() {
         &repository.get_reader(),
         &[unknown.parse().unwrap()],
         &[],
-        &PackOptions::PEER,
+        &PackOptions::THIN,
         &mut output,
     );
     assert!(matches!(result, Err(Error::UnknownWant { .. })) && output.is_empty());

@@ -13,7 +13,7 @@ use crate::fetch::encode_request;
 use crate::server::answer_upload_pack;
 use crate::support::*;
 
-fn mutate_bytes(original: &[u8], seed: u64) -> Vec<u8> {
+pub fn mutate_bytes(original: &[u8], seed: u64) -> Vec<u8> {
     let mut random = StdRng::seed_from_u64(seed);
     let mut data = original.to_vec();
     for _ in 0..random.random_range(1..4) {

@@ -1,8 +1,10 @@
 //! Tests of the public API, many of them against the `git` binary.
 
+mod base_pack;
 mod fetch;
 mod fuzz;
 mod ingest;
+mod peer;
 mod push;
 mod reader;
 mod server;

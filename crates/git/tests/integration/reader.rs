@@ -48,7 +48,7 @@ fn reports_corruption_before_any_output() {
         let results = [
             reader.read_object(&oid).map(drop),
             reader.stream_object(&oid, &mut output),
-            write_pack(&reader, &[oid], &[], &PackOptions::PEER, &mut output),
+            write_pack(&reader, &[oid], &[], &PackOptions::THIN, &mut output),
         ];
         assert!(
             results.iter().all(|result| matches!(result, Err(Error::CorruptEntry { .. }))),

@@ -79,7 +79,7 @@ impl Repository {
 
     pub fn generate_pack(&self, wants: &[ObjectId], haves: &[ObjectId]) -> Vec<u8> {
         let mut pack = Vec::new();
-        write_pack(&self.get_reader(), wants, haves, &PackOptions::PEER, &mut pack).unwrap();
+        write_pack(&self.get_reader(), wants, haves, &PackOptions::THIN, &mut pack).unwrap();
         pack
     }
 }

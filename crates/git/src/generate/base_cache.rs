@@ -1,0 +1,226 @@
+//! Keeps base packs, so that a clone copies one and generates only the rest. See `journal/clone-base-packs.md`.
+//!
+//! A request uses a base pack only if its first want reaches the pack's tip. It then reaches every object of
+//! the pack, so an object of a deleted or force-pushed branch is never sent.
+
+use std::cmp::Reverse;
+use std::io::Write;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex};
+use quick_cache::sync::Cache;
+use refquorum_types::ObjectId;
+
+use super::base_pack::BasePack;
+use super::writer::{KEEPALIVE_INTERVAL, PackOutput};
+use super::{Filter, PackSpecification, TypedOid, list_objects, peel_to_commits};
+use crate::{CacheKey, ObjectKind, ObjectReader, OidSet, Result};
+
+const MAX_PACK_COUNT: usize = 128;
+const MAX_PACKS_PER_REPOSITORY: usize = 4;
+/// Further repositories are cloned without a base pack meanwhile.
+const MAX_BUILD_COUNT: usize = 2;
+/// A pack is replaced once its branch has gained this fraction of its objects.
+const GROWTH_DIVISOR: usize = 16;
+const UNSUITABLE_TIP_COUNT: usize = 4096;
+
+#[derive(Clone, Debug)]
+pub struct BasePackOptions {
+    pub directory: PathBuf,
+    /// Total size of the cached files, and the largest size of each of the two that may be under construction.
+    pub capacity_bytes: u64,
+    /// A smaller history is generated for every clone.
+    pub min_object_count: usize,
+}
+
+struct CachedPack {
+    key: CacheKey,
+    pack: Arc<BasePack>,
+    used_at: Instant,
+}
+
+#[derive(Default)]
+struct State {
+    packs: Vec<CachedPack>,
+    building_keys: Vec<CacheKey>,
+}
+
+pub(crate) struct BasePackCache {
+    options: BasePackOptions,
+    state: Mutex<State>,
+    build_end: Condvar,
+    /// Tips whose history is too small or too large for a base pack.
+    unsuitable_tips: Cache<(CacheKey, ObjectId), ()>,
+}
+
+struct BuildGuard<'a>(&'a BasePackCache, CacheKey);
+
+impl Drop for BuildGuard<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().building_keys.retain(|key| *key != self.1);
+        self.0.build_end.notify_all();
+    }
+}
+
+impl BasePackCache {
+    pub(crate) fn new(options: BasePackOptions) -> Self {
+        let (state, build_end) = Default::default();
+        Self { options, state, build_end, unsuitable_tips: Cache::new(UNSUITABLE_TIP_COUNT) }
+    }
+
+    /// Closes the removed files outside the lock, because freeing their blocks takes time.
+    pub(crate) fn remove_idle_packs(&self, max_idle_time: Duration) {
+        let is_idle =
+            |cached: &mut CachedPack| cached.used_at.elapsed() >= max_idle_time || cached.pack.is_damaged();
+        let _removed: Vec<_> = self.state.lock().packs.extract_if(.., is_idle).collect();
+    }
+
+    pub(crate) fn get_size_bytes(&self) -> u64 {
+        self.state.lock().packs.iter().map(|cached| cached.pack.file_size).sum()
+    }
+
+    fn insert_pack(&self, key: CacheKey, pack: Arc<BasePack>, replaced_tip: Option<ObjectId>) {
+        let mut removed = Vec::new();
+        let packs = &mut self.state.lock().packs;
+        packs.push(CachedPack { key, pack, used_at: Instant::now() });
+        packs.sort_by_key(|cached| Reverse(cached.used_at));
+        let (mut total_size, mut total_count, mut repository_count) = (0, 0, 0);
+        removed.extend(packs.extract_if(.., |CachedPack { key: other_key, pack, .. }| {
+            let is_sibling = *other_key == key;
+            let is_removed = pack.is_damaged()
+                || total_count == MAX_PACK_COUNT
+                || total_size + pack.file_size > self.options.capacity_bytes
+                || is_sibling
+                    && (repository_count == MAX_PACKS_PER_REPOSITORY || Some(pack.tip) == replaced_tip);
+            if !is_removed {
+                total_size += pack.file_size;
+                total_count += 1;
+                repository_count += usize::from(is_sibling);
+            }
+            is_removed
+        }));
+    }
+
+    /// Returns the intact packs of a repository, largest first.
+    fn list_packs(state: &State, key: CacheKey) -> Vec<Arc<BasePack>> {
+        let cached = state.packs.iter().filter(|cached| cached.key == key && !cached.pack.is_damaged());
+        let mut packs: Vec<_> = cached.map(|cached| cached.pack.clone()).collect();
+        packs.sort_by_key(|pack| Reverse(pack.object_count));
+        packs
+    }
+
+    /// Returns the largest of `packs` that `tip` reaches, and whether it is due for replacement.
+    fn select_pack(
+        &self,
+        reader: &ObjectReader<'_>,
+        packs: &[Arc<BasePack>],
+        tip: ObjectId,
+        output: &mut PackOutput<'_>,
+    ) -> Result<Option<(Arc<BasePack>, bool)>> {
+        for pack in packs {
+            let specification = subtract_base(reader, &describe_closure(tip), pack, output)?;
+            if specification.haves.iter().any(|(oid, _)| *oid == pack.tip) {
+                let added_count =
+                    list_objects(reader, &specification, None, &mut || output.keep_alive())?.objects.len();
+                let packs = &mut self.state.lock().packs;
+                if let Some(cached) = packs.iter_mut().find(|cached| Arc::ptr_eq(&cached.pack, pack)) {
+                    cached.used_at = Instant::now();
+                }
+                return Ok(Some((pack.clone(), added_count > pack.object_count / GROWTH_DIVISOR)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns a base pack for `specification` if it is a full clone, and builds one if necessary.
+    pub(super) fn load_pack(
+        &self,
+        reader: &ObjectReader<'_>,
+        specification: &PackSpecification,
+        client: &mut dyn Write,
+    ) -> Result<Option<Arc<BasePack>>> {
+        let PackSpecification { wants, haves, shallow_commits, options, .. } = specification;
+        let is_full_clone = haves.is_empty() && shallow_commits.is_empty() && options.filter == Filter::NONE;
+        // Git lists the default branch first.
+        let tip = wants.iter().find(|(_, kind)| *kind == ObjectKind::Commit).map(|(oid, _)| *oid);
+        let Some(tip) = tip.filter(|_| is_full_clone && options.use_offset_deltas) else { return Ok(None) };
+        let key = reader.cache_key;
+        loop {
+            let packs = Self::list_packs(&self.state.lock(), key);
+            let outdated = match self.select_pack(reader, &packs, tip, &mut PackOutput::new(None, client))? {
+                Some((pack, false)) => return Ok(Some(pack)),
+                selection => selection.map(|(pack, _)| pack),
+            };
+            let mut state = self.state.lock();
+            if self.unsuitable_tips.get(&(key, tip)).is_some() {
+                return Ok(outdated);
+            } else if !Self::list_packs(&state, key).iter().map(Arc::as_ptr).eq(packs.iter().map(Arc::as_ptr))
+            {
+                continue;
+            }
+            let is_building = state.building_keys.contains(&key);
+            if is_building && outdated.is_none() {
+                let result = self.build_end.wait_for(&mut state, KEEPALIVE_INTERVAL);
+                drop(state);
+                if result.timed_out() {
+                    client.flush()?;
+                }
+            } else if is_building || state.building_keys.len() == MAX_BUILD_COUNT {
+                return Ok(outdated);
+            } else {
+                state.building_keys.push(key);
+                drop(state);
+                let _guard = BuildGuard(self, key);
+                let Some(pack) = self.build_pack(reader, tip, client)?.map(Arc::new) else {
+                    self.unsuitable_tips.insert((key, tip), ());
+                    return Ok(outdated);
+                };
+                self.insert_pack(key, pack.clone(), outdated.map(|pack| pack.tip));
+                return Ok(Some(pack));
+            }
+        }
+    }
+
+    fn build_pack(
+        &self,
+        reader: &ObjectReader<'_>,
+        tip: ObjectId,
+        client: &mut dyn Write,
+    ) -> Result<Option<BasePack>> {
+        let mut output = PackOutput::new(None, client);
+        let list = list_objects(reader, &describe_closure(tip), None, &mut || output.keep_alive())?;
+        let BasePackOptions { directory, capacity_bytes, min_object_count } = &self.options;
+        if list.objects.len() < *min_object_count {
+            return Ok(None);
+        }
+        BasePack::build_pack(reader, tip, &list, directory, *capacity_bytes, client)
+    }
+}
+
+fn describe_closure(tip: ObjectId) -> PackSpecification {
+    PackSpecification { wants: vec![(tip, ObjectKind::Commit)], ..PackSpecification::default() }
+}
+
+/// Returns the full clone `specification` as a fetch by a receiver that has `base`.
+pub(super) fn subtract_base(
+    reader: &ObjectReader<'_>,
+    specification: &PackSpecification,
+    base: &BasePack,
+    output: &mut PackOutput<'_>,
+) -> Result<PackSpecification> {
+    let mut haves: Vec<TypedOid> = Vec::new();
+    let (mut pending, mut seen_oids) = (peel_to_commits(reader, &specification.wants)?, OidSet::default());
+    while let Some(oid) = pending.pop() {
+        if !seen_oids.insert(oid) {
+            continue;
+        } else if base.has_object(&oid)? {
+            haves.push((oid, ObjectKind::Commit));
+        } else {
+            pending.extend(reader.load_commit(&oid, |commit| commit.parents)?);
+        }
+        output.keep_alive()?;
+    }
+    Ok(PackSpecification { haves, has_exact_boundary: true, ..specification.clone() })
+}

@@ -1,0 +1,191 @@
+//! The pack entries of everything that one commit reaches, in an unlinked temporary file.
+//!
+//! The file holds the entries and then their sorted oids. Memory holds one checksum per block.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use refquorum_types::ObjectId;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::PackOptions;
+use super::objects::ObjectList;
+use super::writer::{EntryFormat, PackOutput, write_entries};
+use crate::{ObjectReader, Result};
+
+const ENTRY_BLOCK_SIZE: usize = 256 << 10;
+const OIDS_PER_BLOCK: usize = 128;
+
+struct Block {
+    offset: u64,
+    length: usize,
+    checksum: u64,
+}
+
+pub(super) struct BasePack {
+    pub(super) tip: ObjectId,
+    pub(super) object_count: usize,
+    pub(super) file_size: u64,
+    file: File,
+    entry_blocks: Vec<Block>,
+    /// Each block with its first oid.
+    oid_blocks: Vec<(ObjectId, Block)>,
+    is_damaged: AtomicBool,
+}
+
+/// Divides its input into the blocks of a file.
+struct BlockWriter<'a> {
+    file: File,
+    file_size: u64,
+    max_file_size: u64,
+    buffer: Vec<u8>,
+    entry_blocks: Vec<Block>,
+    has_failed: bool,
+    /// Receives the flushes, which are keepalives.
+    client: &'a mut dyn Write,
+}
+
+impl BlockWriter<'_> {
+    fn write_block(&mut self) -> io::Result<Block> {
+        let block =
+            Block { offset: self.file_size, length: self.buffer.len(), checksum: xxh3_64(&self.buffer) };
+        self.file_size += block.length as u64;
+        let result = match self.file_size <= self.max_file_size {
+            true => self.file.write_all(&self.buffer),
+            false => Err(io::ErrorKind::FileTooLarge.into()),
+        };
+        self.buffer.clear();
+        self.has_failed |= result.is_err();
+        result.map(|()| block)
+    }
+
+    fn finish_entry_block(&mut self) -> io::Result<()> {
+        self.write_block().map(|block| self.entry_blocks.push(block))
+    }
+
+    fn write_content(
+        &mut self,
+        reader: &ObjectReader<'_>,
+        list: &ObjectList<'_>,
+    ) -> Result<Vec<(ObjectId, Block)>> {
+        let options = PackOptions { use_offset_deltas: true, ..PackOptions::default() };
+        write_entries(reader, list, &options, EntryFormat::Git, PackOutput::new(None, self))?;
+        self.finish_entry_block()?;
+        let mut oids: Vec<&ObjectId> = list.objects.iter().map(|object| &object.oid).collect();
+        oids.sort_unstable();
+        let write_oid_block = |oids: &[&ObjectId]| {
+            oids.iter().for_each(|oid| self.buffer.extend_from_slice(oid.as_bytes()));
+            Ok((*oids[0], self.write_block()?))
+        };
+        oids.chunks(OIDS_PER_BLOCK).map(write_oid_block).collect()
+    }
+}
+
+impl Write for BlockWriter<'_> {
+    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        if self.buffer.len() == ENTRY_BLOCK_SIZE {
+            self.finish_entry_block()?;
+        }
+        self.buffer.write(&data[..data.len().min(ENTRY_BLOCK_SIZE - self.buffer.len())])
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.client.flush()
+    }
+}
+
+impl BasePack {
+    /// Writes `list`, the closure of `tip`. Returns `None` if it exceeds `max_file_size` or cannot be written.
+    pub(super) fn build_pack(
+        reader: &ObjectReader<'_>,
+        tip: ObjectId,
+        list: &ObjectList<'_>,
+        directory: &Path,
+        max_file_size: u64,
+        client: &mut dyn Write,
+    ) -> Result<Option<Self>> {
+        let Ok(file) = tempfile::tempfile_in(directory) else { return Ok(None) };
+        let (buffer, entry_blocks) = Default::default();
+        let mut writer = BlockWriter {
+            file,
+            file_size: 0,
+            max_file_size,
+            buffer,
+            entry_blocks,
+            has_failed: false,
+            client,
+        };
+        let oid_blocks = match writer.write_content(reader, list) {
+            Err(_) if writer.has_failed => return Ok(None),
+            result => result?,
+        };
+        let BlockWriter { file, file_size, entry_blocks, .. } = writer;
+        let (object_count, is_damaged) = (list.objects.len(), AtomicBool::new(false));
+        Ok(Some(Self { tip, object_count, file_size, file, entry_blocks, oid_blocks, is_damaged }))
+    }
+
+    /// Returns whether a read has failed. That request fails, and later ones build a new pack.
+    pub(super) fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Ordering::Relaxed)
+    }
+
+    fn read_block(&self, block: &Block, buffer: &mut Vec<u8>) -> io::Result<()> {
+        buffer.resize(block.length, 0);
+        let result = self.file.read_exact_at(buffer, block.offset).and_then(|()| {
+            let describe = || format!("the base pack of {} fails its checksum at {}", self.tip, block.offset);
+            (xxh3_64(buffer) == block.checksum).then_some(()).ok_or_else(|| io::Error::other(describe()))
+        });
+        result.inspect_err(|_| self.is_damaged.store(true, Ordering::Relaxed))
+    }
+
+    pub(super) fn has_object(&self, oid: &ObjectId) -> Result<bool> {
+        let end_index = self.oid_blocks.partition_point(|(first_oid, _)| first_oid <= oid);
+        let Some((_, block)) = self.oid_blocks[..end_index].last() else { return Ok(false) };
+        let (mut buffer, oid) = (Vec::new(), oid.as_bytes());
+        self.read_block(block, &mut buffer)?;
+        Ok(buffer.chunks_exact(oid.len()).any(|stored| stored[..4] == oid[..4] && stored == oid))
+    }
+
+    pub(super) fn copy_entries(&self, output: &mut PackOutput<'_>) -> Result<()> {
+        let mut buffer = Vec::new();
+        self.entry_blocks.iter().try_for_each(|block| {
+            self.read_block(block, &mut buffer)?;
+            output.write_bytes(&buffer)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use refquorum_types::ObjectFormat;
+
+    use super::*;
+    use crate::generate::{PackSpecification, list_objects};
+    use crate::{CacheKey, MemorySource, ObjectCache, ObjectKind};
+
+    #[test]
+    fn detects_each_damaged_byte() {
+        let (source, cache) = (MemorySource::new(ObjectFormat::Sha1), ObjectCache::new(1 << 20));
+        let oid = source.insert_object(ObjectKind::Blob, b"content").unwrap();
+        let reader = ObjectReader::new(&source, &cache, CacheKey(1));
+        let specification = PackSpecification { wants: vec![(oid, ObjectKind::Blob)], ..Default::default() };
+        let list = list_objects(&reader, &specification, None, &mut || Ok(())).unwrap();
+        let build_pack = |max_file_size| {
+            BasePack::build_pack(&reader, oid, &list, &std::env::temp_dir(), max_file_size, &mut io::sink())
+                .unwrap()
+        };
+        let file_size = build_pack(u64::MAX).unwrap().file_size;
+        assert!(build_pack(file_size - 1).is_none());
+        for offset in 0..file_size {
+            let (pack, mut byte) = (build_pack(file_size).unwrap(), [0]);
+            pack.file.read_exact_at(&mut byte, offset).unwrap();
+            pack.file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
+            let copy_result = pack.copy_entries(&mut PackOutput::new(None, &mut io::sink()));
+            assert_ne!(copy_result.is_ok(), pack.has_object(&oid).is_ok(), "offset {offset}");
+            assert!(pack.is_damaged());
+        }
+    }
+}

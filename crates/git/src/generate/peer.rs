@@ -1,0 +1,172 @@
+//! Transfers between replicas. See `journal/peer-transfer.md`.
+//!
+//! A peer pack carries validated entries with their oids and headers, so the receiver only checks CRCs:
+//!
+//! | field | encoding |
+//! | --- | --- |
+//! | prerequisite count, entry count | Two big-endian `u32` |
+//! | each prerequisite | A record with its oid |
+//! | each entry, after its base | A record with its oid and [`EntryHeader`], then its zlib stream |
+//!
+//! A record is a length byte and a postcard value.
+
+use std::io::{BufRead, BufWriter, Write};
+use std::path::Path;
+
+use refquorum_types::ObjectId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
+use tempfile::NamedTempFile;
+
+use super::writer::{EntryFormat, PackOutput, write_entries};
+use super::{PackOptions, PackSpecification, list_objects, look_up_haves, look_up_wants};
+use crate::object::visit_links;
+use crate::{
+    EntryHeader, Error, IndexedPack, ObjectKind, ObjectReader, OidSet, PackData, PackEntry, PackManifest,
+    Result,
+};
+
+const FILE_BUFFER_SIZE: usize = 256 << 10;
+
+/// An object with the parents of a commit or the target of a tag. A tree or blob has no links here.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryNode {
+    pub oid: ObjectId,
+    pub links: SmallVec<[ObjectId; 1]>,
+}
+
+/// Lists the stored `tips` and their history breadth first, without passing `boundary`, until it has
+/// `max_depth` levels or `max_count` nodes. The caller pins `tips`.
+pub fn list_history(
+    reader: &ObjectReader<'_>,
+    tips: &[ObjectId],
+    boundary: &[ObjectId],
+    max_depth: usize,
+    max_count: usize,
+) -> Result<Vec<HistoryNode>> {
+    let reader = &ObjectReader { caches_entries: true, ..*reader };
+    let mut seen_oids: OidSet = boundary.iter().copied().collect();
+    let mut level = look_up_haves(reader, tips)?;
+    level.retain(|(oid, _)| seen_oids.insert(*oid));
+    let mut nodes = Vec::new();
+    for _ in 0..max_depth {
+        for (oid, kind) in std::mem::take(&mut level).into_iter().take(max_count - nodes.len()) {
+            let mut links = smallvec![];
+            if matches!(kind, ObjectKind::Commit | ObjectKind::Tag) {
+                let data = reader.load_data(&oid, kind)?;
+                visit_links(reader.get_object_format(), kind, &data, |link, link_kind| {
+                    if kind == ObjectKind::Tag || link_kind == ObjectKind::Commit {
+                        links.push(link);
+                        level.extend(seen_oids.insert(link).then_some((link, link_kind)));
+                    }
+                })
+                .map_err(|error| error.attach_object(&oid, kind))?;
+            }
+            nodes.push(HistoryNode { oid, links });
+        }
+        if level.is_empty() {
+            break;
+        }
+    }
+    Ok(nodes)
+}
+
+/// Writes a peer pack of what `wants` reach and `haves` do not. Unknown haves are ignored; the caller pins
+/// both lists. With `has_exact_boundary`, the history of `haves` is not read, so only they end the walk.
+pub fn write_peer_pack(
+    reader: &ObjectReader<'_>,
+    wants: &[ObjectId],
+    haves: &[ObjectId],
+    has_exact_boundary: bool,
+    output: &mut dyn Write,
+) -> Result<()> {
+    let reader = &ObjectReader { caches_entries: true, ..*reader };
+    let specification = PackSpecification {
+        wants: look_up_wants(reader, wants, |_| None)?,
+        haves: look_up_haves(reader, haves)?,
+        has_exact_boundary,
+        options: PackOptions::THIN,
+        ..PackSpecification::default()
+    };
+    let mut output = PackOutput::new(None, output);
+    let list = list_objects(reader, &specification, None, &mut || output.keep_alive())?;
+    let mut header =
+        [specification.haves.len(), list.objects.len()].map(|count| (count as u32).to_be_bytes()).concat();
+    specification.haves.iter().for_each(|(oid, _)| encode_record(&mut header, oid));
+    output.write_bytes(&header)?;
+    write_entries(reader, &list, &specification.options, EntryFormat::Peer, output)
+}
+
+pub(super) fn encode_record(output: &mut Vec<u8>, value: &impl Serialize) {
+    let mut buffer = [0; u8::MAX as usize];
+    let record = postcard::to_slice(value, &mut buffer).expect("a record has less than 128 bytes");
+    output.push(record.len() as u8);
+    output.extend_from_slice(record);
+}
+
+fn read_bytes<const N: usize>(input: &mut impl BufRead) -> Result<[u8; N]> {
+    let mut bytes = [0; N];
+    input.read_exact(&mut bytes)?;
+    Ok(bytes)
+}
+
+fn read_record<T: DeserializeOwned>(input: &mut impl BufRead) -> Result<T> {
+    let ([length], mut buffer) = (read_bytes(input)?, [0; u8::MAX as usize]);
+    let record = &mut buffer[..length.into()];
+    input.read_exact(record)?;
+    postcard::from_bytes_exact(record)
+        .map_err(|error| Error::InvalidPack(format!("invalid record in a peer pack: {error}")))
+}
+
+/// Reads one peer pack. Its data goes to a file in `temporary_directory` if it exceeds `max_memory_size`.
+pub fn read_peer_pack(
+    mut input: impl BufRead,
+    max_memory_size: usize,
+    temporary_directory: &Path,
+) -> Result<IndexedPack> {
+    let input = &mut input;
+    let prerequisite_count = u32::from_be_bytes(read_bytes(input)?);
+    let entry_count = u32::from_be_bytes(read_bytes(input)?);
+    let prerequisites = (0..prerequisite_count).map(|_| read_record(input)).collect::<Result<_>>()?;
+    let (mut entries, mut offset) = (Vec::new(), 0u64);
+    let (mut memory, mut file) = (Vec::new(), None);
+    for _ in 0..entry_count {
+        let (oid, header): (ObjectId, EntryHeader) = read_record(input)?;
+        if file.is_none() && offset.saturating_add(header.compressed_size) > max_memory_size as u64 {
+            let spool_file = NamedTempFile::new_in(temporary_directory)?;
+            file.insert(BufWriter::with_capacity(FILE_BUFFER_SIZE, spool_file)).write_all(&memory)?;
+        }
+        let output: &mut dyn Write = match &mut file {
+            Some(file) => file,
+            None => &mut memory,
+        };
+        if copy_stream(input, header.compressed_size, output)? != header.crc32 {
+            return Err(Error::InvalidPack(format!("the entry of {oid} in a peer pack fails its CRC")));
+        }
+        entries.push(PackEntry { oid, header, offset });
+        offset += header.compressed_size;
+    }
+    let data = match file {
+        Some(file) => PackData::File(file.into_inner().map_err(std::io::Error::from)?),
+        None => PackData::Memory(memory.into()),
+    };
+    Ok(IndexedPack { manifest: PackManifest { entries, prerequisites }, data })
+}
+
+/// Copies exactly `size` bytes and returns their CRC-32.
+fn copy_stream(input: &mut impl BufRead, mut size: u64, output: &mut dyn Write) -> Result<u32> {
+    let mut crc = crc32fast::Hasher::new();
+    while size > 0 {
+        let buffer = input.fill_buf()?;
+        let length = size.min(buffer.len() as u64) as usize;
+        if length == 0 {
+            return Err(Error::InvalidPack(format!("a peer pack ends {size} bytes before its entry does")));
+        }
+        crc.update(&buffer[..length]);
+        output.write_all(&buffer[..length])?;
+        input.consume(length);
+        size -= length as u64;
+    }
+    Ok(crc.finalize())
+}
