@@ -23,6 +23,10 @@ const MAX_DEFERRAL_TIME: Duration = Duration::from_secs(5);
 pub(crate) struct DeferredAttachments(Mutex<VecDeque<(Bytes, Instant, SemaphorePermit<'static>)>>);
 
 impl DeferredAttachments {
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
+    }
+
     pub fn remove_expired(&self) {
         self.0.lock().retain(|(_, received_at, _)| received_at.elapsed() < MAX_DEFERRAL_TIME);
     }

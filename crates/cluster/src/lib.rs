@@ -25,6 +25,7 @@ mod repository;
 mod rpc;
 mod snapshot;
 mod transfer;
+mod transfer_plan;
 
 pub use catalog::RepositorySettings;
 pub use error::{Error, Result, StartError};

@@ -1,15 +1,15 @@
 //! Fetches objects from another replica: for large pushes, missed attachments and catch-up.
 
-use std::io::{self, Read, Write};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use refquorum_git::{
-    CacheKey, Limits, ObjectCache, ObjectReader, PackData, PackOptions, index_pack, write_pack,
+    CacheKey, IndexedPack, ObjectCache, ObjectReader, list_history, read_peer_pack, write_peer_pack,
 };
 use refquorum_storage::{Pin, Storage};
 use refquorum_transport::Body;
@@ -21,15 +21,33 @@ use tokio::sync::watch;
 use crate::attachment::retry_attachments;
 use crate::replicas::ReplicaHandle;
 use crate::rpc::{Rpc, RpcResult, read_value};
-use crate::{Cluster, Error, MAX_INLINE_PACK_SIZE, Result};
+use crate::{Cluster, Error, Result};
 
 pub(crate) const PACK_PATH: &str = "/pack";
-/// Number of other branches that a fetch offers as common history.
-const SAMPLED_BRANCH_COUNT: usize = 16;
+/// Requests of one fetch that are in progress at once. Each occupies a thread on both nodes.
+pub(crate) const MAX_PARALLEL_REQUEST_COUNT: usize = 8;
+/// A fetch of at most this many commits needs one round trip.
+const MAX_SHORT_HISTORY_LENGTH: usize = 16;
+/// A pack up to this size shares the next sync of the log. A larger one needs two syncs for its own file.
+const MAX_LOGGED_PACK_SIZE: usize = 512 << 10;
+/// A fetch pauses while the index is this far behind the log.
+const MAX_BACKLOG_BYTES: u64 = 32 << 20;
+const READ_BUFFER_SIZE: usize = 64 << 10;
 
 /// The objects that a replica is fetching. The channel of each closes when its fetch ends.
 #[derive(Default)]
 pub(crate) struct Transfers(Mutex<HashMap<ObjectId, watch::Receiver<()>>>);
+
+/// What the requester of a pack knows about its haves.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Boundary {
+    /// The requester lacks every commit between the wants and the haves.
+    Exact,
+    /// The pack is empty unless a short history leads from the wants to the haves.
+    Guessed,
+    /// The pack omits what the haves reach, and has any size.
+    Unknown,
+}
 
 /// Asks for a pack of those of `wants` that the receiver has.
 #[derive(Clone, Serialize, Deserialize)]
@@ -37,6 +55,7 @@ pub(crate) struct PackRequest {
     pub repository: RepositoryId,
     pub wants: Vec<ObjectId>,
     pub haves: Vec<ObjectId>,
+    pub boundary: Boundary,
 }
 
 impl PackRequest {
@@ -47,20 +66,32 @@ impl PackRequest {
         cache: &ObjectCache,
         output: &mut dyn Write,
     ) -> RpcResult<()> {
-        let Self { repository, mut wants, mut haves } = self;
+        let Self { repository, mut wants, mut haves, boundary } = self;
         let objects = storage.open_objects(&repository);
         let pin = objects.pin(&[&wants[..], &haves].concat())?;
         let absent: foldhash::HashSet<_> = pin.get_missing().iter().collect();
+        let is_empty_replica = haves.is_empty();
         wants.retain(|oid| !absent.contains(oid));
         haves.retain(|oid| !absent.contains(oid));
         let reader = ObjectReader::new(&*objects, cache, CacheKey::from_repository(&repository));
-        Ok(write_pack(&reader, &wants, &haves, &PackOptions::PEER, output)?)
+        if matches!(boundary, Boundary::Guessed) {
+            let nodes = list_history(&reader, &wants, &haves, usize::MAX, MAX_SHORT_HISTORY_LENGTH + 1)?;
+            let has_root = nodes.iter().any(|node| node.links.is_empty());
+            if nodes.len() > MAX_SHORT_HISTORY_LENGTH || (has_root && !is_empty_replica) {
+                wants.clear();
+            }
+        }
+        Ok(write_peer_pack(&reader, &wants, &haves, !matches!(boundary, Boundary::Unknown), output)?)
     }
 }
 
 /// Asks the receiver to fetch from the caller. The response tells whether it has all `wants` afterwards.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct PullObjects(PackRequest);
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct PullObjects {
+    repository: RepositoryId,
+    wants: Vec<ObjectId>,
+    haves: Vec<ObjectId>,
+}
 
 impl Rpc for PullObjects {
     const PATH: &'static str = "/pull-objects";
@@ -68,7 +99,7 @@ impl Rpc for PullObjects {
     type Response = bool;
 
     async fn execute(self, cluster: &Arc<Cluster>, caller: NodeId) -> RpcResult<bool> {
-        let PackRequest { repository, wants, haves } = self.0;
+        let Self { repository, wants, haves } = self;
         cluster.shared.membership.get_voting_group(repository.group).ok_or("the node is not a voter")?;
         let (cluster, handle) = (cluster.clone(), cluster.open_replica(&repository).await?);
         // The task continues when the caller has enough copies and disconnects.
@@ -91,10 +122,10 @@ impl Cluster {
         wants: Vec<ObjectId>,
         haves: Vec<ObjectId>,
     ) -> Result<()> {
-        let request = PackRequest { repository: handle.id.clone(), wants, haves };
+        let request = PullObjects { repository: handle.id.clone(), wants, haves };
         let peers = self.list_responsive_replicas(handle.id.group).into_iter();
         let mut pulls: FuturesUnordered<_> =
-            peers.map(|peer| self.call_node(peer, PullObjects(request.clone()))).collect();
+            peers.map(|peer| self.call_node(peer, request.clone())).collect();
         let (started_at, mut copy_count) = (Instant::now(), 1);
         while copy_count < QUORUM_SIZE {
             let Some(result) = pulls.next().await else {
@@ -133,13 +164,17 @@ impl Cluster {
                 }
             }
             let result = if own_wants.is_empty() {
-                Ok(None)
+                Ok(())
             } else {
-                self.fetch_pack(handle, source, own_wants, haves).await.map(Some)
+                self.fetch_absent_objects(handle, source, own_wants, haves).await
             };
             drop(own_fetch);
             handle.transfers.0.lock().retain(|_, fetch| fetch.has_changed().is_ok());
-            let _pack_pin = result?;
+            result?;
+            if !handle.deferred_attachments.is_empty() {
+                let handle = handle.clone();
+                self.run_blocking(move || retry_attachments(&handle)).await;
+            }
             for mut other in other_fetches {
                 other.changed().await.ok();
             }
@@ -161,55 +196,83 @@ impl Cluster {
         self.run_blocking(move || objects.pin(&oids)).await
     }
 
-    async fn fetch_pack(
+    /// Fetches those of the absent `wants` that `source` has. The caller pins them.
+    async fn fetch_absent_objects(
         self: &Arc<Self>,
         handle: &Arc<ReplicaHandle>,
         source: NodeId,
-        wants: Vec<ObjectId>,
+        mut wants: Vec<ObjectId>,
         mut haves: Vec<ObjectId>,
-    ) -> RpcResult<Pin> {
+    ) -> RpcResult<()> {
         haves.extend(list_common_tips(handle));
         let haves_pin = self.pin_objects(handle, haves.clone()).await?;
         let absent_haves: foldhash::HashSet<_> = haves_pin.get_missing().iter().collect();
         haves.retain(|oid| !absent_haves.contains(oid));
-        let body = self
-            .post_value(source, PACK_PATH, &PackRequest { repository: handle.id.clone(), wants, haves })
+        let build_request =
+            |wants, haves, boundary| PackRequest { repository: handle.id.clone(), wants, haves, boundary };
+        if wants.len() <= MAX_SHORT_HISTORY_LENGTH {
+            self.fetch_pack(
+                handle,
+                source,
+                build_request(wants.clone(), haves.clone(), Boundary::Guessed),
+                Vec::new(),
+            )
             .await?;
-        let (cluster, handle) = (self.clone(), handle.clone());
-        self.run_blocking(move || cluster.store_peer_pack(&handle, BodyReader::new(body))).await
-    }
-
-    /// Reads, validates and stores a pack. Blocks.
-    pub(crate) fn store_peer_pack(&self, handle: &ReplicaHandle, reader: impl Read) -> RpcResult<Pin> {
-        let data = self.receive_pack(reader)?;
-        // The limits of a push do not apply: the pack may hold many pushes.
-        let limits = Limits {
-            max_pack_size: u64::MAX,
-            max_object_count: u64::MAX,
-            max_blob_size: u64::MAX,
-            max_expansion_ratio: u64::MAX,
-            max_tree_depth: usize::MAX,
-            ..self.pack_limits.clone()
-        };
-        let pin = handle.objects.insert_pack(index_pack(data, &self.build_reader(handle), &limits)?)?;
-        retry_attachments(handle);
-        Ok(pin)
-    }
-
-    fn receive_pack(&self, mut reader: impl Read) -> io::Result<PackData> {
-        let mut head = Vec::new();
-        let head_size = reader.by_ref().take(MAX_INLINE_PACK_SIZE as u64 + 1).read_to_end(&mut head)?;
-        self.counters.fetched_packs.inc();
-        self.counters.fetched_bytes.inc_by(head_size as u64);
-        if head_size <= MAX_INLINE_PACK_SIZE {
-            return Ok(PackData::Memory(head.into()));
+            wants = self.pin_objects(handle, wants).await?.get_missing().to_vec();
+            if wants.is_empty() {
+                return Ok(());
+            }
         }
-        let mut file = self.create_spool_file()?;
-        file.write_all(&head)?;
+        let (packs, _pins) = self.plan_packs(handle, source, &wants, &haves).await?;
+        // The channel of each pack closes when its fetch ends.
+        let (senders, receivers): (Vec<_>, Vec<_>) = packs.iter().map(|_| watch::channel(())).unzip();
+        let fetches = stream::iter(packs.into_iter().zip(senders)).map(|(pack, sender)| {
+            let dependencies = pack.dependencies.iter().map(|index| receivers[*index].clone()).collect();
+            let request = build_request(pack.wants, pack.boundary, Boundary::Exact);
+            self.fetch_pack(handle, source, request, dependencies).inspect(|_| drop(sender))
+        });
+        fetches.buffer_unordered(MAX_PARALLEL_REQUEST_COUNT).try_collect().await
+    }
+
+    /// Downloads a pack, and stores it once the channels of `dependencies` have closed.
+    async fn fetch_pack(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+        source: NodeId,
+        request: PackRequest,
+        dependencies: Vec<watch::Receiver<()>>,
+    ) -> RpcResult<()> {
+        let storage = &self.shared.storage;
+        if storage.get_backlog_bytes() > MAX_BACKLOG_BYTES {
+            storage.wait_until_indexed(storage.get_last_position()).await;
+        }
+        let body = self.post_value(source, PACK_PATH, &request).await?;
+        let (cluster, handle) = (self.clone(), handle.clone());
+        let store_pack = move || {
+            let pack = cluster.receive_pack(BodyReader::new(body))?;
+            for mut dependency in dependencies {
+                cluster.runtime.block_on(dependency.changed()).ok();
+            }
+            handle.objects.insert_pack(pack)?;
+            Ok(())
+        };
+        self.run_blocking(store_pack).await
+    }
+
+    /// Reads and stores a peer pack. Blocks.
+    pub(crate) fn store_peer_pack(&self, handle: &ReplicaHandle, reader: impl Read) -> RpcResult<Pin> {
+        Ok(handle
+            .objects
+            .insert_pack(self.receive_pack(BufReader::with_capacity(READ_BUFFER_SIZE, reader))?)?)
+    }
+
+    fn receive_pack(&self, reader: impl BufRead) -> RpcResult<IndexedPack> {
+        let pack = read_peer_pack(reader, MAX_LOGGED_PACK_SIZE, &self.pack_limits.temporary_directory)?;
+        self.counters.fetched_packs.inc();
         self.counters
             .fetched_bytes
-            .inc_by(io::copy(&mut io::BufReader::with_capacity(1 << 18, reader), &mut file)?);
-        Ok(PackData::File(file))
+            .inc_by(pack.manifest.entries.iter().map(|entry| entry.header.compressed_size).sum());
+        Ok(pack)
     }
 
     pub(crate) async fn serve_pack(self: &Arc<Self>, body: Body) -> RpcResult<Body> {
@@ -234,11 +297,11 @@ fn list_common_tips(handle: &ReplicaHandle) -> Vec<ObjectId> {
     let registers = handle.get_registers();
     let usual_names = ["refs/heads/main", "refs/heads/master"].into_iter();
     let names = usual_names.chain(handle.default_branch.get().map(|name| name.as_str()));
-    let sample =
-        registers.iterate_prefix("refs/heads/").map(|(_, register)| register).take(SAMPLED_BRANCH_COUNT);
+    // A request without haves tells the source that the replica is empty.
+    let first_oid = registers.iterate_prefix("refs/").find_map(|(_, register)| register.get_oid());
     names
         .filter_map(|name| registers.get_register(name))
-        .chain(sample)
         .filter_map(|register| register.get_oid())
+        .chain(first_oid)
         .collect()
 }

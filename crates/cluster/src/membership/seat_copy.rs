@@ -20,7 +20,7 @@ use crate::Cluster;
 use crate::node::read_metadata;
 use crate::replicas::ReplicaHandle;
 use crate::rpc::{RpcResult, encode_value};
-use crate::transfer::{PACK_PATH, PackRequest};
+use crate::transfer::{Boundary, PACK_PATH, PackRequest};
 
 const CURSOR_KEY_PREFIX: &[u8] = b"seat_cursor/";
 /// Sources whose round trips differ by less than this share the load evenly.
@@ -142,6 +142,7 @@ impl SeatCopier {
                 repository: import.handle.id.clone(),
                 wants: import.wants.clone(),
                 haves: list_local_oids(&import.handle),
+                boundary: Boundary::Unknown,
             };
             let request = ExportPacks(pending_imports.iter().map(build_request).collect());
             let packs = self.cluster.runtime.block_on(self.cluster.call_node(sources[0].0, request))?;
@@ -207,7 +208,8 @@ impl SeatCopier {
         wants: Vec<ObjectId>,
         haves: Vec<ObjectId>,
     ) -> RpcResult<Pin> {
-        let request = PackRequest { repository: handle.id.clone(), wants, haves };
+        let request =
+            PackRequest { repository: handle.id.clone(), wants, haves, boundary: Boundary::Unknown };
         let body = self.cluster.runtime.block_on(self.cluster.post_value(source, PACK_PATH, &request))?;
         self.store_pack(handle, BodyReader::new(body))
     }

@@ -84,7 +84,12 @@ impl ObjectStore {
         if let Some(untraced_roots) = &mut self.pins.lock().untraced_roots {
             untraced_roots.push(oids.into());
         }
-        Ok(self.find_missing(oids)?.is_empty())
+        for oid in oids {
+            if self.find_entry(oid)?.is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     pub(super) fn register_pin(&self, roots: Roots) -> Pin {
