@@ -97,6 +97,11 @@ impl Collector for ClusterCollector {
             ("log_bytes", "Disk space of the log", storage.log_bytes),
             ("index_bytes", "Disk space of the index", storage.index_bytes),
             ("data_bytes", "Disk space of the object files", storage.data_bytes),
+            (
+                "base_pack_bytes",
+                "Disk space of the base packs of clones",
+                cluster.object_cache.get_base_pack_bytes(),
+            ),
             ("backlog_bytes", "Logged bytes that are not yet indexed", storage.backlog_bytes),
         ];
         gauges.into_iter().try_for_each(|(name, help, value)| {

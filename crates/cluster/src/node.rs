@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Instant, SystemTime};
 
 use refquorum_config::NodeConfig;
-use refquorum_git::{Limits, ObjectCache};
+use refquorum_git::{BasePackOptions, Limits, ObjectCache};
 use refquorum_replication::{BallotClock, Sequence, Settings};
 use refquorum_storage::{Storage, StorageOptions};
 use refquorum_transport::{Credentials, Transport, TransportOptions};
@@ -29,6 +29,7 @@ use crate::rpc::{decode_value, encode_value};
 use crate::{ProxyHandler, StartError};
 
 pub(crate) const BALLOT_CEILING_KEY: &[u8] = b"ballot_ceiling";
+const MIN_BASE_PACK_OBJECT_COUNT: usize = 4096;
 const GENERATION_KEY: &[u8] = b"generation";
 
 /// The components that every replica uses.
@@ -125,8 +126,13 @@ impl Cluster {
             temporary_directory: spool_file.path().parent().unwrap_or(&config.data_directory).into(),
             ..Limits::default()
         };
+        let base_pack_options = BasePackOptions {
+            directory: pack_limits.temporary_directory.clone(),
+            capacity_bytes: config.cache.clone_disk_size,
+            min_object_count: MIN_BASE_PACK_OBJECT_COUNT,
+        };
         let cluster = Arc::new(Self {
-            object_cache: ObjectCache::new(config.cache.object_size),
+            object_cache: ObjectCache::new(config.cache.object_size).enable_base_packs(base_pack_options),
             shared: Arc::new(Shared {
                 config,
                 node_id,

@@ -114,17 +114,25 @@ pub struct CacheConfig {
     /// Blocks of the ref and object index.
     #[serde(deserialize_with = "deserialize_size")]
     pub index_size: u64,
-    /// Git objects.
+    /// Git objects and small generated packs.
     #[serde(deserialize_with = "deserialize_size")]
     pub object_size: u64,
-    /// Generated packs and advertisements.
+    /// Ref listings and advertisements.
     #[serde(deserialize_with = "deserialize_size")]
     pub response_size: u64,
+    /// Files with the history of recently cloned branches.
+    #[serde(deserialize_with = "deserialize_size")]
+    pub clone_disk_size: u64,
 }
 
 impl Default for CacheConfig {
     fn default() -> Self {
-        Self { index_size: 256 * MIB, object_size: 256 * MIB, response_size: 256 * MIB }
+        Self {
+            index_size: 256 * MIB,
+            object_size: 256 * MIB,
+            response_size: 256 * MIB,
+            clone_disk_size: 4096 * MIB,
+        }
     }
 }
 

@@ -25,6 +25,7 @@ use crate::transfer::Transfers;
 const SHARD_COUNT: usize = 64;
 /// A replica with fewer state keys loads on the calling thread.
 const MAX_INLINE_KEY_COUNT: usize = 256;
+const MAX_BASE_PACK_IDLE_TIME: Duration = Duration::from_hours(1);
 const EVICTION_INTERVAL: Duration = Duration::from_millis(500);
 /// Eviction passes without a use after which a replica is unloaded.
 const MAX_IDLE_PASSES: u32 = 120;
@@ -167,6 +168,13 @@ impl Cluster {
     pub(crate) async fn run_eviction(self: Arc<Self>) {
         loop {
             tokio::time::sleep(EVICTION_INTERVAL).await;
+            if self.object_cache.get_base_pack_bytes() > 0 {
+                let cluster = self.clone();
+                self.run_blocking(move || {
+                    cluster.object_cache.remove_idle_base_packs(MAX_BASE_PACK_IDLE_TIME)
+                })
+                .await;
+            }
             let replica_count = self.replicas.count_replicas();
             if replica_count > 0 {
                 let cluster = self.clone();
