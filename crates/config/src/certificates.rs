@@ -49,7 +49,7 @@ pub struct CertificateAuthority(KeyAndCertificate);
 
 impl CertificateAuthority {
     pub fn generate_new() -> Result<Self, ConfigError> {
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let mut parameters = create_parameters("refquorum cluster CA", Vec::new())?;
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
@@ -81,7 +81,7 @@ impl CertificateAuthority {
         validate_name(node_name)
             .map_err(|reason| ConfigError::InvalidNodeName { name: node_name.into(), reason })?;
         let issuer = Issuer::from_ca_cert_pem(&self.0.certificate_pem, KeyPair::from_pem(&self.0.key_pem)?)?;
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let mut parameters = create_parameters(node_name, vec![node_name.to_owned()])?;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages =
@@ -99,4 +99,9 @@ fn create_parameters(common_name: &str, dns_names: Vec<String>) -> Result<Certif
     parameters.not_before = (now - BACKDATE_PERIOD).into();
     parameters.not_after = (now + VALIDITY_PERIOD).into();
     Ok(parameters)
+}
+
+/// A handshake with P-384, the library's default, costs over ten times as much CPU.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
