@@ -137,3 +137,42 @@ fn concurrent_pushes_from_one_old_oid_have_one_winner() {
         remote.assert_refs(&[(MAIN, &old_oid)]);
     }
 }
+
+/// Pushes a new commit of `clone` to `ref_name` through `node_name`, and returns the size of the request.
+fn measure_push(remote: &Remote, clone: &GitRepository, node_name: &str, ref_name: &str) -> usize {
+    clone.commit_file("new-file", ref_name);
+    let mut command =
+        clone.create_command(&["push", "--verbose", &remote.get_url(node_name), &format!("HEAD:{ref_name}")]);
+    let output = command.output().unwrap();
+    let errors = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{errors}");
+    let size = errors.split_once("POST git-receive-pack (").and_then(|(_, text)| text.split_once(" bytes)"));
+    size.unwrap_or_else(|| panic!("no request size in {errors}")).0.parse().unwrap()
+}
+
+#[test]
+fn scoped_push_far_behind_main_sends_only_new_objects() {
+    let cluster = TestCluster::get_shared();
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_with_history(3000));
+    local.run_git(&["push", &remote.get_url(EAST_1), "main~2000:refs/heads/main"]);
+    let agents = ["--no-single-branch", "--single-branch", "--depth=1"].map(|option| {
+        let scope = format!("refs/heads/agents/{}", option.trim_start_matches('-'));
+        let agent = remote.issue_token(&[&format!("{scope}/*")], 3600);
+        let clones = [WEST_1, WEST_2]
+            .map(|node_name| GitRepository::clone_remote(&[option, &agent.get_url(node_name)]));
+        (agent, scope, clones)
+    });
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    for (agent, scope, [first_clone, second_clone]) in &agents {
+        // The scope has no ref, then one that the clone has, and then only one that the clone lacks.
+        for (clone, name) in [(first_clone, "first"), (first_clone, "first"), (second_clone, "second")] {
+            clone.run_git(&["commit", "--allow-empty", "-m", name]);
+            clone.run_git(&["rm", "--ignore-unmatch", "new-file"]);
+            let size = measure_push(agent, clone, EAST_2, &format!("{scope}/{name}"));
+            println!("{scope}/{name}: {size} bytes");
+            assert!(size < 1000, "the push of {scope}/{name} has {size} bytes");
+        }
+        let size = agent.read_push_advertisement(EAST_2).len();
+        assert!(size < 5000, "the advertisement for {scope} has {size} bytes");
+    }
+}

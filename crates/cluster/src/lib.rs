@@ -23,6 +23,7 @@ mod repair;
 mod replicas;
 mod repository;
 mod rpc;
+mod shallow_tips;
 mod snapshot;
 mod transfer;
 mod transfer_plan;

@@ -26,6 +26,7 @@ use crate::peer::PeerEndpoint;
 use crate::repair::RepairQueue;
 use crate::replicas::{ReplicaTable, Timers};
 use crate::rpc::{decode_value, encode_value};
+use crate::shallow_tips::ShallowTips;
 use crate::{ProxyHandler, StartError};
 
 pub(crate) const BALLOT_CEILING_KEY: &[u8] = b"ballot_ceiling";
@@ -61,6 +62,7 @@ pub struct Cluster {
     pub(crate) replicas: ReplicaTable,
     pub(crate) timers: Timers,
     pub(crate) names: NameCache,
+    pub(crate) shallow_tips: ShallowTips,
     pub(crate) anti_entropy: AntiEntropy,
     pub(crate) object_cache: ObjectCache,
     pub(crate) pack_limits: Limits,
@@ -148,6 +150,7 @@ impl Cluster {
             replicas: ReplicaTable::default(),
             timers: Timers::default(),
             names: NameCache::default(),
+            shallow_tips: ShallowTips::default(),
             anti_entropy: AntiEntropy::default(),
             pack_limits,
             blocking_pool: BlockingPool::new()?,

@@ -104,6 +104,13 @@ impl FetchRequest {
             .collect()
     }
 
+    /// Returns the first want, if the request can end with a pack of limited depth.
+    pub fn find_shallow_tip(&self, refs: &dyn RefSnapshot) -> Option<ObjectId> {
+        let ref_oids = self.want_refs.iter().filter_map(|name| Some(find_ref(refs, name)?.oid));
+        let is_shallow = self.deepen.is_requested() && self.can_send_pack();
+        is_shallow.then(|| self.wants.iter().copied().chain(ref_oids).next()).flatten()
+    }
+
     /// Returns whether the whole response costs only a few object lookups and is small.
     pub fn is_cheap(&self, refs: &dyn RefSnapshot) -> bool {
         let oid_count = self.wants.len() + self.want_refs.len() + self.haves.len() + self.shallow_oids.len();

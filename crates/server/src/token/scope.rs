@@ -1,5 +1,6 @@
 //! The refs that a token may write.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use refquorum_types::RefName;
@@ -60,6 +61,13 @@ impl WriteScope {
 
     pub fn get_patterns(&self) -> &[RefPattern] {
         &self.0
+    }
+
+    /// Identifies the scope on every node that runs the same build.
+    pub fn compute_hash(&self) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        self.0.iter().for_each(|pattern| pattern.as_str().hash(&mut hasher));
+        hasher.finish()
     }
 
     pub fn has_match(&self, name: &str) -> bool {
