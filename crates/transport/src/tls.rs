@@ -44,9 +44,9 @@ impl TlsContext {
             ));
         }
 
-        #[expect(deprecated, reason = "ring has no post-quantum key exchange")]
         // The provider prefers P-384, whose key exchange costs over ten times as much CPU.
         let kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
+        #[expect(deprecated, reason = "ring has no post-quantum key exchange")]
         let provider = Arc::new(rustls::crypto::CryptoProvider {
             kx_groups,
             ..rustls::crypto::ring::default_provider()
