@@ -140,7 +140,7 @@ fn concurrent_pushes_from_one_old_oid_have_one_winner() {
 
 /// Pushes a new commit of `clone` to `ref_name` through `node_name`, and returns the size of the request.
 fn measure_push(remote: &Remote, clone: &GitRepository, node_name: &str, ref_name: &str) -> usize {
-    clone.commit_file("new-file", ref_name);
+    clone.commit_file("new-file", clone.resolve_revision("HEAD"));
     let mut command =
         clone.create_command(&["push", "--verbose", &remote.get_url(node_name), &format!("HEAD:{ref_name}")]);
     let output = command.output().unwrap();
@@ -166,8 +166,6 @@ fn scoped_push_far_behind_main_sends_only_new_objects() {
     for (agent, scope, [first_clone, second_clone]) in &agents {
         // The scope has no ref, then one that the clone has, and then only one that the clone lacks.
         for (clone, name) in [(first_clone, "first"), (first_clone, "first"), (second_clone, "second")] {
-            clone.run_git(&["commit", "--allow-empty", "-m", name]);
-            clone.run_git(&["rm", "--ignore-unmatch", "new-file"]);
             let size = measure_push(agent, clone, EAST_2, &format!("{scope}/{name}"));
             println!("{scope}/{name}: {size} bytes");
             assert!(size < 1000, "the push of {scope}/{name} has {size} bytes");
