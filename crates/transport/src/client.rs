@@ -11,6 +11,7 @@ use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use tokio::io::BufReader;
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::body::box_body;
@@ -22,11 +23,14 @@ use crate::{Body, ConnectionKind, RequestError};
 
 /// Limit on the pooled connections to one peer. Further concurrent requests open connections that are not reused.
 const MAX_POOL_LENGTH: usize = 256;
+/// Limit on the connections to one peer that are being opened. Further requests wait, and then prefer the pool.
+const MAX_HANDSHAKE_COUNT: usize = 16;
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The HTTP connections to one peer. A connection that leaves the pool closes after its current response.
 pub(crate) struct ConnectionPool {
     state: Mutex<PoolState>,
+    handshake_permits: Semaphore,
     silence_timeout: Duration,
 }
 
@@ -45,6 +49,7 @@ impl ConnectionPool {
                 last_check_time: Instant::now(),
                 last_clear_time: Instant::now(),
             }),
+            handshake_permits: Semaphore::new(MAX_HANDSHAKE_COUNT),
             silence_timeout,
         }
     }
@@ -95,19 +100,26 @@ pub(crate) async fn send_request(
     let describe_failure =
         |cause: &dyn std::fmt::Display| format!("{} at {}: {cause}", link.peer.name, link.peer.address);
     loop {
+        let mut pooled_sender = link.pool.take_sender();
+        let mut handshake_permit = None;
+        if pooled_sender.is_none() {
+            handshake_permit = link.pool.handshake_permits.acquire().await.ok();
+            pooled_sender = link.pool.take_sender();
+        }
         if link.is_silent.load(Relaxed) {
             return Err(RequestError::NotSent {
                 node,
                 reason: describe_failure(&"the peer is unresponsive"),
             });
         }
-        let (mut sender, is_pooled) = match link.pool.take_sender() {
+        let (mut sender, is_pooled) = match pooled_sender {
             Some(sender) => (sender, true),
             None => match Box::pin(open_connection(shared, link)).await {
                 Ok(sender) => (sender, false),
                 Err(error) => return Err(RequestError::NotSent { node, reason: describe_failure(&error) }),
             },
         };
+        drop(handshake_permit);
         let mut error = match sender.try_send_request(request).await {
             Ok(response) => {
                 link.pool.add_sender(sender, request_time);
