@@ -7,10 +7,14 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use refquorum_types::RefName;
-use tokio::sync::OwnedMutexGuard;
+use tokio::sync::{OwnedMutexGuard, Semaphore, SemaphorePermit};
 
 use crate::{Error, Result};
 
+/// Small pushes of one repository that a node coordinates at a time. More would only lengthen the replicas'
+/// queues until attempts time out and are repeated.
+const MAX_ACTIVE_COUNT: usize = 256;
+const CAPACITY_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_QUEUE_LENGTH: usize = 2048;
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A node that has lost `STARVATION_LOSS_COUNT` races for a ref over this time, and won none, is starved.
@@ -18,8 +22,8 @@ const STARVATION_TIME: Duration = Duration::from_secs(1);
 const STARVATION_LOSS_COUNT: u32 = 16;
 const MAX_TRACKED_REF_COUNT: usize = 256;
 
-#[derive(Default)]
 pub(crate) struct Admission {
+    capacity: Semaphore,
     /// The strong count of each lock is one more than the number of its holders and waiters.
     queues: Mutex<HashMap<RefName, Arc<tokio::sync::Mutex<()>>>>,
     /// The time of the first loss and the number of losses since this node last won or reserved the ref.
@@ -43,7 +47,27 @@ impl Drop for Turn<'_> {
     }
 }
 
+impl Default for Admission {
+    fn default() -> Self {
+        Self {
+            capacity: Semaphore::new(MAX_ACTIVE_COUNT),
+            queues: Mutex::default(),
+            losses: Mutex::default(),
+        }
+    }
+}
+
 impl Admission {
+    pub async fn wait_for_capacity(&self) -> Result<SemaphorePermit<'_>> {
+        let permit =
+            tokio::time::timeout(CAPACITY_TIMEOUT, self.capacity.acquire()).await.ok().and_then(Result::ok);
+        permit.ok_or_else(|| {
+            Error::Overloaded(format!(
+                "{MAX_ACTIVE_COUNT} pushes to this repository are in progress on this node"
+            ))
+        })
+    }
+
     pub async fn wait_for_turn(&self, name: &RefName) -> Result<Turn<'_>> {
         let mut turn = Turn { admission: self, name: name.clone(), guard: None };
         let queue = self.queues.lock().entry(name.clone()).or_default().clone();

@@ -6,7 +6,6 @@
 mod admission;
 mod anti_entropy;
 mod attachment;
-mod blocking;
 mod catalog;
 mod collection;
 mod error;
@@ -24,6 +23,7 @@ mod replicas;
 mod repository;
 mod rpc;
 mod shallow_tips;
+mod runtimes;
 mod snapshot;
 mod transfer;
 mod transfer_plan;

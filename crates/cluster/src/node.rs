@@ -18,7 +18,6 @@ use tempfile::NamedTempFile;
 use tokio::runtime::Handle;
 
 use crate::anti_entropy::AntiEntropy;
-use crate::blocking::BlockingPool;
 use crate::catalog::NameCache;
 use crate::membership::{Membership, open_storage};
 use crate::metrics::Counters;
@@ -26,11 +25,13 @@ use crate::peer::PeerEndpoint;
 use crate::repair::RepairQueue;
 use crate::replicas::{ReplicaTable, Timers};
 use crate::rpc::{decode_value, encode_value};
+use crate::runtimes::BackgroundRuntime;
 use crate::shallow_tips::ShallowTips;
 use crate::{ProxyHandler, StartError};
 
 pub(crate) const BALLOT_CEILING_KEY: &[u8] = b"ballot_ceiling";
 const MIN_BASE_PACK_OBJECT_COUNT: usize = 4096;
+const WORKERS_PER_FRAME_THREAD: usize = 3;
 const GENERATION_KEY: &[u8] = b"generation";
 
 /// The components that every replica uses.
@@ -66,8 +67,10 @@ pub struct Cluster {
     pub(crate) anti_entropy: AntiEntropy,
     pub(crate) object_cache: ObjectCache,
     pub(crate) pack_limits: Limits,
-    pub(crate) blocking_pool: BlockingPool,
+    pub(crate) blocking_pool: BackgroundRuntime,
     pub(crate) runtime: Handle,
+    /// Runs the peers' messages, so that client requests cannot delay a vote or a barrier.
+    pub(crate) frame_runtime: BackgroundRuntime,
     pub(crate) proxy_handler: OnceLock<ProxyHandler>,
     pub(crate) repairs: Arc<RepairQueue>,
     pub(crate) counters: Counters,
@@ -107,11 +110,16 @@ impl Cluster {
         let storage = open_storage(repairs.install_callbacks(build_storage_options(&config)))?;
         let node_id = NodeId::from_name(&config.name);
         let membership = Membership::load(&config, &storage, node_id).await?;
-        let options = TransportOptions::new(
-            &config.name,
-            config.peer_network.listen_address,
-            read_credentials(&config)?,
-        );
+        let frame_runtime =
+            BackgroundRuntime::new_for_frames(config.worker_threads.div_ceil(WORKERS_PER_FRAME_THREAD))?;
+        let options = TransportOptions {
+            frame_runtime: Some(frame_runtime.clone()),
+            ..TransportOptions::new(
+                &config.name,
+                config.peer_network.listen_address,
+                read_credentials(&config)?,
+            )
+        };
         let transport = Transport::bind(options).await?;
 
         // The wall clock makes a repeated generation unlikely even on a disk that was restored unnoticed.
@@ -153,8 +161,9 @@ impl Cluster {
             shallow_tips: ShallowTips::default(),
             anti_entropy: AntiEntropy::default(),
             pack_limits,
-            blocking_pool: BlockingPool::new()?,
+            blocking_pool: BackgroundRuntime::new_for_blocking()?,
             runtime: Handle::current(),
+            frame_runtime,
             proxy_handler: OnceLock::new(),
             repairs,
             counters: Counters::default(),
@@ -191,10 +200,11 @@ impl Cluster {
         task: F,
     ) -> impl Future<Output = T> + use<T, F> {
         let runtime = self.runtime.clone();
-        self.blocking_pool.run_task(move || {
+        let join_handle = self.blocking_pool.spawn_blocking(move || {
             let _context = runtime.enter();
             task()
-        })
+        });
+        async { join_handle.await.expect("a blocking task neither panics nor is cancelled") }
     }
 
     /// Creates a file for a pack that is larger than [`MAX_INLINE_PACK_SIZE`](crate::MAX_INLINE_PACK_SIZE).

@@ -19,7 +19,7 @@ use crate::membership::{
 };
 use crate::register::{ReadRegister, SwapRegister};
 use crate::repair::ReadEntry;
-use crate::replicas::{Envelope, ReplicaHandle};
+use crate::replicas::{Envelope, Event, ReplicaHandle};
 use crate::rpc::{Rpc, RpcResult, build_response, decode_value, encode_value, serve_rpc};
 use crate::shallow_tips::RecordShallowTip;
 use crate::transfer::{PACK_PATH, PullObjects};
@@ -158,7 +158,7 @@ impl Cluster {
         } else {
             store_attachment(handle, attachment, std::time::Instant::now())
         };
-        self.drive_without_flush(handle, |replica| replica.handle_message(sender, epoch, message));
+        self.submit_without_flush(handle, [Event::Message { sender, epoch, message, _pin }]);
     }
 
     async fn serve_peer_request(self: &Arc<Self>, caller: NodeId, request: Request<Body>) -> RpcResult<Body> {

@@ -11,6 +11,7 @@ use refquorum_types::{ObjectId, RefName, RefTarget};
 
 use crate::attachment::encode_attachment;
 use crate::catalog::ROOT_NAME;
+use crate::replicas::Event;
 use crate::{Cluster, Error, Repository, Result};
 
 /// A pack up to this size travels with the Accept and shares the vote's fsync. A larger one would delay
@@ -103,9 +104,8 @@ impl Repository {
                 admission.record_loss(name);
                 // A reservation with an advertisement is better timed, so this one comes later.
                 if admission.take_reservation(name, 2) {
-                    self.cluster.drive_replica(&self.handle, |replica| {
-                        replica.hold_ballot(name.clone(), Priority::Reserved)
-                    });
+                    self.cluster
+                        .submit_events(&self.handle, [Event::HoldBallot(name.clone(), Priority::Reserved)]);
                 }
             }
             Err(_) => {}
@@ -260,6 +260,8 @@ impl<'a> Push<'a> {
             }
             self.run_barrier(false).await?;
         };
+        let _permit =
+            if is_small { Some(repository.handle.admission.wait_for_capacity().await?) } else { None };
         let attachment = match pack {
             Some(data) if !self.commands.is_empty() => self.store_pack(data).await?,
             _ => Some(Bytes::new()),

@@ -30,7 +30,7 @@ impl Rpc for ReadRegister {
         cluster.shared.membership.get_voting_group(self.repository.group).ok_or("the node is not a voter")?;
         let handle = cluster.open_replica(&self.repository).await?;
         let result =
-            cluster.read_registers(&handle, smallvec![select_register(&self.name)], true, |_| {}).await;
+            cluster.read_registers(&handle, smallvec![select_register(&self.name)], true, Vec::new()).await;
         let get_data = |registers: refquorum_replication::Registers| {
             registers.get_value(self.name.as_str())?.get_data().cloned()
         };

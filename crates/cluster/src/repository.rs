@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use crate::catalog::{CatalogEntry, ROOT_NAME};
 use crate::register::select_register;
-use crate::replicas::ReplicaHandle;
+use crate::replicas::{Event, ReplicaHandle};
 use crate::{Cluster, Error, RefSnapshot, Result};
 
 /// A push advertisement prepares ballots for at most this many scopes.
@@ -72,7 +72,7 @@ impl Repository {
     /// Fails with [`Error::Elsewhere`] if another replica would serve a write sooner. Call it before
     /// reading a request body, because [`Self::update_refs`] never asks for a request to be proxied.
     pub fn check_current(&self) -> Result<()> {
-        if self.hop_count == 0 && self.handle.lock_replica().is_lagging() {
+        if self.hop_count == 0 && self.handle.is_far_behind() {
             let nodes = self.cluster.list_responsive_replicas(self.handle.id.group);
             if !nodes.is_empty() {
                 return Err(Error::Elsewhere(nodes));
@@ -82,7 +82,7 @@ impl Repository {
     }
 
     pub(crate) fn has_valid_root(&self) -> bool {
-        self.check_root(self.handle.lock_replica().get_registers()).is_ok()
+        self.check_root(&self.handle.get_registers()).is_ok()
     }
 
     pub(crate) fn check_root(&self, registers: &Registers) -> Result<()> {
@@ -125,18 +125,15 @@ impl Repository {
         if selectors.is_empty() {
             selectors.push(select_register(&ROOT_NAME));
         }
-        let read = self.cluster.read_registers(&self.handle, selectors, waits_while_lagging, |replica| {
-            for scope in scopes {
-                if self.is_private_scope(scope, replica.get_registers()) {
-                    let is_starved = self.handle.admission.take_reservation(scope, 1);
-                    replica.hold_ballot(
-                        scope.clone(),
-                        if is_starved { Priority::Reserved } else { Priority::Speculative },
-                    );
-                }
-            }
-        });
-        match read.await {
+        let hold_ballot = |scope: &RefName| {
+            let is_starved = self.handle.admission.take_reservation(scope, 1);
+            Event::HoldBallot(
+                scope.clone(),
+                if is_starved { Priority::Reserved } else { Priority::Speculative },
+            )
+        };
+        let holds = scopes.iter().filter(|scope| self.is_private_scope(scope)).map(hold_ballot).collect();
+        match self.cluster.read_registers(&self.handle, selectors, waits_while_lagging, holds).await {
             Ok(registers) => self.check_root(&registers).map(|()| RefSnapshot(registers)),
             Err(ReadError::Lagging | ReadError::NotVoter) if !waits_while_lagging => {
                 Err(self.cluster.build_elsewhere_error(self.handle.id.group))
@@ -145,8 +142,8 @@ impl Repository {
         }
     }
 
-    fn is_private_scope(&self, scope: &RefName, registers: &Registers) -> bool {
-        let default_branch = self.get_default_branch();
+    fn is_private_scope(&self, scope: &RefName) -> bool {
+        let (default_branch, registers) = (self.get_default_branch(), self.handle.get_registers());
         scope == default_branch
             || (!scope.covers(default_branch.as_str())
                 && registers.iterate_prefix(&format!("{scope}/")).nth(MAX_PREPARED_REGISTER_COUNT).is_none())

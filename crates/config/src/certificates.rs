@@ -13,12 +13,6 @@ use crate::file::{FileAccess, create_file, read_text};
 use crate::{ConfigError, validate_name};
 
 const VALIDITY_PERIOD: Duration = Duration::from_hours(10 * 365 * 24);
-/// The library's default is P-384, whose handshakes cost many times more CPU. A burst of proxied requests
-/// opens many peer connections at once.
-fn generate_key() -> Result<KeyPair, rcgen::Error> {
-    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
-}
-
 /// Certificates are valid from this long before their creation, to tolerate clock skew.
 const BACKDATE_PERIOD: Duration = Duration::from_hours(24);
 

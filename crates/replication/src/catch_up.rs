@@ -121,12 +121,15 @@ impl<H: Host> Replica<H> {
 
     /// Returns whether this replica is so far behind a peer that another replica would answer sooner.
     pub fn is_lagging(&self) -> bool {
-        self.catch_up.peers.iter().any(|peer| {
-            peer.missing_since.is_some_and(|since| {
-                peer.missing_registers.count_registers() > MAX_MISSING_COUNT
-                    || self.now >= since + self.add_round_trips(self.settings.lag_timeout, 2)
-            })
+        let oldest_report = self.catch_up.peers.iter().filter_map(|peer| peer.missing_since).min();
+        oldest_report.is_some_and(|since| {
+            self.is_far_behind() || self.now >= since + self.add_round_trips(self.settings.lag_timeout, 2)
         })
+    }
+
+    /// Returns whether this replica lacks so many updates that it probably lacks the objects that a push needs.
+    pub fn is_far_behind(&self) -> bool {
+        self.catch_up.peers.iter().any(|peer| peer.missing_registers.count_registers() > MAX_MISSING_COUNT)
     }
 
     pub fn handle_fetch_end(&mut self, kind: FetchKind) {

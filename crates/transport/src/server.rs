@@ -68,7 +68,7 @@ pub(crate) async fn run_server(shared: Arc<Shared>, listener: TcpListener, handl
     while let Ok(permit) = handshake_permits.clone().acquire_owned().await {
         match listener.accept().await {
             Ok((socket, address)) => {
-                server.shared.tasks.spawn_task(server.clone().serve_connection(socket, address, permit));
+                server.shared.tasks.spawn_task(server.clone().dispatch_connection(socket, address, permit));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a peer connection");
@@ -78,42 +78,73 @@ pub(crate) async fn run_server(shared: Arc<Shared>, listener: TcpListener, handl
     }
 }
 
-/// Reads the preamble, performs the TLS handshake and verifies the source against the client certificate.
-async fn authenticate_connection(
-    acceptor: TlsAcceptor,
-    mut socket: TcpStream,
-) -> io::Result<(Preamble, Stream)> {
+async fn read_preamble(mut socket: TcpStream) -> io::Result<(Preamble, std::net::TcpStream)> {
     socket.set_nodelay(true)?;
     let mut bytes = [0; Preamble::LENGTH];
     socket.read_exact(&mut bytes).await?;
     let preamble =
         Preamble::parse(&bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+    Ok((preamble, socket.into_std()?))
+}
+
+fn log_rejection(address: SocketAddr, error: io::Error) {
+    match error.kind() {
+        io::ErrorKind::InvalidData => tracing::warn!(%address, %error, "rejected a peer connection"),
+        _ => tracing::debug!(%address, %error, "inbound handshake did not complete"),
+    }
+}
+
+/// Performs the TLS handshake and verifies the source against the client certificate.
+async fn authenticate_connection(
+    acceptor: TlsAcceptor,
+    preamble: Preamble,
+    socket: std::net::TcpStream,
+) -> io::Result<Stream> {
+    let socket = TcpStream::from_std(socket)?;
     let stream = acceptor.accept(BufReader::with_capacity(READ_BUFFER_LENGTH, socket)).await?;
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     if !certificate.is_some_and(|certificate| has_node_name(certificate, preamble.source)) {
         let message = format!("the client certificate does not name the source node {}", preamble.source);
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
-    Ok((preamble, stream))
+    Ok(stream)
 }
 
 impl Server {
-    async fn serve_connection(
+    /// Moves the connection to the runtime for its kind.
+    async fn dispatch_connection(
         self: Arc<Self>,
         socket: TcpStream,
         address: SocketAddr,
         permit: OwnedSemaphorePermit,
     ) {
+        match timeout(HANDSHAKE_TIMEOUT, read_preamble(socket)).await.map_err(io::Error::from).flatten() {
+            Ok((preamble, socket)) => {
+                let tasks = match preamble.kind {
+                    ConnectionKind::Frames => &self.shared.frame_tasks,
+                    ConnectionKind::Http => &self.shared.tasks,
+                };
+                tasks.spawn_task(self.clone().serve_connection(preamble, socket, address, permit));
+            }
+            Err(error) => log_rejection(address, error),
+        }
+    }
+
+    async fn serve_connection(
+        self: Arc<Self>,
+        preamble: Preamble,
+        socket: std::net::TcpStream,
+        address: SocketAddr,
+        permit: OwnedSemaphorePermit,
+    ) {
+        let Preamble { kind, source: node } = preamble;
         let contexts = self.shared.tls.subscribe();
         let acceptor = contexts.borrow().acceptor.clone();
-        let result = timeout(HANDSHAKE_TIMEOUT, authenticate_connection(acceptor, socket)).await;
+        let result = timeout(HANDSHAKE_TIMEOUT, authenticate_connection(acceptor, preamble, socket)).await;
         drop(permit);
-        let (Preamble { kind, source: node }, stream) = match result.map_err(io::Error::from).flatten() {
-            Ok(connection) => connection,
-            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                return tracing::warn!(%address, %error, "rejected a peer connection");
-            }
-            Err(error) => return tracing::debug!(%address, %error, "inbound handshake did not complete"),
+        let stream = match result.map_err(io::Error::from).flatten() {
+            Ok(stream) => stream,
+            Err(error) => return log_rejection(address, error),
         };
         let source = self.get_source(node);
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();

@@ -32,6 +32,7 @@ pub(crate) struct Shared {
     pub pending_links: PendingLinks,
     pub counters: Arc<Counters>,
     pub tasks: TaskSet,
+    pub frame_tasks: TaskSet,
 }
 
 impl Shared {

@@ -50,7 +50,7 @@ enum Lifecycle {
 }
 
 impl Transport {
-    /// Validates the credentials and binds the peer port. All tasks of the transport run on the current runtime.
+    /// Validates the credentials and binds the peer port. HTTP connections run on the current runtime.
     pub async fn bind(options: TransportOptions) -> Result<Self, TransportError> {
         let TransportOptions {
             node_name, listen_address: address, heartbeat_interval, silence_timeout, ..
@@ -72,6 +72,7 @@ impl Transport {
             pending_links: Default::default(),
             counters: Default::default(),
             tasks: TaskSet::new(Handle::current()),
+            frame_tasks: TaskSet::new(options.frame_runtime.unwrap_or_else(Handle::current)),
         };
         let lifecycle = Mutex::new(Lifecycle::Bound { listener, peers: Vec::new() });
         Ok(Self {
@@ -114,7 +115,7 @@ impl Transport {
         for (node, peer) in peers {
             links.entry(node).or_insert_with(|| {
                 let link = Arc::new(Link::new(peer, &self.shared));
-                let task = self.shared.tasks.spawn_task(run_link(
+                let task = self.shared.frame_tasks.spawn_task(run_link(
                     self.shared.clone(),
                     link.clone(),
                     handler.clone(),
@@ -206,6 +207,7 @@ impl Transport {
         drop(lifecycle);
         let links = std::mem::take(&mut *self.shared.links.write());
         self.shared.tasks.shutdown().await;
+        self.shared.frame_tasks.shutdown().await;
         for link in links.values() {
             link.outbox.disconnect();
         }

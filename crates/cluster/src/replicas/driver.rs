@@ -1,43 +1,169 @@
-//! Runs one step of a replica under its lock, and then carries out the step's effects.
+//! Feeds events to a replica, and carries out their effects after its lock is released.
+//!
+//! No thread waits for the lock on a hot path. It queues its event, and runs the queue itself only if no
+//! other thread does. An idle replica thus answers on the calling thread, and a busy one works in batches
+//! that share their system calls.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use refquorum_replication::{Message, ReadError, Registers, Replica, Selector, UpdateOutcome, UpdateRequest};
+use refquorum_replication::{
+    FetchKind, Message, Priority, ReadError, Registers, Replica, Selector, UpdateOutcome, UpdateRequest,
+};
+use refquorum_storage::Pin;
 use refquorum_transport::Frame;
-use refquorum_types::{Epoch, RepositoryId};
+use refquorum_types::{Epoch, NodeId, RefName, RepositoryId};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use super::ReplicaHandle;
-use super::host::{Effect, NodeHost};
+use super::host::{Effect, NodeHost, ReadSender};
 use crate::Cluster;
 use crate::rpc::encode_value;
+
+/// Batches that a thread runs before it leaves the queue to a task and returns to its own work.
+const MAX_INLINE_BATCH_COUNT: usize = 2;
+/// Messages from peers are dropped while this many events are queued.
+const MAX_QUEUE_LENGTH: usize = 32_768;
 
 /// The header of a frame.
 pub(crate) type Envelope = (RepositoryId, Epoch, Message);
 
+/// The pins keep objects until the replica has seen the event.
+pub(crate) enum Event {
+    Message { sender: NodeId, epoch: Epoch, message: Message, _pin: Option<Pin> },
+    Read { selectors: SmallVec<[Selector; 2]>, waits_while_lagging: bool, sender: ReadSender },
+    Update(UpdateRequest, oneshot::Sender<UpdateOutcome>),
+    HoldBallot(RefName, Priority),
+    FetchEnd { kind: FetchKind, _pin: Option<Pin> },
+    Sync,
+    Timeout,
+}
+
+#[derive(Default)]
+pub(super) struct EventQueue {
+    events: Vec<Event>,
+    /// Set while one thread or task is responsible for `events`.
+    is_running: bool,
+}
+
+/// What callers may know of a replica without its lock. It is current when a read or an update returns.
+#[derive(Clone, Default)]
+pub(super) struct ReplicaView {
+    pub registers: Registers,
+    pub is_far_behind: bool,
+}
+
 impl Cluster {
+    /// Queues `events`, and sends the frames that they cause.
+    pub(crate) fn submit_events(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+        events: impl IntoIterator<Item = Event>,
+    ) {
+        if self.submit_without_flush(handle, events) {
+            self.shared.transport.flush();
+        }
+    }
+
+    /// Like [`Self::submit_events`], but may leave frames queued, and returns whether it did.
+    pub(crate) fn submit_without_flush(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+        events: impl IntoIterator<Item = Event>,
+    ) -> bool {
+        let mut queue = handle.queue.lock();
+        let is_full = queue.events.len() >= MAX_QUEUE_LENGTH;
+        queue
+            .events
+            .extend(events.into_iter().filter(|event| !(is_full && matches!(event, Event::Message { .. }))));
+        if std::mem::replace(&mut queue.is_running, true) {
+            return false;
+        }
+        drop(queue);
+        let mut has_frames = false;
+        for _ in 0..MAX_INLINE_BATCH_COUNT {
+            has_frames |= self.run_batch(handle);
+            if release_queue(handle) {
+                return has_frames;
+            }
+        }
+        self.frame_runtime.spawn(self.clone().run_busy_queue(handle.clone()));
+        has_frames
+    }
+
+    async fn run_busy_queue(self: Arc<Self>, handle: Arc<ReplicaHandle>) {
+        loop {
+            if self.run_batch(&handle) {
+                self.shared.transport.flush();
+            }
+            tokio::task::yield_now().await;
+            if release_queue(&handle) {
+                return;
+            }
+        }
+    }
+
+    /// Runs the queued events, and returns whether that queued frames.
+    fn run_batch(self: &Arc<Self>, handle: &Arc<ReplicaHandle>) -> bool {
+        let events = std::mem::take(&mut handle.queue.lock().events);
+        let handle_events = |replica: &mut Replica<NodeHost>| {
+            let mut has_synced = false;
+            for event in events {
+                match event {
+                    Event::Message { sender, epoch, message, _pin } => {
+                        replica.handle_message(sender, epoch, message)
+                    }
+                    Event::Read { selectors, waits_while_lagging, sender } => {
+                        replica.start_read(selectors, waits_while_lagging, sender);
+                    }
+                    Event::Update(request, sender) => replica.start_update(request, sender),
+                    Event::HoldBallot(name, priority) => replica.hold_ballot(name, priority),
+                    Event::FetchEnd { kind, _pin } => replica.handle_fetch_end(kind),
+                    Event::Sync if std::mem::replace(&mut has_synced, true) => {}
+                    Event::Sync => replica.handle_sync(),
+                    Event::Timeout => {
+                        // The timer may have been moved since it expired.
+                        self.timers.move_deadline(
+                            &handle.id,
+                            replica.get_host_mut().timer_deadline.take(),
+                            None,
+                        );
+                        replica.handle_timeout();
+                    }
+                }
+            }
+        };
+        self.run_locked(handle, handle_events).1
+    }
+
+    /// Waits for the replica's lock and runs `action`, for background work that needs a result.
     pub(crate) fn drive_replica<T>(
         self: &Arc<Self>,
         handle: &Arc<ReplicaHandle>,
         action: impl FnOnce(&mut Replica<NodeHost>) -> T,
     ) -> T {
-        let (result, has_frames) = self.drive_without_flush(handle, action);
+        let (result, has_frames) = self.run_locked(handle, action);
         if has_frames {
             self.shared.transport.flush();
         }
         result
     }
 
-    /// Like [`Self::drive_replica`], but only queues the frames, and returns whether there are any.
-    pub(crate) fn drive_without_flush<T>(
+    fn run_locked<T>(
         self: &Arc<Self>,
         handle: &Arc<ReplicaHandle>,
         action: impl FnOnce(&mut Replica<NodeHost>) -> T,
     ) -> (T, bool) {
         let mut replica = handle.lock_replica();
+        let previous_state = (replica.get_digest(), replica.is_far_behind());
         let result = action(&mut replica);
+        let is_far_behind = replica.is_far_behind();
+        let mut outdated_view = None;
+        if previous_state != (replica.get_digest(), is_far_behind) {
+            let view = ReplicaView { registers: replica.get_registers().clone(), is_far_behind };
+            outdated_view = Some(std::mem::replace(&mut *handle.view.write(), view));
+        }
         let deadline = replica.get_next_deadline();
         let host = replica.get_host_mut();
         // A timer that is too early is harmless, and cheaper than moving it in every step.
@@ -51,6 +177,7 @@ impl Cluster {
         for effect in effects {
             self.perform_effect(handle, effect);
         }
+        drop(outdated_view);
         (result, has_frames)
     }
 
@@ -67,16 +194,16 @@ impl Cluster {
                 let (cluster, handle) = (self.clone(), handle.clone());
                 let callback = move || {
                     cluster.shared.membership.advance_mark(cluster.shared.storage.get_durable_position());
-                    cluster.drive_replica(&handle, Replica::handle_sync);
+                    cluster.submit_events(&handle, [Event::Sync]);
                 };
                 self.shared.storage.notify_when_durable(position, Box::new(callback));
             }
             Effect::Fetch(request) => {
                 let (cluster, handle) = (self.clone(), handle.clone());
                 self.runtime.spawn(async move {
-                    let _pins =
+                    let _pin =
                         cluster.fetch_objects(&handle, request.source, request.wants, request.haves).await;
-                    cluster.drive_replica(&handle, |replica| replica.handle_fetch_end(request.kind));
+                    cluster.submit_events(&handle, [Event::FetchEnd { kind: request.kind, _pin }]);
                 });
             }
             // A send fails if the client has disconnected.
@@ -86,27 +213,19 @@ impl Cluster {
         }
     }
 
-    pub(super) fn handle_timeout(self: &Arc<Self>, handle: &Arc<ReplicaHandle>) {
-        self.drive_replica(handle, |replica| {
-            // The timer may have been moved since it expired.
-            self.timers.move_deadline(&handle.id, replica.get_host_mut().timer_deadline.take(), None);
-            replica.handle_timeout();
-        });
-    }
-
-    /// Runs a linearizable read. `prepare` runs first in the same step, so its messages share the packets.
+    /// Runs a linearizable read. `first_events` run before it in the same batch, and share its packets.
     pub(crate) async fn read_registers(
         self: &Arc<Self>,
         handle: &Arc<ReplicaHandle>,
         selectors: SmallVec<[Selector; 2]>,
         waits_while_lagging: bool,
-        prepare: impl FnOnce(&mut Replica<NodeHost>),
+        first_events: Vec<Event>,
     ) -> Result<Registers, ReadError> {
         let (sender, receiver) = oneshot::channel();
-        self.drive_replica(handle, |replica| {
-            prepare(replica);
-            replica.start_read(selectors, waits_while_lagging, sender);
-        });
+        self.submit_events(
+            handle,
+            first_events.into_iter().chain([Event::Read { selectors, waits_while_lagging, sender }]),
+        );
         receiver.await.unwrap_or(Err(ReadError::NotVoter))
     }
 
@@ -116,7 +235,14 @@ impl Cluster {
         request: UpdateRequest,
     ) -> UpdateOutcome {
         let (sender, receiver) = oneshot::channel();
-        self.drive_replica(handle, |replica| replica.start_update(request, sender));
+        self.submit_events(handle, [Event::Update(request, sender)]);
         receiver.await.unwrap_or(UpdateOutcome::Unknown)
     }
+}
+
+/// Gives up the responsibility for the queue if it is empty, and returns whether it is.
+fn release_queue(handle: &ReplicaHandle) -> bool {
+    let mut queue = handle.queue.lock();
+    queue.is_running = !queue.events.is_empty();
+    !queue.is_running
 }

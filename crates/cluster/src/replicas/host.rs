@@ -19,7 +19,7 @@ use super::records::encode_records;
 use crate::node::{BALLOT_CEILING_KEY, Shared};
 use crate::rpc::encode_value;
 
-type ReadSender = oneshot::Sender<Result<Registers, ReadError>>;
+pub(super) type ReadSender = oneshot::Sender<Result<Registers, ReadError>>;
 
 pub(super) enum Effect {
     Send { peers: SmallVec<[NodeId; SEAT_COUNT]>, epoch: Epoch, message: Message, attachment: Bytes },

@@ -6,7 +6,7 @@ mod records;
 mod table;
 mod timers;
 
-pub(crate) use driver::Envelope;
+pub(crate) use driver::{Envelope, Event};
 pub(crate) use records::{read_stored_seat_copy, read_stored_value};
 pub(crate) use table::{ReplicaHandle, ReplicaTable};
 pub(crate) use timers::Timers;

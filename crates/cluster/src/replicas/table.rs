@@ -15,6 +15,7 @@ use refquorum_replication::{Registers, Replica};
 use refquorum_storage::ObjectStore;
 use refquorum_types::{GroupId, RefName, RepositoryId};
 
+use super::driver::{EventQueue, ReplicaView};
 use super::host::NodeHost;
 use super::records::load_state;
 use crate::Cluster;
@@ -43,6 +44,8 @@ pub(crate) struct ReplicaHandle {
     /// Known once a client has opened the repository on this node.
     pub default_branch: OnceLock<RefName>,
     pub caller_cache: OnceLock<Box<dyn Any + Send + Sync>>,
+    pub(super) queue: Mutex<EventQueue>,
+    pub(super) view: RwLock<ReplicaView>,
     replica: OnceLock<Mutex<Replica<NodeHost>>>,
     load_lock: tokio::sync::Mutex<()>,
     idle_passes: AtomicU32,
@@ -56,7 +59,11 @@ impl ReplicaHandle {
 
     /// Returns the local registers, which may be outdated.
     pub fn get_registers(&self) -> Registers {
-        self.lock_replica().get_registers().clone()
+        self.view.read().registers.clone()
+    }
+
+    pub fn is_far_behind(&self) -> bool {
+        self.view.read().is_far_behind
     }
 
     fn is_loaded(&self) -> bool {
@@ -117,6 +124,8 @@ impl Cluster {
                 deferred_attachments: DeferredAttachments::default(),
                 default_branch: OnceLock::new(),
                 caller_cache: OnceLock::new(),
+                queue: Mutex::default(),
+                view: RwLock::default(),
                 replica: OnceLock::new(),
                 load_lock: tokio::sync::Mutex::new(()),
                 idle_passes: AtomicU32::new(0),
@@ -133,7 +142,11 @@ impl Cluster {
     fn load_replica(&self, handle: &ReplicaHandle, key_limit: usize) -> io::Result<bool> {
         let Some(state) = load_state(&self.shared.storage, &handle.id, key_limit)? else { return Ok(false) };
         let host = NodeHost::new(self.shared.clone(), handle.id.clone(), handle.objects.clone());
-        handle.replica.get_or_init(|| Mutex::new(Replica::new(host, self.settings.clone(), state)));
+        handle.replica.get_or_init(|| {
+            let replica = Replica::new(host, self.settings.clone(), state);
+            handle.view.write().registers = replica.get_registers().clone();
+            Mutex::new(replica)
+        });
         Ok(true)
     }
 

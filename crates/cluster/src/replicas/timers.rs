@@ -44,7 +44,7 @@ impl Cluster {
             loop {
                 let repository = cluster.wait_for_deadline();
                 if let Some(handle) = cluster.replicas.find_replica(&repository) {
-                    cluster.handle_timeout(&handle);
+                    cluster.submit_events(&handle, [super::Event::Timeout]);
                 }
             }
         })?;
