@@ -18,8 +18,8 @@ pub enum Error {
     /// This node cannot answer. The caller passes the nodes, best first, to `Cluster::forward_request`.
     #[error("no quorum: no current replica of the repository is reachable from this node")]
     Elsewhere(Vec<NodeId>),
-    /// The repository was renamed or deleted after it was opened. The caller opens it again.
-    #[error("overloaded: the repository was renamed or deleted during the request")]
+    /// The repository was renamed, deleted or moved to other nodes after it was opened. The caller opens it again.
+    #[error("overloaded: the repository was renamed, deleted or moved during the request")]
     Moved,
     #[error("no quorum: {0}")]
     NoQuorum(String),

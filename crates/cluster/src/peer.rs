@@ -1,15 +1,16 @@
-//! Dispatches the frames, heartbeats and requests of peers, and proxies client requests.
+//! Dispatches the frames, heartbeats and requests of peers.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::{HeaderName, HeaderValue, Request, Response};
+use http::{Request, Response};
 use refquorum_transport::{Body, BoxFuture, PeerHandler};
 use refquorum_types::{LogPosition, NodeId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
+use crate::Cluster;
 use crate::anti_entropy::ListChanges;
 use crate::attachment::store_attachment;
 use crate::inspection::InspectReplica;
@@ -17,6 +18,7 @@ use crate::listing::ListNames;
 use crate::membership::{
     DescribeNode, ExportPacks, ExportSeat, FetchState, OfferState, RegisterNode, Report,
 };
+use crate::proxy::{HOP_COUNT_HEADER, Probe};
 use crate::register::{ReadRegister, SwapRegister};
 use crate::repair::ReadEntry;
 use crate::replicas::{Envelope, Event, ReplicaHandle};
@@ -24,21 +26,12 @@ use crate::rpc::{Rpc, RpcResult, build_response, decode_value, encode_value, ser
 use crate::shallow_tips::RecordShallowTip;
 use crate::transfer::{PACK_PATH, PullObjects};
 use crate::transfer_plan::ListHistory;
-use crate::{Cluster, Error, Result};
-
-/// Marks a proxied client request, and counts the nodes that it has passed.
-const HOP_COUNT_HEADER: HeaderName = HeaderName::from_static("refquorum-hop-count");
-/// One hop reaches the name's group, one a renamed repository's group, and one a current replica.
-const MAX_HOP_COUNT: u8 = 3;
 
 /// How long a frame of a newer epoch waits for this node to adopt that epoch.
 const EPOCH_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Bounds the frames that wait for a large replica to load, or for their epoch. Further ones are dropped.
 static WAITING_FRAMES: Semaphore = Semaphore::const_new(1024);
-
-/// Serves a client request that a peer has proxied, given its hop count.
-pub type ProxyHandler = Box<dyn Fn(Request<Body>, u8) -> BoxFuture<'static, Response<Body>> + Send + Sync>;
 
 #[derive(Serialize, Deserialize)]
 struct Heartbeat {
@@ -84,22 +77,11 @@ impl PeerHandler for PeerEndpoint {
         if cluster.shared.membership.is_foreign_peer(caller) {
             return Box::pin(async { build_response(Err("the caller belongs to another cluster".into())) });
         }
-        let Some(hop_count) = request.headers().get(HOP_COUNT_HEADER) else {
-            return Box::pin(
-                async move { build_response(cluster.serve_peer_request(caller, request).await) },
-            );
-        };
-        let hop_count = hop_count.to_str().ok().and_then(|text| text.parse().ok()).unwrap_or(MAX_HOP_COUNT);
-        match cluster.proxy_handler.get() {
-            Some(handler) => handler(request, hop_count),
-            None => Box::pin(async {
-                let mut response = Response::new(refquorum_transport::body::create_full_body(
-                    "overloaded: the node is starting",
-                ));
-                *response.status_mut() = http::StatusCode::SERVICE_UNAVAILABLE;
-                response.headers_mut().insert(http::header::RETRY_AFTER, HeaderValue::from(1));
-                response
-            }),
+        match request.headers().contains_key(HOP_COUNT_HEADER) {
+            true => Box::pin(async move { cluster.serve_proxied_request(request).await }),
+            false => {
+                Box::pin(async move { build_response(cluster.serve_peer_request(caller, request).await) })
+            }
         }
     }
 }
@@ -180,33 +162,8 @@ impl Cluster {
             ExportSeat::PATH => serve_rpc::<ExportSeat>(self, caller, body).await,
             ExportPacks::PATH => serve_rpc::<ExportPacks>(self, caller, body).await,
             ReadEntry::PATH => serve_rpc::<ReadEntry>(self, caller, body).await,
+            Probe::PATH => serve_rpc::<Probe>(self, caller, body).await,
             path => Err(format!("unknown peer request {path:?}").into()),
         }
-    }
-
-    /// Sets the handler of proxied client requests. Only the first call has an effect.
-    pub fn set_proxy_handler(&self, handler: ProxyHandler) {
-        self.proxy_handler.get_or_init(|| handler);
-    }
-
-    /// Proxies a client request, which has passed `hop_count` nodes before this one, to the first of `nodes`.
-    ///
-    /// After [`Error::NoQuorum`] the request was not sent. After [`Error::OutcomeUnknown`] it may have been,
-    /// so only a read may be repeated. A caller that still has the body may retry with the remaining nodes.
-    pub async fn forward_request(
-        &self,
-        nodes: &[NodeId],
-        mut request: Request<Body>,
-        hop_count: u8,
-    ) -> Result<Response<Body>> {
-        let Some(&node) = nodes.first().filter(|_| hop_count < MAX_HOP_COUNT) else {
-            return Err(Error::NoQuorum("no current replica of the repository is reachable".into()));
-        };
-        self.counters.forwarded_requests.inc();
-        request.headers_mut().insert(HOP_COUNT_HEADER, HeaderValue::from(u16::from(hop_count) + 1));
-        self.shared.transport.request(node, request).await.map_err(|error| match error.may_have_been_sent() {
-            true => Error::OutcomeUnknown(error.to_string()),
-            false => Error::NoQuorum(error.to_string()),
-        })
     }
 }

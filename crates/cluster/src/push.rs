@@ -89,7 +89,12 @@ impl Repository {
     ) -> Result<Vec<Result<(), RefError>>> {
         self.cluster.check_load()?;
         let mut push = Push::new(self, updates, is_atomic)?;
-        push.run_steps(pack).await?;
+        let has_left_seat =
+            || self.cluster.shared.membership.get_voting_group(self.handle.id.group).is_none();
+        match push.run_steps(pack).await {
+            Err(Error::NoQuorum(_)) if has_left_seat() => return Err(Error::Moved),
+            result => result?,
+        }
         if let ([update], [result]) = (updates, &push.results[..]) {
             self.record_result(&update.name, result);
         }

@@ -21,6 +21,7 @@ impl<H: Host> Replica<H> {
         let coordinator = self.group.seats[seat].node;
         self.host.get_ballot_clock().observe_round(ballot.round);
         if !self.promises.allows_prepare(names, ballot, priority, self.now) {
+            self.promises.contest_reservations(names, self.now);
             return self.send_refusal(coordinator, ballot, None);
         }
         let votes = self.pending.collect_overlapping_votes(names);

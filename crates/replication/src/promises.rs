@@ -1,11 +1,15 @@
 //! An acceptor's promises. They live in memory, under the node's durable ballot ceiling.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use refquorum_types::RefName;
 
 use crate::name_index::iterate_overlapping;
 use crate::{Ballot, Priority, Timestamp};
+
+/// An uncontested reservation lasts this many times its protection, to be in force when the next race starts.
+const RESERVATION_FACTOR: u32 = 32;
 
 #[derive(Debug)]
 struct NamePromise {
@@ -13,6 +17,8 @@ struct NamePromise {
     priority: Priority,
     /// Until then, other proposers' Prepares with a lower priority are refused.
     protected_until: Timestamp,
+    /// The length of a reservation's protection, which starts only when another Prepare contests it.
+    contested_protection: Option<Duration>,
     updated_at: Timestamp,
 }
 
@@ -71,14 +77,31 @@ impl Promises {
         protected_until: Timestamp,
         now: Timestamp,
     ) {
+        let mut new =
+            NamePromise { ballot, priority, protected_until, contested_protection: None, updated_at: now };
+        if priority == Priority::Reserved {
+            let protection = protected_until.saturating_sub(now);
+            (new.protected_until, new.contested_protection) =
+                (now + protection * RESERVATION_FACTOR, Some(protection));
+        }
         match self.by_name.get_mut(name) {
             Some(promise) if promise.protected_until > now && promise.priority > priority => {
                 (promise.ballot, promise.updated_at) = (ballot, now);
             }
-            Some(promise) => *promise = NamePromise { ballot, priority, protected_until, updated_at: now },
-            None => {
-                self.by_name
-                    .insert(name.clone(), NamePromise { ballot, priority, protected_until, updated_at: now });
+            Some(promise) => *promise = new,
+            None => drop(self.by_name.insert(name.clone(), new)),
+        }
+    }
+
+    /// Starts the protection of the reservations that overlap `names`, whose Prepare was refused.
+    pub fn contest_reservations(&mut self, names: &[RefName], now: Timestamp) {
+        let overlapping = names.iter().flat_map(|name| iterate_overlapping(&self.by_name, name));
+        let reserved = overlapping.filter(|(_, promise)| promise.contested_protection.is_some());
+        for name in reserved.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
+            if let Some(promise) = self.by_name.get_mut(&name)
+                && let Some(protection) = promise.contested_protection.take()
+            {
+                promise.protected_until = promise.protected_until.min(now + protection);
             }
         }
     }
@@ -133,6 +156,24 @@ mod tests {
         for (name, _) in cases {
             assert!(!allows(&promises, name, 5) && allows(&promises, name, 6), "name={name}");
         }
+    }
+
+    #[test]
+    fn starts_the_protection_of_a_reservation_when_it_is_contested() {
+        let names = [RefName::from_trusted("a")];
+        let mut promises = Promises::new(0);
+        promises.raise_promise(&names[0], build_ballot(5, 1), Priority::Reserved, LATER, NOW);
+        let allows = |promises: &Promises, seconds| {
+            promises.allows_prepare(
+                &names,
+                build_ballot(6, 2),
+                Priority::Normal,
+                Timestamp::from_secs(seconds),
+            )
+        };
+        assert!(!allows(&promises, 20) && allows(&promises, 40));
+        promises.contest_reservations(&names, Timestamp::from_secs(10));
+        assert!(!allows(&promises, 10) && allows(&promises, 11));
     }
 
     #[test]

@@ -46,7 +46,7 @@ pub(crate) async fn forward_call(
     mut create_body: impl FnMut() -> Result<Body>,
 ) -> Result<Response> {
     let mut last_error = ClusterError::Elsewhere(Vec::new());
-    for node in nodes {
+    for index in 0..nodes.len() {
         let mut request = Request::new(create_body()?);
         *request.method_mut() = call.head.method.clone();
         *request.uri_mut() = call.head.uri.path_and_query().cloned().map(Into::into).unwrap_or_default();
@@ -56,7 +56,12 @@ pub(crate) async fn forward_call(
             }
         }
         request.headers_mut().insert(REQUEST_ID_HEADER, call.request_id.to_header_value());
-        last_error = match call.server.cluster.forward_request(&[*node], request, call.hop_count).await {
+        last_error = match call
+            .server
+            .cluster
+            .forward_request(&nodes[index..], request, call.hop_count, is_write)
+            .await
+        {
             Ok(response) if response.headers().contains_key(SHUTDOWN_HEADER) => {
                 ClusterError::Overloaded("the replica is shutting down".into())
             }
@@ -66,7 +71,6 @@ pub(crate) async fn forward_call(
                 }
                 return Ok(response);
             }
-            Err(ClusterError::OutcomeUnknown(reason)) if !is_write => ClusterError::NoQuorum(reason),
             Err(error @ ClusterError::NoQuorum(_)) => error,
             Err(error) => return Err(error.into()),
         };
