@@ -62,3 +62,11 @@ one operation each. Separate machines and power loss were not part of these runs
 3. **`Availability`, open.** A push was refused with `no quorum` after 38 ms, as its node adopted a new map during a
    rebalance. By the code, a coordinator that loses its seat abandons its proposals, and the push is not then
    forwarded. The cause was not traced in a running node.
+
+## Proxied writes to a stopped replica
+
+The proxy now sends the body of a write only after `100 Continue`, and probes a replica that is slow to answer. One
+30 s run of seed 4 on ten nodes (`--faults pause-one,isolate-one`, 6 faults, 24,864 operations) still had one
+`Availability` violation: a push through a node without a seat, not answered within 1.1 s of a replica's isolation.
+Closing that window needs a transaction whose id and read set the origin fixes, so that a second replica can propose
+it. A node without a seat has no read set, so that costs a round trip on every proxied push. It was not built.
