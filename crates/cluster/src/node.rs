@@ -92,23 +92,6 @@ pub(crate) async fn write_metadata(storage: &Storage, key: &[u8], value: &impl S
     storage.wait_until_indexed(storage.put_metadata(key, Some(&encode_value(value)))).await;
 }
 
-/// Selects a design alternative for a comparison.
-fn read_variant(name: &str) -> Option<std::time::Duration> {
-    std::env::var(name).ok()?.parse().ok().map(std::time::Duration::from_micros)
-}
-
-fn read_variant_settings() -> Settings {
-    let defaults = Settings::default();
-    Settings {
-        min_barrier_interval: read_variant("BARRIER_US").unwrap_or(defaults.min_barrier_interval),
-        max_barrier_interval: read_variant("MAX_BARRIER_US").unwrap_or(defaults.max_barrier_interval),
-        vote_broadcast_threshold: read_variant("BROADCAST_US").unwrap_or(defaults.vote_broadcast_threshold),
-        has_durable_promises: read_variant("DURABLE_PROMISES").is_some(),
-        has_speculation: read_variant("NO_SPECULATION").is_none(),
-        ..defaults
-    }
-}
-
 fn read_credentials(config: &NodeConfig) -> Result<Credentials, StartError> {
     let read_file = |path: &Path| {
         std::fs::read_to_string(path).map_err(|source| StartError::File { path: path.into(), source })
@@ -171,7 +154,7 @@ impl Cluster {
                 generation,
                 sequence_counter: AtomicU64::new(1),
             }),
-            settings: Arc::new(read_variant_settings()),
+            settings: Arc::new(Settings::default()),
             replicas: ReplicaTable::default(),
             timers: Timers::default(),
             names: NameCache::default(),

@@ -35,12 +35,7 @@ impl<H: Host> Replica<H> {
         let versions =
             overlapping.map(|(name, register)| (name.clone(), register.version, register.transaction));
         let promise = Promise { ballot, versions: versions.collect(), votes };
-        let mut ceiling_position = self.raise_ceiling(ballot);
-        if self.settings.has_durable_promises {
-            // Stands for the cost of one logged promise.
-            let round = self.host.get_ballot_clock().get_round();
-            ceiling_position = self.host.append_ballot_ceiling(round + (1 << 25));
-        }
+        let ceiling_position = self.raise_ceiling(ballot);
         self.send_when_durable(ceiling_position, coordinator, Message::Promise(promise));
     }
 

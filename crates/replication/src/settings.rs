@@ -31,8 +31,6 @@ pub struct Settings {
     pub maintenance_interval: Duration,
     /// Tombstones are purged when they outnumber both this count and the live refs. At least 1.
     pub min_purge_count: usize,
-    pub has_durable_promises: bool,
-    pub has_speculation: bool,
 }
 
 impl Default for Settings {
@@ -52,8 +50,6 @@ impl Default for Settings {
             ballot_lifetime: Duration::from_secs(15),
             maintenance_interval: Duration::from_secs(1),
             min_purge_count: 4096,
-            has_durable_promises: false,
-            has_speculation: true,
         }
     }
 }

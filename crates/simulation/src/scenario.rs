@@ -105,7 +105,6 @@ fn generate_settings(random: &mut Random, is_arbitrary: bool) -> Settings {
         ballot_lifetime: scale(defaults.ballot_lifetime / 16),
         vote_broadcast_threshold: Duration::from_millis(choose_value(random, &[0, 5, 5, 1000])),
         min_purge_count: choose_value(random, &[1, 1, 2, 4096]),
-        ..defaults
     }
 }
 

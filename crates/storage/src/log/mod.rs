@@ -129,8 +129,6 @@ impl Log {
     ) -> io::Result<()> {
         // An empty frame follows the last records, so that damage to them does not look like a torn tail.
         let mut ends_with_empty_frame = false;
-        let batch_delay =
-            std::env::var("SYNC_US").ok().and_then(|text| text.parse().ok()).map(Duration::from_micros);
         let mut deadline = Instant::now() + lazy_sync_delay;
         loop {
             let mut queue = self.queue.lock();
@@ -146,9 +144,6 @@ impl Log {
                 } else {
                     is_due = self.queue_changed.wait_until(&mut queue, deadline).timed_out();
                 }
-            }
-            if let Some(delay) = batch_delay {
-                parking_lot::MutexGuard::unlocked(&mut queue, || std::thread::sleep(delay));
             }
             let mut waiters = take(&mut queue.waiters);
             let must_write = is_due
