@@ -1,5 +1,6 @@
 //! The trees and blobs that a commit adds to those of its parents.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use refquorum_types::ObjectId;
@@ -8,7 +9,7 @@ use smallvec::{SmallVec, smallvec};
 use super::TypedOid;
 use crate::cache::HeapSize;
 use crate::object::{TreeDiff, TreeEntry};
-use crate::{ObjectKind, ObjectReader, OidMap, Result};
+use crate::{ObjectKind, ObjectReader, OidSet, Result};
 
 /// Further parents of an octopus merge are ignored, which can only add objects.
 const MAX_COMPARED_PARENT_COUNT: usize = 8;
@@ -66,22 +67,19 @@ pub(super) fn compute_changes(
         .map(load_tree_oid)
         .collect::<Result<PreviousOids>>()?;
     let mut changes = CommitChanges::default();
-    let mut pending = vec![((load_tree_oid(commit)?, ObjectKind::Tree), 0, parent_trees)];
-    // A tree can occur at exponentially many paths. It is listed again only at a smaller depth.
-    let mut tree_depths = OidMap::default();
-    while let Some(((oid, kind), depth, previous_oids)) = pending.pop() {
-        if previous_oids.contains(&oid)
-            || tree_depths.get(&oid).is_some_and(|known_depth| *known_depth <= depth)
-        {
+    let mut pending = VecDeque::from([((load_tree_oid(commit)?, ObjectKind::Tree), 0, parent_trees)]);
+    // A tree can occur at exponentially many paths. Breadth first, it is compared once, at its smallest depth.
+    let mut compared_trees = OidSet::default();
+    while let Some(((oid, kind), depth, previous_oids)) = pending.pop_front() {
+        if previous_oids.contains(&oid) || compared_trees.contains(&oid) {
             continue;
         }
         changes.added.push(Change { oid, kind, depth, previous: previous_oids.first().copied() });
         if kind == ObjectKind::Tree && !previous_oids.is_empty() {
-            tree_depths.insert(oid, depth);
+            compared_trees.insert(oid);
             let children = compare_trees(reader, &oid, &previous_oids, &mut changes.removed)?;
-            pending.extend(
-                children.into_iter().rev().map(|(child, previous_oids)| (child, depth + 1, previous_oids)),
-            );
+            pending
+                .extend(children.into_iter().map(|(child, previous_oids)| (child, depth + 1, previous_oids)));
         }
     }
     Ok(changes)

@@ -48,7 +48,9 @@ fn load_variant(
         return Ok(entry);
     }
     let entry = Arc::new(create_entry()?);
-    reader.cache.entries.insert(key, entry.clone());
+    if reader.caches_entries {
+        reader.cache.entries.insert(key, entry.clone());
+    }
     Ok(entry)
 }
 

@@ -1,5 +1,6 @@
 //! Lists the objects of a pack.
 
+use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
@@ -185,8 +186,24 @@ impl Lister<'_, '_> {
     }
 
     fn add_objects(&mut self, mut pending: Vec<Change>) -> Result<()> {
+        if self.filter.depth_limit.is_some() {
+            return self.add_objects_by_depth(pending);
+        }
         while let Some(change) = pending.pop() {
             self.add_change(&change, &mut pending)?;
+        }
+        Ok(())
+    }
+
+    /// Under a depth limit, a tree is listed again at each smaller depth, so the smallest must come first.
+    fn add_objects_by_depth(&mut self, mut pending: Vec<Change>) -> Result<()> {
+        let mut levels = BTreeMap::<u32, Vec<Change>>::new();
+        pending.drain(..).for_each(|change| levels.entry(change.depth).or_default().push(change));
+        while let Some((depth, changes)) = levels.pop_first() {
+            changes.iter().try_for_each(|change| self.add_change(change, &mut pending))?;
+            if !pending.is_empty() {
+                levels.entry(depth + 1).or_default().append(&mut pending);
+            }
         }
         Ok(())
     }

@@ -111,7 +111,7 @@ struct UsableBase {
 }
 
 struct EntryWriter<'a, 'b> {
-    reader: &'a ObjectReader<'a>,
+    reader: ObjectReader<'a>,
     list: &'a ObjectList<'a>,
     format: EntryFormat,
     options: &'a PackOptions,
@@ -128,7 +128,7 @@ pub(super) fn write_entries(
     output: PackOutput<'_>,
 ) -> Result<()> {
     let mut writer = EntryWriter {
-        reader,
+        reader: *reader,
         list,
         format,
         options,
@@ -137,6 +137,8 @@ pub(super) fn write_entries(
     };
     let mut chain = Vec::new();
     for first_index in 0..list.objects.len() {
+        // The rest of a pack that is too large for the cache would only evict reusable entries.
+        writer.reader.caches_entries &= writer.output.get_offset() < reader.cache.entries.capacity() / 4;
         let mut next_index = Some(first_index);
         while let Some(index) = next_index.filter(|index| writer.states[*index] == WriteState::Unvisited) {
             writer.states[index] = WriteState::Waiting;
@@ -144,7 +146,7 @@ pub(super) fn write_entries(
             let entry = list
                 .tag_entries
                 .get(oid)
-                .map_or_else(|| load_stored_entry(reader, oid), |entry| Ok(entry.clone()))?;
+                .map_or_else(|| load_stored_entry(&writer.reader, oid), |entry| Ok(entry.clone()))?;
             next_index = entry
                 .header
                 .delta
@@ -217,11 +219,12 @@ impl EntryWriter<'_, '_> {
             && let Some(base) = self.find_usable_base(&previous, previous_index, header.kind)?
             && let base = self.find_stored_depth(&previous, base)?
             && base.depth < MAX_NEW_DELTA_DEPTH
-            && let Some(entry) = load_new_delta(self.reader, &object.oid, &previous)?
+            && let Some(entry) = load_new_delta(&self.reader, &object.oid, &previous)?
         {
             return self.write_entry(index, &entry, Some(base));
         }
-        let entry = if header.delta.is_some() { load_whole_entry(self.reader, &object.oid)? } else { stored };
+        let entry =
+            if header.delta.is_some() { load_whole_entry(&self.reader, &object.oid)? } else { stored };
         self.write_entry(index, &entry, None)
     }
 
@@ -235,7 +238,7 @@ impl EntryWriter<'_, '_> {
         let stored = self.reader.get_entry(&self.list.objects[index].oid)?;
         let get_base = |header: &EntryHeader| header.delta.map(|delta| delta.base);
         if stored.header.delta.is_some() && get_base(&stored.header) != get_base(&entry.header) {
-            return self.write_entry(index, &*load_whole_entry(self.reader, &stored.oid)?, None);
+            return self.write_entry(index, &*load_whole_entry(&self.reader, &stored.oid)?, None);
         }
         let mut stream = self.reader.open_stream(&stored)?;
         self.write_entry_header(index, &stored.header, base);
