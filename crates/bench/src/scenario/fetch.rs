@@ -106,9 +106,12 @@ pub fn run_scenario(run: &Run, options: &FetchOptions) -> Result<()> {
         let request = FetchRequest { depth: Some(1), ..full_clone };
         benchmark.send_fetch(worker, Instant::now(), Operation::ShallowClone, &request).await
     })?;
-    benchmark.measure_throughput("full_clone", options.clone_concurrency, async |worker| {
-        benchmark.send_fetch(worker, Instant::now(), Operation::FullClone, &full_clone).await
-    })?;
+    // The first phase includes the first clone of each node but one.
+    for name in ["full_clone", "repeated_full_clone"] {
+        benchmark.measure_throughput(name, options.clone_concurrency, async |worker| {
+            benchmark.send_fetch(worker, Instant::now(), Operation::FullClone, &full_clone).await
+        })?;
+    }
     benchmark.measure_simultaneous_fetches()
 }
 

@@ -147,6 +147,10 @@ pub fn read_peer_pack(
         entries.push(PackEntry { oid, header, offset });
         offset += header.compressed_size;
     }
+    // Reading to the end also lets the caller reuse its connection.
+    if !input.fill_buf()?.is_empty() {
+        return Err(Error::InvalidPack(format!("a peer pack continues after its {entry_count} entries")));
+    }
     let data = match file {
         Some(file) => PackData::File(file.into_inner().map_err(std::io::Error::from)?),
         None => PackData::Memory(memory.into()),
