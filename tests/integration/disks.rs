@@ -1,6 +1,7 @@
 //! Recovery from erased, restored and damaged data directories.
 
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -41,7 +42,8 @@ fn flip_bytes(cluster: &TestCluster, node_name: &str, part: &str, stride: usize)
     for path in list_files(&cluster.get_node(node_name).data_directory.join(part)) {
         let mut bytes = fs::read(&path).unwrap();
         bytes.iter_mut().skip(stride / 2).step_by(stride).for_each(|byte| *byte = !*byte);
-        fs::write(path, bytes).unwrap();
+        // A running node must never see the file truncated.
+        fs::File::options().write(true).open(path).unwrap().write_all(&bytes).unwrap();
     }
 }
 
@@ -213,4 +215,23 @@ fn init_refuses_the_erased_disk_of_a_member() {
         expect_failure(create_command(&["init", "--config"]).arg(directory.with_file_name("node.toml")));
     assert_contains(&output, "already belongs to a cluster");
     cluster.restart_nodes(&[EAST_1]);
+}
+
+#[test]
+fn restarts_and_rebuilds_when_the_index_is_damaged_at_run_time() {
+    let mut cluster = TestCluster::start_private(&ARGUMENTS);
+    let local = GitRepository::create_with_history(300);
+    let name = cluster.create_remote().name.clone();
+    local.run_git(&["push", "--mirror", &cluster.open_remote(&name).get_url(EAST_1)]);
+    cluster.process.stop_cluster().unwrap();
+    cluster.reopen_cluster();
+    let remote = cluster.open_remote(&name);
+    flip_bytes(&cluster, EAST_1, "index", 97);
+
+    let (url, mirror) = (remote.get_url(EAST_1), create_directory());
+    let arguments = ["clone", "--mirror", &url, mirror.path().to_str().unwrap()];
+    wait_until("a clone succeeds", || local.create_command(&arguments).output().unwrap().status.success());
+    wait_until("the damage is logged", || read_log(&cluster, EAST_1).contains("the storage is corrupt"));
+    cluster.wait_until_ready(EAST_1, TIMEOUT).unwrap();
+    local.assert_mirrored_at(&url);
 }

@@ -57,14 +57,16 @@ fn adds_drains_and_removes_a_node_under_load() {
 #[test]
 fn replaces_a_node_that_stays_down_but_not_a_site() {
     let arguments =
-        ["--sites=east=3,west=3,far=1", "--set", "group_count=8", "--set", "replacement_timeout=3s"];
+        ["--sites=east=3,west=3,far=1", "--set", "group_count=8", "--set", "replacement_timeout=6s"];
     let cluster = TestCluster::start_private(&arguments);
     let workload = Workload::create(&cluster, 3);
     workload.run_under_load(&[EAST_2, FAR_1], || {
         cluster.kill_nodes(&[WEST_1, WEST_2, "west-3"]);
-        std::thread::sleep(std::time::Duration::from_secs(4));
+        std::thread::sleep(std::time::Duration::from_secs(7));
         assert_eq!(cluster.read_node_status(EAST_2, WEST_1)["state"], "active");
-        cluster.restart_nodes(&[WEST_1, WEST_2, "west-3"]);
+        cluster.restart_nodes(&[WEST_1, WEST_2]);
+        cluster.restart_nodes(&["west-3"]);
+        assert_eq!(cluster.read_node_status(EAST_2, "west-3")["state"], "active");
         cluster.kill_node(EAST_1).unwrap();
         wait_until("east-1 has no seat", || cluster.read_node_status(EAST_2, EAST_1)["seat_count"] == 0);
         cluster.wait_until_settled(EAST_2);

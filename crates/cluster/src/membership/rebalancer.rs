@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use refquorum_placement::{ClusterMap, MoveLimits, PlacementError, ReplacementPolicy};
+use refquorum_placement::{ClusterMap, MoveLimits, Node, NodeState, PlacementError, ReplacementPolicy};
 use refquorum_types::{GroupId, NodeId, RepositoryId};
 
 use super::view::View;
@@ -22,11 +22,7 @@ impl Cluster {
             tokio::time::sleep(PLANNING_INTERVAL).await;
             let view = self.shared.membership.view.load_full();
             let Some(map) = view.state.map.clone() else { continue };
-            let failed_nodes =
-                map.nodes.iter().map(|node| node.id).filter(|node| !self.is_node_responsive(*node));
-            unresponsive_since = failed_nodes
-                .map(|node| (node, unresponsive_since.get(&node).copied().unwrap_or_else(Instant::now)))
-                .collect();
+            unresponsive_since = self.track_failures(&map, &unresponsive_since);
             let system_group = RepositoryId::SYSTEM.group;
             let mut occupants = map.groups[system_group.0 as usize].seats.iter().map(|seat| seat.node);
             if occupants.find(|node| self.is_confirmed_voter(&view, system_group, *node))
@@ -51,6 +47,27 @@ impl Cluster {
         }
     }
 
+    /// Returns the time since which each unresponsive node has been so. When a long outage of a site begins to
+    /// end, its other nodes get the whole timeout again, or the last one to return would be marked dead.
+    fn track_failures(
+        &self,
+        map: &ClusterMap,
+        previous: &HashMap<NodeId, Instant>,
+    ) -> HashMap<NodeId, Instant> {
+        let (responsive_nodes, failed_nodes): (Vec<_>, Vec<_>) =
+            map.nodes.iter().partition(|node| self.is_node_responsive(node.id));
+        let is_expired = |since: &Instant| since.elapsed() >= self.shared.config.replacement_timeout;
+        let recovered_nodes =
+            responsive_nodes.iter().filter(|node| previous.get(&node.id).is_some_and(is_expired));
+        let recovering_sites: Vec<_> = recovered_nodes.map(|node| &node.site).collect();
+        let find_start =
+            |node: &Node| previous.get(&node.id).filter(|_| !recovering_sites.contains(&&node.site));
+        failed_nodes
+            .into_iter()
+            .map(|node| (node.id, find_start(node).copied().unwrap_or_else(Instant::now)))
+            .collect()
+    }
+
     fn plan_next_map(
         &self,
         view: &View,
@@ -69,9 +86,14 @@ impl Cluster {
         let is_seat_voting = |group: GroupId, seat_index: usize| {
             self.is_confirmed_voter(view, group, map.groups[group.0 as usize].seats[seat_index].node)
         };
-        let mut moves = map.plan_moves(is_seat_voting, MoveLimits::default());
-        // A seat on a node that is down would leave its group with four voters.
-        moves.retain(|seat_move| self.is_node_responsive(seat_move.to));
+        // A node that is down must receive no seat. It gives up none either, because it does not vote.
+        let mut planning_map = map.clone();
+        for node in &mut planning_map.nodes {
+            if node.state == NodeState::Active && unresponsive_since.contains_key(&node.id) {
+                node.state = NodeState::Draining;
+            }
+        }
+        let moves = planning_map.plan_moves(is_seat_voting, MoveLimits::default());
         if moves.is_empty() {
             return Ok(None);
         }
