@@ -147,7 +147,8 @@ fn rebuilds_a_damaged_log_and_a_damaged_index() {
     local.run_git(&["push", "--mirror", &cluster.open_remote(&name).get_url(EAST_1)]);
     // A clean stop writes the index to its files.
     cluster.process.stop_cluster().unwrap();
-    flip_bytes(&cluster, EAST_1, "log", 97);
+    // Indexed records are not read again, so the stride is short enough to reach every frame header.
+    flip_bytes(&cluster, EAST_1, "log", 7);
     flip_bytes(&cluster, WEST_1, "index", 97);
     cluster.reopen_cluster();
     for node_name in [EAST_1, WEST_1] {

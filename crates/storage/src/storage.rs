@@ -23,6 +23,9 @@ use crate::record::{Header, Record};
 use crate::scrub::{run_scrub, scrub_storage};
 use crate::{ObjectStore, OpenError, StateBatch, StorageOptions};
 
+/// Repositories of a group that are removed together.
+const REMOVAL_BATCH_LENGTH: usize = 128;
+
 /// The storage of one node. Reads see the index, which lags the log: see [`Storage::wait_until_indexed`].
 pub struct Storage {
     pub(crate) engine: Arc<Engine>,
@@ -63,7 +66,7 @@ impl Storage {
             Self { recovered_position: engine.log.get_last_position(), engine: Arc::new(engine), threads };
         storage.start_threads(thread_state)?;
         for repository in storage.scan_repositories(&Key::new(Table::Removal), None, usize::MAX)? {
-            storage.open_objects(&repository).finish_removal()?;
+            ObjectStore::finish_removals(&storage.engine, &[storage.open_objects(&repository)])?;
         }
         Ok(Arc::new(storage))
     }
@@ -193,7 +196,7 @@ impl Storage {
 
     /// Drops the state, digest and objects of `repository`. Blocks until that is indexed.
     pub fn remove_repository(&self, repository: &RepositoryId) -> io::Result<()> {
-        self.open_objects(repository).remove_repository()
+        ObjectStore::remove_repositories(&self.engine, &[self.open_objects(repository)])
     }
 
     /// Removes every repository of `group`. Blocks; after a crash during the call, call it again.
@@ -202,9 +205,14 @@ impl Storage {
         for table in [Table::State, Table::Usage, Table::Schedule] {
             let prefix = Key::new(table).add_group(group);
             let mut start_after = None;
-            while let Some(repository) = self.scan_repositories(&prefix, start_after.as_deref(), 1)?.pop() {
-                self.remove_repository(&repository)?;
-                start_after = Some(Key::for_repository(table, &repository));
+            loop {
+                let repositories =
+                    self.scan_repositories(&prefix, start_after.as_deref(), REMOVAL_BATCH_LENGTH)?;
+                let Some(last) = repositories.last() else { break };
+                let stores: Vec<_> =
+                    repositories.iter().map(|repository| self.open_objects(repository)).collect();
+                ObjectStore::remove_repositories(&self.engine, &stores)?;
+                start_after = Some(Key::for_repository(table, last));
             }
         }
         Ok(())

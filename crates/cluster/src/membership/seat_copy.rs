@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io::Read;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
 use rand::seq::SliceRandom;
@@ -31,6 +31,11 @@ const REPOSITORY_COST_BYTES: usize = 4096;
 const MAX_BACKLOG_BYTES: u64 = 16 << 20;
 /// Bounds the snapshots of one repository whose objects the sources collect before they are fetched.
 const MAX_SNAPSHOT_COUNT: usize = 16;
+/// A busy repository is copied again before the node votes, so that clients do not wait for its catch-up.
+/// These bound the number of such repositories, and the repetitions that take longer than `MAX_LAG`.
+const MAX_BUSY_REPOSITORY_COUNT: usize = 64;
+const MAX_REFRESH_COUNT: usize = 4;
+const MAX_LAG: Duration = Duration::from_millis(200);
 
 pub(super) type Sources = Vec<(NodeId, SourceRole)>;
 type Copies = [SeatCopy; QUORUM_SIZE];
@@ -85,18 +90,48 @@ impl SeatCopier {
         self.set_phase(Phase::Incomplete);
         let cursor: Option<(Epoch, RepositoryId)> = read_metadata(storage, &cursor_key)?;
         let mut start_after = cursor.filter(|(epoch, _)| *epoch == self.since_epoch).map(|(_, end)| end);
+        let mut busy_repositories = Vec::new();
         loop {
             let sources = self.cluster.select_sources(self.group).ok_or("too few sources are reachable")?;
             let (repositories, end) = self.fetch_copies(&sources, Selection::Page { start_after })?;
+            let started_at = Instant::now();
+            let busy = repositories
+                .iter()
+                .filter(|(_, copies)| is_busy(copies))
+                .map(|(id, _)| (id.clone(), started_at));
+            busy_repositories.extend(busy.take(MAX_BUSY_REPOSITORY_COUNT - busy_repositories.len()));
             self.import_page(&sources, repositories)?;
             // The cursor follows the imports in the log, so it is never more durable than they are.
             put_value(storage, &cursor_key, end.as_ref().map(|end| (self.since_epoch, end)).as_ref());
             start_after = end;
             if start_after.is_none() {
+                if let Err(error) = self.refresh_repositories(&sources, busy_repositories) {
+                    tracing::debug!(%error, "leaving a busy repository to the catch-up");
+                }
                 self.set_phase(Phase::Complete);
                 return Ok(());
             }
         }
+    }
+
+    /// Imports newer snapshots of repositories, given with the time of their last one.
+    fn refresh_repositories(
+        &self,
+        sources: &Sources,
+        mut repositories: Vec<(RepositoryId, Instant)>,
+    ) -> RpcResult<()> {
+        for _ in 0..MAX_REFRESH_COUNT {
+            for (repository, copied_at) in
+                repositories.iter_mut().filter(|(_, time)| time.elapsed() > MAX_LAG)
+            {
+                *copied_at = Instant::now();
+                self.import_page(
+                    sources,
+                    self.fetch_copies(sources, Selection::Repository(repository.clone()))?.0,
+                )?;
+            }
+        }
+        Ok(())
     }
 
     fn set_phase(&self, phase: Phase) {
@@ -167,8 +202,8 @@ impl SeatCopier {
     fn import_repository(&self, sources: &Sources, mut import: PendingImport) -> RpcResult<()> {
         let handle = import.handle.clone();
         let (mut pins, mut known_oids) = (Vec::new(), list_local_oids(&handle));
-        let mut last_error = None;
         for _ in 0..MAX_SNAPSHOT_COUNT {
+            let mut failure_count = 0;
             known_oids.extend(&import.wants);
             known_oids.sort_unstable();
             known_oids.dedup();
@@ -184,7 +219,10 @@ impl SeatCopier {
                 let haves = known_oids.iter().copied().filter(|oid| !absent.contains(oid)).collect();
                 match self.fetch_pack(&handle, source, wants, haves) {
                     Ok(pin) => pins.push(pin),
-                    Err(error) => last_error = Some(error),
+                    Err(error) if failure_count + 1 == sources.len() => {
+                        return Err(format!("cannot fetch the objects of {:?}: {error}", handle.id).into());
+                    }
+                    Err(_) => failure_count += 1,
                 }
             }
             if self.try_import(handle.clone(), import.copies).is_none() {
@@ -197,8 +235,7 @@ impl SeatCopier {
                 None => return Ok(()),
             }
         }
-        let cause = last_error.map_or("the sources lack them".into(), |error| error.to_string());
-        Err(format!("cannot fetch the objects of {:?}: {cause}", handle.id).into())
+        Err(format!("the sources lacked objects of {MAX_SNAPSHOT_COUNT} snapshots of {:?}", handle.id).into())
     }
 
     fn fetch_pack(
@@ -234,4 +271,9 @@ impl SeatCopier {
 /// A restored disk, or an earlier occupancy, may have left a part of the repository.
 fn list_local_oids(handle: &ReplicaHandle) -> Vec<ObjectId> {
     handle.get_registers().iterate_prefix("").filter_map(|(_, register)| register.get_oid()).collect()
+}
+
+/// Returns whether an update was in flight during the snapshots.
+fn is_busy(copies: &Copies) -> bool {
+    copies.iter().any(|copy| !copy.votes.is_empty() || copy.registers != copies[0].registers)
 }

@@ -1,29 +1,38 @@
 //! Removes a whole repository in bounded memory.
 
 use std::io;
+use std::sync::Arc;
 
 use super::{ObjectStore, OidSet};
+use crate::engine::Engine;
 use crate::index::keys::{Key, Table, decode_oid};
 use crate::record::Header;
 
 const DELETION_PAGE_LENGTH: usize = 8192;
 
 impl ObjectStore {
-    pub(crate) fn remove_repository(&self) -> io::Result<()> {
-        let _maintenance_guard = self.maintenance_lock.lock();
-        let _removal_guard = self.removal_lock.write();
-        self.overlay.write().is_removing = true;
-        let position =
-            self.engine.append_header(&Header::BeginRemoval { repository: self.repository.clone() });
-        self.engine.block_until_indexed(position)?;
-        self.finish_removal()?;
-        self.overlay.write().is_removing = false;
+    /// Removes the repositories of `stores`, which are sorted and distinct. They share two syncs of the log.
+    pub(crate) fn remove_repositories(engine: &Engine, stores: &[Arc<Self>]) -> io::Result<()> {
+        let _guards: Vec<_> =
+            stores.iter().map(|store| (store.maintenance_lock.lock(), store.removal_lock.write())).collect();
+        for store in stores {
+            store.overlay.write().is_removing = true;
+            engine.append_header(&Header::BeginRemoval { repository: store.repository.clone() });
+        }
+        engine.block_until_all_indexed()?;
+        Self::finish_removals(engine, stores)?;
+        stores.iter().for_each(|store| store.overlay.write().is_removing = false);
         Ok(())
+    }
+
+    pub(crate) fn finish_removals(engine: &Engine, stores: &[Arc<Self>]) -> io::Result<()> {
+        stores.iter().try_for_each(|store| store.delete_all_objects())?;
+        engine.block_until_all_indexed()
     }
 
     /// Deletes all objects. The remainder is not closed under links, so after a crash this runs again
     /// before the storage opens.
-    pub(crate) fn finish_removal(&self) -> io::Result<()> {
+    fn delete_all_objects(&self) -> io::Result<()> {
         let prefix = Key::for_repository(Table::Object, &self.repository);
         self.engine.index.visit_pages(&prefix, DELETION_PAGE_LENGTH, |page| {
             let oids: OidSet =
@@ -32,8 +41,7 @@ impl ObjectStore {
             let position = self.delete_entries(&mut self.overlay.write(), oids, record);
             if page.len() < DELETION_PAGE_LENGTH { Ok(()) } else { self.engine.block_until_indexed(position) }
         })?;
-        let position =
-            self.engine.append_header(&Header::FinishRemoval { repository: self.repository.clone() });
-        self.engine.block_until_indexed(position)
+        self.engine.append_header(&Header::FinishRemoval { repository: self.repository.clone() });
+        Ok(())
     }
 }
