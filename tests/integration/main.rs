@@ -1,6 +1,7 @@
 //! Runs the `refquorum` binary and the real `git` client against clusters of node processes.
 
 mod api;
+mod bench;
 mod command_line;
 mod contents;
 mod dev_cluster;

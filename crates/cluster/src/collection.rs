@@ -1,11 +1,12 @@
 //! Schedules object collections, and supplies their roots. Each replica collects by itself.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use refquorum_storage::{DueCollection, StateBatch};
-use refquorum_types::ObjectId;
+use refquorum_types::{ObjectId, RepositoryId};
 
 use crate::catalog::{ROOT_NAME, is_deletion_marker};
 use crate::history::prune_history;
@@ -13,23 +14,34 @@ use crate::replicas::{ReplicaHandle, read_stored_value};
 use crate::{Cluster, Repository, Result};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-const PAGE_SIZE: usize = 1024;
+/// Due collections that one poll examines. The next poll continues after them.
+const PAGE_SIZE: usize = 4096;
 /// After a background collection, the scheduler pauses for this multiple of its duration.
-const PAUSE_FACTOR: u32 = 4;
-/// A collection costs time in proportion to the repository. It waits until the repository has grown by
-/// this fraction, or until it is overdue by `OVERDUE_TIME_PER_OBJECT` for each object.
-const GROWTH_DIVISOR: u64 = 4;
+const PAUSE_FACTOR: u32 = 2;
+/// A repository with this many objects is collected by a second scheduler, so that it delays no small one.
+const LARGE_OBJECT_COUNT: u64 = 50_000;
+/// A collection costs time in proportion to the repository. It waits until this fraction of the repository
+/// is new, which bounds the cost per new byte, or until it is overdue by `OVERDUE_TIME_PER_OBJECT` for
+/// each object.
+const GROWTH_DIVISOR: u64 = 3;
 const OVERDUE_TIME_PER_OBJECT: Duration = Duration::from_millis(10);
 /// The minimum time between two background collections of a repository that keeps changing.
 const MIN_OVERDUE_TIME: Duration = Duration::from_secs(10);
 
+/// When the space of the removed objects is freed.
+#[derive(Clone, Copy)]
+enum Compaction {
+    Immediate,
+    Background,
+}
+
 impl Repository {
-    /// Removes this replica's unreachable objects, and returns their count. Values that a ref had within
-    /// `retention`, by default the configured one, count as reachable.
+    /// Removes this replica's unreachable objects, frees their space and returns their count. Values that a
+    /// ref had within `retention`, by default the configured one, count as reachable.
     pub async fn collect_garbage(&self, retention: Option<Duration>) -> Result<u64> {
         self.run_read([crate::Selector::Prefix("".into())].into_iter().collect(), &[], true).await?;
         let retention = retention.unwrap_or(self.cluster.shared.config.retention);
-        Ok(self.cluster.collect_garbage(self.handle.clone(), retention).await?)
+        Ok(self.cluster.collect_garbage(self.handle.clone(), retention, Compaction::Immediate).await?)
     }
 }
 
@@ -38,14 +50,32 @@ impl Cluster {
         self: &Arc<Self>,
         handle: Arc<ReplicaHandle>,
         retention: Duration,
+        compaction: Compaction,
     ) -> io::Result<u64> {
         let cluster = self.clone();
         let collect = move || {
-            cluster.shared.storage.collect_garbage(&handle.id, || cluster.list_roots(&handle, retention))
+            let (storage, get_roots) = (&cluster.shared.storage, || cluster.list_roots(&handle, retention));
+            let removed_count = match compaction {
+                Compaction::Immediate => storage.purge_garbage(&handle.id, get_roots)?,
+                Compaction::Background => storage.collect_garbage(&handle.id, get_roots)?,
+            };
+            cluster.counters.collections.inc();
+            // A request still pins objects, or the deletion happened during the collection.
+            if cluster.is_repository_deleted(&handle.id)
+                && storage.get_object_usage(&handle.id)?.object_count > 0
+            {
+                cluster.schedule_collection(&handle.id, SystemTime::now());
+            }
+            Ok(removed_count)
         };
-        let removed_count = self.run_blocking(collect).await?;
-        self.counters.collections.inc();
-        Ok(removed_count)
+        // Not the low-priority pool: a collection takes locks that pushes need.
+        tokio::task::spawn_blocking(collect).await?
+    }
+
+    fn schedule_collection(&self, repository: &RepositoryId, due_time: SystemTime) {
+        let mut batch = StateBatch::new();
+        batch.schedule_collection(due_time);
+        self.shared.storage.append(repository, batch);
     }
 
     /// Runs while the store tracks new pins, so an object that becomes a root later is traced as well.
@@ -54,6 +84,8 @@ impl Cluster {
         let (registers, mut roots) = (replica.get_registers().clone(), replica.collect_vote_oids());
         let (last_position, now) = (replica.get_last_position(), SystemTime::now());
         drop(replica);
+        // The objects of a vote become garbage if its transaction fails.
+        let vote_time = (!roots.is_empty()).then_some(now);
         roots.extend(registers.iterate_prefix("").filter_map(|(_, register)| register.get_oid()));
 
         let storage = &self.shared.storage;
@@ -62,42 +94,63 @@ impl Cluster {
             !retention.is_zero() && !is_deletion_marker(&ROOT_NAME, registers.get_value(ROOT_NAME.as_str()));
         let is_expired = |time| !keeps_history || now.duration_since(time).is_ok_and(|age| age >= retention);
         let history = prune_history(storage, &handle.id, is_expired)?;
-        if let Some(oldest_time) = history.oldest_time {
-            let mut batch = StateBatch::new();
-            batch.schedule_collection(oldest_time + self.shared.config.retention);
-            storage.append(&handle.id, batch);
+        if let Some(oldest_time) = history.oldest_time.or(vote_time) {
+            self.schedule_collection(&handle.id, oldest_time + self.shared.config.retention);
         }
         roots.extend(history.oids);
         Ok(roots)
     }
 
     pub(crate) async fn run_collections(self: Arc<Self>) {
+        tokio::join!(
+            self.run_scheduler(0..=LARGE_OBJECT_COUNT - 1),
+            self.run_scheduler(LARGE_OBJECT_COUNT..=u64::MAX)
+        );
+    }
+
+    /// Cycles through the due collections, and runs those of the repositories in `object_counts`.
+    async fn run_scheduler(self: &Arc<Self>, object_counts: RangeInclusive<u64>) {
+        let mut cursor = None;
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
-            if let Err(error) = self.run_due_collections().await {
-                tracing::warn!(%error, "background collection failed");
+            let (cluster, object_counts, start_after) = (self.clone(), object_counts.clone(), cursor.take());
+            let list_collections = move || {
+                let storage = &cluster.shared.storage;
+                let mut page =
+                    storage.list_due_collections(SystemTime::now(), start_after.as_ref(), PAGE_SIZE)?;
+                let next_cursor = page.get(PAGE_SIZE - 1).cloned();
+                page.retain(|collection| {
+                    object_counts.contains(&collection.usage.object_count)
+                        && cluster.is_collection_worthwhile(collection)
+                });
+                io::Result::Ok((page, next_cursor))
+            };
+            let page = match tokio::task::spawn_blocking(list_collections)
+                .await
+                .unwrap_or_else(|error| Err(error.into()))
+            {
+                Ok((page, next_cursor)) => {
+                    cursor = next_cursor;
+                    page
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot list the due collections");
+                    continue;
+                }
+            };
+            for DueCollection { repository, .. } in page {
+                let started_at = Instant::now();
+                if let Err(error) = self.run_background_collection(&repository).await {
+                    tracing::warn!(?repository, %error, "background collection failed");
+                }
+                tokio::time::sleep(started_at.elapsed() * PAUSE_FACTOR).await;
             }
         }
     }
 
-    async fn run_due_collections(self: &Arc<Self>) -> io::Result<()> {
-        let cluster = self.clone();
-        let list_collections = move || {
-            let mut collections =
-                cluster.shared.storage.list_due_collections(SystemTime::now(), PAGE_SIZE)?;
-            collections.retain(|collection| cluster.is_collection_worthwhile(collection));
-            io::Result::Ok(collections)
-        };
-        for collection in self.run_blocking(list_collections).await? {
-            let started_at = Instant::now();
-            self.collect_garbage(
-                self.open_replica(&collection.repository).await?,
-                self.shared.config.retention,
-            )
-            .await?;
-            tokio::time::sleep(started_at.elapsed() * PAUSE_FACTOR).await;
-        }
-        Ok(())
+    async fn run_background_collection(self: &Arc<Self>, repository: &RepositoryId) -> io::Result<u64> {
+        let handle = self.open_replica(repository).await?;
+        self.collect_garbage(handle, self.shared.config.retention, Compaction::Background).await
     }
 
     fn is_collection_worthwhile(&self, collection: &DueCollection) -> bool {
@@ -105,8 +158,12 @@ impl Cluster {
         let has_grown = usage.added_bytes >= usage.stored_bytes / GROWTH_DIVISOR;
         let is_overdue =
             overdue_time >= OVERDUE_TIME_PER_OBJECT * u32::try_from(usage.object_count).unwrap_or(u32::MAX);
-        let root = read_stored_value(&self.shared.storage, &collection.repository, &ROOT_NAME).ok().flatten();
         (overdue_time >= MIN_OVERDUE_TIME && (has_grown || is_overdue))
-            || is_deletion_marker(&ROOT_NAME, root.as_ref())
+            || self.is_repository_deleted(&collection.repository)
+    }
+
+    fn is_repository_deleted(&self, repository: &RepositoryId) -> bool {
+        let root = read_stored_value(&self.shared.storage, repository, &ROOT_NAME).ok().flatten();
+        is_deletion_marker(&ROOT_NAME, root.as_ref())
     }
 }

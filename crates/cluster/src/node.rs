@@ -79,6 +79,7 @@ pub struct Cluster {
 pub(crate) fn build_storage_options(config: &NodeConfig) -> StorageOptions {
     StorageOptions {
         index_cache_bytes: config.cache.index_size,
+        unreferenced_object_lifetime: config.retention,
         ..StorageOptions::new(&config.data_directory)
     }
 }

@@ -35,7 +35,7 @@ pub use ingest::{Limits, index_pack};
 pub use memory_source::MemorySource;
 pub use object::{Object, hash_object};
 pub use pack::PackWriter;
-pub use reachability::ReachableSet;
+pub use reachability::{MarkSet, ReachableSet};
 pub use reader::{MAX_BUFFERED_OBJECT_SIZE, ObjectReader};
 
 type OidMap<V> = foldhash::HashMap<refquorum_types::ObjectId, V>;

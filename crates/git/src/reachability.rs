@@ -6,10 +6,27 @@ use refquorum_types::ObjectId;
 use crate::object::{TreeDiff, visit_links};
 use crate::{ObjectKind, ObjectReader, OidSet, Result};
 
+/// Stores the marks of a [`ReachableSet`].
+pub trait MarkSet {
+    /// Returns whether `oid` was unmarked.
+    fn insert_mark(&mut self, oid: ObjectId) -> bool;
+
+    fn contains_mark(&self, oid: &ObjectId) -> bool;
+}
+
+impl MarkSet for OidSet {
+    fn insert_mark(&mut self, oid: ObjectId) -> bool {
+        self.insert(oid)
+    }
+
+    fn contains_mark(&self, oid: &ObjectId) -> bool {
+        self.contains(oid)
+    }
+}
+
 /// The objects reachable through links (not delta bases) from the roots added so far.
-#[derive(Default)]
-pub struct ReachableSet {
-    oids: OidSet,
+pub struct ReachableSet<M = OidSet> {
+    marks: M,
     /// Marked objects whose links are not marked yet. They remain after an error, for the next call.
     pending: Vec<(ObjectId, ObjectKind)>,
     /// Expanded trees by a hash of their first bytes, which tends to be equal between versions of a
@@ -20,7 +37,32 @@ pub struct ReachableSet {
 const RECENT_TREE_COUNT: usize = 1024;
 const MAX_RECENT_TREE_SIZE: usize = 32 << 10;
 
+impl Default for ReachableSet {
+    fn default() -> Self {
+        Self::from_marks(OidSet::default())
+    }
+}
+
 impl ReachableSet {
+    pub fn get_object_count(&self) -> usize {
+        self.marks.len()
+    }
+}
+
+impl<M: MarkSet> ReachableSet<M> {
+    /// Tracing stops at the objects in `marks`.
+    pub fn from_marks(marks: M) -> Self {
+        Self { marks, pending: Vec::new(), recent_trees: Vec::new() }
+    }
+
+    pub fn get_marks(&self) -> &M {
+        &self.marks
+    }
+
+    pub fn get_marks_mut(&mut self) -> &mut M {
+        &mut self.marks
+    }
+
     /// Marks everything that `roots` reach. A root that is not stored is skipped; a missing link is an error.
     pub fn add_roots(
         &mut self,
@@ -29,7 +71,7 @@ impl ReachableSet {
     ) -> Result<()> {
         self.expand_pending(reader)?;
         for root in roots {
-            if !self.oids.contains(&root)
+            if !self.marks.contains_mark(&root)
                 && let Some(header) = reader.find_header(&root)?
             {
                 self.mark_object(root, header.kind);
@@ -40,15 +82,11 @@ impl ReachableSet {
     }
 
     pub fn contains_object(&self, oid: &ObjectId) -> bool {
-        self.oids.contains(oid)
-    }
-
-    pub fn get_object_count(&self) -> usize {
-        self.oids.len()
+        self.marks.contains_mark(oid)
     }
 
     fn mark_object(&mut self, oid: ObjectId, kind: ObjectKind) {
-        if self.oids.insert(oid) && kind != ObjectKind::Blob {
+        if self.marks.insert_mark(oid) && kind != ObjectKind::Blob {
             self.pending.push((oid, kind));
         }
     }

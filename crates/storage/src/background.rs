@@ -1,4 +1,6 @@
 //! Thread plumbing for the background tasks.
+//!
+//! They run at normal priority and limit their own rate, because they share locks with pushes.
 
 use std::cell::Cell;
 use std::io;
@@ -8,8 +10,6 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex};
 
 use crate::error::create_stopped_error;
-
-const LOW_PRIORITY_NICE_VALUE: i32 = 10;
 
 thread_local! {
     static IS_STORAGE_THREAD: Cell<bool> = const { Cell::new(false) };
@@ -24,13 +24,6 @@ pub fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) -> io::Resu
 
 pub fn is_storage_thread() -> bool {
     IS_STORAGE_THREAD.get()
-}
-
-/// Lowers the CPU and I/O priority of the calling thread. On Linux the nice value is per thread.
-pub fn lower_thread_priority() {
-    if let Err(error) = rustix::process::nice(LOW_PRIORITY_NICE_VALUE) {
-        tracing::warn!(%error, "cannot lower the priority of a background thread");
-    }
 }
 
 /// Wakes or stops one background task.

@@ -26,6 +26,10 @@ pub struct StorageOptions {
     pub max_backlog_bytes: u64,
     /// Size at which a shared data file is sealed and becomes eligible for compaction.
     pub data_file_bytes: u64,
+    /// Time from the insertion of a pack to the collection that removes it if no root reaches it.
+    pub unreferenced_object_lifetime: Duration,
+    /// Objects per deletion record of a collection.
+    pub deletion_batch_length: usize,
     /// Capacity of the cache of index blocks.
     pub index_cache_bytes: u64,
     /// Capacity of the cache of object entries.
@@ -50,6 +54,8 @@ impl StorageOptions {
             lazy_sync_delay: Duration::from_millis(20),
             max_backlog_bytes: 256 * MIB,
             data_file_bytes: 64 * MIB,
+            unreferenced_object_lifetime: Duration::from_secs(14 * 24 * 3600),
+            deletion_batch_length: 8192,
             index_cache_bytes: 256 * MIB,
             entry_cache_bytes: 64 * MIB,
             scrub_bytes_per_second: 8 * MIB,

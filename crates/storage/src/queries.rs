@@ -120,9 +120,18 @@ impl Storage {
     }
 
     /// Lists the scheduled collections that are due at `now`, earliest first.
-    pub fn list_due_collections(&self, now: SystemTime, limit: usize) -> io::Result<Vec<DueCollection>> {
+    pub fn list_due_collections(
+        &self,
+        now: SystemTime,
+        start_after: Option<&DueCollection>,
+        limit: usize,
+    ) -> io::Result<Vec<DueCollection>> {
         let mut collections = Vec::new();
-        for item in self.engine.index.scan_prefix(&Key::new(Table::DueQueue), None).take(limit) {
+        let start_after =
+            start_after.map(|last| Key::for_due_collection(to_unix_ms(last.due_time), &last.repository));
+        for item in
+            self.engine.index.scan_prefix(&Key::new(Table::DueQueue), start_after.as_deref()).take(limit)
+        {
             let (key, _) = item?;
             let due_ms = decode_number(&key[1..])?;
             if due_ms > to_unix_ms(now) {
@@ -136,7 +145,7 @@ impl Storage {
     }
 
     pub fn get_object_usage(&self, repository: &RepositoryId) -> io::Result<ObjectUsage> {
-        Ok(self.engine.index.get_latest(&Key::for_repository(Table::Usage, repository))?.unwrap_or_default())
+        self.engine.index.get_object_usage(repository)
     }
 
     fn scan_namespace(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use crate::background::{RateLimiter, lower_thread_priority};
+use crate::background::RateLimiter;
 use crate::engine::Engine;
 use crate::index::keys::{Key, Progress, Table};
 use crate::objects::visit_live_entries;
@@ -19,7 +19,6 @@ const LOOKUP_COST_BYTES: u64 = 512;
 pub fn run_scrub(engine: Arc<Engine>) {
     let bytes_per_second = engine.options.scrub_bytes_per_second;
     let mut delay = START_DELAY.min(engine.options.scrub_interval);
-    lower_thread_priority();
     while bytes_per_second > 0 && engine.scrub_signal.pause_task(delay).is_ok() {
         if let Some(error) =
             resume_pass(&engine, bytes_per_second).err().filter(|_| !engine.scrub_signal.is_stopped())

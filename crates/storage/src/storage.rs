@@ -12,13 +12,13 @@ use refquorum_types::{GroupId, LogPosition, ObjectId, RepositoryId};
 use tempfile::NamedTempFile;
 use tokio::sync::oneshot;
 
-use crate::background::{RateLimiter, is_storage_thread, lower_thread_priority, spawn_thread};
+use crate::background::{RateLimiter, is_storage_thread, spawn_thread};
 use crate::directory::{Directory, DirectoryLock};
 use crate::engine::{Engine, ThreadState};
 use crate::index::keys::{Key, Table};
 use crate::index::run_indexer;
 use crate::log::Callback;
-use crate::objects::{compact_data_files, run_data_compactor};
+use crate::objects::{compact_data_files, purge_data_files, run_data_compactor};
 use crate::record::{Header, Record};
 use crate::scrub::{run_scrub, scrub_storage};
 use crate::{ObjectStore, OpenError, StateBatch, StorageOptions};
@@ -238,7 +238,19 @@ impl Storage {
         repository: &RepositoryId,
         get_roots: impl FnOnce() -> io::Result<Vec<ObjectId>>,
     ) -> io::Result<u64> {
-        self.open_objects(repository).collect_garbage(get_roots)
+        Ok(self.open_objects(repository).collect_garbage(get_roots)?.removed_count)
+    }
+
+    /// Runs [`Storage::collect_garbage`], and then compacts the data files that held the garbage, with a
+    /// lower threshold than the background compaction.
+    pub fn purge_garbage(
+        &self,
+        repository: &RepositoryId,
+        get_roots: impl FnOnce() -> io::Result<Vec<ObjectId>>,
+    ) -> io::Result<u64> {
+        let result = self.open_objects(repository).collect_garbage(get_roots)?;
+        purge_data_files(&self.engine, result.files)?;
+        Ok(result.removed_count)
     }
 
     /// Frees the dead space of the data files now, without a rate limit. Blocks.
@@ -288,7 +300,6 @@ async fn wait_for_callback(register: impl FnOnce(Callback)) {
 }
 
 fn run_index_compactor(engine: Arc<Engine>) {
-    lower_thread_priority();
     let signal = &engine.index_compaction_signal;
     signal.notify_work();
     while signal.wait_for_work() {

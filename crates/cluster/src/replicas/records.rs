@@ -46,7 +46,9 @@ pub(super) fn encode_records(records: &[Record], digest: Option<u128>, retention
                 // A register that is dropped was deleted at an unknown later version.
                 let old_version = old.as_ref().map_or(0, |old| old.register.version);
                 let version = new.as_ref().map_or(old_version + 1, |new| new.register.version);
-                put_history_entry(&mut batch, name, version, old_oid, new_oid, now);
+                if !retention.is_zero() {
+                    put_history_entry(&mut batch, name, version, old_oid, new_oid, now);
+                }
                 if old_oid.is_some() {
                     batch.schedule_collection(now + retention);
                 }

@@ -227,7 +227,7 @@ impl<'a> Applier<'a> {
         let [old_due_ms, new_due_ms] =
             [old, new].map(|schedule| schedule.map(|schedule| schedule.earliest_due_ms));
         if old_due_ms != new_due_ms {
-            let create_key = |due_ms| Key::new(Table::DueQueue).add_number(due_ms).add_repository(repository);
+            let create_key = |due_ms| Key::for_due_collection(due_ms, repository);
             old_due_ms.into_iter().for_each(|due_ms| self.writer.delete_key(&create_key(due_ms)));
             new_due_ms.into_iter().for_each(|due_ms| self.writer.put_bytes(&create_key(due_ms), &[]));
         }
@@ -237,9 +237,7 @@ impl<'a> Applier<'a> {
     fn get_object_usage(&mut self, repository: &RepositoryId) -> io::Result<&mut ObjectUsage> {
         Ok(match self.object_usages.entry(repository.clone()) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(
-                self.index.get_latest(&Key::for_repository(Table::Usage, repository))?.unwrap_or_default(),
-            ),
+            Entry::Vacant(entry) => entry.insert(self.index.get_object_usage(repository)?),
         })
     }
 

@@ -73,6 +73,10 @@ impl Key {
         Self::new(Table::Extent).add_number(file).add_number(extent.0)
     }
 
+    pub fn for_due_collection(due_ms: u64, repository: &RepositoryId) -> Self {
+        Self::new(Table::DueQueue).add_number(due_ms).add_repository(repository)
+    }
+
     pub fn add_bytes(mut self, bytes: &[u8]) -> Self {
         self.0.extend_from_slice(bytes);
         self

@@ -32,9 +32,10 @@ use refquorum_types::{ObjectId, RepositoryId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use self::keys::{Key, Location};
+use self::keys::{Key, Location, Table};
 use self::memtable::{BufferedMemtable, is_buffered};
 use self::view::{Tables, View};
+use crate::ObjectUsage;
 use crate::error::create_corruption_error;
 use crate::health::Health;
 use crate::record::{decode_value, encode_value};
@@ -131,6 +132,10 @@ impl Index {
     pub fn get_entry(&self, repository: &RepositoryId, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
         let location: Option<Location> = self.get_latest(&Key::for_object(repository, oid))?;
         Ok(location.map(|location| location.into_entry(*oid)))
+    }
+
+    pub fn get_object_usage(&self, repository: &RepositoryId) -> io::Result<ObjectUsage> {
+        Ok(self.get_latest(&Key::for_repository(Table::Usage, repository))?.unwrap_or_default())
     }
 
     /// Iterates over a snapshot of the keys that start with `prefix` and are greater than `start_after`.

@@ -1,80 +1,129 @@
 //! Deletes the objects of one repository that no root or pin reaches, concurrently with pushes.
+//!
+//! It runs at normal priority: a low-priority thread that is preempted inside a lock of the index or of a
+//! cache would stall every push that needs the lock.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::Ordering;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use foldhash::HashMap;
-use refquorum_git::{CacheKey, EntrySource, ObjectCache, ObjectReader, PackData, PackEntry, ReachableSet};
-use refquorum_types::ObjectId;
+use refquorum_git::{
+    CacheKey, EntrySource, ObjectCache, ObjectReader, PackData, PackEntry, ReachableSet, StoredEntry,
+};
+use refquorum_types::{ObjectFormat, ObjectId};
 
+use super::census::{Census, Marks, Rank};
+use super::garbage::Garbage;
 use super::pin::{Roots, SupersededStreams};
 use super::{ObjectStore, OidSet, convert_git_error};
-use crate::background::lower_thread_priority;
 use crate::batch::to_unix_ms;
-use crate::index::keys::{Key, Location, Table, decode_oid};
-use crate::record::{Header, decode_value};
+use crate::record::Header;
 
-const OBJECT_CACHE_BYTES: u64 = 64 << 20;
-const SCAN_PAGE_LENGTH: usize = 8192;
+const MAX_OBJECT_CACHE_BYTES: u64 = 64 << 20;
+/// The object cache is sized for this many bytes per object, up to its maximum.
+const OBJECT_CACHE_BYTES_PER_OBJECT: u64 = 256 << 10;
 /// The most roots that the collector checks while it blocks lookups.
 const MAX_LOCKED_ROOT_COUNT: usize = 1024;
 /// Bytes of rewritten entries after which the collector waits for the indexer.
 const REWRITE_BURST_BYTES: u64 = 256 << 10;
 
+#[derive(Default)]
+pub(crate) struct CollectionResult {
+    pub removed_count: u64,
+    /// The data files that held the removed objects.
+    pub files: BTreeSet<u64>,
+    /// Whether some objects survived only because of a pin.
+    has_pinned_garbage: bool,
+}
+
+/// Looks up entries in the index alone, so that a trace does not evict the entry cache.
+struct IndexedSource<'a>(&'a ObjectStore);
+
+impl EntrySource for IndexedSource<'_> {
+    fn get_object_format(&self) -> ObjectFormat {
+        self.0.get_object_format()
+    }
+
+    fn find_entry(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
+        self.0.engine.index.get_entry(&self.0.repository, oid)
+    }
+
+    fn read_entry(&self, entry: &StoredEntry, start: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_entry(entry, start, buffer)
+    }
+
+    fn report_corruption(&self, entry: &StoredEntry) {
+        self.0.report_corruption(entry);
+    }
+}
+
 struct Collection<'a> {
     store: &'a ObjectStore,
     reader: ObjectReader<'a>,
-    reachable: ReachableSet,
-    /// The objects that the scan found unreachable, less those that later roots reach.
-    garbage: OidSet,
-    /// Each delta whose base was unreachable during the scan, with that base.
-    endangered_deltas: Vec<(ObjectId, ObjectId)>,
+    /// The unmarked objects are the remaining garbage: a deleted object is marked too.
+    reachable: ReachableSet<Marks<'a>>,
+    garbage: Garbage,
+    /// Whether a marked delta may have an unmarked base.
+    needs_rewrite: bool,
+    result: CollectionResult,
 }
 
 impl ObjectStore {
     pub(crate) fn collect_garbage(
         &self,
         get_roots: impl FnOnce() -> io::Result<Vec<ObjectId>>,
-    ) -> io::Result<u64> {
+    ) -> io::Result<CollectionResult> {
         let _guard = self.maintenance_lock.lock();
         let start_ms = to_unix_ms(SystemTime::now());
+        let start_position = self.engine.log.get_last_position();
+        self.is_collection_scheduled.store(false, Ordering::SeqCst);
         let mut table = self.pins.lock();
         table.untraced_roots = Some(table.pins.values().cloned().collect());
         drop(table);
-        let start_position = self.engine.log.get_last_position();
-        let roots = get_roots();
-        // A thread cannot raise its priority again, so the work gets a thread of its own.
-        let result = std::thread::scope(|scope| {
-            let worker = scope.spawn(|| {
-                lower_thread_priority();
-                self.engine.block_until_all_indexed()?;
-                self.run_collection(roots?)
-            });
-            worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-        });
+        let result = get_roots().and_then(|roots| self.run_collection(roots));
         self.pins.lock().untraced_roots = None;
-        let removed_count = result?;
+        let result = result?;
+        if result.has_pinned_garbage {
+            self.schedule_collection();
+        }
         let repository = self.repository.clone();
         let position =
             self.engine.append_header(&Header::FinishCollection { repository, start_position, start_ms });
         self.engine.block_until_indexed(position)?;
-        self.engine.removed_object_count.fetch_add(removed_count, Ordering::Relaxed);
-        Ok(removed_count)
+        Ok(result)
     }
 
-    fn run_collection(&self, roots: Vec<ObjectId>) -> io::Result<u64> {
-        let cache = ObjectCache::new(OBJECT_CACHE_BYTES);
+    /// Schedules a collection for objects that may never get a ref, unless this instance has done so since
+    /// the last collection began.
+    pub(super) fn schedule_collection(&self) {
+        if !self.is_collection_scheduled.swap(true, Ordering::SeqCst) {
+            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or(Duration::ZERO);
+            let due_time = now.saturating_add(self.engine.options.unreferenced_object_lifetime);
+            self.engine.append_header(&Header::UpdateState {
+                repository: self.repository.clone(),
+                digest: None,
+                collection_due_ms: Some(due_time.as_millis().try_into().unwrap_or(u64::MAX)),
+            });
+        }
+    }
+
+    fn run_collection(&self, roots: Vec<ObjectId>) -> io::Result<CollectionResult> {
+        self.engine.block_until_all_indexed()?;
+        let census = Census::scan_store(self)?;
+        let cache_bytes = (census.count_objects() as u64 + 1) * OBJECT_CACHE_BYTES_PER_OBJECT;
+        let (source, cache) =
+            (IndexedSource(self), ObjectCache::new(cache_bytes.min(MAX_OBJECT_CACHE_BYTES)));
         let mut collection = Collection {
             store: self,
-            reader: ObjectReader::new(self, &cache, CacheKey::from_repository(&self.repository)),
-            reachable: ReachableSet::default(),
-            garbage: OidSet::default(),
-            endangered_deltas: Vec::new(),
+            reader: ObjectReader::new(&source, &cache, CacheKey::from_repository(&self.repository)),
+            reachable: ReachableSet::from_marks(Marks::new(&census)),
+            garbage: Garbage::default(),
+            needs_rewrite: true,
+            result: CollectionResult::default(),
         };
         collection.mark_roots(roots)?;
-        // The pins are traced after the scan, because an insertion pins its objects before they are stored.
-        collection.scan_objects()?;
         collection.delete_garbage()
     }
 
@@ -84,84 +133,89 @@ impl ObjectStore {
 }
 
 impl Collection<'_> {
-    fn mark_roots(&mut self, roots: impl IntoIterator<Item = ObjectId>) -> io::Result<()> {
+    fn mark_roots(&mut self, roots: Vec<ObjectId>) -> io::Result<()> {
+        self.needs_rewrite = true;
         self.reachable.add_roots(&self.reader, roots).map_err(convert_git_error)
     }
 
-    fn scan_objects(&mut self) -> io::Result<()> {
-        let store = self.store;
-        let prefix = Key::for_repository(Table::Object, &store.repository);
-        store.engine.index.visit_pages(&prefix, SCAN_PAGE_LENGTH, |page| {
-            for (key, value) in page {
-                let entry = decode_value::<Location>(value)?.into_entry(decode_oid(&key[prefix.len()..])?);
-                if !store.is_visible(&entry) {
-                    continue;
-                }
-                if !self.reachable.contains_object(&entry.oid) {
-                    self.garbage.insert(entry.oid);
-                }
-                if let Some(delta) =
-                    entry.header.delta.filter(|delta| !self.reachable.contains_object(&delta.base))
-                {
-                    self.endangered_deltas.push((entry.oid, delta.base));
-                }
-            }
-            Ok(())
-        })
+    /// Returns the members of `roots` that are garbage. Any other root is either marked, or newer than the
+    /// census; the pin of its insertion then covers everything old that it reaches.
+    fn find_revived(&self, roots: &[Roots]) -> Vec<ObjectId> {
+        let oids = roots.iter().flat_map(|roots| roots.iter());
+        oids.filter(|oid| !self.reachable.contains_object(oid)).copied().collect()
     }
 
-    /// Returns the members of `roots` that are garbage. Any other root is either marked, or newer than the
-    /// scan; the pin of its insertion then covers everything old that it reaches.
-    fn find_revived(&self, roots: &[Roots]) -> Vec<ObjectId> {
-        roots
-            .iter()
-            .flat_map(|roots| roots.iter())
-            .filter(|oid| self.garbage.contains(*oid))
-            .copied()
-            .collect()
+    /// Returns whether any of `roots` was garbage.
+    fn revive_roots(&mut self, roots: &[Roots]) -> io::Result<bool> {
+        let revived = self.find_revived(roots);
+        if revived.is_empty() {
+            return Ok(false);
+        }
+        self.result.has_pinned_garbage = true;
+        self.mark_roots(revived).map(|()| true)
+    }
+
+    /// The remaining objects are closed under links and delta bases after each batch.
+    fn delete_garbage(mut self) -> io::Result<CollectionResult> {
+        // The pins are traced after the census, because an insertion pins its objects before they are stored.
+        self.revive_roots(&self.store.take_untraced_roots())?;
+        let marks = self.reachable.get_marks();
+        if marks.iterate_unmarked().next().is_none() {
+            return Ok(self.result);
+        }
+        self.garbage = Garbage::scan_store(self.store, marks)?;
+        let batch_length = self.store.engine.options.deletion_batch_length;
+        for batch in self.garbage.split_into_batches(&self.reader, marks, batch_length).into_iter().rev() {
+            self.delete_batch(batch)?;
+        }
+        Ok(CollectionResult { files: self.garbage.files, ..self.result })
     }
 
     /// Each repetition shrinks the garbage, so the loop ends however many pushes arrive.
-    fn delete_garbage(mut self) -> io::Result<u64> {
-        let store = self.store;
-        let mut revived = self.find_revived(&store.take_untraced_roots());
-        loop {
-            if !revived.is_empty() {
-                self.mark_roots(revived.iter().copied())?;
-                self.garbage.retain(|oid| !self.reachable.contains_object(oid));
-            }
-            if self.garbage.is_empty() {
-                return Ok(0);
+    fn delete_batch(&mut self, mut batch: Vec<Rank>) -> io::Result<()> {
+        let (store, engine) = (self.store, &self.store.engine);
+        let position = 'attempt: loop {
+            batch.retain(|rank| !self.reachable.get_marks().is_marked(*rank));
+            if batch.is_empty() {
+                return Ok(());
             }
             self.rewrite_endangered_deltas()?;
-            let record = store.encode_deletion(&self.garbage);
-            revived = loop {
+            let census = self.reachable.get_marks().census;
+            let oids: OidSet = batch.iter().map(|rank| census.get_oid(*rank)).collect();
+            let record = store.encode_deletion(&oids);
+            loop {
                 let mut overlay = store.overlay.write();
                 let mut table = store.pins.lock();
                 let roots = table.untraced_roots.as_mut().map(std::mem::take).unwrap_or_default();
                 let root_count: usize = roots.iter().map(|roots| roots.len()).sum();
                 if root_count <= MAX_LOCKED_ROOT_COUNT && self.find_revived(&roots).is_empty() {
                     // The record follows every state record that `get_roots` saw, so those are durable first.
-                    let removed_count = self.garbage.len() as u64;
-                    store.delete_entries(&mut overlay, std::mem::take(&mut self.garbage), record);
-                    return Ok(removed_count);
+                    break 'attempt store.delete_entries(&mut overlay, oids, record);
                 }
                 drop((table, overlay));
-                let revived = self.find_revived(&roots);
-                if !revived.is_empty() {
-                    break revived;
+                if self.revive_roots(&roots)? {
+                    continue 'attempt;
                 }
-            };
+            }
+        };
+        self.result.removed_count += batch.len() as u64;
+        engine.removed_object_count.fetch_add(batch.len() as u64, Ordering::Relaxed);
+        for rank in batch {
+            self.reachable.get_marks_mut().mark_rank(rank);
+            self.garbage.forget_base(rank);
         }
+        engine.block_until_indexed(position)
     }
 
     /// Stores each live delta whose base is garbage as a whole object.
     fn rewrite_endangered_deltas(&mut self) -> io::Result<()> {
-        let (store, garbage) = (self.store, &self.garbage);
-        let deltas = self
-            .endangered_deltas
-            .extract_if(.., |(oid, base)| !garbage.contains(oid) && garbage.contains(base));
-        let oids: Vec<_> = deltas.map(|(oid, _)| oid).collect();
+        if !std::mem::take(&mut self.needs_rewrite) {
+            return Ok(());
+        }
+        let (store, marks) = (self.store, self.reachable.get_marks());
+        let deltas = self.garbage.deltas.extract_if(.., |(delta, _)| marks.is_marked(*delta));
+        let endangered_deltas = deltas.filter(|(_, base)| !marks.is_marked(*base));
+        let oids: Vec<_> = endangered_deltas.map(|(delta, _)| marks.census.get_oid(delta)).collect();
         if oids.is_empty() {
             return Ok(());
         }

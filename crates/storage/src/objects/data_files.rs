@@ -28,7 +28,9 @@ const MAX_OPEN_FILE_COUNT: usize = 256;
 const WRITEBACK_BYTES: u64 = 256 << 10;
 const SPOOL_WRITEBACK_BYTES: u64 = 1 << 20;
 const SPOOL_WRITEBACK_PAUSE: Duration = Duration::from_millis(1);
-/// A file with live entries is compacted once a quarter of it, and at least this much, is dead.
+/// The background compaction waits until 1 in this many bytes of a file is dead.
+pub const DEAD_SHARE_DIVISOR: u64 = 4;
+/// A file with live entries and fewer dead bytes is never compacted.
 const MIN_DEAD_BYTES: u64 = 64 << 10;
 
 /// Why the entries of a file are invisible.
@@ -173,7 +175,8 @@ impl DataFiles {
         };
         usages.total_bytes += usage.unwrap_or_default().total_bytes;
         usages.total_bytes -= old.unwrap_or_default().total_bytes;
-        if usage.is_some_and(|usage| is_worth_compacting(&usage)) && usages.compaction_candidates.insert(file)
+        if usage.is_some_and(|usage| is_worth_compacting(&usage, DEAD_SHARE_DIVISOR))
+            && usages.compaction_candidates.insert(file)
         {
             self.compaction_signal.notify_work();
         }
@@ -193,9 +196,10 @@ impl DataFiles {
     }
 }
 
-pub fn is_worth_compacting(usage: &FileUsage) -> bool {
+pub fn is_worth_compacting(usage: &FileUsage, dead_share_divisor: u64) -> bool {
     let dead_bytes = usage.total_bytes.saturating_sub(usage.live_bytes);
-    !usage.is_hidden && (usage.live_bytes == 0 || dead_bytes >= MIN_DEAD_BYTES.max(usage.total_bytes / 4))
+    !usage.is_hidden
+        && (usage.live_bytes == 0 || dead_bytes >= MIN_DEAD_BYTES.max(usage.total_bytes / dead_share_divisor))
 }
 
 /// This advice starts the writeback of dirty pages without waiting for it, and evicts only clean pages.

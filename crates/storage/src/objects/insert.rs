@@ -27,6 +27,7 @@ const MAX_RECORD_ENTRY_COUNT: usize = 2048;
 const MAX_UNINDEXED_RECORD_COUNT: usize = 4;
 
 /// The location of the bytes of new entries.
+#[derive(Clone)]
 pub(super) enum Payload {
     /// The record holds the bytes, and the indexer copies them to a shared file.
     Logged(Bytes),
@@ -56,6 +57,7 @@ impl ObjectStore {
         if manifest.entries.is_empty() {
             return Ok(pin);
         }
+        self.schedule_collection();
         match self.prepare_payload(data)? {
             Payload::File { file, .. } if manifest.entries.len() > MAX_RECORD_ENTRY_COUNT => self
                 .insert_bulk(file, &manifest.entries)

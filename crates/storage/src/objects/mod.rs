@@ -2,9 +2,11 @@
 //!
 //! Locks are taken in this order: `maintenance_lock`, `removal_lock`, `bulk_insert_lock`, `overlay`, others.
 
+mod census;
 mod collector;
 mod compaction;
 mod data_files;
+mod garbage;
 mod insert;
 mod overlay;
 mod pin;
@@ -13,9 +15,10 @@ mod removal;
 mod repair;
 
 use std::io;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 
-pub(crate) use compaction::{compact_data_files, run_data_compactor, visit_live_entries};
+pub(crate) use compaction::{compact_data_files, purge_data_files, run_data_compactor, visit_live_entries};
 pub(crate) use data_files::{DataFiles, DataWriter};
 pub use insert::MAX_LOGGED_PACK_BYTES;
 use parking_lot::{Mutex, RwLock};
@@ -45,6 +48,7 @@ pub struct ObjectStore {
     /// Shared by insertions, so that no removal comes between their prerequisite check and their record.
     removal_lock: RwLock<()>,
     bulk_insert_lock: Mutex<()>,
+    is_collection_scheduled: AtomicBool,
 }
 
 impl ObjectStore {
@@ -59,6 +63,7 @@ impl ObjectStore {
                 maintenance_lock: Mutex::default(),
                 removal_lock: RwLock::default(),
                 bulk_insert_lock: Mutex::default(),
+                is_collection_scheduled: AtomicBool::new(false),
             })
         })
     }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use super::{ObjectStore, OidSet};
 use crate::engine::Engine;
@@ -17,6 +18,7 @@ impl ObjectStore {
             stores.iter().map(|store| (store.maintenance_lock.lock(), store.removal_lock.write())).collect();
         for store in stores {
             store.overlay.write().is_removing = true;
+            store.is_collection_scheduled.store(false, Ordering::SeqCst);
             engine.append_header(&Header::BeginRemoval { repository: store.repository.clone() });
         }
         engine.block_until_all_indexed()?;

@@ -1,6 +1,7 @@
 //! Collection and compaction, alone and against concurrent pushes and reads.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -93,6 +94,70 @@ fn frees_garbage_while_old_entries_stay_readable() {
     fixture.assert_healthy();
 }
 
+#[test]
+fn keeps_the_store_closed_between_deletion_batches() {
+    let mut fixture = Fixture::new();
+    fixture.options.deletion_batch_length = 2;
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let mut trees = Vec::new();
+    for seed in 0..300 {
+        let (mut builder, base) = (PackBuilder::default(), generate_bytes(seed, 200));
+        builder.add_blob(&base);
+        let blob = builder.add_blob_delta(&base, &base[..150]);
+        let parent = trees.last().map(|(tree, _)| *tree).filter(|_| seed % 3 != 0);
+        trees.push((builder.add_tree(&[blob], parent.as_slice()), blob));
+        store.insert_pack(builder.build_pack()).unwrap();
+    }
+    let pins = std::thread::scope(|scope| {
+        let collector = scope.spawn(|| storage.collect_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap());
+        wait_until("the first batch is deleted", || storage.get_statistics().removed_object_count > 0);
+        let pins: Vec<_> = trees.iter().map(|(tree, _)| store.pin(&[*tree]).unwrap()).collect();
+        assert!(collector.join().unwrap() > 0);
+        pins
+    });
+    for ((tree, blob), _) in trees.iter().zip(&pins).filter(|(_, pin)| pin.is_complete()) {
+        assert_closure(&store, &[*tree]);
+        assert_eq!(read_blob(&store, blob).unwrap().len(), 150);
+    }
+    drop(pins);
+    storage.purge_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap();
+    assert_eq!(storage.get_object_usage(&REPOSITORY).unwrap().object_count, 0);
+    wait_until("the data files are deleted", || fixture.get_size("data") == 0);
+    fixture.assert_healthy();
+}
+
+#[test]
+fn purge_frees_a_small_share_of_a_file_before_it_returns() {
+    let mut fixture = Fixture::new();
+    fixture.options.data_file_bytes = 64 << 20;
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let oids: Vec<_> = (0..300).map(|seed| insert_blob(&store, &generate_bytes(seed, 5000))).collect();
+    assert_eq!(storage.purge_garbage(&REPOSITORY, || Ok(oids[20..].to_vec())).unwrap(), 20);
+    assert_eq!(fixture.get_size("data"), storage.get_object_usage(&REPOSITORY).unwrap().stored_bytes);
+    (20..300).for_each(|seed| {
+        assert_eq!(read_blob(&store, &oids[seed]).unwrap(), generate_bytes(seed as u64, 5000))
+    });
+}
+
+#[test]
+fn keeps_a_collection_scheduled_until_an_unreferenced_pack_is_removed() {
+    let mut fixture = Fixture::new();
+    fixture.options.unreferenced_object_lifetime = Duration::ZERO;
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let count_due_collections = || storage.list_due_collections(SystemTime::now(), None, 10).unwrap().len();
+    let pin = store.pin(&[insert_blob(&store, b"rejected")]).unwrap();
+    index_all(&storage);
+    assert_eq!(count_due_collections(), 1);
+    assert_eq!(storage.collect_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap(), 0);
+    assert_eq!(count_due_collections(), 1);
+    drop(pin);
+    assert_eq!(storage.collect_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap(), 1);
+    assert_eq!(count_due_collections(), 0);
+}
+
 /// Each push links to a tree that may be garbage, and has a delta on a blob that is garbage once it commits.
 #[test]
 fn loses_nothing_reachable_under_concurrent_pushes() {
@@ -100,6 +165,7 @@ fn loses_nothing_reachable_under_concurrent_pushes() {
     let mut fixture = Fixture::with_checkpoints();
     fixture.options.checkpoint_bytes = 4 << 20;
     fixture.options.segment_bytes = 1 << 20;
+    fixture.options.deletion_batch_length = 64;
     let storage = fixture.open_storage();
     let store = storage.open_objects(&REPOSITORY);
     let heads = Mutex::new([None; PUSHER_COUNT]);

@@ -184,7 +184,7 @@ fn keeps_the_due_times_that_a_collection_does_not_cover() {
     };
     let list_due_times = |now| {
         storage
-            .list_due_collections(now, 10)
+            .list_due_collections(now, None, 10)
             .unwrap()
             .iter()
             .map(|collection| collection.due_time)
