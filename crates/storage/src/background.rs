@@ -3,11 +3,14 @@
 //! They run at normal priority and limit their own rate, because they share locks with pushes.
 
 use std::cell::Cell;
+use std::fs::File;
 use std::io;
+use std::num::NonZeroU64;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
+use rustix::fs::Advice;
 
 use crate::error::create_stopped_error;
 
@@ -67,6 +70,30 @@ impl Signal {
 
     pub fn is_stopped(&self) -> bool {
         self.state.lock().is_stopped
+    }
+}
+
+/// Writeback starts after this many bytes, so that a sync has no burst of dirty pages to write.
+pub const WRITEBACK_BYTES: u64 = 256 << 10;
+
+/// The offset up to which the writeback of a growing file has been started.
+#[derive(Default)]
+pub struct WritebackCursor(u64);
+
+impl WritebackCursor {
+    pub fn from_offset(offset: u64) -> Self {
+        Self(offset - offset % WRITEBACK_BYTES)
+    }
+
+    /// Starts the writeback of the whole chunks before `end_offset`, and does not wait for it.
+    pub fn start_writeback(&mut self, file: &File, end_offset: u64) -> io::Result<()> {
+        let end = Self::from_offset(end_offset);
+        if let Some(length) = NonZeroU64::new(end.0.saturating_sub(self.0)) {
+            // This advice starts the writeback of dirty pages, and evicts only clean pages.
+            rustix::fs::fadvise(file, self.0, Some(length), Advice::DontNeed)?;
+            *self = end;
+        }
+        Ok(())
     }
 }
 

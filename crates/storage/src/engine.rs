@@ -126,6 +126,7 @@ impl Engine {
 
     pub fn stop_maintenance(&self) {
         self.index_compaction_signal.stop_task();
+        self.index.writeback.signal.stop_task();
         self.scrub_signal.stop_task();
         self.data_files.compaction_signal.stop_task();
     }

@@ -96,6 +96,7 @@ impl Storage {
             run_indexer(engine, state.data_writer, state.checkpoint_position);
         })?;
         self.start_thread("index-compactor", run_index_compactor)?;
+        self.start_thread("index-writeback", |engine| engine.index.run_table_writeback())?;
         self.start_thread("data-compactor", run_data_compactor)?;
         self.start_thread("scrub", run_scrub)
     }

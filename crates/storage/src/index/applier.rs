@@ -14,7 +14,7 @@ use crate::batch::iterate_operations;
 use crate::objects::{DataFiles, DataWriter};
 use crate::record::{Header, StoreObjects, decode_value};
 
-/// Applies one group of records. Values that most records change are written once per group.
+/// Applies one group of records. Each key is written once per group.
 pub struct Applier<'a> {
     index: &'a Index,
     writer: IndexWriter<'a>,
@@ -34,7 +34,7 @@ impl<'a> Applier<'a> {
     ) -> io::Result<Self> {
         Ok(Self {
             index,
-            writer: index.begin_write(),
+            writer: IndexWriter::new(index),
             data_files,
             data_writer,
             progress: index.get_latest(&Key::new(Table::Progress))?.unwrap_or_default(),
@@ -71,7 +71,7 @@ impl<'a> Applier<'a> {
             Header::DiscardExtent { file, extent } => self.discard_extent(file, extent)?,
             Header::RemoveFile { file } => {
                 self.delete_prefix(&Key::new(Table::Extent).add_number(file))?;
-                self.writer.delete_key(&Key::new(Table::File).add_number(file));
+                self.writer.delete_key(Key::new(Table::File).add_number(file));
                 self.data_files.replace_usage(file, None);
                 self.data_writer.close_file(file);
             }
@@ -94,10 +94,10 @@ impl<'a> Applier<'a> {
                 self.delete_change(&repository)?;
                 self.update_schedule(&repository, |_| None)?;
                 self.delete_prefix(&Key::for_repository(Table::State, &repository))?;
-                self.writer.put_bytes(&Key::for_repository(Table::Removal, &repository), &[]);
+                self.writer.put_bytes(Key::for_repository(Table::Removal, &repository), &[]);
             }
             Header::FinishRemoval { repository } => {
-                self.writer.delete_key(&Key::for_repository(Table::Removal, &repository));
+                self.writer.delete_key(Key::for_repository(Table::Removal, &repository));
             }
             Header::AdvanceScrub { next_file } => self.progress.next_scrub_file = next_file,
         }
@@ -110,30 +110,29 @@ impl<'a> Applier<'a> {
         self.data_writer.flush_buffer()?;
         for (repository, (position, digest)) in std::mem::take(&mut self.digests) {
             self.delete_change(&repository)?;
-            self.writer.put_value(&Key::for_digest(&repository), &(position, digest));
-            self.writer.put_value(&Key::new(Table::Change).add_number(position.0), &(repository, digest));
+            self.writer.put_value(Key::for_digest(&repository), &(position, digest));
+            self.writer.put_value(Key::new(Table::Change).add_number(position.0), &(repository, digest));
         }
         for (repository, usage) in self.object_usages.drain() {
             let key = Key::for_repository(Table::Usage, &repository);
             match usage.object_count {
-                0 => self.writer.delete_key(&key),
-                _ => self.writer.put_value(&key, &usage),
+                0 => self.writer.delete_key(key),
+                _ => self.writer.put_value(key, &usage),
             }
         }
         for (file, usage) in self.file_usages.drain() {
-            self.writer.put_value(&Key::new(Table::File).add_number(file), &usage);
+            self.writer.put_value(Key::new(Table::File).add_number(file), &usage);
             self.data_files.replace_usage(file, Some(usage));
         }
-        self.writer.put_value(&Key::new(Table::Progress), &self.progress);
-        self.writer.publish_writes();
-        Ok(())
+        self.writer.put_value(Key::new(Table::Progress), &self.progress);
+        self.writer.publish_writes()
     }
 
-    fn apply_operations(&self, prefix: &[u8], operations: &[u8]) -> io::Result<()> {
+    fn apply_operations(&mut self, prefix: &[u8], operations: &[u8]) -> io::Result<()> {
         for operation in iterate_operations(operations) {
             match operation? {
-                (key, Some(value)) => self.writer.put_bytes(&[prefix, key].concat(), value),
-                (key, None) => self.writer.delete_key(&[prefix, key].concat()),
+                (key, Some(value)) => self.writer.put_bytes(Key::from_parts(prefix, key), value),
+                (key, None) => self.writer.delete_key(Key::from_parts(prefix, key)),
             }
         }
         Ok(())
@@ -155,7 +154,7 @@ impl<'a> Applier<'a> {
                 added_bytes += entry.header.compressed_size;
             }
             let location = Location { header: entry.header, file, offset: data_offset + entry.offset };
-            self.writer.put_value(&Key::for_object(&repository, &entry.oid), &location);
+            self.writer.put_value(Key::for_object(&repository, &entry.oid), &location);
         }
         let object_usage = self.get_object_usage(&repository)?;
         object_usage.object_count += entries.len() as u64;
@@ -167,24 +166,24 @@ impl<'a> Applier<'a> {
         file_usage.is_hidden = store.is_hidden;
         self.progress.next_file = self.progress.next_file.max(file + 1);
         let extent = Extent { repository, oids: entries.iter().map(|entry| entry.oid).collect() };
-        self.writer.put_value(&Key::for_extent(file, position), &extent);
+        self.writer.put_value(Key::for_extent(file, position), &extent);
         Ok(())
     }
 
     fn discard_extent(&mut self, file: u64, extent: LogPosition) -> io::Result<()> {
         let key = Key::for_extent(file, extent);
-        let Some(Extent { repository, oids }) = self.index.get_latest(&key)? else { return Ok(()) };
+        let Some(Extent { repository, oids }) = self.writer.get_latest(&key)? else { return Ok(()) };
         for oid in oids {
             if let Some(entry) = self.index.get_entry(&repository, &oid)?.filter(|entry| entry.file == file) {
                 self.delete_entry(&repository, &entry)?;
             }
         }
-        self.writer.delete_key(&key);
+        self.writer.delete_key(key);
         Ok(())
     }
 
     fn delete_entry(&mut self, repository: &RepositoryId, entry: &StoredEntry) -> io::Result<()> {
-        self.writer.delete_key(&Key::for_object(repository, &entry.oid));
+        self.writer.delete_key(Key::for_object(repository, &entry.oid));
         self.release_entry(repository, entry)
     }
 
@@ -196,9 +195,9 @@ impl<'a> Applier<'a> {
         Ok(())
     }
 
-    fn delete_change(&self, repository: &RepositoryId) -> io::Result<()> {
-        if let Some((position, _)) = self.index.get_latest::<(u64, u128)>(&Key::for_digest(repository))? {
-            self.writer.delete_key(&Key::new(Table::Change).add_number(position));
+    fn delete_change(&mut self, repository: &RepositoryId) -> io::Result<()> {
+        if let Some((position, _)) = self.writer.get_latest::<(u64, u128)>(&Key::for_digest(repository))? {
+            self.writer.delete_key(Key::new(Table::Change).add_number(position));
         }
         Ok(())
     }
@@ -208,28 +207,28 @@ impl<'a> Applier<'a> {
         self.commit_records()?;
         self.index
             .scan_prefix(prefix, None)
-            .try_for_each(|item| item.map(|(key, _)| self.writer.delete_key(&key)))
+            .try_for_each(|item| item.map(|(key, _)| self.writer.delete_key(Key::from_parts(&key, &[]))))
     }
 
     fn update_schedule(
-        &self,
+        &mut self,
         repository: &RepositoryId,
         update: impl FnOnce(Option<Schedule>) -> Option<Schedule>,
     ) -> io::Result<()> {
         let key = Key::for_repository(Table::Schedule, repository);
-        let old = self.index.get_latest(&key)?;
+        let old = self.writer.get_latest(&key)?;
         let new = update(old);
         match (old, new) {
-            (_, Some(new)) => self.writer.put_value(&key, &new),
-            (Some(_), None) => self.writer.delete_key(&key),
+            (_, Some(new)) => self.writer.put_value(key, &new),
+            (Some(_), None) => self.writer.delete_key(key),
             (None, None) => {}
         }
         let [old_due_ms, new_due_ms] =
             [old, new].map(|schedule| schedule.map(|schedule| schedule.earliest_due_ms));
         if old_due_ms != new_due_ms {
             let create_key = |due_ms| Key::for_due_collection(due_ms, repository);
-            old_due_ms.into_iter().for_each(|due_ms| self.writer.delete_key(&create_key(due_ms)));
-            new_due_ms.into_iter().for_each(|due_ms| self.writer.put_bytes(&create_key(due_ms), &[]));
+            old_due_ms.into_iter().for_each(|due_ms| self.writer.delete_key(create_key(due_ms)));
+            new_due_ms.into_iter().for_each(|due_ms| self.writer.put_bytes(create_key(due_ms), &[]));
         }
         Ok(())
     }
@@ -245,7 +244,7 @@ impl<'a> Applier<'a> {
         Ok(match self.file_usages.entry(file) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry
-                .insert(self.index.get_latest(&Key::new(Table::File).add_number(file))?.unwrap_or_default()),
+                .insert(self.writer.get_latest(&Key::new(Table::File).add_number(file))?.unwrap_or_default()),
         })
     }
 }

@@ -17,14 +17,16 @@ use crate::log::Callback;
 use crate::objects::DataWriter;
 use crate::record::Record;
 
-/// The pause between two groups while nobody waits. Larger groups cost less CPU per record.
-const GROUP_INTERVAL: Duration = Duration::from_millis(4);
+/// The pause between two groups while nobody waits. A key that changes several times in a group is written
+/// once, and most votes are deleted in the group that puts them.
+const GROUP_INTERVAL: Duration = Duration::from_millis(50);
+const COMPACTION_POLL_INTERVAL: Duration = Duration::from_millis(4);
 /// Time without records after which the overlays are emptied.
 const IDLE_DELAY: Duration = Duration::from_millis(250);
 /// Log bytes for which indexed entries stay in the overlays.
 const OVERLAY_RETENTION_BYTES: u64 = 8 << 20;
 const MAX_MEMTABLE_BYTES: u64 = 32 << 20;
-const MAX_GROUP_RECORD_COUNT: usize = 1024;
+const MAX_GROUP_RECORD_COUNT: usize = 4096;
 
 /// The durable records that await the indexer, and the callers that wait for them.
 pub struct IndexQueue {
@@ -176,7 +178,9 @@ impl Indexer {
         self.checkpoint_position = position;
         self.checkpoint_thread = Some(spawn_thread("checkpoint", move || {
             let signal = &engine.index_compaction_signal;
-            while engine.index.needs_compaction_first() && signal.pause_task(GROUP_INTERVAL).is_ok() {}
+            while engine.index.needs_compaction_first() && signal.pause_task(COMPACTION_POLL_INTERVAL).is_ok()
+            {
+            }
             let result = engine
                 .data_files
                 .sync_files(&unsynced_files)

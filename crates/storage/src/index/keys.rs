@@ -43,7 +43,7 @@ const SHA1_TAG: u8 = 2;
 const SHA256_TAG: u8 = 3;
 
 /// A key or key prefix. Its byte order is the order of its components.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key(Vec<u8>);
 
 impl Key {
@@ -51,6 +51,10 @@ impl Key {
         let mut bytes = Vec::with_capacity(96);
         bytes.push(table as u8);
         Self(bytes)
+    }
+
+    pub fn from_parts(prefix: &[u8], suffix: &[u8]) -> Self {
+        Self([prefix, suffix].concat())
     }
 
     pub fn for_repository(table: Table, repository: &RepositoryId) -> Self {

@@ -9,6 +9,8 @@ pub mod keys;
 mod memtable;
 mod verify;
 mod view;
+mod writeback;
+mod writer;
 
 use std::io;
 use std::ops::Bound;
@@ -26,19 +28,20 @@ use lsm_tree::{
     AbstractTree, AnyTree, Cache, CompressionType, Config, DescriptorTable, Guard, KvPair, SeqNo,
     SequenceNumberCounter, Slice,
 };
-use parking_lot::{Mutex, MutexGuard, RwLock};
+use parking_lot::{Mutex, RwLock};
 use refquorum_git::StoredEntry;
 use refquorum_types::{ObjectId, RepositoryId};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use self::keys::{Key, Location, Table};
 use self::memtable::{BufferedMemtable, is_buffered};
 use self::view::{Tables, View};
+use self::writeback::TableWriteback;
+use self::writer::IndexWriter;
 use crate::ObjectUsage;
 use crate::error::create_corruption_error;
 use crate::health::Health;
-use crate::record::{decode_value, encode_value};
+use crate::record::decode_value;
 
 const MAX_OPEN_TABLE_COUNT: usize = 256;
 const READER_GRACE_PERIOD: Duration = Duration::from_millis(5);
@@ -55,13 +58,7 @@ pub struct Index {
     /// so the versions that are older than a value read from here are safe to drop.
     visible_seqno: RwLock<SeqNo>,
     write_lock: Mutex<()>,
-}
-
-/// Snapshots see all writes of a writer at once, when it is dropped.
-pub struct IndexWriter<'a> {
-    index: &'a Index,
-    memtable: Arc<BufferedMemtable>,
-    _guard: MutexGuard<'a, ()>,
+    pub writeback: TableWriteback,
 }
 
 impl Index {
@@ -101,12 +98,8 @@ impl Index {
             next_seqno,
             visible_seqno,
             write_lock: Mutex::default(),
+            writeback: TableWriteback::default(),
         })
-    }
-
-    pub fn begin_write(&self) -> IndexWriter<'_> {
-        let _guard = self.write_lock.lock();
-        IndexWriter { index: self, memtable: self.get_view().active.clone(), _guard }
     }
 
     fn get_view(&self) -> Arc<View> {
@@ -123,7 +116,7 @@ impl Index {
         self.tree.get(key, *visible_seqno).map_err(|error| self.report_error(error))
     }
 
-    /// Reads the latest value, even while its record is being applied.
+    /// Reads the latest value. An object key may be from a record that is still being applied.
     pub fn get_latest<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
         let value = self.get_view().get_value(key).map_err(|error| self.report_error(error))?;
         value.map(|value| decode_value(&value)).transpose()
@@ -209,7 +202,9 @@ impl Index {
     pub fn flush_memtable(&self, memtable: Arc<BufferedMemtable>) -> io::Result<()> {
         memtable.drain_buffer(&[]);
         let watermark = *self.visible_seqno.read();
-        self.tree.flush(&self.tree.get_flush_lock(), watermark).map_err(|error| self.report_error(error))?;
+        self.writeback
+            .follow_writer(|| self.tree.flush(&self.tree.get_flush_lock(), watermark))
+            .map_err(|error| self.report_error(error))?;
         self.drop_old_versions()?;
         self.update_view(|view| view.sealed = None);
         // Deallocation takes tens of milliseconds, so no reader should be left with the last reference.
@@ -224,7 +219,9 @@ impl Index {
         let old_version = self.tree.current_version();
         let strategy = Arc::new(Leveled::default().with_table_target_size(TABLE_BYTES));
         let watermark = *self.visible_seqno.read();
-        self.tree.compact(strategy, watermark).map_err(|error| self.report_error(error))?;
+        self.writeback
+            .follow_writer(|| self.tree.compact(strategy, watermark))
+            .map_err(|error| self.report_error(error))?;
         self.drop_old_versions()?;
         Ok(self.tree.current_version().id() != old_version.id())
     }
@@ -237,7 +234,7 @@ impl Index {
             }
         });
         // An empty write makes snapshots use the latest version.
-        drop(self.begin_write());
+        IndexWriter::new(self).publish_writes()?;
         let watermark = *self.visible_seqno.read();
         let path = &self.tree.tree_config().path;
         self.tree.get_version_history_lock().maintenance(path, watermark).map_err(convert_error)
@@ -245,31 +242,6 @@ impl Index {
 
     fn report_error(&self, error: lsm_tree::Error) -> io::Error {
         self.health.inspect_index_error(convert_error(error))
-    }
-}
-
-impl IndexWriter<'_> {
-    pub fn put_bytes(&self, key: &[u8], value: &[u8]) {
-        self.memtable.write_value(key, Some(value.into()), self.index.next_seqno.next());
-    }
-
-    pub fn put_value(&self, key: &[u8], value: &impl Serialize) {
-        self.put_bytes(key, &encode_value(value));
-    }
-
-    pub fn delete_key(&self, key: &[u8]) {
-        self.memtable.write_value(key, None, self.index.next_seqno.next());
-    }
-
-    /// Makes the writes so far visible to snapshots.
-    pub fn publish_writes(&self) {
-        *self.index.visible_seqno.write() = self.index.next_seqno.get();
-    }
-}
-
-impl Drop for IndexWriter<'_> {
-    fn drop(&mut self) {
-        self.publish_writes();
     }
 }
 

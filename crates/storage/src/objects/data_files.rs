@@ -4,7 +4,6 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
-use std::num::NonZeroU64;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,18 +13,15 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
-use rustix::fs::Advice;
 use tempfile::NamedTempFile;
 
-use crate::background::Signal;
+use crate::background::{Signal, WRITEBACK_BYTES, WritebackCursor};
 use crate::directory::sync_directory;
 use crate::index::Index;
 use crate::index::keys::{FileUsage, Key, Table, decode_number};
 use crate::record::decode_value;
 
 const MAX_OPEN_FILE_COUNT: usize = 256;
-/// Writeback starts after this many bytes, so that a checkpoint has no burst of dirty pages to sync.
-const WRITEBACK_BYTES: u64 = 256 << 10;
 const SPOOL_WRITEBACK_BYTES: u64 = 1 << 20;
 const SPOOL_WRITEBACK_PAUSE: Duration = Duration::from_millis(1);
 /// The background compaction waits until 1 in this many bytes of a file is dead.
@@ -120,12 +116,9 @@ impl DataFiles {
         let file = self.next_file.fetch_add(1, Ordering::Relaxed);
         // One sync of the whole file would stall the log's syncs until the disk has written all of it.
         let length = spool_file.as_file().metadata()?.len();
-        for chunk_index in 0..length / SPOOL_WRITEBACK_BYTES {
-            start_writeback(
-                spool_file.as_file(),
-                chunk_index * SPOOL_WRITEBACK_BYTES,
-                SPOOL_WRITEBACK_BYTES,
-            )?;
+        let mut cursor = WritebackCursor::default();
+        for chunk_count in 1..=length / SPOOL_WRITEBACK_BYTES {
+            cursor.start_writeback(spool_file.as_file(), chunk_count * SPOOL_WRITEBACK_BYTES)?;
             std::thread::sleep(SPOOL_WRITEBACK_PAUSE);
         }
         spool_file.as_file().sync_all()?;
@@ -202,11 +195,6 @@ pub fn is_worth_compacting(usage: &FileUsage, dead_share_divisor: u64) -> bool {
         && (usage.live_bytes == 0 || dead_bytes >= MIN_DEAD_BYTES.max(usage.total_bytes / dead_share_divisor))
 }
 
-/// This advice starts the writeback of dirty pages without waiting for it, and evicts only clean pages.
-fn start_writeback(file: &File, offset: u64, length: u64) -> io::Result<()> {
-    Ok(rustix::fs::fadvise(file, offset, NonZeroU64::new(length), Advice::DontNeed)?)
-}
-
 /// Copies packs from log records to the shared files. Replay writes the same bytes at the same offsets.
 #[derive(Default)]
 pub struct DataWriter {
@@ -219,7 +207,7 @@ struct CurrentFile {
     number: u64,
     descriptor: Arc<File>,
     buffer_offset: u64,
-    writeback_offset: u64,
+    writeback: WritebackCursor,
 }
 
 impl DataWriter {
@@ -233,9 +221,8 @@ impl DataWriter {
                 File::options().write(true).create(true).truncate(false).open(files.get_path(file))?,
             );
             self.unsynced_files.entry(file).or_insert_with(|| descriptor.clone());
-            let writeback_offset = offset - offset % WRITEBACK_BYTES;
-            self.current =
-                Some(CurrentFile { number: file, descriptor, buffer_offset: offset, writeback_offset });
+            let writeback = WritebackCursor::from_offset(offset);
+            self.current = Some(CurrentFile { number: file, descriptor, buffer_offset: offset, writeback });
         }
         self.buffer.extend_from_slice(data);
         if self.buffer.len() as u64 >= WRITEBACK_BYTES { self.flush_buffer() } else { Ok(()) }
@@ -246,16 +233,7 @@ impl DataWriter {
         current.descriptor.write_all_at(&self.buffer, current.buffer_offset)?;
         current.buffer_offset += self.buffer.len() as u64;
         self.buffer.clear();
-        let writeback_end = current.buffer_offset - current.buffer_offset % WRITEBACK_BYTES;
-        if writeback_end > current.writeback_offset {
-            start_writeback(
-                &current.descriptor,
-                current.writeback_offset,
-                writeback_end - current.writeback_offset,
-            )?;
-            current.writeback_offset = writeback_end;
-        }
-        Ok(())
+        current.writeback.start_writeback(&current.descriptor, current.buffer_offset)
     }
 
     /// Closes `file`, so that deleting it frees its space. Must follow `flush_buffer`.
