@@ -158,7 +158,7 @@ impl ObjectStore {
         });
         let record = Record::new(&header, data.clone().unwrap_or_default());
         let oids = selected.iter().map(|entry| entry.oid).collect();
-        let change = OverlayChange::Store { oids, should_cache: !is_hidden && !replaces_entries };
+        let change = OverlayChange::Store { oids, is_new: !is_hidden && !replaces_entries };
         let position = engine.stores.append_change(&engine.log, self.clone_store(), record, change);
         drop(shared_file);
 

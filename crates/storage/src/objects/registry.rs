@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use refquorum_git::StoredEntry;
+use refquorum_git::{ObjectKind, StoredEntry};
 use refquorum_types::{LogPosition, ObjectId, RepositoryId};
 
 use super::{ObjectStore, OidSet};
@@ -32,17 +32,21 @@ struct Eviction {
 }
 
 pub enum OverlayChange {
-    Store { oids: Vec<ObjectId>, should_cache: bool },
+    /// `is_new`: the entries are visible and replace none, so the entry cache has none of the oids.
+    Store {
+        oids: Vec<ObjectId>,
+        is_new: bool,
+    },
     Delete(Arc<OidSet>),
 }
 
 impl StoreRegistry {
     pub fn new(cache_bytes: u64) -> Self {
-        Self {
-            stores: Mutex::default(),
-            entry_cache: Cache::new((cache_bytes as usize / CACHED_ENTRY_BYTES).max(1)),
-            evictions: Mutex::new(Some(VecDeque::new())),
-        }
+        let capacity = (cache_bytes as usize / CACHED_ENTRY_BYTES).max(1);
+        let entry_cache = Cache::new(capacity);
+        // Growth would copy a shard while the overlay lock is held.
+        entry_cache.reserve(capacity);
+        Self { stores: Mutex::default(), entry_cache, evictions: Mutex::new(Some(VecDeque::new())) }
     }
 
     pub(super) fn open_store(
@@ -94,13 +98,17 @@ impl StoreRegistry {
             overlay.evicted_position = position;
             match &change {
                 OverlayChange::Delete(_) => _ = overlay.deletions.pop_front(),
-                OverlayChange::Store { oids, should_cache } => {
+                OverlayChange::Store { oids, is_new } => {
                     for oid in oids {
                         if overlay.entries.get(oid).is_none_or(|stored| stored.position != position) {
                             continue;
                         }
-                        match overlay.entries.remove(oid).filter(|_| *should_cache) {
-                            Some(stored) => self.entry_cache.insert(create_key(oid), stored.entry),
+                        match overlay.entries.remove(oid).filter(|_| *is_new) {
+                            // Every replica looks up the parent of the next push, but few need its trees.
+                            Some(stored) if stored.entry.header.kind == ObjectKind::Commit => {
+                                self.entry_cache.insert(create_key(oid), stored.entry);
+                            }
+                            Some(_) => {}
                             None => _ = self.entry_cache.remove(&create_key(oid)),
                         }
                     }
