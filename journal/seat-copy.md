@@ -21,7 +21,7 @@ repositories are tiny, so a request or a sync per repository would dominate. A f
 ## Measurements
 
 Provisional: single runs on a 32-core VM that other builds kept at a load average of 50 to 160. All five or six nodes and the
-load generator ran on it. No run had a wrong answer.
+load generator ran on it, at a time when the receiver still validated each pack from a peer. No run had a wrong answer.
 
 | Case | Result |
 | --- | --- |
