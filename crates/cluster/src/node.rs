@@ -19,6 +19,7 @@ use tokio::runtime::Handle;
 
 use crate::anti_entropy::AntiEntropy;
 use crate::catalog::NameCache;
+use crate::clone_tips::CloneTips;
 use crate::membership::{Membership, open_storage};
 use crate::metrics::Counters;
 use crate::peer::PeerEndpoint;
@@ -26,7 +27,6 @@ use crate::repair::RepairQueue;
 use crate::replicas::{ReplicaTable, Timers};
 use crate::rpc::{decode_value, encode_value};
 use crate::runtimes::BackgroundRuntime;
-use crate::shallow_tips::ShallowTips;
 use crate::{ProxyHandler, StartError};
 
 pub(crate) const BALLOT_CEILING_KEY: &[u8] = b"ballot_ceiling";
@@ -63,7 +63,7 @@ pub struct Cluster {
     pub(crate) replicas: ReplicaTable,
     pub(crate) timers: Timers,
     pub(crate) names: NameCache,
-    pub(crate) shallow_tips: ShallowTips,
+    pub(crate) clone_tips: CloneTips,
     pub(crate) anti_entropy: AntiEntropy,
     pub(crate) object_cache: ObjectCache,
     pub(crate) pack_limits: Limits,
@@ -159,7 +159,7 @@ impl Cluster {
             replicas: ReplicaTable::default(),
             timers: Timers::default(),
             names: NameCache::default(),
-            shallow_tips: ShallowTips::default(),
+            clone_tips: CloneTips::default(),
             anti_entropy: AntiEntropy::default(),
             pack_limits,
             blocking_pool: BackgroundRuntime::new_for_blocking()?,

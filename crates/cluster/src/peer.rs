@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 use crate::Cluster;
 use crate::anti_entropy::ListChanges;
 use crate::attachment::store_attachment;
+use crate::clone_tips::RecordCloneTip;
 use crate::inspection::InspectReplica;
 use crate::listing::ListNames;
 use crate::membership::{
@@ -23,7 +24,6 @@ use crate::register::{ReadRegister, SwapRegister};
 use crate::repair::ReadEntry;
 use crate::replicas::{Envelope, Event, ReplicaHandle};
 use crate::rpc::{Rpc, RpcResult, build_response, decode_value, encode_value, serve_rpc};
-use crate::shallow_tips::RecordShallowTip;
 use crate::transfer::{PACK_PATH, PullObjects};
 use crate::transfer_plan::ListHistory;
 
@@ -149,7 +149,7 @@ impl Cluster {
             PACK_PATH => self.serve_pack(body).await,
             PullObjects::PATH => serve_rpc::<PullObjects>(self, caller, body).await,
             ListHistory::PATH => serve_rpc::<ListHistory>(self, caller, body).await,
-            RecordShallowTip::PATH => serve_rpc::<RecordShallowTip>(self, caller, body).await,
+            RecordCloneTip::PATH => serve_rpc::<RecordCloneTip>(self, caller, body).await,
             ListChanges::PATH => serve_rpc::<ListChanges>(self, caller, body).await,
             ListNames::PATH => serve_rpc::<ListNames>(self, caller, body).await,
             ReadRegister::PATH => serve_rpc::<ReadRegister>(self, caller, body).await,

@@ -104,11 +104,11 @@ impl FetchRequest {
             .collect()
     }
 
-    /// Returns the first want, if the request can end with a pack of limited depth.
-    pub fn find_shallow_tip(&self, refs: &dyn RefSnapshot) -> Option<ObjectId> {
+    /// Returns the first want, if the request can end with a pack and has a depth or no haves.
+    pub fn find_clone_tip(&self, refs: &dyn RefSnapshot) -> Option<ObjectId> {
         let ref_oids = self.want_refs.iter().filter_map(|name| Some(find_ref(refs, name)?.oid));
-        let is_shallow = self.deepen.is_requested() && self.can_send_pack();
-        is_shallow.then(|| self.wants.iter().copied().chain(ref_oids).next()).flatten()
+        let is_clone = (self.deepen.is_requested() || self.haves.is_empty()) && self.can_send_pack();
+        is_clone.then(|| self.wants.iter().copied().chain(ref_oids).next()).flatten()
     }
 
     /// Returns whether the whole response costs only a few object lookups and is small.

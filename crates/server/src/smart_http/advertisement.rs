@@ -83,7 +83,7 @@ pub(crate) async fn advertise_push(call: &Call<'_>, repository: &Repository) -> 
         let cache = &repository.get_cache::<RepositoryCache>().haves;
         if let Some(haves) = cache.get_list(call.server, repository, tip.oid).await? {
             let lines = if has_writable_ref { haves.get_sparse_lines() } else { haves.get_dense_lines() };
-            if has_writable_ref && let Some(tips) = repository.find_shallow_tips(write_scope.compute_hash()) {
+            if has_writable_ref && let Some(tips) = repository.find_clone_tips(write_scope.compute_hash()) {
                 tips.iter().for_each(|tip| haves.append_recent_line(&mut writer.buffer, tip));
             }
             writer.buffer.reserve(lines.len() + 4);

@@ -103,9 +103,8 @@ async fn generate_body(
     let (pin_oids, is_cheap) = {
         let refs = FetchRefs { repository, snapshot: &snapshot };
         let write_scope = call.claims.get_write_scope();
-        if let Some(tip) = request.find_shallow_tip(&refs).filter(|_| !write_scope.get_patterns().is_empty())
-        {
-            repository.record_shallow_tip(write_scope.compute_hash(), tip);
+        if let Some(tip) = request.find_clone_tip(&refs).filter(|_| !write_scope.get_patterns().is_empty()) {
+            repository.record_clone_tip(write_scope.compute_hash(), tip);
         }
         (request.list_pin_oids(&refs), request.is_cheap(&refs))
     };
