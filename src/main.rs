@@ -28,6 +28,8 @@ enum Command {
     /// Create certificates, token keys and admin tokens
     #[command(subcommand)]
     Keys(keys::KeysCommand),
+    #[command(flatten)]
+    Admin(refquorum_admin::AdminCommand),
     /// Run and control a local cluster with injected site delays
     Dev(refquorum_dev::DevArguments),
     /// Generate load and check every answer
@@ -41,6 +43,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Node { config } => node::run_node(&config)?,
         Command::Init { config } => node::initialize_node(&config)?,
         Command::Keys(command) => keys::run_keys_command(command)?,
+        Command::Admin(command) => return refquorum_admin::run_admin_command(command),
         Command::Dev(arguments) => refquorum_dev::run_dev(arguments)?,
         Command::Bench(arguments) => return refquorum_bench::run_bench(*arguments),
         Command::Check(arguments) => return refquorum_check::run_check(&arguments),

@@ -2,15 +2,11 @@
 
 use std::io::Read;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Stdio};
 
 use serde_json::Value;
 
 use crate::harness::*;
-
-fn send_signal(pid: u32, signal: &str) {
-    expect_success(Command::new("sh").args(["-c", &format!("kill -{signal} {pid}")]));
-}
 
 fn get_config_file(cluster: &TestCluster, node_name: &str) -> std::path::PathBuf {
     cluster.get_node(node_name).log_file.with_file_name("node.toml")

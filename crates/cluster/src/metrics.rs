@@ -9,6 +9,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
 use crate::Cluster;
+use crate::membership::measure_disk_space;
 
 #[derive(Debug, Default)]
 pub(crate) struct Counters {
@@ -81,6 +82,9 @@ impl Collector for ClusterCollector {
         for (name, help, value) in totals {
             encode_metric(&mut encoder, name, help, ConstCounter::new(value))?;
         }
+        // A file system that cannot be measured appears full.
+        let (available_bytes, capacity_bytes) =
+            measure_disk_space(&cluster.shared.config.data_directory).unwrap_or((0, 1));
         let gauges = [
             ("ready", "1 if the node votes in every seat that it holds", u64::from(cluster.is_ready())),
             (
@@ -102,6 +106,8 @@ impl Collector for ClusterCollector {
                 "Disk space of the base packs of clones",
                 cluster.object_cache.get_base_pack_bytes(),
             ),
+            ("disk_available_bytes", "Free space in the file system of the data directory", available_bytes),
+            ("disk_capacity_bytes", "Size of the file system of the data directory", capacity_bytes),
             ("backlog_bytes", "Logged bytes that are not yet indexed", storage.backlog_bytes),
         ];
         gauges.into_iter().try_for_each(|(name, help, value)| {

@@ -16,7 +16,7 @@ pub enum FileAccess {
 }
 
 /// Reads a UTF-8 file without its byte order mark.
-pub(crate) fn read_text(path: &Path) -> Result<String, ConfigError> {
+pub fn read_text(path: &Path) -> Result<String, ConfigError> {
     let text = fs::read_to_string(path).map_err(|cause| ConfigError::Read { path: path.into(), cause })?;
     Ok(text.trim_start_matches('\u{feff}').to_owned())
 }

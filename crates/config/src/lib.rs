@@ -10,7 +10,7 @@ mod validation;
 
 pub use certificates::{CertificateAuthority, KeyAndCertificate};
 pub use error::ConfigError;
-pub use file::{FileAccess, replace_file};
+pub use file::{FileAccess, read_text, replace_file};
 pub use node::{
     CacheConfig, HttpConfig, HttpsConfig, Limits, LogFormat, NodeConfig, PeerConfig, PeerNetworkConfig,
 };

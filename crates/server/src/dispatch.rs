@@ -144,6 +144,7 @@ fn serve_public_route(server: &Server, route: PublicRoute) -> Result<Response> {
 async fn serve_admin_route(call: &Call<'_>, route: AdminRoute<'_>) -> Result<Response> {
     match route {
         AdminRoute::IssueToken => tokens::issue_token(call).await,
+        AdminRoute::ListAllRepositories => repositories::list_all_repositories(call).await,
         AdminRoute::ListRepositories { owner } => repositories::list_repositories(call, owner).await,
         AdminRoute::CreateRepository(name) => repositories::create_repository(call, name).await,
         AdminRoute::DeleteRepository(name) => repositories::delete_repository(call, name).await,

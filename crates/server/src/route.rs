@@ -30,6 +30,7 @@ pub(crate) enum PublicRoute {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum AdminRoute<'a> {
     IssueToken,
+    ListAllRepositories,
     ListRepositories { owner: &'a str },
     CreateRepository(&'a str),
     DeleteRepository(&'a str),
@@ -154,6 +155,7 @@ fn find_git_route<'a>(method: &str, path: &'a str, query: Option<&str>) -> Optio
 fn find_api_route<'a>(method: &str, path: &'a str) -> Option<Route<'a>> {
     match (method, path.split_once('/').unwrap_or((path, ""))) {
         (_, ("repos", rest)) if rest.contains('/') => find_repository_route(method, rest),
+        ("GET", ("repos", "")) if path == "repos" => Some(Route::Admin(AdminRoute::ListAllRepositories)),
         ("GET", ("repos", owner)) => Some(Route::Admin(AdminRoute::ListRepositories { owner })),
         ("POST", ("tokens", "")) => Some(Route::Admin(AdminRoute::IssueToken)),
         ("POST", ("tokens", "revoke")) => Some(Route::Admin(AdminRoute::RevokeToken)),

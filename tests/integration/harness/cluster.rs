@@ -2,13 +2,14 @@
 
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Condvar, Mutex};
 use refquorum_dev::{ClusterDescription, ClusterProcess, DevCluster, NodeDescription};
 use tempfile::TempDir;
 
-use super::{EXECUTABLE, TIMEOUT, create_directory};
+use super::{EXECUTABLE, TIMEOUT, create_command, create_directory, expect_success};
 
 pub const EAST_1: &str = "east-1";
 pub const EAST_2: &str = "east-2";
@@ -23,10 +24,10 @@ static PRIVATE_CLUSTER_COUNT: Mutex<usize> = Mutex::new(0);
 static PRIVATE_CLUSTER_STOPPED: Condvar = Condvar::new();
 
 /// Bounds the number of private clusters that run at once.
-struct Permit;
+pub(super) struct Permit;
 
 impl Permit {
-    fn acquire_permit() -> Self {
+    pub fn acquire_permit() -> Self {
         let max_count = (std::thread::available_parallelism().unwrap().get() / 4).clamp(1, 4);
         let mut count = PRIVATE_CLUSTER_COUNT.lock();
         PRIVATE_CLUSTER_STOPPED.wait_while(&mut count, |count| *count >= max_count);
@@ -95,6 +96,18 @@ impl TestCluster {
 
     pub fn get_node(&self, node_name: &str) -> &NodeDescription {
         self.description.get_node(node_name).unwrap()
+    }
+
+    /// Creates a `cluster`, `repo` or `token` command for this cluster from space-separated arguments.
+    pub fn create_admin_command(&self, line: &str) -> Command {
+        let mut command = create_command(&line.split(' ').collect::<Vec<_>>());
+        command.arg("--dir").arg(self.get_directory());
+        command
+    }
+
+    #[track_caller]
+    pub fn run_admin(&self, line: &str) -> String {
+        expect_success(&mut self.create_admin_command(line))
     }
 
     pub fn kill_nodes(&self, node_names: &[&str]) {

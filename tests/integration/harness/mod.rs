@@ -1,6 +1,7 @@
 //! Clusters, HTTP requests and Git clients for the tests.
 
 mod cluster;
+mod deployment;
 mod git;
 mod http;
 mod load;
@@ -11,6 +12,7 @@ use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
 pub use cluster::{EAST_1, EAST_2, FAR_1, NODES, TestCluster, WEST_1, WEST_2};
+pub use deployment::Deployment;
 pub use git::GitRepository;
 pub use http::Response;
 pub use load::Workload;
@@ -30,6 +32,10 @@ pub fn create_command(arguments: &[&str]) -> Command {
     let mut command = Command::new(EXECUTABLE);
     command.args(arguments);
     command
+}
+
+pub fn send_signal(pid: u32, signal: &str) {
+    expect_success(Command::new("sh").args(["-c", &format!("kill -{signal} {pid}")]));
 }
 
 #[track_caller]

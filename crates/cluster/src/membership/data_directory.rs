@@ -93,7 +93,7 @@ pub(super) fn list_quarantine_directories(data_directory: &Path) -> io::Result<V
 }
 
 /// Returns the available and the total bytes of the file system.
-pub(super) fn measure_disk_space(data_directory: &Path) -> io::Result<(u64, u64)> {
+pub(crate) fn measure_disk_space(data_directory: &Path) -> io::Result<(u64, u64)> {
     let statistics = rustix::fs::statvfs(data_directory)?;
     Ok((statistics.f_bavail * statistics.f_frsize, statistics.f_blocks * statistics.f_frsize))
 }

@@ -29,7 +29,7 @@ use tokio::sync::watch;
 pub(crate) use administration::DescribeNode;
 pub use administration::{ClusterStatus, DedicatedGroup, NodeCommand, NodeReport, NodeStatus};
 pub use data_directory::initialize_node;
-pub(crate) use data_directory::open_storage;
+pub(crate) use data_directory::{measure_disk_space, open_storage};
 use marks::Marks;
 use peers::Peers;
 pub(crate) use peers::Report;

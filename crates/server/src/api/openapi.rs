@@ -15,6 +15,7 @@ use crate::response::{ErrorResponse, JSON_TYPE, Response, build_ok_response};
     components(schemas(ErrorResponse)),
     paths(
         repositories::list_repositories,
+repositories::list_all_repositories,
         repositories::create_repository,
         repositories::describe_repository,
         repositories::delete_repository,

@@ -130,11 +130,24 @@ pub(crate) async fn list_repositories(call: &Call<'_>, owner: &str) -> Result<Re
     if !RepositoryName::is_valid_component(owner) {
         return Err(Error::from_invalid(format_args!("invalid owner {owner:?}")));
     }
+    list_page(call, &format!("{owner}/")).await
+}
+
+/// List the repositories of all owners. Needs an admin token.
+#[utoipa::path(get, path = "/repos", params(
+    ("start_after" = Option<String>, Query, description = "`next_start_after` of the previous page"),
+    ("limit" = Option<u32>, Query, description = "1 to 1000; the default is 100"),
+), responses((status = 200, description = "One page", body = RepositoryList)))]
+pub(crate) async fn list_all_repositories(call: &Call<'_>) -> Result<Response> {
+    list_page(call, "").await
+}
+
+async fn list_page(call: &Call<'_>, prefix: &str) -> Result<Response> {
     let start_after = call.parse_parameter::<String>("start_after")?;
     let start_after =
         start_after.as_deref().map(RepositoryName::parse_str).transpose().map_err(Error::from_invalid)?;
     let limit = call.parse_limit(DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE)?;
-    let page = call.server.cluster.list_repositories(&format!("{owner}/"), start_after, limit).await?;
+    let page = call.server.cluster.list_repositories(prefix, start_after, limit).await?;
     let list = RepositoryList {
         repositories: page.names.iter().map(ToString::to_string).collect(),
         next_start_after: page.next_start_after.map(|name| name.to_string()),

@@ -1,0 +1,213 @@
+//! Calls the JSON API, and repeats a request on the next URL when that is safe.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use refquorum_types::{ObjectFormat, RepositoryName};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use ureq::http::request::Builder;
+use ureq::http::{Method, Request};
+use ureq::{Agent, AsSendBody, Timeout};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_RESPONSE_SIZE: u64 = 1 << 30;
+/// Retries after every URL has failed once. The delay before each is twice that before the previous one.
+const DELAYED_RETRY_COUNT: usize = 5;
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_ERROR_TEXT_LENGTH: usize = 200;
+const PAGE_SIZE: usize = 1000;
+
+/// Full ref names and their hexadecimal oids.
+pub(crate) type RefMap = BTreeMap<String, String>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RepositorySettings {
+    /// Without `refs/heads/`.
+    pub default_branch: String,
+    pub object_format: ObjectFormat,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum RequestError {
+    #[error("{message} (HTTP {status}, {code})")]
+    Status { status: u16, code: String, message: String },
+    #[error("request to {url} failed: {cause}")]
+    Transport { url: String, cause: ureq::Error },
+}
+
+impl RequestError {
+    fn from_response(status: u16, body: &[u8]) -> Self {
+        let error = &serde_json::from_slice::<Value>(body).unwrap_or_default()["error"];
+        // Git routes and load balancers answer with text.
+        let format_text =
+            || body[..body.len().min(MAX_ERROR_TEXT_LENGTH)].trim_ascii().escape_ascii().to_string();
+        let message = error["message"].as_str().map_or_else(format_text, String::from);
+        Self::Status { status, code: error["code"].as_str().unwrap_or("no code").into(), message }
+    }
+
+    /// Returns whether the request certainly had no effect, and may succeed if it is repeated.
+    fn is_refusal(&self) -> bool {
+        use io::ErrorKind::{ConnectionRefused, HostUnreachable, NetworkUnreachable};
+        match self {
+            Self::Status { status, .. } => matches!(status, 429 | 503),
+            Self::Transport { cause: ureq::Error::Io(error), .. } => {
+                matches!(error.kind(), ConnectionRefused | HostUnreachable | NetworkUnreachable)
+            }
+            Self::Transport { cause, .. } => matches!(
+                cause,
+                ureq::Error::ConnectionFailed
+                    | ureq::Error::HostNotFound
+                    | ureq::Error::Timeout(Timeout::Connect)
+            ),
+        }
+    }
+}
+
+/// Converts the error `repository_not_found` to `None`.
+pub(crate) fn allow_missing_repository<T>(result: Result<T>) -> Result<Option<T>> {
+    let is_missing = |error: &RequestError| matches!(error, RequestError::Status { code, .. } if code == "repository_not_found");
+    match result {
+        Err(error) if error.downcast_ref().is_some_and(is_missing) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+pub(crate) struct Client {
+    agent: Agent,
+    pub urls: Vec<String>,
+    pub token: String,
+    pub ca_file: Option<PathBuf>,
+    /// Indexes `urls`. It stays on a URL until a request to it fails.
+    current_url_index: AtomicUsize,
+}
+
+impl Client {
+    pub fn new(agent: Agent, urls: Vec<String>, token: String, ca_file: Option<PathBuf>) -> Self {
+        Self { agent, urls, token, ca_file, current_url_index: AtomicUsize::new(0) }
+    }
+
+    /// Calls `attempt` with successive URLs until it succeeds, fails with an error that is not
+    /// `is_retryable`, or has used all retries.
+    pub fn run_with_failover<T>(
+        &self,
+        is_retryable: impl Fn(&anyhow::Error) -> bool,
+        mut attempt: impl FnMut(&str) -> Result<T>,
+    ) -> Result<T> {
+        let (first_index, mut attempt_count) = (self.current_url_index.load(Ordering::Relaxed), 0);
+        loop {
+            let index = (first_index + attempt_count) % self.urls.len();
+            attempt_count += 1;
+            match attempt(&self.urls[index]) {
+                Err(error)
+                    if is_retryable(&error) && attempt_count < self.urls.len() + DELAYED_RETRY_COUNT =>
+                {
+                    self.current_url_index.store((index + 1) % self.urls.len(), Ordering::Relaxed);
+                    if let Some(exponent) = attempt_count.checked_sub(self.urls.len()) {
+                        std::thread::sleep(FIRST_RETRY_DELAY * (1 << exponent));
+                    }
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Sends one authenticated request to the node at `url`, and returns the body of a successful response.
+    pub fn exchange_bytes(
+        &self,
+        url: &str,
+        request: Builder,
+        body: impl AsSendBody,
+        timeout: Option<Duration>,
+    ) -> Result<Vec<u8>> {
+        let request = request.header("Authorization", format!("Bearer {}", self.token)).body(body)?;
+        let request = self.agent.configure_request(request).timeout_global(timeout).build();
+        let convert_error = |cause| RequestError::Transport { url: url.into(), cause };
+        let (head, body) = self.agent.run(request).map_err(convert_error)?.into_parts();
+        let body = body.into_with_config().limit(MAX_RESPONSE_SIZE).read_to_vec().map_err(convert_error)?;
+        match head.status.is_success() {
+            true => Ok(body),
+            false => Err(RequestError::from_response(head.status.as_u16(), &body).into()),
+        }
+    }
+
+    /// Sends one request to `{url}/api/v1/{path}`. `Value::Null` stands for an empty body in both directions.
+    pub fn send_request<T: DeserializeOwned>(
+        &self,
+        url: &str,
+        method: &Method,
+        path: &str,
+        body: &Value,
+        timeout: Option<Duration>,
+    ) -> Result<T> {
+        let request = Request::builder()
+            .method(method)
+            .uri(format!("{url}/api/v1/{path}"))
+            .header("Content-Type", "application/json");
+        let body = if body.is_null() { String::new() } else { body.to_string() };
+        let body = self.exchange_bytes(url, request, body, timeout)?;
+        serde_json::from_slice(if body.is_empty() { b"null" } else { &body })
+            .with_context(|| format!("invalid response from {url} to {method} {path}"))
+    }
+
+    /// Repeats a refused request, and a `GET` whose connection failed.
+    pub fn call_api<T: DeserializeOwned>(&self, method: Method, path: &str, body: &Value) -> Result<T> {
+        let is_retryable = |error: &RequestError| {
+            error.is_refusal() || (method == Method::GET && matches!(error, RequestError::Transport { .. }))
+        };
+        self.run_with_failover(
+            |error| error.downcast_ref().is_some_and(is_retryable),
+            |url| self.send_request(url, &method, path, body, Some(REQUEST_TIMEOUT)),
+        )
+    }
+
+    pub fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        self.call_api(Method::GET, path, &Value::Null)
+    }
+
+    pub fn create_repository(&self, name: &RepositoryName, settings: &RepositorySettings) -> Result<Value> {
+        self.call_api(Method::PUT, &format!("repos/{name}"), &serde_json::to_value(settings)?)
+    }
+
+    pub fn find_settings(&self, name: &RepositoryName) -> Result<Option<RepositorySettings>> {
+        allow_missing_repository(self.get_json(&format!("repos/{name}")))
+    }
+
+    pub fn list_refs(&self, name: &RepositoryName) -> Result<RefMap> {
+        #[derive(Deserialize)]
+        struct Ref {
+            name: String,
+            oid: String,
+        }
+        #[derive(Deserialize)]
+        struct RefList {
+            refs: Vec<Ref>,
+        }
+        let list: RefList = self.get_json(&format!("repos/{name}/refs"))?;
+        Ok(list.refs.into_iter().map(|entry| (entry.name, entry.oid)).collect())
+    }
+
+    /// Lists the repositories of `owner`, or with `None` all of them.
+    pub fn list_repositories(&self, owner: Option<&str>) -> Result<Vec<RepositoryName>> {
+        #[derive(Deserialize)]
+        struct Page {
+            repositories: Vec<String>,
+            next_start_after: Option<String>,
+        }
+        let path = owner.map_or("repos".into(), |owner| format!("repos/{owner}"));
+        let (mut names, mut cursor) = (Vec::new(), String::new());
+        loop {
+            let page: Page = self.get_json(&format!("{path}?limit={PAGE_SIZE}{cursor}"))?;
+            for name in &page.repositories {
+                names.push(RepositoryName::parse_str(name)?);
+            }
+            let Some(start_after) = page.next_start_after else { return Ok(names) };
+            cursor = format!("&start_after={start_after}");
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! The `cluster` commands.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use refquorum_config::validate_name;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use ureq::http::Method;
+
+use crate::client::Client;
+use crate::output::{Output, format_table};
+use crate::repository::NameArgument;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(clap::Subcommand)]
+pub enum ClusterCommand {
+    /// Show every node with its seats and disk space
+    Status,
+    /// Wait until every seat has its final occupant and votes
+    Wait {
+        /// Also wait until these nodes are ready members. A new node joins by itself when it starts
+        #[arg(value_name = "NODE", value_parser = parse_node_name)]
+        node_names: Vec<String>,
+        #[command(flatten)]
+        wait: WaitArguments,
+    },
+    /// Move the seats of a live node to the other nodes of its site
+    Drain(NodeChange),
+    /// Mark a node dead, and refill its seats without it
+    Replace(NodeChange),
+    /// Let a draining or dead node hold seats again
+    Activate(NodeChange),
+    /// Remove a node that holds no seat
+    Remove(NodeChange),
+    /// Reserve five nodes for the placement group of a repository
+    Dedicate {
+        #[command(flatten)]
+        repository: NameArgument,
+        #[arg(value_name = "NODE,NODE...", value_delimiter = ',', required = true, value_parser = parse_node_name)]
+        node_names: Vec<String>,
+        #[command(flatten)]
+        change: ChangeArguments,
+    },
+    /// End the reservation for the placement group of a repository
+    Undedicate {
+        #[command(flatten)]
+        repository: NameArgument,
+        #[command(flatten)]
+        change: ChangeArguments,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct WaitArguments {
+    /// Fail after this time [default: none]. The seats keep moving
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    timeout: Option<Duration>,
+}
+
+#[derive(clap::Args)]
+pub struct ChangeArguments {
+    /// Exit when the change is committed, before the seats have moved
+    #[arg(long, conflicts_with = "timeout")]
+    no_wait: bool,
+    #[command(flatten)]
+    wait: WaitArguments,
+}
+
+#[derive(clap::Args)]
+pub struct NodeChange {
+    #[arg(value_name = "NODE", value_parser = parse_node_name)]
+    node_name: String,
+    #[command(flatten)]
+    change: ChangeArguments,
+}
+
+fn parse_node_name(text: &str) -> Result<String, &'static str> {
+    validate_name(text).map(|()| text.into())
+}
+
+#[derive(Deserialize)]
+struct ClusterStatus {
+    cluster_id: String,
+    map_version: u64,
+    group_count: u64,
+    is_settled: bool,
+    nodes: Vec<NodeStatus>,
+    dedicated_groups: Vec<DedicatedGroup>,
+}
+
+#[derive(Deserialize)]
+struct DedicatedGroup {
+    group: u32,
+    nodes: Vec<String>,
+}
+
+#[derive(Deserialize)]
+struct NodeStatus {
+    name: String,
+    site: String,
+    peer_address: String,
+    weight: u64,
+    state: String,
+    seat_count: u64,
+    /// `None` if the node is unreachable.
+    #[serde(flatten)]
+    report: Option<NodeReport>,
+}
+
+#[derive(Deserialize)]
+struct NodeReport {
+    is_ready: bool,
+    voting_seat_count: u64,
+    copied_bytes: u64,
+    stored_bytes: u64,
+    available_bytes: u64,
+}
+
+impl NodeStatus {
+    fn get_health(&self) -> &'static str {
+        match &self.report {
+            Some(report) if report.is_ready => "ready",
+            Some(_) => "joining",
+            None => "unreachable",
+        }
+    }
+
+    fn get_active_weight(&self) -> u64 {
+        if self.state == "active" { self.weight } else { 0 }
+    }
+
+    fn format_row(&self) -> [String; 9] {
+        let format_report =
+            |format: fn(&NodeReport) -> String| self.report.as_ref().map_or("-".into(), format);
+        [
+            self.name.clone(),
+            self.site.clone(),
+            self.state.clone(),
+            self.get_health().into(),
+            format!("{}/{}", format_report(|report| report.voting_seat_count.to_string()), self.seat_count),
+            self.weight.to_string(),
+            format_report(|report| ByteSize(report.stored_bytes).to_string()),
+            format_report(|report| ByteSize(report.available_bytes).to_string()),
+            self.peer_address.clone(),
+        ]
+    }
+}
+
+impl ClusterStatus {
+    /// Estimates the seats that remain to be copied, from each node's share of its site by weight.
+    fn estimate_remaining_seats(&self) -> u64 {
+        let estimate_for_node = |node: &NodeStatus| {
+            let site_nodes = || self.nodes.iter().filter(|other| other.site == node.site);
+            let site_seat_count: u64 = site_nodes().map(|other| other.seat_count).sum();
+            let site_weight: u64 = site_nodes().map(NodeStatus::get_active_weight).sum();
+            let share =
+                (site_seat_count * node.get_active_weight() / site_weight.max(1)).min(self.group_count);
+            share.saturating_sub(node.report.as_ref().map_or(0, |report| report.voting_seat_count))
+        };
+        self.nodes.iter().map(estimate_for_node).sum()
+    }
+
+    fn count_copied_bytes(&self) -> u64 {
+        self.nodes.iter().filter_map(|node| Some(node.report.as_ref()?.copied_bytes)).sum()
+    }
+
+    /// Describes the nodes that are not ready although they hold seats or are in `expected_names`.
+    fn list_unready_nodes(&self, expected_names: &[String]) -> Vec<String> {
+        let is_needed = |node: &&NodeStatus| node.seat_count > 0 || expected_names.contains(&node.name);
+        let unready_nodes = self.nodes.iter().filter(is_needed).filter(|node| node.get_health() != "ready");
+        let absent_names =
+            expected_names.iter().filter(|name| self.nodes.iter().all(|node| node.name != **name));
+        unready_nodes
+            .map(|node| format!("{} is {}", node.name, node.get_health()))
+            .chain(absent_names.map(|name| format!("{name} is not a member")))
+            .collect()
+    }
+}
+
+fn print_status(output: Output, value: &Value) -> Result<()> {
+    let mut status = ClusterStatus::deserialize(value)?;
+    status.nodes.sort_by(|left, right| (&left.site, &left.name).cmp(&(&right.site, &right.name)));
+    let header =
+        ["NODE", "SITE", "STATE", "HEALTH", "VOTING SEATS", "WEIGHT", "STORED", "FREE", "PEER ADDRESS"];
+    let mut text = format!(
+        "cluster {}: map version {}, {} placement groups, {}\n\n{}",
+        status.cluster_id,
+        status.map_version,
+        status.group_count,
+        if status.is_settled { "settled" } else { "not settled" },
+        format_table(header, status.nodes.iter().map(NodeStatus::format_row)),
+    );
+    for DedicatedGroup { group, nodes } in &status.dedicated_groups {
+        text += &format!("\n\ngroup {group} is dedicated to {}", nodes.join(", "));
+    }
+    output.print_result(value, text)
+}
+
+/// Returns the first settled status with at least `min_map_version` in which `node_names` are ready.
+fn wait_until_settled(
+    client: &Client,
+    min_map_version: u64,
+    node_names: &[String],
+    wait: &WaitArguments,
+) -> Result<Value> {
+    let style = ProgressStyle::with_template("{bar:40} {pos}/{len} seats, {elapsed}, {wide_msg}")?;
+    let bar = ProgressBar::new(0).with_style(style).with_finish(ProgressFinish::AndClear);
+    let (start_time, mut initial_bytes, mut total_count) = (Instant::now(), None, 0);
+    loop {
+        let value: Value = client.get_json("cluster")?;
+        let status = ClusterStatus::deserialize(&value)?;
+        let mut details = status.list_unready_nodes(node_names);
+        if status.is_settled && status.map_version >= min_map_version && details.is_empty() {
+            return Ok(value);
+        }
+        let (remaining_count, copied_bytes) =
+            (status.estimate_remaining_seats(), status.count_copied_bytes());
+        let copied_size = ByteSize(copied_bytes.saturating_sub(*initial_bytes.get_or_insert(copied_bytes)));
+        details.insert(0, format!("{copied_size} copied"));
+        let message = details.join(", ");
+        ensure!(
+            wait.timeout.is_none_or(|timeout| start_time.elapsed() < timeout),
+            "the cluster has not settled within --timeout: about {remaining_count} seats remain, {message}"
+        );
+        total_count = remaining_count.max(total_count);
+        bar.set_length(total_count);
+        bar.set_position(total_count - remaining_count);
+        bar.set_message(message);
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+pub(crate) fn run_cluster_command(client: &Client, output: Output, command: ClusterCommand) -> Result<()> {
+    let describe_change = |method, suffix: &str, NodeChange { node_name, change }| {
+        (method, format!("cluster/nodes/{node_name}{suffix}"), Value::Null, change)
+    };
+    let get_dedication_path = |repository: NameArgument| format!("cluster/dedications/{}", repository.name);
+    let (method, path, request, change) = match command {
+        ClusterCommand::Status => return print_status(output, &client.get_json("cluster")?),
+        ClusterCommand::Wait { node_names, wait } => {
+            return print_status(output, &wait_until_settled(client, 0, &node_names, &wait)?);
+        }
+        ClusterCommand::Drain(node) => describe_change(Method::POST, "/drain", node),
+        ClusterCommand::Replace(node) => describe_change(Method::POST, "/replace", node),
+        ClusterCommand::Activate(node) => describe_change(Method::POST, "/activate", node),
+        ClusterCommand::Remove(node) => describe_change(Method::DELETE, "", node),
+        ClusterCommand::Dedicate { repository, node_names, change } => {
+            (Method::PUT, get_dedication_path(repository), json!({"nodes": node_names}), change)
+        }
+        ClusterCommand::Undedicate { repository, change } => {
+            (Method::DELETE, get_dedication_path(repository), Value::Null, change)
+        }
+    };
+    let response: Value = client.call_api(method, &path, &request)?;
+    let map_version = u64::deserialize(&response["map_version"])?;
+    if change.no_wait {
+        return output.print_result(&response, format_args!("committed map version {map_version}"));
+    }
+    eprintln!("committed map version {map_version}; waiting until the cluster has settled");
+    print_status(output, &wait_until_settled(client, map_version, &[], &change.wait)?)
+}

@@ -1,0 +1,157 @@
+//! The `repo` commands.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use indicatif::ProgressBar;
+use refquorum_types::{ObjectFormat, RepositoryName};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use ureq::http::Method;
+
+use crate::bulk::{TICK_INTERVAL, parse_owner};
+use crate::client::{Client, RepositorySettings};
+use crate::output::{Output, format_table};
+use crate::transfer::{export, import};
+use crate::verification;
+
+#[derive(clap::Subcommand)]
+pub enum RepositoryCommand {
+    /// Create an empty repository
+    Create {
+        #[command(flatten)]
+        repository: NameArgument,
+        #[arg(long, value_name = "BRANCH", default_value = "main")]
+        default_branch: String,
+        #[arg(long, value_name = "sha1|sha256", default_value = "sha1", value_parser = parse_object_format)]
+        object_format: ObjectFormat,
+    },
+    /// Show a repository's settings and the state of each replica
+    Show(NameArgument),
+    /// List the repositories of an owner, or all of them
+    List {
+        #[arg(value_parser = parse_owner)]
+        owner: Option<String>,
+    },
+    /// Rename a repository
+    Rename {
+        #[command(flatten)]
+        repository: NameArgument,
+        #[arg(value_name = "NEW_OWNER/NEW_NAME", value_parser = RepositoryName::parse_str)]
+        new_name: RepositoryName,
+    },
+    /// Delete a repository permanently
+    Delete(NameArgument),
+    /// Remove unreachable objects now, on the replica behind each URL
+    Gc {
+        #[command(flatten)]
+        repository: NameArgument,
+        /// Keep the values that a ref had within this time [default: the node's retention]
+        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+        retention: Option<Duration>,
+    },
+    /// Check that all five replicas vote and have the same refs
+    Verify(verification::VerifyArguments),
+    /// Copy repositories from paths, bundles or Git URLs; run it again to resume
+    Import(import::ImportArguments),
+    /// Write repositories to a directory of Git bundles; run it again to resume or to update it
+    Export(export::ExportArguments),
+    /// Recreate repositories from a directory that `repo export` wrote; run it again to resume
+    Restore(export::RestoreArguments),
+}
+
+#[derive(clap::Args)]
+pub struct NameArgument {
+    #[arg(value_name = "OWNER/NAME", value_parser = RepositoryName::parse_str)]
+    pub(crate) name: RepositoryName,
+}
+
+pub(crate) fn parse_object_format(text: &str) -> Result<ObjectFormat> {
+    match text {
+        "sha1" => Ok(ObjectFormat::Sha1),
+        "sha256" => Ok(ObjectFormat::Sha256),
+        _ => bail!("unknown object format {text:?}, expected sha1 or sha256"),
+    }
+}
+
+pub(crate) fn run_repository_command(
+    client: &Client,
+    output: Output,
+    command: RepositoryCommand,
+) -> Result<()> {
+    match command {
+        RepositoryCommand::Create { repository: NameArgument { name }, default_branch, object_format } => {
+            let summary =
+                client.create_repository(&name, &RepositorySettings { default_branch, object_format })?;
+            output.print_result(&summary, format_args!("created {name}"))
+        }
+        RepositoryCommand::Show(NameArgument { name }) => show_repository(client, output, &name),
+        RepositoryCommand::List { owner } => {
+            let names = client.list_repositories(owner.as_deref())?;
+            match output.is_json {
+                true => output.print_result(&json!({"repositories": names}), ""),
+                false => names.iter().try_for_each(|name| output.print_result(name, name)),
+            }
+        }
+        RepositoryCommand::Rename { repository: NameArgument { name }, new_name } => {
+            let (path, request) = (format!("repos/{name}/rename"), json!({"name": new_name}));
+            let response: Value = client.call_api(Method::POST, &path, &request)?;
+            output.print_result(&response, format_args!("renamed {name} to {new_name}"))
+        }
+        RepositoryCommand::Delete(NameArgument { name }) => {
+            client.call_api::<Value>(Method::DELETE, &format!("repos/{name}"), &Value::Null)?;
+            output.print_result(&json!({"name": name}), format_args!("deleted {name}"))
+        }
+        RepositoryCommand::Gc { repository, retention } => {
+            collect_garbage(client, output, &repository.name, retention)
+        }
+        RepositoryCommand::Verify(arguments) => verification::verify_repositories(client, output, &arguments),
+        RepositoryCommand::Import(arguments) => import::import_repositories(client, output, &arguments),
+        RepositoryCommand::Export(arguments) => export::export_repositories(client, output, &arguments),
+        RepositoryCommand::Restore(arguments) => export::restore_repositories(client, output, &arguments),
+    }
+}
+
+fn show_repository(client: &Client, output: Output, name: &RepositoryName) -> Result<()> {
+    let RepositorySettings { default_branch, object_format } = client.get_json(&format!("repos/{name}"))?;
+    let replicas = verification::list_replicas(client, name)?;
+    let value = json!({
+        "name": name, "default_branch": default_branch, "object_format": object_format, "replicas": replicas,
+    });
+    let rows = replicas.into_iter().map(|replica| {
+        [replica.node, replica.site, replica.state, replica.ref_digest.unwrap_or_else(|| "-".into())]
+    });
+    let table = format_table(["NODE", "SITE", "STATE", "REF DIGEST"], rows);
+    let format = object_format.as_str();
+    output.print_result(&value, format_args!("{name}: default branch {default_branch}, {format}\n\n{table}"))
+}
+
+#[derive(Serialize, Deserialize)]
+struct Collection {
+    #[serde(default)]
+    url: String,
+    removed_object_count: u64,
+}
+
+fn collect_garbage(
+    client: &Client,
+    output: Output,
+    name: &RepositoryName,
+    retention: Option<Duration>,
+) -> Result<()> {
+    let path = format!("repos/{name}/gc");
+    let request = json!({"retention_seconds": retention.map(|retention| retention.as_secs())});
+    let spinner = ProgressBar::new_spinner();
+    spinner.enable_steady_tick(TICK_INTERVAL);
+    let collect_at_url = |url: &String| {
+        spinner.set_message(format!("collecting at {url}"));
+        // A collection takes time in proportion to the repository, so it has no timeout.
+        let response = client.send_request(url, &Method::POST, &path, &request, None);
+        Ok(Collection { url: url.clone(), ..response.with_context(|| format!("cannot collect at {url}"))? })
+    };
+    let collections: Result<Vec<_>> = client.urls.iter().map(collect_at_url).collect();
+    spinner.finish_and_clear();
+    let collections = collections?;
+    let rows = collections.iter().map(|row| [row.url.clone(), row.removed_object_count.to_string()]);
+    output.print_result(&json!({"collections": collections}), format_table(["URL", "REMOVED OBJECTS"], rows))
+}

@@ -1,0 +1,183 @@
+//! Runs the `git` program. Credentials go into its environment, never into its arguments.
+
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read, Seek, Write};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use indicatif::ProgressBar;
+use refquorum_types::RefName;
+
+use super::source::Source;
+use crate::client::{Client, RefMap};
+
+const MAX_ERROR_LINE_COUNT: usize = 5;
+/// A transfer fails after this many seconds without a byte. A node sends keepalives while it works.
+const STALL_TIMEOUT_SECONDS: &str = "300";
+/// These would redirect a command to the repository of the caller, such as a hook.
+const REPOSITORY_VARIABLES: [&str; 7] = [
+    "GIT_DIR",
+    "GIT_WORK_TREE",
+    "GIT_COMMON_DIR",
+    "GIT_INDEX_FILE",
+    "GIT_NAMESPACE",
+    "GIT_OBJECT_DIRECTORY",
+    "GIT_ALTERNATE_OBJECT_DIRECTORIES",
+];
+
+pub(super) struct GitCommand {
+    command: Command,
+    subcommand: &'static str,
+    setting_count: usize,
+    /// Holds the files for standard input and output, which can be as large as a repository.
+    temporary_directory: PathBuf,
+}
+
+impl GitCommand {
+    pub fn new(subcommand: &'static str, options: &[&str]) -> Self {
+        let mut command = Command::new("git");
+        command.arg(subcommand).args(options).stdin(Stdio::null());
+        for name in REPOSITORY_VARIABLES {
+            command.env_remove(name);
+        }
+        command.envs([("GIT_TERMINAL_PROMPT", "0"), ("LC_ALL", "C")]);
+        let inherited_count = std::env::var("GIT_CONFIG_COUNT").ok().and_then(|count| count.parse().ok());
+        Self {
+            command,
+            subcommand,
+            setting_count: inherited_count.unwrap_or(0),
+            temporary_directory: std::env::temp_dir(),
+        }
+        .with_setting("core.hooksPath", "/dev/null")
+        .with_setting("http.lowSpeedLimit", "1")
+        .with_setting("http.lowSpeedTime", STALL_TIMEOUT_SECONDS)
+    }
+
+    /// Starts a mirror clone, which needs a source and a directory as arguments. It does not copy the objects
+    /// of a local repository.
+    pub fn start_clone() -> Self {
+        Self::new("clone", &["--mirror", "--shared", "--template=", "--progress", "--"])
+    }
+
+    fn with_setting(mut self, key: &str, value: &str) -> Self {
+        let index = self.setting_count;
+        self.setting_count += 1;
+        self.command
+            .env(format!("GIT_CONFIG_KEY_{index}"), key)
+            .env(format!("GIT_CONFIG_VALUE_{index}"), value);
+        self.command.env("GIT_CONFIG_COUNT", self.setting_count.to_string());
+        self
+    }
+
+    /// Git would send the header to the target of a redirect too, so this disables redirects.
+    fn with_authorization(self, url: &str, authorization: &str) -> Self {
+        self.with_setting(&format!("http.{url}.extraHeader"), &format!("Authorization: {authorization}"))
+            .with_setting(&format!("http.{url}.followRedirects"), "false")
+            .with_setting("credential.helper", "")
+    }
+
+    pub fn with_argument(mut self, argument: impl AsRef<OsStr>) -> Self {
+        self.command.arg(argument);
+        self
+    }
+
+    pub fn with_repository(mut self, git_directory: &Path) -> Self {
+        self.command.env("GIT_DIR", git_directory);
+        self.temporary_directory = git_directory.into();
+        self
+    }
+
+    pub fn with_input(mut self, input: String) -> Result<Self> {
+        let mut input_file = tempfile::tempfile_in(&self.temporary_directory)?;
+        input_file.write_all(input.as_bytes())?;
+        input_file.rewind()?;
+        self.command.stdin(input_file);
+        Ok(self)
+    }
+
+    /// Appends the location of `source` as an argument.
+    pub fn with_source(self, source: &Source) -> Self {
+        match &source.authorization {
+            Some(authorization) => self.with_authorization(&source.location, authorization),
+            None => self,
+        }
+        .with_argument(&source.location)
+    }
+
+    /// Appends `url`, which is a repository in the client's cluster, as an argument.
+    pub fn with_cluster_url(mut self, client: &Client, url: &str) -> Self {
+        self.command.env_remove("GIT_SSL_NO_VERIFY");
+        if let Some(ca_file) = &client.ca_file {
+            self.command.env("GIT_SSL_CAINFO", ca_file);
+        }
+        self.with_authorization(url, &format!("Bearer {}", client.token))
+            .with_setting(&format!("http.{url}.proxy"), "")
+            .with_setting(&format!("http.{url}.sslVerify"), "true")
+            .with_argument(url)
+    }
+
+    /// Returns standard output in a temporary file, and shows Git's progress as the message of `bar`.
+    pub fn write_output(mut self, bar: &ProgressBar) -> Result<File> {
+        let mut output_file = tempfile::tempfile_in(&self.temporary_directory)?;
+        self.command.stdout(output_file.try_clone()?).stderr(Stdio::piped());
+        let mut child = self.command.spawn().context("cannot run git")?;
+        let mut error_lines = Vec::new();
+        // Git ends a progress line with a carriage return.
+        let chunks = BufReader::new(child.stderr.take().expect("stderr is piped")).split(b'\r');
+        for chunk in chunks.map_while(Result::ok) {
+            for line in String::from_utf8_lossy(&chunk).lines() {
+                let line = line.trim().replace(char::is_control, " ");
+                if error_lines.len() < MAX_ERROR_LINE_COUNT && is_error_line(&line) {
+                    error_lines.push(line);
+                } else if !line.is_empty() {
+                    bar.set_message(line);
+                }
+            }
+        }
+        let status = child.wait()?;
+        ensure!(status.success(), "git {} failed ({status}): {}", self.subcommand, error_lines.join("; "));
+        output_file.rewind()?;
+        Ok(output_file)
+    }
+
+    pub fn run_command(self, bar: &ProgressBar) -> Result<Vec<u8>> {
+        let mut output = Vec::new();
+        self.write_output(bar)?.read_to_end(&mut output)?;
+        Ok(output)
+    }
+
+    pub fn read_text(self, bar: &ProgressBar) -> Result<String> {
+        Ok(String::from_utf8(self.run_command(bar)?)?.trim_end_matches('\n').into())
+    }
+}
+
+fn is_error_line(line: &str) -> bool {
+    let is_progress = line.contains("% (") || line.contains(" objects: ") || line.ends_with("done.");
+    let other_prefixes =
+        ["Cloning into", "Delta compression", "Total ", "remote: Total ", "hint:", "warning: --"];
+    !line.is_empty() && !is_progress && !other_prefixes.iter().any(|prefix| line.starts_with(prefix))
+}
+
+#[derive(Default)]
+pub(super) struct RefListing {
+    pub refs: RefMap,
+    /// Names that a cluster does not accept, such as `refs/stash`.
+    pub invalid_names: Vec<String>,
+}
+
+pub(super) fn list_source_refs(source: &Source, bar: &ProgressBar) -> Result<RefListing> {
+    let output = GitCommand::new("ls-remote", &["--refs", "--"]).with_source(source).run_command(bar)?;
+    let mut listing = RefListing::default();
+    for line in output.split(|byte| *byte == b'\n').filter(|line| !line.is_empty()) {
+        let separator =
+            line.iter().position(|byte| *byte == b'\t').context("invalid output of git ls-remote")?;
+        let (oid, name) = (std::str::from_utf8(&line[..separator])?, &line[separator + 1..]);
+        match RefName::parse_bytes(name) {
+            Ok(name) => drop(listing.refs.insert(name.to_string(), oid.into())),
+            Err(_) => listing.invalid_names.push(name.escape_ascii().to_string()),
+        }
+    }
+    Ok(listing)
+}

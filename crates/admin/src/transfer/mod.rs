@@ -1,0 +1,31 @@
+//! Moves whole repositories into and out of a cluster with the `git` program.
+
+pub(crate) mod export;
+mod git;
+pub(crate) mod import;
+mod push;
+mod source;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use tempfile::TempDir;
+
+use crate::bulk::Parallelism;
+
+#[derive(clap::Args)]
+struct TransferArguments {
+    /// Holds a temporary clone and a pack per job [default: $TMPDIR, else /tmp]
+    #[arg(long = "work-dir", value_name = "DIR")]
+    work_directory: Option<PathBuf>,
+    #[command(flatten)]
+    parallelism: Parallelism,
+}
+
+impl TransferArguments {
+    fn create_clone_directory(&self) -> Result<TempDir> {
+        let parent = self.work_directory.clone().unwrap_or_else(std::env::temp_dir);
+        TempDir::with_prefix_in("refquorum-", &parent)
+            .with_context(|| format!("cannot create a directory in {}", parent.display()))
+    }
+}

@@ -1,0 +1,184 @@
+//! Sends an atomic push of a pack that `git pack-objects` writes.
+//!
+//! `git push` over HTTP takes time quadratic in the number of refs; see `journal/import.md`.
+
+use std::io::Read;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use indicatif::{ProgressBar, ProgressStyle};
+use refquorum_git::pkt_line::{Packet, decode_packet, encode_flush, encode_line, trim_line};
+use refquorum_types::{ObjectFormat, RepositoryName};
+use ureq::SendBody;
+use ureq::http::Request;
+
+use super::git::GitCommand;
+use crate::client::{Client, RequestError};
+
+/// A push may take this long, plus one second for each `MIN_BYTES_PER_SECOND` of its pack.
+const BASE_TIMEOUT: Duration = Duration::from_mins(5);
+const MIN_BYTES_PER_SECOND: u64 = 256 << 10;
+
+pub(super) struct RefUpdate<'a> {
+    pub name: &'a str,
+    pub old_oid: Option<&'a str>,
+    pub new_oid: &'a str,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+enum PushError {
+    #[error("the push was rejected: {0}")]
+    Rejected(String),
+    /// The push was refused, or its outcome is unknown.
+    #[error("the push failed: {0}")]
+    Transient(String),
+}
+
+/// Every update states its old oid, so it is safe to repeat a push whose outcome is unknown.
+pub(super) fn is_push_retryable(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(PushError::Transient(_)))
+        || matches!(
+            error.downcast_ref(),
+            Some(RequestError::Transport { .. } | RequestError::Status { status: 429 | 500.., .. })
+        )
+}
+
+pub(super) struct Push<'a> {
+    pub client: &'a Client,
+    pub url: &'a str,
+    pub name: &'a RepositoryName,
+    pub object_format: ObjectFormat,
+    pub clone: &'a Path,
+    pub bar: &'a ProgressBar,
+}
+
+impl Push<'_> {
+    /// Applies `updates`. The pack omits the history of `remote_oids`, which the repository already has.
+    pub fn send_updates<'a>(
+        &self,
+        updates: &[RefUpdate],
+        remote_oids: impl Iterator<Item = &'a String>,
+    ) -> Result<()> {
+        let create_command =
+            |subcommand, options| GitCommand::new(subcommand, options).with_repository(self.clone);
+        let lookups = create_command("cat-file", &["--batch-check=%(objectname)", "--buffer"])
+            .with_input(remote_oids.map(|oid| format!("{oid}\n")).collect())?
+            .read_text(self.bar)?;
+        let exclusions =
+            lookups.lines().filter(|line| !line.ends_with(" missing")).map(|oid| format!("^{oid}\n"));
+        let revisions = updates.iter().map(|update| format!("{}\n", update.new_oid)).chain(exclusions);
+        let pack =
+            create_command("pack-objects", &["--revs", "--stdout", "--delta-base-offset", "--all-progress"])
+                .with_input(revisions.collect())?
+                .write_output(self.bar)?;
+
+        let (commands, pack_size) = (self.encode_commands(updates), pack.metadata()?.len());
+        let request = Request::post(format!("{}/{}.git/git-receive-pack", self.url, self.name))
+            .header("Content-Type", "application/x-git-receive-pack-request")
+            .header("Content-Length", commands.len() as u64 + pack_size);
+        let message_style = self.bar.style();
+        self.bar.set_style(ProgressStyle::with_template("{prefix} Uploaded {percent}% {wide_msg}")?);
+        self.bar
+            .set_message(format!("of {}, which the cluster then checks and replicates", ByteSize(pack_size)));
+        self.bar.set_length(pack_size);
+        self.bar.set_position(0);
+        let mut body = commands.as_slice().chain(self.bar.wrap_read(pack));
+        let timeout = BASE_TIMEOUT + Duration::from_secs(pack_size / MIN_BYTES_PER_SECOND);
+        let response =
+            self.client.exchange_bytes(self.url, request, SendBody::from_reader(&mut body), Some(timeout));
+        self.bar.set_style(message_style);
+        Ok(check_report(&response?, updates.len())?)
+    }
+
+    fn encode_commands(&self, updates: &[RefUpdate]) -> Vec<u8> {
+        let zero_oid = self.object_format.to_hash_kind().null().to_string();
+        let format = self.object_format.as_str();
+        let mut capabilities = format!("\0report-status side-band-64k atomic object-format={format}");
+        let mut output = Vec::new();
+        for RefUpdate { name, old_oid, new_oid } in updates {
+            let (old_oid, suffix) = (old_oid.unwrap_or(&zero_oid), std::mem::take(&mut capabilities));
+            encode_line(&mut output, format_args!("{old_oid} {new_oid} {name}{suffix}"));
+        }
+        encode_flush(&mut output);
+        output
+    }
+}
+
+/// Returns the payloads before the first flush, or before the first packet that is invalid or incomplete.
+fn iterate_payloads(mut input: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || match decode_packet(&mut input) {
+        Ok(Some(Packet::Data(payload))) => Some(payload),
+        _ => None,
+    })
+}
+
+fn check_report(response: &[u8], update_count: usize) -> Result<(), PushError> {
+    let convert_line = |line| String::from_utf8_lossy(trim_line(line)).into_owned();
+    let mut report = Vec::new();
+    for payload in iterate_payloads(response) {
+        match payload {
+            [1, data @ ..] => report.extend_from_slice(data),
+            [3, message @ ..] => return Err(PushError::Transient(convert_line(message))),
+            _ => {}
+        }
+    }
+    let lines: Vec<_> = iterate_payloads(&report).map(convert_line).collect();
+    let failures = lines.iter().filter_map(|line| line.strip_prefix("ng ")?.split_once(' '));
+    // One ref has the cause, and the others say only that the atomic push failed.
+    match failures.min_by_key(|(_, reason)| reason.starts_with("atomic")) {
+        Some((_, reason)) if reason.starts_with("overloaded") || reason.starts_with("no quorum") => {
+            Err(PushError::Transient(reason.into()))
+        }
+        Some((name, reason)) => Err(PushError::Rejected(format!("{name}: {reason}"))),
+        None if lines.iter().filter(|line| line.starts_with("ok ")).count() == update_count => Ok(()),
+        None => Err(PushError::Transient("the report is incomplete".into())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+    use refquorum_git::pkt_line::{Band, KEEPALIVE_PACKET, encode_band};
+
+    use super::*;
+
+    fn encode_response(lines: &[&str]) -> Vec<u8> {
+        let (mut report, mut response) = (Vec::new(), KEEPALIVE_PACKET.to_vec());
+        lines.iter().for_each(|line| encode_line(&mut report, line));
+        report.chunks(7).for_each(|chunk| encode_band(&mut response, Band::Data, chunk));
+        response
+    }
+
+    #[test]
+    fn distinguishes_rejections_from_transient_failures() {
+        let cases: [(&[&str], _); 4] = [
+            (&["unpack ok", "ok a", "ok b"], Ok(())),
+            (&["unpack ok", "ok a"], Err(PushError::Transient("the report is incomplete".into()))),
+            (
+                &["unpack ok", "ng a no quorum", "ng b no quorum"],
+                Err(PushError::Transient("no quorum".into())),
+            ),
+            (
+                &["unpack ok", "ng a atomic push failed", "ng b stale"],
+                Err(PushError::Rejected("b: stale".into())),
+            ),
+        ];
+        for (lines, expected) in cases {
+            assert_eq!(check_report(&encode_response(lines), 2), expected, "lines={lines:?}");
+        }
+    }
+
+    #[test]
+    fn accepts_no_mutation_of_a_rejection() {
+        let mut random = StdRng::seed_from_u64(1);
+        for _ in 0..5000 {
+            let mut response = encode_response(&["unpack ok", "ok a", "ng b stale"]);
+            let index = random.random_range(0..response.len());
+            response[index] = random.random();
+            assert!(check_report(&response, 2).is_err(), "{}", response.escape_ascii());
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! The sources of an import, and the file that lists them.
+
+use std::collections::HashMap;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use percent_encoding::percent_decode_str;
+use refquorum_types::RepositoryName;
+
+/// Anything that `git clone` accepts.
+pub(super) struct Source {
+    /// An absolute path, or a URL without HTTP credentials.
+    pub location: String,
+    /// The `Authorization` header for the credentials that the URL had.
+    pub authorization: Option<String>,
+}
+
+impl Source {
+    pub fn from_path(path: &Path) -> Result<Self> {
+        let location = std::path::absolute(path)?.into_os_string().into_string();
+        let location = location.ok().with_context(|| format!("path {} is not UTF-8", path.display()))?;
+        Ok(Self { location, authorization: None })
+    }
+
+    /// Resolves a relative path against `base_directory`. As for Git, a colon before any slash marks a URL.
+    pub fn parse_str(text: &str, base_directory: &Path) -> Result<Self> {
+        if !text.split('/').next().is_some_and(|start| start.contains(':')) {
+            return Self::from_path(&base_directory.join(text));
+        }
+        let is_http = |scheme: &str| ["http", "https"].iter().any(|name| scheme.eq_ignore_ascii_case(name));
+        let Some((scheme, rest)) = text.split_once("://").filter(|(scheme, _)| is_http(scheme)) else {
+            return Ok(Self { location: text.into(), authorization: None });
+        };
+        let scheme = scheme.to_ascii_lowercase();
+        let authority = &rest[..rest.find('/').unwrap_or(rest.len())];
+        let Some((credentials, _)) = authority.rsplit_once('@') else {
+            // A slash in a password ends the authority early, and Git would print the rest.
+            ensure!(
+                !rest.contains('@'),
+                "a URL has '@' in its path: write '/' in a password as %2F, or '@' as %40"
+            );
+            return Ok(Self { location: format!("{scheme}://{rest}"), authorization: None });
+        };
+        let location = format!("{scheme}://{}", &rest[credentials.len() + 1..]);
+        let (user, password) = credentials.split_once(':').unwrap_or((credentials, ""));
+        let pair: Vec<u8> =
+            percent_decode_str(user).chain([b':']).chain(percent_decode_str(password)).collect();
+        Ok(Self { location, authorization: Some(format!("Basic {}", BASE64.encode(pair))) })
+    }
+}
+
+/// Parses lines of `OWNER/NAME SOURCE`. Errors never quote a line, because it may hold a password.
+pub(super) fn parse_source_list(text: &str, base_directory: &Path) -> Result<Vec<(RepositoryName, Source)>> {
+    let (mut entries, mut line_numbers) = (Vec::new(), HashMap::new());
+    for (line_number, line) in (1..).zip(text.lines().flat_map(|line| line.split('\r')).map(str::trim)) {
+        if line.is_empty() || line.starts_with('#') {
+            continue;
+        }
+        let fields = line.split_once(char::is_whitespace);
+        let Some((Ok(name), source)) = fields.map(|(name, source)| (RepositoryName::parse_str(name), source))
+        else {
+            bail!("line {line_number}: expected a valid OWNER/NAME, a space or a tab, and a path or URL");
+        };
+        if let Some(earlier_number) = line_numbers.insert(name.clone(), line_number) {
+            bail!("line {line_number}: {name} is also on line {earlier_number}");
+        }
+        let source = Source::parse_str(source.trim_start(), base_directory);
+        entries.push((name, source.with_context(|| format!("line {line_number}"))?));
+    }
+    ensure!(!entries.is_empty(), "expected at least one line of OWNER/NAME SOURCE");
+    Ok(entries)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    const LIST: &str = "# Sources\r\na/disk  old repositories/disk.git \r\n\r\n\
+        a/https\tHTTPS://user:se%2Fcret@example.com/a.git\r\na/ssh git@example.com:a.git";
+
+    #[test]
+    fn parses_paths_and_urls_and_extracts_credentials() {
+        let entries = parse_source_list(LIST, Path::new("/lists")).unwrap();
+        let actual: Vec<_> = entries
+            .iter()
+            .map(|(name, source)| (name.as_str(), source.location.as_str(), source.authorization.clone()))
+            .collect();
+        let expected = [
+            ("a/disk", "/lists/old repositories/disk.git", None),
+            (
+                "a/https",
+                "https://example.com/a.git",
+                Some(format!("Basic {}", BASE64.encode("user:se/cret"))),
+            ),
+            ("a/ssh", "git@example.com:a.git", None),
+        ];
+        assert_eq!(actual, expected);
+    }
+
+    #[test]
+    fn names_the_invalid_line_without_quoting_it() {
+        let cases = [
+            ("a/b x\nhttps://user:secret@example.com/a.git a/c", "line 2: expected a valid OWNER/NAME"),
+            ("a/b https://user:secret/1@example.com/a.git", "line 1: a URL has '@' in its path"),
+            ("a/b", "line 1: expected a valid OWNER/NAME"),
+            ("a/b x\ra/c", "line 2: expected a valid OWNER/NAME"),
+            ("a/b x\n\na/b y", "line 3: a/b is also on line 1"),
+            ("# Nothing\n", "expected at least one line"),
+        ];
+        for (text, expected) in cases {
+            let actual = format!("{:#}", parse_source_list(text, Path::new("/")).err().unwrap());
+            assert!(actual.starts_with(expected) && !actual.contains("secret"), "{actual}");
+        }
+    }
+
+    #[test]
+    fn keeps_credentials_out_of_http_locations_in_mutated_lists() {
+        let mut random = StdRng::seed_from_u64(1);
+        let replacements: Vec<char> = "@:/% \n#\u{e9}\u{a0}a".chars().collect();
+        for _ in 0..5000 {
+            let mut characters: Vec<char> = LIST.chars().collect();
+            for _ in 0..random.random_range(1..4) {
+                let index = random.random_range(0..characters.len());
+                characters[index] = replacements[random.random_range(0..replacements.len())];
+            }
+            let text = String::from_iter(characters);
+            for (_, source) in parse_source_list(&text, Path::new("/")).unwrap_or_default() {
+                let host = source.location.strip_prefix("https://").and_then(|rest| rest.split('/').next());
+                assert!(host.is_none_or(|host| !host.contains('@')), "text={text:?}");
+            }
+        }
+    }
+}

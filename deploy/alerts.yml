@@ -1,0 +1,88 @@
+# Prometheus alert rules. They expect every node to be a target of the job "refquorum".
+groups:
+  - name: refquorum
+    rules:
+      - alert: RefquorumNodeDown
+        expr: up{job="refquorum"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is down, so its repositories have one replica fewer."
+
+      - alert: RefquorumSeveralNodesDown
+        expr: count(up{job="refquorum"} == 0) >= 2
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} nodes are down. A repository needs three of its five replicas."
+
+      - alert: RefquorumNodeNotReady
+        expr: refquorum_ready == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not vote in all its seats. Run `refquorum cluster status`."
+
+      - alert: RefquorumSeatCopyStalled
+        expr: >
+          refquorum_joining_seats > 0
+          and rate(refquorum_copied_repositories_total[30m]) == 0
+          and rate(refquorum_copied_bytes_total[30m]) == 0
+        for: 30m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} makes no progress in copying its seats."
+
+      - alert: RefquorumPeersUnresponsive
+        expr: refquorum_unresponsive_peers > 0 and on () (min(up{job="refquorum"}) == 1)
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach {{ $value }} peers although all nodes are up. Check the network and the certificates."
+
+      - alert: RefquorumRequestsRefused
+        expr: >
+          sum by (instance) (rate(refquorum_http_requests_total{route!="other", status=~"503|504"}[5m]))
+          > 0.01 * sum by (instance) (rate(refquorum_http_requests_total{route!="other"}[5m]))
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} fails more than 1% of its requests."
+
+      # A refused push has HTTP status 200, so the previous rule does not count it.
+      - alert: RefquorumPushesFailing
+        expr: >
+          sum by (instance) (rate(refquorum_push_duration_seconds_count{outcome=~"refused|unknown"}[5m]))
+          > 0.01 * sum by (instance) (rate(refquorum_push_duration_seconds_count[5m]))
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "More than 1% of the pushes on {{ $labels.instance }} are refused or have an unknown outcome."
+
+      - alert: RefquorumPushesSlow
+        expr: >
+          histogram_quantile(0.99, rate(refquorum_push_duration_seconds_bucket{outcome="acknowledged"}[5m])) > 0.25
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 of pushes on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+
+      - alert: RefquorumLogSyncsSlow
+        expr: rate(refquorum_log_sync_microseconds_total[5m]) / rate(refquorum_log_syncs_total[5m]) > 20000
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "A log sync on {{ $labels.instance }} takes more than 20 ms on average. Check its disk."
+
+      - alert: RefquorumDiskAlmostFull
+        expr: refquorum_disk_available_bytes / refquorum_disk_capacity_bytes < 0.15
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} free disk space. A node exits when its disk is full."
+
+      - alert: RefquorumDataDamaged
+        expr: increase(refquorum_corruptions_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} found damaged data, which it repairs from its peers. Check its disk."

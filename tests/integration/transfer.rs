@@ -1,0 +1,186 @@
+//! `repo import`, `repo export` and `repo restore`.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::Command;
+
+use crate::harness::*;
+
+fn create_import(cluster: &TestCluster, arguments: &str, source: impl AsRef<Path>) -> Command {
+    let mut command = cluster.create_admin_command(&format!("repo import {arguments}"));
+    command.arg(source.as_ref());
+    command
+}
+
+/// Creates a SHA-256 repository in `directory`, with one commit on its default branch `trunk`.
+fn create_sha256_repository(git: &GitRepository, directory: &Path) {
+    let path = directory.to_str().unwrap();
+    git.run_git(&["init", "--object-format=sha256", "--initial-branch=trunk", path]);
+    git.run_git(&["-C", path, "commit", "--allow-empty", "-m", "First"]);
+}
+
+#[track_caller]
+fn assert_settings(cluster: &TestCluster, name: &str, expected: [&str; 2]) {
+    let description = cluster.open_remote(name).send_get(WEST_1, "").expect_json(200);
+    assert_eq!([&description["default_branch"], &description["object_format"]], expected, "name={name}");
+}
+
+/// Makes `command` use a `git` that appends its arguments to `directory/arguments` and then runs `hook`.
+fn wrap_git(command: &mut Command, directory: &Path, hook: &str) {
+    let path = std::env::var("PATH").unwrap();
+    let script = format!(
+        "#!/bin/sh\ndirectory=$(dirname \"$0\")\necho \"$@\" >>\"$directory/arguments\"\n{hook}\nPATH=$REAL_PATH exec git \"$@\"\n"
+    );
+    // A child process writes the script. A descriptor of this process could leak into a concurrent fork (ETXTBSY).
+    let script_file = directory.join("git");
+    expect_success(Command::new("sh").args(["-c", "printf %s \"$0\" >\"$1\"", &script]).arg(&script_file));
+    fs::set_permissions(script_file, fs::Permissions::from_mode(0o755)).unwrap();
+    command.env("PATH", format!("{}:{path}", directory.display())).env("REAL_PATH", path);
+}
+
+#[test]
+fn imports_a_list_of_paths_and_urls_without_exposing_credentials() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    let (local, origin) = (GitRepository::create_with_history(60), cluster.create_remote());
+    local.run_git(&["push", "--mirror", &origin.get_url(EAST_1)]);
+    create_sha256_repository(&local, &directory.path().join("sha 256"));
+    local.run_git(&[
+        "init",
+        "--bare",
+        "--initial-branch=unborn",
+        directory.path().join("empty.git").to_str().unwrap(),
+    ]);
+    local.run_git(&["checkout", "--detach", "main~3"]);
+    let list_file = directory.path().join("sources");
+    let list = format!(
+        "bulk/absent {}\nbulk/disk {}\nbulk/url {}\nbulk/sha256 sha 256\nbulk/empty empty.git\n",
+        cluster.open_remote("absent/absent").get_url(EAST_1),
+        local.get_path().display(),
+        origin.get_url(WEST_1),
+    );
+    fs::write(&list_file, &list).unwrap();
+    let mut command = cluster.create_admin_command("repo import");
+    command.arg("--list").arg(&list_file);
+    wrap_git(&mut command, directory.path(), "");
+    let report = expect_failure(&mut command);
+    assert_contains(&report, "5 total, 4 imported, 1 failed");
+    let arguments = fs::read_to_string(directory.path().join("arguments")).unwrap();
+    assert_contains(&arguments, &format!("/{}.git", origin.name));
+    assert!(!(report + &arguments).contains(&origin.token), "{arguments}");
+
+    for name in ["bulk/disk", "bulk/url"] {
+        local.assert_mirrored_at(&cluster.open_remote(name).get_url(FAR_1));
+        assert_settings(&cluster, name, ["main", "sha1"]);
+    }
+    assert_settings(&cluster, "bulk/sha256", ["trunk", "sha256"]);
+    assert_settings(&cluster, "bulk/empty", ["unborn", "sha1"]);
+    cluster.open_remote("bulk/absent").send_get(EAST_1, "").expect_status(404);
+    fs::write(&list_file, list.split_once('\n').unwrap().1).unwrap();
+    assert_eq!(expect_success(&mut command).matches("unchanged").count(), 4);
+}
+
+#[test]
+fn resumes_an_interrupted_import() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    let local = GitRepository::create_empty();
+    let oid = local.commit_file("file", "1");
+    let packed_refs: String = (0..5010).map(|index| format!("{oid} refs/tags/{index}\n")).collect();
+    fs::write(local.get_path().join(".git/packed-refs"), packed_refs).unwrap();
+    let mut command = create_import(&cluster, "resumed/a", local.get_path());
+    let kill_at_second_push =
+        r#"[ "$(grep -c ^pack-objects "$directory/arguments")" = 2 ] && kill -KILL $PPID && exit"#;
+    wrap_git(command.env("TMPDIR", directory.path()), directory.path(), kill_at_second_push);
+    expect_failure(&mut command);
+    let remote = cluster.open_remote("resumed/a");
+    assert_eq!(remote.list_refs(EAST_1).len(), 5000);
+    assert_contains(
+        &expect_success(&mut create_import(&cluster, "resumed/a", local.get_path())),
+        "5011 refs",
+    );
+    assert_eq!(remote.list_refs(WEST_1), local.list_refs());
+}
+
+#[test]
+fn changes_existing_refs_and_omits_invalid_ones_only_on_request() {
+    let (cluster, local) = (TestCluster::get_shared(), GitRepository::create_with_history(10));
+    let remote = cluster.open_remote("existing/a");
+    let create_command =
+        |options: &str| create_import(&cluster, &format!("existing/a{options}"), local.get_path());
+    local.run_git(&["update-ref", "refs/stash", "main"]);
+    assert_contains(&expect_failure(&mut create_command("")), "refs/stash");
+    assert_contains(&expect_success(&mut create_command(" --skip-invalid-refs")), "skipped refs/stash");
+    local.run_git(&["update-ref", "-d", "refs/stash"]);
+
+    let shallow = GitRepository::clone_remote(&["--depth=1", &remote.get_url(EAST_1)]);
+    assert_contains(
+        &expect_failure(&mut create_import(&cluster, "existing/b", shallow.get_path())),
+        "is shallow",
+    );
+
+    let imported_refs = local.list_refs();
+    local.run_git(&["reset", "--hard", "main~2"]);
+    local.run_git(&["branch", "--move", "topic/5", "topic"]);
+    assert_contains(&expect_failure(&mut create_command("")), "refs/heads/main differs from the source");
+    assert_eq!(remote.list_refs(WEST_1), imported_refs);
+    expect_success(&mut create_command(" --overwrite"));
+    local.assert_mirrored_at(&remote.get_url(WEST_1));
+}
+
+#[test]
+fn restores_an_export_into_a_new_cluster() {
+    let (local, directory) = (GitRepository::create_with_history(60), create_directory());
+    let create_command = |cluster: &TestCluster, line: &str| {
+        let mut command = cluster.create_admin_command(line);
+        command.current_dir(&directory);
+        command
+    };
+    let start_empty_cluster = || {
+        let cluster = TestCluster::start_private(&[]);
+        let example_name = cluster.run_admin("repo list");
+        cluster.run_admin(&format!("repo delete {example_name}"));
+        cluster
+    };
+    let cluster = start_empty_cluster();
+    create_sha256_repository(&local, &directory.path().join("sha256"));
+    expect_success(&mut create_command(&cluster, "repo import b/sha256 sha256"));
+    cluster.run_admin("repo create b/empty --default-branch trunk --object-format sha256");
+    // A bundle cannot express this default branch, because it does not exist.
+    cluster.run_admin("repo create a/history --default-branch unborn");
+    let push_refs =
+        || local.run_git(&["push", "--mirror", &cluster.open_remote("a/history").get_url(EAST_1)]);
+    let mut export_command = create_command(&cluster, "repo export backup");
+    wrap_git(&mut export_command, directory.path(), "");
+    let mut export_all = || expect_success(&mut export_command);
+    push_refs();
+    assert_eq!(export_all().matches("exported").count(), 3);
+    local.commit_file("file", "after the first export");
+    push_refs();
+    assert_eq!(export_all().matches("unchanged").count(), 2);
+    assert_contains(&expect_failure(&mut create_command(&cluster, "repo export backup a/typo")), "not_found");
+    let arguments = fs::read_to_string(directory.path().join("arguments")).unwrap();
+    assert!(arguments.contains("/a/history.git") && !arguments.contains(&cluster.description.admin_token));
+    let sha256_refs = cluster.open_remote("b/sha256").list_refs(EAST_1);
+    drop(cluster);
+    let bundle_file = directory.path().join("backup/a/history.bundle");
+    local.assert_mirrored_at(bundle_file.to_str().unwrap());
+
+    let cluster = start_empty_cluster();
+    let bundle = fs::read(&bundle_file).unwrap();
+    fs::write(&bundle_file, &bundle[..bundle.len() - 100]).unwrap();
+    let mut restore_all = create_command(&cluster, "repo restore backup");
+    assert_contains(&expect_failure(&mut restore_all), "3 total, 2 imported, 1 failed");
+    assert_eq!(cluster.run_admin("repo list"), "b/empty\nb/sha256");
+    fs::write(&bundle_file, bundle).unwrap();
+    assert_eq!(expect_success(&mut restore_all).matches("unchanged").count(), 2);
+    assert_contains(
+        &expect_failure(&mut create_command(&cluster, "repo restore backup c")),
+        "no export of c",
+    );
+
+    local.assert_mirrored_at(&cluster.open_remote("a/history").get_url(FAR_1));
+    assert_eq!(cluster.open_remote("b/sha256").list_refs(FAR_1), sha256_refs);
+    assert_settings(&cluster, "a/history", ["unborn", "sha1"]);
+    assert_settings(&cluster, "b/sha256", ["trunk", "sha256"]);
+    assert_settings(&cluster, "b/empty", ["trunk", "sha256"]);
+}
