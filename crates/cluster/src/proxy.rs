@@ -15,7 +15,7 @@ use http::{HeaderName, HeaderValue, Request, Response, StatusCode};
 use http_body_util::{BodyExt, BodyStream, StreamBody};
 use hyper::body::Body as _;
 use refquorum_transport::body::{box_body, create_full_body};
-use refquorum_transport::{Body, BoxFuture};
+use refquorum_transport::{Body, BoxFuture, ProxiedRequest};
 use refquorum_types::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -123,6 +123,7 @@ impl Cluster {
             return Err(Error::NoQuorum("no current replica of the repository is reachable".into()));
         };
         self.counters.forwarded_requests.inc();
+        request.extensions_mut().insert(ProxiedRequest);
         request.headers_mut().insert(HOP_COUNT_HEADER, HeaderValue::from(u16::from(hop_count) + 1));
         let gate =
             (is_write && !request.body().is_end_stream()).then(|| BodyGate::install_gate(&mut request));

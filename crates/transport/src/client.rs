@@ -11,7 +11,7 @@ use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use tokio::io::BufReader;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 use crate::body::box_body;
@@ -23,14 +23,21 @@ use crate::{Body, ConnectionKind, RequestError};
 
 /// Limit on the pooled connections to one peer. Further concurrent requests open connections that are not reused.
 const MAX_POOL_LENGTH: usize = 256;
-/// Limit on the connections to one peer that are being opened. Further requests wait, and then prefer the pool.
+/// Limit on the connections to one peer that are being opened, for proxied and for other requests each.
+/// Further requests wait for their turn or for a pooled connection.
 const MAX_HANDSHAKE_COUNT: usize = 16;
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Marks a client's request. Thousands may arrive at once, so other requests do not queue behind them.
+#[derive(Clone, Copy)]
+pub struct ProxiedRequest;
 
 /// The HTTP connections to one peer. A connection that leaves the pool closes after its current response.
 pub(crate) struct ConnectionPool {
     state: Mutex<PoolState>,
     handshake_permits: Semaphore,
+    proxy_handshake_permits: Semaphore,
+    sender_addition: Notify,
     silence_timeout: Duration,
 }
 
@@ -50,6 +57,8 @@ impl ConnectionPool {
                 last_clear_time: Instant::now(),
             }),
             handshake_permits: Semaphore::new(MAX_HANDSHAKE_COUNT),
+            proxy_handshake_permits: Semaphore::new(MAX_HANDSHAKE_COUNT),
+            sender_addition: Notify::new(),
             silence_timeout,
         }
     }
@@ -79,6 +88,26 @@ impl ConnectionPool {
         senders.remove(index).map(|(_, sender)| sender)
     }
 
+    /// Returns a pooled connection, or else the permit to open one.
+    async fn wait_for_sender(
+        &self,
+        is_proxied: bool,
+    ) -> (Option<SendRequest<Body>>, Option<SemaphorePermit<'_>>) {
+        let permits = if is_proxied { &self.proxy_handshake_permits } else { &self.handshake_permits };
+        let mut acquisition = std::pin::pin!(permits.acquire());
+        loop {
+            let permit = tokio::select! {
+                permit = &mut acquisition => permit.ok(),
+                () = self.sender_addition.notified() => None,
+            };
+            match self.take_sender() {
+                Some(sender) => return (Some(sender), None),
+                None if permit.is_some() => return (None, permit),
+                None => {}
+            }
+        }
+    }
+
     fn add_sender(&self, sender: SendRequest<Body>, request_time: Instant) {
         let PoolState { senders, last_clear_time, .. } = &mut *self.state.lock();
         if request_time < *last_clear_time {
@@ -88,6 +117,7 @@ impl ConnectionPool {
             senders.pop_front();
         }
         senders.push_back((Instant::now(), sender));
+        self.sender_addition.notify_one();
     }
 }
 
@@ -99,13 +129,12 @@ pub(crate) async fn send_request(
     let (node, request_time) = (link.node, Instant::now());
     let describe_failure =
         |cause: &dyn std::fmt::Display| format!("{} at {}: {cause}", link.peer.name, link.peer.address);
+    let is_proxied = request.extensions().get::<ProxiedRequest>().is_some();
     loop {
-        let mut pooled_sender = link.pool.take_sender();
-        let mut handshake_permit = None;
-        if pooled_sender.is_none() {
-            handshake_permit = link.pool.handshake_permits.acquire().await.ok();
-            pooled_sender = link.pool.take_sender();
-        }
+        let (pooled_sender, handshake_permit) = match link.pool.take_sender() {
+            None => Box::pin(link.pool.wait_for_sender(is_proxied)).await,
+            sender => (sender, None),
+        };
         if link.is_silent.load(Relaxed) {
             return Err(RequestError::NotSent {
                 node,

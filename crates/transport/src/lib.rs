@@ -22,6 +22,7 @@ mod tls;
 mod transport;
 
 pub use body::{Body, BodyError};
+pub use client::ProxiedRequest;
 pub use error::{RequestError, TransportError};
 pub use frame::{Frame, MAX_FRAME_LENGTH, MAX_HEARTBEAT_PAYLOAD_LENGTH};
 pub use futures_util::future::BoxFuture;
