@@ -19,6 +19,7 @@ mod node;
 mod peer;
 mod proxy;
 mod push;
+mod pushed_pack;
 mod register;
 mod repair;
 mod replicas;
@@ -28,6 +29,7 @@ mod runtimes;
 mod snapshot;
 mod transfer;
 mod transfer_plan;
+mod validation;
 
 pub use catalog::RepositorySettings;
 pub use error::{Error, Result, StartError};

@@ -23,10 +23,12 @@ use crate::clone_tips::CloneTips;
 use crate::membership::{Membership, open_storage};
 use crate::metrics::Counters;
 use crate::peer::PeerEndpoint;
+use crate::pushed_pack::PushedPacks;
 use crate::repair::RepairQueue;
 use crate::replicas::{ReplicaTable, Timers};
 use crate::rpc::{decode_value, encode_value};
 use crate::runtimes::BackgroundRuntime;
+use crate::validation::ValidationQueue;
 use crate::{ProxyHandler, StartError};
 
 pub(crate) const BALLOT_CEILING_KEY: &[u8] = b"ballot_ceiling";
@@ -67,6 +69,8 @@ pub struct Cluster {
     pub(crate) anti_entropy: AntiEntropy,
     pub(crate) object_cache: ObjectCache,
     pub(crate) pack_limits: Limits,
+    pub(crate) pushed_packs: PushedPacks,
+    pub(crate) validation_queue: ValidationQueue,
     pub(crate) blocking_pool: BackgroundRuntime,
     pub(crate) runtime: Handle,
     /// Runs the peers' messages, so that client requests cannot delay a vote or a barrier.
@@ -143,6 +147,8 @@ impl Cluster {
             min_object_count: MIN_BASE_PACK_OBJECT_COUNT,
         };
         let cluster = Arc::new(Self {
+            pushed_packs: PushedPacks::default(),
+            validation_queue: ValidationQueue::new(config.limits.max_object_count),
             object_cache: ObjectCache::new(config.cache.object_size).enable_base_packs(base_pack_options),
             shared: Arc::new(Shared {
                 config,

@@ -1,5 +1,7 @@
 //! Updates of refs: checks, pack validation, replication of the objects, and the transaction.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use foldhash::HashSet;
 use refquorum_git::{Error as GitError, Limits, ObjectKind, PackData, index_pack};
@@ -11,6 +13,7 @@ use refquorum_types::{ObjectId, RefName, RefTarget};
 
 use crate::attachment::encode_attachment;
 use crate::catalog::ROOT_NAME;
+use crate::pushed_pack::PushedPack;
 use crate::replicas::Event;
 use crate::{Cluster, Error, Repository, Result};
 
@@ -76,6 +79,14 @@ struct Push<'a> {
     /// Set once a read has covered all refs, which makes a missing object final.
     has_full_barrier: bool,
     pins: Vec<Pin>,
+    pushed_pack: Option<Arc<PushedPack>>,
+}
+
+struct StoredPack {
+    pin: Pin,
+    /// The attachment of the Accept, if the pack is small.
+    attachment: Option<Bytes>,
+    pushed_pack: Option<Arc<PushedPack>>,
 }
 
 impl Repository {
@@ -117,15 +128,21 @@ impl Repository {
         }
     }
 
-    /// Validates and stores a pack. Returns its pin, and the attachment of the Accept if the pack is small.
-    fn store_pack(&self, data: PackData, max_inflated_size: u64) -> Result<(Pin, Option<Bytes>), GitError> {
+    /// Validates and stores a pack. A large one is offered to the replicas that request `new_oids`.
+    fn store_pack(
+        &self,
+        data: PackData,
+        max_inflated_size: u64,
+        new_oids: &[ObjectId],
+    ) -> Result<StoredPack, GitError> {
         self.cluster.counters.validated_packs.inc();
         let limits = Limits { max_inflated_size, ..self.cluster.pack_limits.clone() };
         let pack = index_pack(data, &self.get_reader(), &limits)?;
         let attachment =
             if pack.manifest.entries.is_empty() { Some(Bytes::new()) } else { encode_attachment(&pack) };
+        let pushed_pack = self.cluster.pushed_packs.register_pack(&self.handle.id, &pack, new_oids)?;
         match self.handle.objects.insert_pack(pack) {
-            Ok(pin) => Ok((pin, attachment)),
+            Ok(pin) => Ok(StoredPack { pin, attachment, pushed_pack }),
             Err(InsertError::MissingPrerequisites(oids)) => Err(GitError::MissingObject { oid: oids[0] }),
             Err(error) => Err(std::io::Error::other(error).into()),
         }
@@ -163,6 +180,7 @@ impl<'a> Push<'a> {
             has_barrier: false,
             has_full_barrier: false,
             pins: Vec::new(),
+            pushed_pack: None,
         };
         let mut seen_names = HashSet::default();
         let repeated_names: HashSet<_> =
@@ -273,17 +291,16 @@ impl<'a> Push<'a> {
         };
         self.resolve_new_values().await?;
         if attachment.is_none() && !self.commands.is_empty() {
-            let collect_oids = |get_value: fn(&Command) -> &Option<Value>| {
-                self.commands
-                    .iter()
-                    .filter_map(|(_, command)| get_value(command).as_ref()?.get_oid())
-                    .collect()
-            };
-            let (wants, haves) =
-                (collect_oids(|command| &command.new), collect_oids(|command| &command.expected));
+            let (wants, mut haves) =
+                (self.list_oids(|command| &command.new), self.list_oids(|command| &command.expected));
+            haves.extend(self.pushed_pack.iter().flat_map(|pack| &pack.manifest.prerequisites));
             repository.cluster.replicate_objects(&repository.handle, wants, haves).await?;
         }
         self.commit_commands(attachment.unwrap_or_default()).await
+    }
+
+    fn list_oids(&self, get_value: fn(&Command) -> &Option<Value>) -> Vec<ObjectId> {
+        self.commands.iter().filter_map(|(_, command)| get_value(command).as_ref()?.get_oid()).collect()
     }
 
     async fn store_pack(&mut self, data: PackData) -> Result<Option<Bytes>> {
@@ -291,7 +308,7 @@ impl<'a> Push<'a> {
         if let PackData::Memory(bytes) = &data
             && bytes.len() <= MAX_INLINE_PACK_SIZE
         {
-            match self.repository.store_pack(PackData::Memory(bytes.clone()), MAX_INLINE_INFLATED_SIZE) {
+            match self.repository.store_pack(PackData::Memory(bytes.clone()), MAX_INLINE_INFLATED_SIZE, &[]) {
                 Err(
                     GitError::MissingObject { .. }
                     | GitError::LimitExceeded { name: Limits::MAX_INFLATED_SIZE_NAME, .. },
@@ -299,16 +316,20 @@ impl<'a> Push<'a> {
                 result => inline_result = Some(result?),
             }
         }
-        let (pin, attachment) = match inline_result {
+        let StoredPack { pin, attachment, pushed_pack } = match inline_result {
             Some(stored) => stored,
             // This validation is the last, so the barrier for a missing object comes first.
             None => {
                 self.run_barrier(true).await?;
                 let repository = self.repository.clone();
-                self.repository.cluster.run_blocking(move || repository.store_pack(data, u64::MAX)).await?
+                let permit = repository.cluster.validation_queue.acquire_permit(&data).await?;
+                let new_oids = self.list_oids(|command| &command.new);
+                let store_pack = move || (repository.store_pack(data, u64::MAX, &new_oids), permit).0;
+                self.repository.cluster.run_blocking(store_pack).await?
             }
         };
         self.pins.push(pin);
+        self.pushed_pack = pushed_pack;
         Ok(attachment)
     }
 

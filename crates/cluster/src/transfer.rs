@@ -43,7 +43,7 @@ pub(crate) struct Transfers(Mutex<HashMap<ObjectId, watch::Receiver<()>>>);
 pub(crate) enum Boundary {
     /// The requester lacks every commit between the wants and the haves.
     Exact,
-    /// The pack is empty unless a short history leads from the wants to the haves.
+    /// The pack is empty unless a short history, or a push in progress, leads from the wants to the haves.
     Guessed,
     /// The pack omits what the haves reach, and has any size.
     Unknown,
@@ -104,7 +104,8 @@ impl Rpc for PullObjects {
         let (cluster, handle) = (cluster.clone(), cluster.open_replica(&repository).await?);
         // The task continues when the caller has enough copies and disconnects.
         let pin =
-            tokio::spawn(async move { cluster.fetch_objects(&handle, caller, wants, haves).await }).await?;
+            tokio::spawn(async move { cluster.fetch_objects(&handle, caller, wants, haves, true).await })
+                .await?;
         Ok(pin.is_some_and(|pin| pin.is_complete()))
     }
 }
@@ -141,13 +142,14 @@ impl Cluster {
     }
 
     /// Fetches from `source` those of `wants` that are absent, and pins those that are present afterwards.
-    /// `haves` are likely ancestors.
+    /// `haves` are likely ancestors. With `is_push`, `source` may still have the pushed pack.
     pub(crate) async fn fetch_objects(
         self: &Arc<Self>,
         handle: &Arc<ReplicaHandle>,
         source: NodeId,
         wants: Vec<ObjectId>,
         haves: Vec<ObjectId>,
+        is_push: bool,
     ) -> Option<Pin> {
         let fetch = async {
             let initial_pin = self.pin_objects(handle, wants.clone()).await?;
@@ -166,7 +168,7 @@ impl Cluster {
             let result = if own_wants.is_empty() {
                 Ok(())
             } else {
-                self.fetch_absent_objects(handle, source, own_wants, haves).await
+                self.fetch_absent_objects(handle, source, own_wants, haves, is_push).await
             };
             drop(own_fetch);
             handle.transfers.0.lock().retain(|_, fetch| fetch.has_changed().is_ok());
@@ -203,6 +205,7 @@ impl Cluster {
         source: NodeId,
         mut wants: Vec<ObjectId>,
         mut haves: Vec<ObjectId>,
+        is_push: bool,
     ) -> RpcResult<()> {
         haves.extend(list_common_tips(handle));
         let haves_pin = self.pin_objects(handle, haves.clone()).await?;
@@ -210,7 +213,7 @@ impl Cluster {
         haves.retain(|oid| !absent_haves.contains(oid));
         let build_request =
             |wants, haves, boundary| PackRequest { repository: handle.id.clone(), wants, haves, boundary };
-        if wants.len() <= MAX_SHORT_HISTORY_LENGTH {
+        if is_push || wants.len() <= MAX_SHORT_HISTORY_LENGTH {
             self.fetch_pack(
                 handle,
                 source,
@@ -280,7 +283,12 @@ impl Cluster {
         let (cluster, repository) = (self.clone(), request.repository.clone());
         let (mut writer, body) = create_channel_body();
         let write_response = move || -> RpcResult<()> {
-            request.write_response(&cluster.shared.storage, &cluster.object_cache, &mut writer)?;
+            match cluster.pushed_packs.find_pack(&request) {
+                Some(pack) => pack.write_pack(&mut writer)?,
+                None => {
+                    request.write_response(&cluster.shared.storage, &cluster.object_cache, &mut writer)?
+                }
+            }
             Ok(writer.finish()?)
         };
         drop(self.run_blocking(move || {

@@ -201,8 +201,9 @@ impl Cluster {
             Effect::Fetch(request) => {
                 let (cluster, handle) = (self.clone(), handle.clone());
                 self.runtime.spawn(async move {
-                    let _pin =
-                        cluster.fetch_objects(&handle, request.source, request.wants, request.haves).await;
+                    let _pin = cluster
+                        .fetch_objects(&handle, request.source, request.wants, request.haves, false)
+                        .await;
                     cluster.submit_events(&handle, [Event::FetchEnd { kind: request.kind, _pin }]);
                 });
             }

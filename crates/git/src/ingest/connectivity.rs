@@ -9,13 +9,15 @@ use refquorum_types::{ObjectFormat, ObjectId};
 
 use super::content::Content;
 use super::gitmodules::{MAX_GITMODULES_SIZE, check_gitmodules};
-use super::table::{EntryList, PackTable};
+use super::table::{EntryList, MAX_IMPLIED_OBJECT_COUNT, PackTable};
 use crate::error::{check_kind, check_limit};
 use crate::object::{TreeDiff, visit_links};
 use crate::{EntrySource, Error, ObjectKind, ObjectReader, OidMap, Result, StoredEntry};
 
 /// Up to this many open links to trees and blobs, lookups cost less than reading the parent's trees.
 const MAX_DIRECT_LOOKUP_COUNT: usize = 2;
+/// Ignoring further parents of a commit only costs lookups.
+const MAX_PAIRED_PARENT_COUNT: usize = 4;
 
 /// The entries of the pack in front of those of the store.
 struct PackOverlay<'a> {
@@ -117,6 +119,7 @@ fn pair_root_trees(
                 commit
                     .parents
                     .iter()
+                    .take(MAX_PAIRED_PARENT_COUNT)
                     .for_each(|parent| children.entry(*parent).or_default().push((entry.oid, commit.tree)));
             })?;
         }
@@ -160,7 +163,9 @@ fn close_shared_links(
         for change in TreeDiff::new(format, &old_data, &reader.load_data(&new_oid, ObjectKind::Tree)?) {
             let change = change.map_err(|error| error.attach_object(&new_oid, ObjectKind::Tree))?;
             let Some(old) = change.old else { continue };
-            implied_objects.extend(old.mode.get_link_kind().map(|kind| (old.oid, kind)));
+            if implied_objects.len() < MAX_IMPLIED_OBJECT_COUNT {
+                implied_objects.extend(old.mode.get_link_kind().map(|kind| (old.oid, kind)));
+            }
             pending.extend(change.new.filter(|new| new.mode.is_tree()).map(|new| (new.oid, old.oid)));
         }
     }

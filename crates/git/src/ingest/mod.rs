@@ -32,7 +32,10 @@ pub struct Limits {
     /// Maximum total of the inflated entries, the results of deltas and the stored bases, which bounds the
     /// time of validation. Unlimited by default. See [`Limits::MAX_INFLATED_SIZE_NAME`].
     pub max_inflated_size: u64,
+    /// Maximum number of distinct objects outside the pack that its objects link to.
+    pub max_external_link_count: u64,
     /// Maximum nesting of the new trees in one pack. The default is Git's `core.maxTreeDepth`.
+    /// Several packs can build a deeper tree, so no traversal may rely on this limit.
     pub max_tree_depth: usize,
     /// A delta at a greater depth is accepted, and stored as a whole object.
     pub max_delta_depth: u16,
@@ -62,6 +65,7 @@ impl Default for Limits {
             max_blob_size: 4 << 30,
             max_expansion_ratio: 4096,
             max_inflated_size: u64::MAX,
+            max_external_link_count: 1_500_000,
             max_tree_depth: 2048,
             max_delta_depth: 50,
             max_small_pack_delta_depth: 4,

@@ -16,7 +16,7 @@ use super::Limits;
 use super::content::Content;
 use super::fsck::check_object;
 use super::scan::{ScannedDelta, ScannedPack, check_object_size};
-use super::table::PackTable;
+use super::table::{MAX_IMPLIED_OBJECT_COUNT, PackTable};
 use crate::cache::CachedObject;
 use crate::delta::{DeltaDecoder, Instruction, apply_delta};
 use crate::error::check_limit;
@@ -307,8 +307,16 @@ impl Resolver<'_> {
             .added
             .into_iter()
             .try_for_each(|(target, target_kind)| table.add_link(&oid, kind, target, target_kind))?;
+        // Any other open link can still turn out to be the result of a delta.
+        let external_link_count = table.open_links.len().saturating_sub(self.scanned.deltas.len());
+        check_limit(
+            "max_external_link_count",
+            self.limits.max_external_link_count,
+            external_link_count as u64,
+        )?;
         table.gitmodules_blobs.extend(links.gitmodules_blobs);
-        if base.is_some_and(|base| base.is_external) {
+        if base.is_some_and(|base| base.is_external) && table.implied_objects.len() < MAX_IMPLIED_OBJECT_COUNT
+        {
             table.implied_objects.extend(links.removed);
         }
         drop(table);

@@ -9,6 +9,11 @@ use refquorum_types::ObjectId;
 use crate::error::{check_kind, check_limit};
 use crate::{ObjectKind, OidMap, OidSet, PackEntry, Result};
 
+/// Further implied objects are not recorded, which only costs lookups.
+pub(super) const MAX_IMPLIED_OBJECT_COUNT: usize = 1 << 18;
+/// The depth check ignores further links, because their number is not bounded by the object count.
+const MAX_TREE_EDGE_COUNT: usize = 1 << 17;
+
 /// Entries in insertion order. The index holds positions instead of oids, to save memory.
 #[derive(Default)]
 pub(super) struct EntryList {
@@ -86,7 +91,9 @@ impl PackTable {
         target: ObjectId,
         kind: ObjectKind,
     ) -> Result<()> {
-        if (source_kind, kind) == (ObjectKind::Tree, ObjectKind::Tree) {
+        if (source_kind, kind) == (ObjectKind::Tree, ObjectKind::Tree)
+            && self.tree_edges.len() < MAX_TREE_EDGE_COUNT
+        {
             let get_prefix = |oid: &ObjectId| {
                 u64::from_le_bytes(*oid.as_slice().first_chunk().expect("an oid has 20 or 32 bytes"))
             };

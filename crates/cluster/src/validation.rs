@@ -1,0 +1,74 @@
+//! Bounds the memory of the packs that the blocking threads validate and store at once.
+
+use std::io;
+use std::sync::Arc;
+
+use refquorum_git::PackData;
+use refquorum_git::pack::read_pack_header;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Packs within both bounds have their own queue, so that an import does not delay them.
+const MAX_MEDIUM_OBJECT_COUNT: u32 = 50_000;
+const MAX_MEDIUM_PACK_SIZE: u64 = 64 << 20;
+const MAX_CONCURRENT_MEDIUM_PACKS: usize = 16;
+const MAX_CONCURRENT_LARGE_PACKS: u32 = 4;
+
+pub(crate) struct ValidationQueue {
+    /// One permit per pack.
+    medium_packs: Arc<Semaphore>,
+    /// One permit per object, because memory is proportional to the object count.
+    large_pack_objects: Arc<Semaphore>,
+    object_capacity: u32,
+}
+
+impl ValidationQueue {
+    /// The large packs in validation have at most `max_object_count` objects together.
+    pub fn new(max_object_count: u32) -> Self {
+        let object_capacity = max_object_count.max(MAX_CONCURRENT_LARGE_PACKS);
+        Self {
+            medium_packs: Arc::new(Semaphore::new(MAX_CONCURRENT_MEDIUM_PACKS)),
+            large_pack_objects: Arc::new(Semaphore::new(object_capacity as usize)),
+            object_capacity,
+        }
+    }
+
+    /// Waits in arrival order. A pack that exceeds `max_object_count` is rejected by its validation.
+    pub async fn acquire_permit(&self, pack: &PackData) -> io::Result<OwnedSemaphorePermit> {
+        let (size, header) = match pack {
+            PackData::Memory(bytes) => (bytes.len() as u64, read_pack_header(&mut &bytes[..])),
+            PackData::File(file) => (file.as_file().metadata()?.len(), read_pack_header(&mut file.reopen()?)),
+        };
+        // The validation reports an invalid header.
+        let object_count = header.unwrap_or(0);
+        let permit = if object_count <= MAX_MEDIUM_OBJECT_COUNT && size <= MAX_MEDIUM_PACK_SIZE {
+            self.medium_packs.clone().acquire_owned().await
+        } else {
+            let min_count = self.object_capacity / MAX_CONCURRENT_LARGE_PACKS;
+            let permit_count = object_count.clamp(min_count, self.object_capacity);
+            self.large_pack_objects.clone().acquire_many_owned(permit_count).await
+        };
+        Ok(permit.expect("the semaphores are never closed"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn bounds_the_objects_in_validation() {
+        let queue = ValidationQueue::new(1_000_000);
+        let try_acquire = |object_count: u32| {
+            let pack =
+                PackData::Memory([&b"PACK\0\0\0\x02"[..], &object_count.to_be_bytes()].concat().into());
+            queue.acquire_permit(&pack).now_or_never().map(Result::unwrap)
+        };
+        for (object_count, expected) in [(1, 16), (50_000, 16), (50_001, 4), (500_000, 2), (u32::MAX, 1)] {
+            let permits: Vec<_> = std::iter::from_fn(|| try_acquire(object_count)).collect();
+            assert_eq!(permits.len(), expected, "object_count={object_count}");
+            assert_eq!(try_acquire(1).is_some(), object_count > 50_000, "object_count={object_count}");
+        }
+    }
+}
