@@ -1,6 +1,7 @@
 //! The open object stores of a node, their shared entry cache and the eviction of their overlays.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
 use foldhash::HashMap;
@@ -16,6 +17,9 @@ use crate::record::Record;
 type CacheKey = (RepositoryId, ObjectId);
 /// Includes an estimate of the cache's own bytes per entry.
 const CACHED_ENTRY_BYTES: usize = size_of::<(CacheKey, StoredEntry)>() + 48;
+/// Above this count, entries leave the overlays as soon as they are indexed. An entry of a file pack takes
+/// several times as many bytes in an overlay as in the log.
+const MAX_OVERLAY_ENTRY_COUNT: usize = 48 << 10;
 
 pub struct StoreRegistry {
     stores: Mutex<HashMap<RepositoryId, Weak<ObjectStore>>>,
@@ -23,6 +27,7 @@ pub struct StoreRegistry {
     pub entry_cache: Cache<CacheKey, StoredEntry>,
     /// The records in the overlays, in log order. Each keeps its store open. `None` after shutdown.
     evictions: Mutex<Option<VecDeque<Eviction>>>,
+    overlay_entry_count: AtomicUsize,
 }
 
 struct Eviction {
@@ -46,7 +51,12 @@ impl StoreRegistry {
         let entry_cache = Cache::new(capacity);
         // Growth would copy a shard while the overlay lock is held.
         entry_cache.reserve(capacity);
-        Self { stores: Mutex::default(), entry_cache, evictions: Mutex::new(Some(VecDeque::new())) }
+        Self {
+            stores: Mutex::default(),
+            entry_cache,
+            evictions: Mutex::new(Some(VecDeque::new())),
+            overlay_entry_count: AtomicUsize::new(0),
+        }
     }
 
     pub(super) fn open_store(
@@ -79,6 +89,9 @@ impl StoreRegistry {
     ) -> LogPosition {
         let mut evictions = self.evictions.lock();
         let position = log.append_record(record);
+        if let OverlayChange::Store { oids, .. } = &change {
+            self.overlay_entry_count.fetch_add(oids.len(), Ordering::Relaxed);
+        }
         if let Some(evictions) = &mut *evictions {
             evictions.push_back(Eviction { position, store, change });
         }
@@ -87,8 +100,12 @@ impl StoreRegistry {
 
     /// Removes the records up to `limit`, which must be indexed, from the overlays.
     pub fn evict_overlays(&self, limit: LogPosition) {
-        let pop_eviction =
-            || self.evictions.lock().as_mut()?.pop_front_if(|eviction| eviction.position <= limit);
+        let is_due = |Eviction { position, store, .. }: &mut Eviction| {
+            *position <= limit
+                || (self.overlay_entry_count.load(Ordering::Relaxed) > MAX_OVERLAY_ENTRY_COUNT
+                    && *position <= store.engine.index_queue.get_indexed_position())
+        };
+        let pop_eviction = || self.evictions.lock().as_mut()?.pop_front_if(is_due);
         while let Some(Eviction { position, store, change }) = pop_eviction() {
             let create_key = |oid: &ObjectId| (store.repository.clone(), *oid);
             if let OverlayChange::Delete(oids) = &change {
@@ -99,6 +116,7 @@ impl StoreRegistry {
             match &change {
                 OverlayChange::Delete(_) => _ = overlay.deletions.pop_front(),
                 OverlayChange::Store { oids, is_new } => {
+                    self.overlay_entry_count.fetch_sub(oids.len(), Ordering::Relaxed);
                     for oid in oids {
                         if overlay.entries.get(oid).is_none_or(|stored| stored.position != position) {
                             continue;
