@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONNECTION};
 use http::request::Parts;
-use http::{HeaderName, HeaderValue, Request};
+use http::{HeaderName, HeaderValue, Request, StatusCode};
 use refquorum_cluster::Error as ClusterError;
 use refquorum_transport::Body;
 use refquorum_transport::body::create_full_body;
@@ -99,8 +99,15 @@ async fn serve_route(
     if let (Route::Push(_), Some(name)) = (route, &name) {
         return Box::pin(push::serve_push(&call, name, body, origin)).await;
     }
-    call.body =
-        body.read_to_end(&server.budgets.request_memory, server.get_limits().max_request_size).await?;
+    let result = body.read_to_end(&server.budgets.request_memory, server.get_limits().max_request_size).await;
+    call.body = match (result, route) {
+        (Err(error), Route::Repository(_, RepositoryRoute::UploadPack))
+            if error.classify_error().0 == StatusCode::PAYLOAD_TOO_LARGE =>
+        {
+            return Ok(fetch::build_error_packet_response(error));
+        }
+        (result, _) => result?,
+    };
 
     for _ in 0..MAX_ATTEMPT_COUNT {
         let result = match (route, &name) {

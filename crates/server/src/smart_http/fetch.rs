@@ -30,12 +30,17 @@ pub(crate) async fn serve_upload_pack(call: &Call<'_>, repository: &Repository) 
             if matches!(error, GitError::InvalidRequest(_)) {
                 Box::pin(repository.read_refs([])).await?;
             }
-            let mut output = Vec::new();
-            encode_error(&mut output, error);
-            Ok(build_ok_response(RESULT_TYPE, output))
+            Ok(build_error_packet_response(error))
         }
         result => result,
     }
+}
+
+/// Git shows an `ERR` packet to its user, but not the body of an HTTP error.
+pub(crate) fn build_error_packet_response(error: impl std::fmt::Display) -> Response {
+    let mut output = Vec::new();
+    encode_error(&mut output, error);
+    build_ok_response(RESULT_TYPE, output)
 }
 
 async fn serve_command(call: &Call<'_>, repository: &Repository) -> Result<Response> {

@@ -15,7 +15,7 @@ use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
 use refquorum_cluster::{Error as ClusterError, RefError, RefUpdate, Repository};
 use refquorum_git::pkt_line::KEEPALIVE_PACKET;
-use refquorum_git::receive_pack::{Command, PushRequest, encode_fatal_message, encode_report};
+use refquorum_git::receive_pack::{Capabilities, Command, PushRequest, encode_fatal_message, encode_report};
 use refquorum_transport::Body;
 use refquorum_transport::body::box_body;
 use refquorum_types::{NodeId, RefName, RepositoryName};
@@ -49,7 +49,23 @@ pub(crate) async fn serve_push(
         Err(error) if error.classify_error().0 == StatusCode::SERVICE_UNAVAILABLE => Err(error),
         Err(error) => return Err(error),
     };
-    let mut section = CommandSection::read_section(call.server, body).await?;
+    let mut capabilities = Capabilities::default();
+    let mut section = match CommandSection::read_section(call.server, body, &mut capabilities).await {
+        Ok(section) => section,
+        // Git shows only the status code of an HTTP error, and a report would have to name every ref.
+        Err(error) if capabilities.side_band => {
+            body.discard_rest(call.server.get_limits().slow_client_timeout).await;
+            let request = PushRequest {
+                capabilities: Capabilities { report_status: false, ..capabilities },
+                ..PushRequest::default()
+            };
+            return Ok(build_ok_response(
+                RESULT_TYPE,
+                report_failure(call, &request, &error, Instant::now()),
+            ));
+        }
+        Err(error) => return Err(error),
+    };
     if section.request.commands.is_empty() {
         return Ok(build_ok_response(RESULT_TYPE, ""));
     }
@@ -256,4 +272,19 @@ fn report_failure(call: &Call<'_>, request: &PushRequest, error: &Error, started
         if is_pack_error { Err(&message) } else { Ok(()) },
         std::iter::repeat(Err(&*message)),
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn sends_keepalives_until_the_report_is_ready() {
+        let (flush_signal, (sender, receiver)) = (Arc::new(Notify::new()), tokio::sync::oneshot::channel());
+        flush_signal.notify_one();
+        let mut body = create_report_body(flush_signal, true, receiver.map(Result::unwrap));
+        assert_eq!(body.frame().await.unwrap().unwrap().into_data().unwrap(), KEEPALIVE_PACKET);
+        sender.send(Bytes::from_static(b"report")).unwrap();
+        assert_eq!(body.collect().await.unwrap().to_bytes(), "report");
+    }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use refquorum_cluster::MAX_INLINE_PACK_SIZE;
 use refquorum_git::PackData;
-use refquorum_git::receive_pack::{PushParser, PushRequest};
+use refquorum_git::receive_pack::{Capabilities, PushParser, PushRequest};
 use refquorum_transport::Body;
 use refquorum_transport::body::{create_channel_body, create_full_body};
 use refquorum_types::ObjectFormat;
@@ -51,7 +51,12 @@ fn detect_format(body: &[u8]) -> ObjectFormat {
 }
 
 impl CommandSection {
-    pub async fn read_section(server: &Server, body: &mut RequestBody) -> Result<Self> {
+    /// Updates `capabilities` as they arrive, because they select the encoding of an error.
+    pub async fn read_section(
+        server: &Server,
+        body: &mut RequestBody,
+        capabilities: &mut Capabilities,
+    ) -> Result<Self> {
         let (mut buffer, mut parser) = (Buffer::new(&server.budgets.request_memory), None);
         let max_size = server.get_limits().max_request_size;
         loop {
@@ -61,8 +66,13 @@ impl CommandSection {
                 continue;
             }
             let format = detect_format(buffer.as_ref());
-            let request =
-                parser.get_or_insert_with(|| PushParser::new(format)).parse_body(buffer.as_ref())?;
+            let parser = parser.get_or_insert_with(|| PushParser::new(format));
+            let result = parser.parse_body(buffer.as_ref());
+            *capabilities = match &result {
+                Ok(Some(request)) => request.capabilities,
+                _ => parser.get_capabilities(),
+            };
+            let request = result?;
             let size = request.as_ref().map_or(buffer.as_ref().len(), |request| request.pack_offset);
             match request {
                 _ if size as u64 > max_size => {
