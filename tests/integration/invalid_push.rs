@@ -112,20 +112,3 @@ fn rejects_stale_old_oids() {
     assert_contains(&report, "ng refs/heads/branch ");
     remote.assert_refs(&[(MAIN, &old_oid), (branch, &old_oid)]);
 }
-
-#[test]
-fn git_shows_which_limit_a_push_exceeds() {
-    let cluster = TestCluster::start_private(&[
-        "--set=limits.max_object_size=100KiB",
-        "--set=limits.max_refs_per_push=2",
-    ]);
-    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
-    let oid = local.commit_file("file", vec![b'a'; 100 << 10]);
-    let url = remote.get_url(EAST_1);
-    local.run_git(&["push", &url, "main"]);
-    let refspecs = ["main:refs/heads/a", "main:refs/heads/b", "main:refs/heads/c"];
-    assert_contains(&local.run_failing_git(&[&["push", &url], &refspecs[..]].concat()), "max_");
-    local.commit_file("file", vec![b'b'; (100 << 10) + 1]);
-    assert_contains(&local.run_failing_git(&["push", &url, "main"]), "max_object_size");
-    remote.assert_refs(&[(MAIN, &oid)]);
-}

@@ -2,21 +2,16 @@
 
 use std::io::Read;
 use std::path::Path;
-use std::process::{Child, Stdio};
 
 use serde_json::Value;
 
 use crate::harness::*;
 
-fn get_config_file(cluster: &TestCluster, node_name: &str) -> std::path::PathBuf {
-    cluster.get_node(node_name).log_file.with_file_name("node.toml")
-}
-
 #[test]
 fn rotates_token_keys_on_sighup() {
     let cluster = TestCluster::start_private(&[]);
     let mut remote = cluster.create_remote();
-    let config = refquorum_config::NodeConfig::load_file(&get_config_file(&cluster, EAST_1)).unwrap();
+    let config = refquorum_config::NodeConfig::load_file(&cluster.get_config_file(EAST_1)).unwrap();
     let old_keys = refquorum_config::TokenKeys::load_file(&config.token_key_file).unwrap();
     let run_keys = |arguments: &[&str]| {
         expect_success(create_command(&["keys"]).args(arguments).arg("--file").arg(&config.token_key_file))
@@ -72,34 +67,20 @@ fn closes_slow_clients_and_sends_headers_before_the_outcome() {
     assert_contains(&upload.read_response(), "ok refs/heads/main");
 }
 
-struct NodeProcess(Child);
-
-impl Drop for NodeProcess {
-    fn drop(&mut self) {
-        self.0.kill().and_then(|()| self.0.wait()).unwrap();
-    }
-}
-
 #[test]
 fn serves_https() {
     let cluster = TestCluster::start_private(&[]);
     let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
-    let config_file = get_config_file(&cluster, EAST_1);
+    let config_file = cluster.get_config_file(EAST_1);
     let peer_files = refquorum_config::NodeConfig::load_file(&config_file).unwrap().peer_network;
-    let write_config = |key_file: &Path| {
-        let (text, path) =
-            (std::fs::read_to_string(&config_file).unwrap(), config_file.with_file_name("https.toml"));
-        let certificate_file = &peer_files.certificate_file;
-        let tls_table =
-            format!("[http.tls]\ncertificate_file = {certificate_file:?}\nkey_file = {key_file:?}");
-        std::fs::write(&path, format!("{text}\n{tls_table}\n")).unwrap();
-        let mut command = create_command(&["node", "--config"]);
-        command.arg(path);
-        command
-    };
+    let create_node_command =
+        |key_file: &Path| cluster.create_https_command(EAST_1, &peer_files.certificate_file, key_file);
     cluster.kill_nodes(&[EAST_1]);
-    assert_contains(&expect_failure(&mut write_config(&peer_files.ca_file)), "expected a PEM private key");
-    let _node = NodeProcess(write_config(&peer_files.key_file).stderr(Stdio::null()).spawn().unwrap());
+    assert_contains(
+        &expect_failure(&mut create_node_command(&peer_files.ca_file)),
+        "expected a PEM private key",
+    );
+    let _node = NodeProcess::spawn_node(create_node_command(&peer_files.key_file));
 
     let port = cluster.get_node(EAST_1).url.rsplit(':').next().unwrap();
     local.run_git(&["config", "http.curloptResolve", &format!("{EAST_1}:{port}:127.0.0.1")]);

@@ -1,0 +1,40 @@
+//! A node that a test runs by itself, with HTTPS.
+
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use super::{TestCluster, create_command};
+
+/// Kills the process when it is dropped.
+pub struct NodeProcess(Child);
+
+impl NodeProcess {
+    pub fn spawn_node(mut command: Command) -> Self {
+        Self(command.stderr(Stdio::null()).spawn().unwrap())
+    }
+}
+
+impl Drop for NodeProcess {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
+impl TestCluster {
+    pub fn get_config_file(&self, node_name: &str) -> PathBuf {
+        self.get_node(node_name).log_file.with_file_name("node.toml")
+    }
+
+    /// Returns the command that runs a node with HTTPS on its usual port. The node must be stopped.
+    pub fn create_https_command(&self, node_name: &str, certificate_file: &Path, key_file: &Path) -> Command {
+        let config_file = self.get_config_file(node_name);
+        let (text, path) =
+            (std::fs::read_to_string(&config_file).unwrap(), config_file.with_file_name("https.toml"));
+        let tls_table =
+            format!("[http.tls]\ncertificate_file = {certificate_file:?}\nkey_file = {key_file:?}");
+        std::fs::write(&path, format!("{text}\n{tls_table}\n")).unwrap();
+        let mut command = create_command(&["node", "--config"]);
+        command.arg(path);
+        command
+    }
+}

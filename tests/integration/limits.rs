@@ -1,0 +1,239 @@
+//! Input past a limit is refused with the limit's name, and input below it needs little memory.
+
+use std::io::Write;
+
+use flate2::Compression;
+use flate2::write::GzEncoder;
+use refquorum_git::delta::DeltaEncoder;
+use refquorum_git::object::{FileMode, TreeEntry, encode_tree};
+use refquorum_git::{ObjectKind, PackWriter, hash_object};
+use refquorum_types::{ObjectFormat, ObjectId};
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use serde_json::json;
+
+use crate::harness::*;
+
+const FORMAT: ObjectFormat = ObjectFormat::Sha1;
+/// The growth of a node's resident memory that a test allows.
+const MAX_ADDED_MEMORY: u64 = 256_000_000;
+/// The allocator reserves address space in large steps, so the kernel's cap is looser.
+const MAX_ADDED_DATA_SEGMENT_SIZE: u64 = 2 << 30;
+
+/// Returns a size from `/proc/PID/status` in bytes.
+fn read_memory_size(cluster: &TestCluster, node_name: &str, field: &str) -> u64 {
+    let path = format!("/proc/{}/status", cluster.get_node(node_name).pid.unwrap());
+    let status = std::fs::read_to_string(path).expect("the node is running");
+    let value = status.lines().find_map(|line| line.strip_prefix(field)?.strip_suffix("kB"));
+    value.expect("the node is running").trim().parse::<u64>().unwrap() << 10
+}
+
+/// Runs `action` while the memory of every node is capped, and checks the peak afterwards.
+fn run_with_memory_cap(cluster: &TestCluster, action: impl FnOnce()) {
+    let initial_sizes = NODES.map(|name| {
+        let limit = Some(read_memory_size(cluster, name, "VmData:") + MAX_ADDED_DATA_SEGMENT_SIZE);
+        let pid = Pid::from_raw(cluster.get_node(name).pid.unwrap() as i32);
+        prlimit(pid, Resource::Data, Rlimit { current: limit, maximum: limit }).unwrap();
+        read_memory_size(cluster, name, "VmRSS:")
+    });
+    action();
+    let added_sizes: Vec<_> = NODES
+        .into_iter()
+        .zip(initial_sizes)
+        .map(|(name, initial_size)| {
+            (name, read_memory_size(cluster, name, "VmHWM:").saturating_sub(initial_size))
+        })
+        .collect();
+    println!("added peak resident bytes: {added_sizes:?}");
+    assert!(added_sizes.iter().all(|(_, size)| *size <= MAX_ADDED_MEMORY), "{added_sizes:?}");
+}
+
+fn add_object(pack: &mut PackWriter, kind: ObjectKind, data: &[u8]) -> ObjectId {
+    pack.add_object(kind, data);
+    hash_object(FORMAT, kind, data).unwrap()
+}
+
+/// Adds a tree whose entries have `mode` and are named by their indexes.
+fn add_tree(pack: &mut PackWriter, mode: FileMode, oids: impl IntoIterator<Item = ObjectId>) -> ObjectId {
+    let named_oids: Vec<_> =
+        oids.into_iter().enumerate().map(|(index, oid)| (format!("{index:06}"), oid)).collect();
+    let mut entries: Vec<_> =
+        named_oids.iter().map(|(name, oid)| TreeEntry { mode, name: name.as_bytes(), oid: *oid }).collect();
+    add_object(pack, ObjectKind::Tree, &encode_tree(&mut entries))
+}
+
+/// Adds a commit of `tree`, pushes it to `main`, and returns its oid and the report.
+fn push_tree(
+    remote: &Remote,
+    mut pack: PackWriter,
+    tree: ObjectId,
+    parent: Option<&str>,
+) -> (String, String) {
+    let parent_line = parent.map(|oid| format!("parent {oid}\n")).unwrap_or_default();
+    let commit = format!("tree {tree}\n{parent_line}author A <a> 1 +0000\ncommitter A <a> 1 +0000\n\n");
+    let oid = add_object(&mut pack, ObjectKind::Commit, commit.as_bytes()).to_string();
+    let report =
+        remote.send_raw_push(EAST_1, "", &[(MAIN, parent, Some(&oid))], &pack.finish_pack().unwrap());
+    (oid, report)
+}
+
+#[test]
+fn git_shows_which_limit_a_request_exceeds() {
+    let cluster = TestCluster::start_private(&[
+        "--set=limits.max_pack_size=200KiB",
+        "--set=limits.max_object_size=100KiB",
+        "--set=limits.max_object_count=10",
+        "--set=limits.max_refs_per_push=2",
+        "--set=limits.max_request_size=2KiB",
+    ]);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let (url, oid) = (remote.get_url(EAST_1), local.commit_file("file", vec![b'a'; 100 << 10]));
+    local.run_git(&["push", &url, "main"]);
+    let assert_refused = |arguments: &str, expected: &str| {
+        let arguments = arguments.replace("URL", &url);
+        assert_contains(&local.run_failing_git(&arguments.split_whitespace().collect::<Vec<_>>()), expected);
+        local.run_git(&["reset", "--hard", &oid]);
+    };
+    let format_refspecs = |count| (0..count).map(|index| format!(" main:b{index}")).collect::<String>();
+    assert_refused(&format!("push URL {}", format_refspecs(3)), "max_refs_per_push=2");
+    assert_refused(&format!("push URL {}", format_refspecs(30)), "max_request_size=2048");
+    assert_refused(
+        &format!("fetch URL {}", format_refspecs(30).replace("main:", "")),
+        "max_request_size=2048",
+    );
+    local.commit_file("file", vec![b'b'; (100 << 10) + 1]);
+    assert_refused("push URL main", "max_object_size=102400");
+    local.commit_file("file", std::iter::repeat_with(rand::random).take(3 << 20).collect::<Vec<u8>>());
+    assert_refused("push URL main", "max_pack_size=204800");
+    for index in 0..4 {
+        local.commit_file("file", index.to_string());
+    }
+    assert_refused("push URL main", "max_object_count=10");
+    remote.assert_refs(&[(MAIN, &oid)]);
+}
+
+#[test]
+fn refuses_bombs_in_bounded_memory() {
+    let cluster = TestCluster::start_private(&["--set=limits.max_object_size=32MiB"]);
+    let remote = cluster.create_remote();
+    let assert_refused = |pack: PackWriter, expected: &str| {
+        let (_, report) = push_tree(&remote, pack, FORMAT.to_hash_kind().empty_tree(), None);
+        assert_contains(&report, "ng refs/heads/main ");
+        assert_contains(&report, expected);
+    };
+    let create_delta_bomb = |delta_count: usize, result_size: usize| {
+        let (mut pack, base_size) = (PackWriter::new(FORMAT), 64 << 10);
+        let base = add_object(&mut pack, ObjectKind::Blob, &vec![0; base_size]);
+        let mut delta = DeltaEncoder::new(base_size, result_size);
+        (0..result_size / base_size).for_each(|_| delta.copy_range(0, base_size));
+        let delta = delta.into_bytes();
+        (0..delta_count).for_each(|_| _ = pack.add_ref_delta(&base, &delta));
+        pack
+    };
+    run_with_memory_cap(&cluster, || {
+        assert_refused(create_delta_bomb(1, 100 << 30), "max_object_size");
+        assert_refused(create_delta_bomb(200, 16 << 20), "max_expanded_size");
+        for (kind, expected) in
+            [(ObjectKind::Blob, "max_object_size"), (ObjectKind::Tree, "max_commit_tree_or_tag_size")]
+        {
+            let mut pack = PackWriter::new(FORMAT);
+            pack.add_object(kind, &vec![0; 33 << 20]);
+            assert_refused(pack, expected);
+        }
+
+        let mut pack = PackWriter::new(FORMAT);
+        let leaf = add_tree(&mut pack, FileMode::FILE, []);
+        (0..2049).fold(leaf, |tree, _| add_tree(&mut pack, FileMode::TREE, [tree]));
+        assert_refused(pack, "max_tree_depth=2048");
+
+        let mut pack = PackWriter::new(FORMAT);
+        let create_oid =
+            |number: u32| ObjectId::from_bytes_or_panic(&[&number.to_be_bytes()[..], &[1; 16]].concat());
+        for start in (0..1_600_000).step_by(100_000) {
+            add_tree(&mut pack, FileMode::FILE, (start..start + 100_000).map(create_oid));
+        }
+        assert_refused(pack, "max_external_link_count");
+
+        let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
+        let packets = format!("0034shallow {}", "1".repeat(40)).repeat(20_000);
+        (0..300).for_each(|_| encoder.write_all(packets.as_bytes()).unwrap());
+        let (body, authorization) = (encoder.finish().unwrap(), format!("Bearer {}", remote.token));
+        for service in ["git-upload-pack", "git-receive-pack"] {
+            let headers = [("Authorization", &*authorization), ("Content-Encoding", "gzip")];
+            let response = cluster.send_request(
+                WEST_1,
+                "POST",
+                &format!("/{}.git/{service}", remote.name),
+                &headers,
+                &body,
+            );
+            assert_contains(&response.unwrap().text, "max_request_size");
+        }
+    });
+    remote.assert_refs(&[]);
+}
+
+/// Each tree links to the two below it, so the 4,000 levels have exponentially many paths of every length.
+#[test]
+fn serves_tree_bombs_built_over_several_pushes() {
+    let cluster = TestCluster::start_private(&[]);
+    let remote = cluster.create_remote();
+    run_with_memory_cap(&cluster, || {
+        let mut parent = None;
+        for content in [b"old", b"new"] {
+            let mut pack = PackWriter::new(FORMAT);
+            let blob = add_object(&mut pack, ObjectKind::Blob, content);
+            let mut trees = [add_tree(&mut pack, FileMode::FILE, [blob; 5000]); 2];
+            for _ in 0..2 {
+                for _ in 0..2000 {
+                    trees = [add_tree(&mut pack, FileMode::TREE, trees), trees[0]];
+                }
+                let pack = std::mem::replace(&mut pack, PackWriter::new(FORMAT));
+                let (oid, report) = push_tree(&remote, pack, trees[0], parent.as_deref());
+                assert_contains(&report, "ok refs/heads/main");
+                parent = Some(oid);
+            }
+        }
+        remote.wait_until_converged(EAST_1);
+        // Git itself cannot traverse these trees, so the test reads the object count of the pack.
+        let path = format!("/{}.git/git-upload-pack", remote.name);
+        let want = format!("0032want {}\n", parent.unwrap());
+        for filter in ["", "0017filter tree:100000\n"] {
+            let body = format!("{want}{filter}00000009done\n");
+            let headers = [("Authorization", &*format!("Bearer {}", remote.token))];
+            let response = cluster.send_request(FAR_1, "POST", &path, &headers, body.as_bytes()).unwrap();
+            assert!(
+                response.text.starts_with("0008NAK\nPACK\0\0\0\x02\0\0\x1f\x48"),
+                "filter={filter}: expected 8008 objects"
+            );
+        }
+        let collection = remote.call_api(EAST_1, "POST", "/gc", &json!({"retention_seconds": 0}));
+        assert_eq!(collection.expect_json(200)["removed_object_count"], 0);
+    });
+}
+
+#[test]
+fn shortens_deep_delta_chains() {
+    let cluster = TestCluster::get_shared();
+    let (remote, mut pack, mut content) =
+        (cluster.create_remote(), PackWriter::new(FORMAT), vec![b'a'; 1000]);
+    let mut blobs = vec![add_object(&mut pack, ObjectKind::Blob, &content)];
+    for _ in 0..5000 {
+        let base = content.clone();
+        content.push(b'a');
+        pack.add_ref_delta(blobs.last().unwrap(), &refquorum_git::delta::create_delta(&base, &content));
+        blobs.push(hash_object(FORMAT, ObjectKind::Blob, &content).unwrap());
+    }
+    let tree = add_tree(&mut pack, FileMode::FILE, blobs);
+    assert_contains(&push_tree(&remote, pack, tree, None).1, "ok refs/heads/main");
+    let clone = GitRepository::clone_remote(&["--bare", &remote.get_url(WEST_1)]);
+    let mut pack_files = std::fs::read_dir(clone.get_path().join("objects/pack")).unwrap();
+    let statistics = clone.run_git(&[
+        "verify-pack",
+        "--stat-only",
+        pack_files.next().unwrap().unwrap().path().to_str().unwrap(),
+    ]);
+    assert!(
+        statistics.contains("chain length = 50:") && !statistics.contains("chain length = 51:"),
+        "{statistics}"
+    );
+}
