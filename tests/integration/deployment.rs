@@ -151,7 +151,10 @@ fn fails_no_request_while_keys_and_certificates_rotate() {
             for node in &deployment.nodes {
                 names.iter().for_each(|name| deployment.install_file(node, name));
                 node.reload_files();
-                load.wait_for_iterations();
+                // The load runs with both versions of the files in use, and then with the new one alone.
+                if [EAST_2, FAR_1].contains(&node.name) {
+                    load.wait_for_iterations();
+                }
             }
         };
         let update_token_keys = |arguments: &str| {
