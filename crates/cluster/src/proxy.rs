@@ -9,16 +9,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use foldhash::HashMap;
 use futures_util::{StreamExt, stream};
 use http::header::{EXPECT, RETRY_AFTER};
 use http::{HeaderName, HeaderValue, Request, Response, StatusCode};
 use http_body_util::{BodyExt, BodyStream, StreamBody};
 use hyper::body::Body as _;
+use parking_lot::Mutex;
 use refquorum_transport::body::{box_body, create_full_body};
 use refquorum_transport::{Body, BoxFuture, ProxiedRequest};
 use refquorum_types::NodeId;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 use crate::rpc::{Rpc, RpcResult};
 use crate::{Cluster, Error, Result};
@@ -32,6 +34,11 @@ const PROBE_DELAY: Duration = Duration::from_millis(50);
 
 /// Serves a client request that a peer has proxied, given its hop count.
 pub type ProxyHandler = Box<dyn Fn(Request<Body>, u8) -> BoxFuture<'static, Response<Body>> + Send + Sync>;
+
+/// The last probe of each node, which all slow requests share. Its channel closes when the probe ends, and
+/// holds whether the node answered.
+#[derive(Default)]
+pub(crate) struct Probes(Mutex<HashMap<NodeId, watch::Receiver<bool>>>);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Probe;
@@ -147,6 +154,22 @@ impl Cluster {
     async fn probe_after_delay(self: &Arc<Self>, node: NodeId) -> bool {
         let delay = PROBE_DELAY + 4 * self.shared.transport.get_round_trip(node).unwrap_or_default();
         tokio::time::sleep(delay).await;
-        matches!(tokio::time::timeout(delay, Box::pin(self.call_node(node, Probe))).await, Ok(Ok(())))
+        self.join_probe(node, delay).wait_for(|has_answered| *has_answered).await.is_ok()
+    }
+
+    fn join_probe(self: &Arc<Self>, node: NodeId, timeout: Duration) -> watch::Receiver<bool> {
+        let mut probes = self.probes.0.lock();
+        if let Some(probe) = probes.get(&node).filter(|probe| probe.has_changed().is_ok()) {
+            return probe.clone();
+        }
+        let (cluster, (sender, receiver)) = (self.clone(), watch::channel(false));
+        self.runtime.spawn(async move {
+            sender.send(matches!(
+                tokio::time::timeout(timeout, cluster.call_node(node, Probe)).await,
+                Ok(Ok(()))
+            ))
+        });
+        probes.insert(node, receiver.clone());
+        receiver
     }
 }
