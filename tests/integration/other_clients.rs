@@ -26,8 +26,9 @@ fn check_client(client: Client) {
         if client.needs_https { TestCluster::start_private(&[]).into() } else { TestCluster::get_shared() };
     let (remote, local) = (cluster.create_remote(), GitRepository::create_with_history(60));
     let git_url = remote.get_url(EAST_1);
-    // Some clients count the depth from `lightweight` as well, and dulwich cannot deepen past a tag of a tag.
-    local.run_git(&["tag", "--delete", "lightweight", "nested"]);
+    // Some clients also count the depth from `lightweight`, and dulwich raises an exception when it deepens
+    // a clone with a tag of anything but a commit.
+    local.run_git(&["tag", "--delete", "lightweight", "nested", "tree"]);
     local.run_git(&["push", "--mirror", &git_url]);
     let mut url = remote.get_url(WEST_1);
     let _https_node = client.needs_https.then(|| {
