@@ -40,7 +40,7 @@ impl Default for Settings {
             attempt_timeout: Duration::from_millis(200),
             timeout_per_register: Duration::from_micros(50),
             backoff_unit: Duration::from_millis(2),
-            min_barrier_interval: Duration::from_micros(250),
+            min_barrier_interval: Duration::from_micros(500),
             max_barrier_interval: Duration::from_millis(1),
             barrier_hedge_delay: Duration::from_millis(5),
             catch_up_delay: Duration::from_millis(3),
