@@ -1,17 +1,29 @@
 //! Ref names and the directory relation between them.
 
 use std::borrow::Borrow;
+use std::cmp::Ordering;
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use arrayvec::ArrayString;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Maximum length of a full ref name in bytes.
 pub const MAX_REF_NAME_LENGTH: usize = 1024;
 
 /// A full ref name such as `refs/heads/main`, a directory of refs, or the name of an internal register.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct RefName(Arc<str>);
+///
+/// It compares, hashes and serializes as its string.
+#[derive(Clone)]
+pub struct RefName(Representation);
+
+/// A short name is inline, so that a search of a map follows no pointer per comparison.
+#[derive(Clone)]
+enum Representation {
+    Inline(ArrayString<40>),
+    Shared(Arc<str>),
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("invalid ref name {name:?}: {reason}")]
@@ -35,16 +47,23 @@ impl RefName {
             return Err(reject("expected refs/ and at least two components, as in refs/heads/main".into()));
         }
         gix_validate::reference::name(bytes.into()).map_err(|error| reject(error.to_string()))?;
-        Ok(Self(name.into()))
+        Ok(Self::from_trusted(name))
     }
 
     /// Wraps a name that does not come from a client, without validation.
     pub fn from_trusted(name: &str) -> Self {
-        Self(name.into())
+        Self(
+            ArrayString::from(name)
+                .map_or_else(|_| Representation::Shared(name.into()), Representation::Inline),
+        )
     }
 
+    #[inline]
     pub fn as_str(&self) -> &str {
-        &self.0
+        match &self.0 {
+            Representation::Inline(name) => name,
+            Representation::Shared(name) => name,
+        }
     }
 
     /// Returns whether `other` is this name or lies in the directory of this name.
@@ -64,20 +83,63 @@ pub fn iterate_ancestors(name: &str) -> impl Iterator<Item = &str> {
 }
 
 impl Borrow<str> for RefName {
+    #[inline]
     fn borrow(&self) -> &str {
-        &self.0
+        self.as_str()
+    }
+}
+
+impl PartialEq for RefName {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self.as_str() == other.as_str()
+    }
+}
+
+impl Eq for RefName {}
+
+impl PartialOrd for RefName {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Ord for RefName {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.as_str().cmp(other.as_str())
+    }
+}
+
+impl Hash for RefName {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.as_str().hash(hasher);
+    }
+}
+
+impl Serialize for RefName {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(self.as_str())
+    }
+}
+
+/// Does not validate the name, so it is for peer messages and stored records only.
+impl<'de> Deserialize<'de> for RefName {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        <&str>::deserialize(deserializer).map(Self::from_trusted)
     }
 }
 
 impl fmt::Display for RefName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&self.0)
+        formatter.write_str(self.as_str())
     }
 }
 
 impl fmt::Debug for RefName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        fmt::Debug::fmt(&self.0, formatter)
+        fmt::Debug::fmt(self.as_str(), formatter)
     }
 }
 
