@@ -2,6 +2,7 @@
 
 use std::io;
 use std::mem::take;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::JoinHandle;
@@ -26,6 +27,9 @@ const IDLE_DELAY: Duration = Duration::from_millis(250);
 /// Log bytes for which indexed entries stay in the overlays.
 const OVERLAY_RETENTION_BYTES: u64 = 8 << 20;
 const MAX_MEMTABLE_BYTES: u64 = 32 << 20;
+/// Replicas receive the same records. With a fixed limit they would all write their checkpoints at once,
+/// and no majority would have an idle disk.
+const CHECKPOINT_PERCENTS: RangeInclusive<u64> = 70..=100;
 const MAX_GROUP_RECORD_COUNT: usize = 4096;
 
 /// The durable records that await the indexer, and the callers that wait for them.
@@ -110,11 +114,19 @@ struct Indexer {
     data_writer: DataWriter,
     checkpoint_position: LogPosition,
     checkpoint_thread: Option<JoinHandle<()>>,
+    /// The next checkpoint is due at this percentage of the limits.
+    checkpoint_percent: u64,
 }
 
 /// `checkpoint_position` is the last record in the synced index.
 pub fn run_indexer(engine: Arc<Engine>, data_writer: DataWriter, checkpoint_position: LogPosition) {
-    let mut indexer = Indexer { engine, data_writer, checkpoint_position, checkpoint_thread: None };
+    let mut indexer = Indexer {
+        engine,
+        data_writer,
+        checkpoint_position,
+        checkpoint_thread: None,
+        checkpoint_percent: rand::random_range(CHECKPOINT_PERCENTS),
+    };
     if let Err(error) = indexer.index_records() {
         indexer.engine.stop_after_error("cannot update the index", error);
     }
@@ -160,9 +172,9 @@ impl Indexer {
     /// While a checkpoint runs, the limits double. Beyond that the indexer waits and the backlog grows.
     fn is_checkpoint_due(&self, position: LogPosition) -> bool {
         let is_running = self.checkpoint_thread.as_ref().is_some_and(|thread| !thread.is_finished());
-        let factor = if is_running { 2 } else { 1 };
-        position.0 - self.checkpoint_position.0 >= factor * self.engine.options.checkpoint_bytes
-            || self.engine.index.get_memtable_bytes() >= factor * MAX_MEMTABLE_BYTES
+        let percent = if is_running { 200 } else { self.checkpoint_percent };
+        position.0 - self.checkpoint_position.0 >= self.engine.options.checkpoint_bytes / 100 * percent
+            || self.engine.index.get_memtable_bytes() >= MAX_MEMTABLE_BYTES / 100 * percent
     }
 
     fn start_checkpoint(&mut self) -> io::Result<()> {
@@ -176,6 +188,7 @@ impl Indexer {
         let position = engine.index_queue.get_indexed_position();
         let unsynced_files = self.data_writer.take_unsynced_files();
         self.checkpoint_position = position;
+        self.checkpoint_percent = rand::random_range(CHECKPOINT_PERCENTS);
         self.checkpoint_thread = Some(spawn_thread("checkpoint", move || {
             let signal = &engine.index_compaction_signal;
             while engine.index.needs_compaction_first() && signal.pause_task(COMPACTION_POLL_INTERVAL).is_ok()
