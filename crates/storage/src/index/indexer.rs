@@ -143,12 +143,12 @@ impl Indexer {
         while let Some(records) = engine.index_queue.take_records(has_idle_work) {
             has_idle_work = !records.is_empty();
             if records.is_empty() {
-                engine.stores.evict_overlays(engine.index_queue.get_indexed_position());
+                engine.stores.evict_overlays(engine.index_queue.get_indexed_position(), 0);
             }
             for group in records.chunks(MAX_GROUP_RECORD_COUNT) {
                 let position = self.apply_group(group)?;
                 engine.index_queue.advance_position(position);
-                engine.stores.evict_overlays(LogPosition(position.0.saturating_sub(OVERLAY_RETENTION_BYTES)));
+                engine.stores.evict_overlays(position, OVERLAY_RETENTION_BYTES);
                 if self.is_checkpoint_due(position) {
                     self.start_checkpoint()?;
                 }

@@ -25,7 +25,7 @@ const PURGE_DEAD_SHARE_DIVISOR: u64 = 32;
 const ROUND_DELAY: Duration = Duration::from_millis(500);
 /// The live entries of a file are copied to new files of at most this size and entry count.
 const MAX_OUTPUT_BYTES: u64 = 64 << 20;
-const MAX_OUTPUT_ENTRY_COUNT: usize = 1 << 17;
+const MAX_OUTPUT_ENTRY_COUNT: usize = 1 << 16;
 /// A smaller output goes through the log to the shared file.
 const MIN_OUTPUT_FILE_BYTES: u64 = 1 << 20;
 /// Entries per record. Lookups in their repository wait while a record is added to the overlay.

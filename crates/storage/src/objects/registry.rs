@@ -17,9 +17,10 @@ use crate::record::Record;
 type CacheKey = (RepositoryId, ObjectId);
 /// Includes an estimate of the cache's own bytes per entry.
 const CACHED_ENTRY_BYTES: usize = size_of::<(CacheKey, StoredEntry)>() + 48;
-/// Above this count, entries leave the overlays as soon as they are indexed. An entry of a file pack takes
-/// several times as many bytes in an overlay as in the log.
-const MAX_OVERLAY_ENTRY_COUNT: usize = 48 << 10;
+
+/// Indexed records leave the overlays early beyond this many oids. Records of compactions, deletions and file
+/// packs have many oids per log byte, and an overlay grows under the lock that every push needs.
+const MAX_RETAINED_OID_COUNT: usize = 12_000;
 
 pub struct StoreRegistry {
     stores: Mutex<HashMap<RepositoryId, Weak<ObjectStore>>>,
@@ -27,7 +28,8 @@ pub struct StoreRegistry {
     pub entry_cache: Cache<CacheKey, StoredEntry>,
     /// The records in the overlays, in log order. Each keeps its store open. `None` after shutdown.
     evictions: Mutex<Option<VecDeque<Eviction>>>,
-    overlay_entry_count: AtomicUsize,
+    /// The oids of all `evictions`. It changes only under their lock.
+    overlay_oid_count: AtomicUsize,
 }
 
 struct Eviction {
@@ -45,6 +47,15 @@ pub enum OverlayChange {
     Delete(Arc<OidSet>),
 }
 
+impl OverlayChange {
+    fn count_oids(&self) -> usize {
+        match self {
+            Self::Store { oids, .. } => oids.len(),
+            Self::Delete(oids) => oids.len(),
+        }
+    }
+}
+
 impl StoreRegistry {
     pub fn new(cache_bytes: u64) -> Self {
         let capacity = (cache_bytes as usize / CACHED_ENTRY_BYTES).max(1);
@@ -55,7 +66,7 @@ impl StoreRegistry {
             stores: Mutex::default(),
             entry_cache,
             evictions: Mutex::new(Some(VecDeque::new())),
-            overlay_entry_count: AtomicUsize::new(0),
+            overlay_oid_count: AtomicUsize::new(0),
         }
     }
 
@@ -89,23 +100,23 @@ impl StoreRegistry {
     ) -> LogPosition {
         let mut evictions = self.evictions.lock();
         let position = log.append_record(record);
-        if let OverlayChange::Store { oids, .. } = &change {
-            self.overlay_entry_count.fetch_add(oids.len(), Ordering::Relaxed);
-        }
         if let Some(evictions) = &mut *evictions {
+            self.overlay_oid_count.fetch_add(change.count_oids(), Ordering::Relaxed);
             evictions.push_back(Eviction { position, store, change });
         }
         position
     }
 
-    /// Removes the records up to `limit`, which must be indexed, from the overlays.
-    pub fn evict_overlays(&self, limit: LogPosition) {
-        let is_due = |Eviction { position, store, .. }: &mut Eviction| {
-            *position <= limit
-                || (self.overlay_entry_count.load(Ordering::Relaxed) > MAX_OVERLAY_ENTRY_COUNT
-                    && *position <= store.engine.index_queue.get_indexed_position())
+    /// Removes the indexed records from the overlays, except those of the last `retained_bytes` of log.
+    pub fn evict_overlays(&self, indexed_position: LogPosition, retained_bytes: u64) {
+        let pop_eviction = || {
+            let mut evictions = self.evictions.lock();
+            let is_full = self.overlay_oid_count.load(Ordering::Relaxed) > MAX_RETAINED_OID_COUNT;
+            let limit = indexed_position.0.saturating_sub(if is_full { 0 } else { retained_bytes });
+            let eviction = evictions.as_mut()?.pop_front_if(|eviction| eviction.position.0 <= limit)?;
+            self.overlay_oid_count.fetch_sub(eviction.change.count_oids(), Ordering::Relaxed);
+            Some(eviction)
         };
-        let pop_eviction = || self.evictions.lock().as_mut()?.pop_front_if(is_due);
         while let Some(Eviction { position, store, change }) = pop_eviction() {
             let create_key = |oid: &ObjectId| (store.repository.clone(), *oid);
             if let OverlayChange::Delete(oids) = &change {
@@ -116,7 +127,6 @@ impl StoreRegistry {
             match &change {
                 OverlayChange::Delete(_) => _ = overlay.deletions.pop_front(),
                 OverlayChange::Store { oids, is_new } => {
-                    self.overlay_entry_count.fetch_sub(oids.len(), Ordering::Relaxed);
                     for oid in oids {
                         if overlay.entries.get(oid).is_none_or(|stored| stored.position != position) {
                             continue;
