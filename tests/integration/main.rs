@@ -3,6 +3,7 @@
 mod administration;
 mod api;
 mod bench;
+mod collection;
 mod command_line;
 mod compatibility;
 mod contents;
