@@ -121,6 +121,16 @@ impl Error {
         }
     }
 
+    /// Returns the reason for an `ng` line. It has no status, so only its first words mark a push as retryable.
+    pub fn format_report_reason(&self) -> String {
+        let message = self.to_string();
+        let has_refusal_prefix = message.starts_with("overloaded") || message.starts_with("no quorum");
+        match self.classify_error().0 {
+            StatusCode::SERVICE_UNAVAILABLE if !has_refusal_prefix => format!("overloaded: {message}"),
+            _ => message,
+        }
+    }
+
     fn is_internal(&self) -> bool {
         match self {
             Self::Cluster(ClusterError::Git(error)) => !error.is_client_error(),
@@ -148,5 +158,21 @@ impl Error {
         } else {
             tracing::debug!(request_id, error = ?self.to_string(), "request failed");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reports_a_full_disk_as_a_refusal() {
+        let format_reason = |error| Error::Cluster(error).format_report_reason();
+        let create_error = || io::Error::from(io::ErrorKind::StorageFull);
+        for error in [ClusterError::Io(create_error()), GitError::Io(create_error()).into()] {
+            assert!(format_reason(error).starts_with("overloaded: "));
+        }
+        assert_eq!(format_reason(ClusterError::NoQuorum("cause".into())), "no quorum: cause");
+        assert_eq!(format_reason(ClusterError::InvalidRequest("cause".into())), "cause");
     }
 }

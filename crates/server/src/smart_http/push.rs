@@ -259,7 +259,7 @@ fn report_failure(call: &Call<'_>, request: &PushRequest, error: &Error, started
         _ => PushOutcome::Rejected,
     };
     call.server.metrics.record_push(outcome, started_at.elapsed());
-    let message = error.to_string();
+    let message = error.format_report_reason();
     // A client that requested no report would take an empty response for success.
     if outcome == PushOutcome::Unknown || !request.capabilities.report_status {
         let mut output = Vec::new();
