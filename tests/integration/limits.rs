@@ -237,3 +237,29 @@ fn shortens_deep_delta_chains() {
         "{statistics}"
     );
 }
+
+#[test]
+#[ignore = "writes 8 GB"]
+fn pushes_and_clones_one_gigabyte_in_bounded_memory() {
+    let blob_count: usize = std::env::var("BLOB_COUNT").map_or(250_000, |count| count.parse().unwrap());
+    let (mut stream, mut content) = (Vec::new(), vec![0u8; 1_024_000_000 / blob_count]);
+    for index in 0..blob_count {
+        if index % 1000 == 0 {
+            write!(stream, "commit {MAIN}\ncommitter T <t> {index} +0000\ndata 0\n").unwrap();
+        }
+        let path = format!("{}/{}/{index}", index / 10_000, index / 100 % 100);
+        write!(stream, "M 100644 inline {path}\ndata {}\n", content.len()).unwrap();
+        rand::fill(&mut content[..]);
+        stream.extend_from_slice(&content);
+    }
+    let local = GitRepository::create_empty();
+    local.run_git_with_input(&["-c", "core.compression=0", "fast-import", "--depth=0"], &stream);
+    let cluster = TestCluster::start_private(&[]);
+    let remote = cluster.create_remote();
+    run_with_memory_cap(&cluster, || {
+        local.run_git(&["-c", "pack.window=0", "push", &remote.get_url(EAST_1), "main"]);
+        remote.wait_until_converged(EAST_1);
+        let clone = GitRepository::clone_remote(&["--bare", &remote.get_url(WEST_1)]);
+        assert_eq!(clone.list_refs(), local.list_refs());
+    });
+}

@@ -1,0 +1,41 @@
+# Memory of large and hostile pushes
+
+The target is that a 1 GB push and its clone add at most 256 MB of resident memory to any node. The figures are
+`VmHWM` minus the idle `VmRSS`, from single runs of a development build with five nodes on a loaded 32-core
+machine. Two blobs of 510 MB added at most 40 MB from the start, so the work was about the object count.
+
+## 250,000 random blobs of 4 KiB
+
+| State | Coordinator | Other replicas | Clone server |
+| --- | --- | --- | --- |
+| Start: four generated packs, each validated again | 566 MB | 207 to 319 MB | 338 MB |
+| The pushed file is forwarded and validated again | 331 MB | 314 to 329 MB | 342 MB |
+| Four generated peer packs, a bounded overlay, and no caching of large packs | 435 MB | 157 to 176 MB | 243 MB |
+| The same, with one shared manifest instead of four generated packs | 223 MB | 167 to 186 MB | 232 MB |
+
+The three changes of the third row were not measured separately.
+
+- The first guess was the allocator. With 100-byte blobs, disabling transparent huge pages still gave 287 to
+  321 MB, and purging at once gave 273 to 283 MB, so the memory was live.
+- The overlay kept indexed entries for 8 MiB of log. An entry of a file pack has a few dozen bytes in the log and
+  about 200 in a hash table, so it held nearly all of the import. It is now also bounded by count.
+- Forwarding the pushed file was dropped when replicas stopped validating packs from peers. Its successor,
+  `cluster/src/pushed_pack.rs`, writes the validated entries in the peer pack format.
+
+1,000,000 blobs of 1 KiB miss the target: 408 MB on the coordinator, 283 to 311 MB on the replicas and 452 MB on
+the clone server. The manifest, the pin and the object list of a clone are proportional to the object count.
+Meeting the target at that count needs them on disk.
+
+## Concurrency
+
+Validation had no bound on concurrency. One semaphore weighted by object count would put a 200 KiB push behind an
+import, so there are two queues (`cluster/src/validation.rs`).
+
+## Bombs
+
+- Trees that each link to the two below them have paths of every length. The depth-first tree diff listed a tree
+  again at each smaller depth. Four pushes of 2,000 small trees, each within `max_tree_depth`, aborted the
+  coordinator under a cap of 2 GiB. Breadth first, they add at most 56 MB.
+- Open links, implied objects and tree links grew with the inflated size of trees, which deltas multiply by up to
+  4,096. The first now has a limit. The other two only save lookups or serve the depth check, so they stop growing.
+- A depth limit across pushes would need a stored depth per tree. No traversal depends on depth, so there is none.
