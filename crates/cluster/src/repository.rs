@@ -72,13 +72,18 @@ impl Repository {
     /// Fails with [`Error::Elsewhere`] if another replica would serve a write sooner. Call it before
     /// reading a request body, because [`Self::update_refs`] never asks for a request to be proxied.
     pub fn check_current(&self) -> Result<()> {
-        if self.hop_count == 0 && self.handle.is_far_behind() {
+        if !self.waits_while_lagging() && self.handle.is_far_behind() {
             let nodes = self.cluster.list_responsive_replicas(self.handle.id.group);
             if !nodes.is_empty() {
                 return Err(Error::Elsewhere(nodes));
             }
         }
         Ok(())
+    }
+
+    /// A node without a seat does not know which replica is current, so the second node may still proxy.
+    fn waits_while_lagging(&self) -> bool {
+        self.hop_count >= 2
     }
 
     pub(crate) fn has_valid_root(&self) -> bool {
@@ -93,7 +98,7 @@ impl Repository {
     /// Returns a snapshot in which the selected refs are at least as new as every update that was
     /// acknowledged before the call. With no selector, it only proves that the repository exists.
     pub async fn read_refs(&self, selectors: impl IntoIterator<Item = Selector>) -> Result<RefSnapshot> {
-        self.run_read(selectors.into_iter().collect(), &[], self.hop_count > 0).await
+        self.run_read(selectors.into_iter().collect(), &[], self.waits_while_lagging()).await
     }
 
     pub async fn read_all_refs(&self) -> Result<RefSnapshot> {
@@ -108,7 +113,7 @@ impl Repository {
         scopes: &[RefName],
     ) -> Result<RefSnapshot> {
         let scopes = if scopes.len() <= MAX_PREPARED_SCOPE_COUNT { scopes } else { &[] };
-        self.run_read(selectors.into_iter().collect(), scopes, self.hop_count > 0).await
+        self.run_read(selectors.into_iter().collect(), scopes, self.waits_while_lagging()).await
     }
 
     pub(crate) async fn run_read(
