@@ -20,7 +20,7 @@ use refquorum_transport::body::{box_body, create_full_body};
 use refquorum_transport::{Body, BoxFuture, ProxiedRequest};
 use refquorum_types::NodeId;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::rpc::{Rpc, RpcResult};
 use crate::{Cluster, Error, Result};
@@ -31,6 +31,10 @@ pub(crate) const HOP_COUNT_HEADER: HeaderName = HeaderName::from_static("refquor
 const MAX_HOP_COUNT: u8 = 3;
 /// The wait before a probe, and for its response. Each is extended by four round trips.
 const PROBE_DELAY: Duration = Duration::from_millis(50);
+
+/// Each proxied request occupies a peer connection until its response, so further ones are refused.
+const MAX_PROXIED_COUNT: usize = 4096;
+static PROXY_PERMITS: Semaphore = Semaphore::const_new(MAX_PROXIED_COUNT);
 
 /// Serves a client request that a peer has proxied, given its hop count.
 pub type ProxyHandler = Box<dyn Fn(Request<Body>, u8) -> BoxFuture<'static, Response<Body>> + Send + Sync>;
@@ -129,6 +133,9 @@ impl Cluster {
         let Some(&node) = nodes.first().filter(|_| hop_count < MAX_HOP_COUNT) else {
             return Err(Error::NoQuorum("no current replica of the repository is reachable".into()));
         };
+        let _permit = PROXY_PERMITS.try_acquire().map_err(|_| {
+            Error::Overloaded(format!("this node is already proxying {MAX_PROXIED_COUNT} requests"))
+        })?;
         self.counters.forwarded_requests.inc();
         request.extensions_mut().insert(ProxiedRequest);
         request.headers_mut().insert(HOP_COUNT_HEADER, HeaderValue::from(u16::from(hop_count) + 1));
