@@ -34,6 +34,8 @@ On curl (288,000 objects), one run: a full clone took 8.3 s first and 1.4 s late
 
 ## What remains
 
+Base packs were added later, in a form that sends no garbage; see [clone-base-packs.md](clone-base-packs.md). Before them:
+
 - A first full clone is 2 to 4 times slower than Git, and so is every clone of a repository that does not fit the
   entry cache (45% of the capacity, about 280 bytes per object plus its compressed size).
 - Caching the entries that tree diffs read saves their second lookup. It took the first full clone from 11.7 s to

@@ -26,3 +26,19 @@ from the tip, for all later pushes. A depth-1 clone that is more than 4,096 comm
 list and has none of its branches, still uploads its whole tree.
 
 Advertising trees as `.have` lines could shrink that upload. It was not tried.
+
+## Remembered clones
+
+The sparse list failed an agent that clones again while its scope still has a ref from an earlier clone. In the
+integration test, a full clone 2,000 commits behind sent 42,507 bytes instead of about 500, and a depth-1 clone would send
+its whole tree. Sending the dense list always would cost 209 KB per push. Choosing it by `User-Agent` would only have
+kept the benchmark's advertisements small.
+
+Each replica now remembers the last 8 commits that a write scope has cloned, and adds those that are in the dense list.
+The node that serves a clone tells the other four. Incremental fetches are not recorded, because there are 400 per second.
+In `scoped_push_far_behind_main_sends_only_new_objects`, all nine pushes from full, single-branch and depth-1 clones have
+487 to 550 bytes, and the advertisement stays under 5,000 bytes.
+
+`refquorum bench --dir D --git-clients 2 --read-rate 4000`, three runs on an idle machine: the median `git push` took 33.0 to
+35.3 ms at the near sites, 1.16 to 1.20 times the time against a server that does no work. At the far site it took 82 to
+84 ms, because of its two round trips of 25 ms.
