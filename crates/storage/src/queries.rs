@@ -56,6 +56,9 @@ impl Storage {
         start_after: Option<&[u8]>,
         limit: usize,
     ) -> io::Result<Vec<KeyValue>> {
+        if self.engine.index.get_latest::<()>(&Key::for_repository(Table::Existence, repository))?.is_none() {
+            return Ok(Vec::new());
+        }
         self.scan_namespace(&Key::for_state(repository, &[]), key_prefix, start_after, limit)
     }
 

@@ -203,7 +203,7 @@ impl Storage {
     /// Removes every repository of `group`. Blocks; after a crash during the call, call it again.
     pub fn remove_group(&self, group: GroupId) -> io::Result<()> {
         self.engine.block_until_all_indexed()?;
-        for table in [Table::State, Table::Usage, Table::Schedule] {
+        for table in [Table::State, Table::Existence, Table::Usage, Table::Schedule] {
             let prefix = Key::new(table).add_group(group);
             let mut start_after = None;
             loop {

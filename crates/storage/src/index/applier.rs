@@ -51,7 +51,10 @@ impl<'a> Applier<'a> {
     pub fn apply_record(&mut self, position: LogPosition, header: &[u8], data: &[u8]) -> io::Result<()> {
         match decode_value(header)? {
             Header::UpdateState { repository, digest, collection_due_ms } => {
-                self.apply_operations(&Key::for_state(&repository, &[]), data)?;
+                if !data.is_empty() {
+                    self.writer.put_bytes(Key::for_repository(Table::Existence, &repository), &[]);
+                    self.apply_operations(&Key::for_state(&repository, &[]), data)?;
+                }
                 if let Some(due_ms) = collection_due_ms {
                     self.update_schedule(&repository, |old| {
                         Some(Schedule {
@@ -94,6 +97,7 @@ impl<'a> Applier<'a> {
                 self.delete_change(&repository)?;
                 self.update_schedule(&repository, |_| None)?;
                 self.delete_prefix(&Key::for_repository(Table::State, &repository))?;
+                self.writer.delete_key(Key::for_repository(Table::Existence, &repository));
                 self.writer.put_bytes(Key::for_repository(Table::Removal, &repository), &[]);
             }
             Header::FinishRemoval { repository } => {

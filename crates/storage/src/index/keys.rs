@@ -15,6 +15,9 @@ use crate::error::create_corruption_error;
 pub enum Table {
     /// Repository -> [`Schedule`].
     Schedule = b'c',
+    /// Repository -> nothing, if it has ever had a state key. A lookup of an absent key ends at the Bloom
+    /// filters, whereas a scan of an empty range reads a block of every run.
+    Existence = b'e',
     /// File -> [`FileUsage`].
     File = b'f',
     /// Position -> repository and digest.
