@@ -63,5 +63,6 @@ them, so a pin could be skipped as absent and its objects then be scanned as gar
 this; the race test had passed. Pins are now compared with the garbage after the scan, and the test includes file
 packs, whose sync widens that window.
 
-Deleting in small batches would bound the record size, but a crash between two batches leaves a set that is not
-closed under links. One record and a set that hides all of its oids in constant time avoid that.
+Deleting in arbitrary batches would bound the record size, but a crash between two batches leaves a set that is not
+closed under links. The first version therefore used one record; [cleanup-and-storage-cost.md](cleanup-and-storage-cost.md)
+describes the ordered batches that replaced it.
