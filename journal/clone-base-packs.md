@@ -36,7 +36,7 @@ how much the machine's load moves these figures.
 
 ## What remains
 
-- A node's first clone of curl takes 4 to 5 s of CPU, against 0.7 s for Git after its repack. A node could copy the base
+- A node's first clone of curl takes about 5 s of CPU, against 0.7 s for Git after its repack. A node could copy the base
   pack of a peer, or build it after an import.
 - A clone of all 20,000 branches just after 30,000 pushes (313,000 objects, 240 MB) took 7.7 to 9.8 s of the node's CPU,
   and 6.0 to 7.2 s the second time, in three runs on an idle machine. `git pack-objects` took 4.9 to 5.1 s on the cloned

@@ -30,7 +30,7 @@ than most changes gained, so the CPU time and the request count are the better e
 | change | load | time | CPU of all nodes meanwhile | forwarded |
 | --- | --- | --- | --- | --- |
 | Before | 36 | 8.0 s | 61 s | 9,900 |
-| Exact, parallel packs without validation | 126 | 14.5 s | 58 s | 9,700 |
+| Exact, parallel packs without validation | 126 | 16.1 s | 62 s | 9,700 |
 | P-256 and X25519 instead of P-384 | 85 | 5.8 s | 24 s | 8,600 |
 | Read each pack to its end, which keeps its connection | 49; 71 | 2.0 s; 2.4 s | 20 s; 15 s | 7,200; 7,000 |
 | At most 16 handshakes at once, and probes of slow replicas | 50 | 4.2 s | 20 s | 23,500 |
