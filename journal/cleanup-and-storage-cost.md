@@ -29,7 +29,9 @@ first pack after a collection schedules the next one, so each changed repository
 
 `bench cleanup` with `--read-rate 4000`, at a load average of 35 to 50, had no miss and a whole-push p99 of
 145 ms against 59 ms healthy; the generator's send lag p99 rose from 0.65 to 17 ms. With the full read rate, at 48
-to 54, it was 475 against 165 ms, with a send lag of 317 against 82 ms. The target of 2x is not shown.
+to 54, it was 475 against 165 ms, with a send lag of 317 against 82 ms. A second such run, at 33 to 35, had no
+miss and 87 against 62 ms (east 68 against 51 ms, east p90 17 against 9 ms). That is within 2x, but the healthy p99
+was itself far above its target, so a quiet machine must confirm it.
 
 ## CPU per push
 
