@@ -34,3 +34,21 @@ fn fleet_is_readable_after_a_restart() {
     assert_eq!(report["values"]["repository_count"], 100);
     assert!(report["values"]["restart_to_ready_seconds"].is_number());
 }
+
+#[test]
+fn api_routes_answer_correctly_and_every_waiter_is_notified() {
+    let report = run_bench(
+        &TestCluster::start_private(&[]),
+        "api --duration 20ms --clients 1 --entries 20 --large-file-size 300000 --waiters 50 --rounds 2 \
+         --ref-counts 10,300 --timeout 30s",
+    );
+    let phases = report["phases"].as_array().unwrap();
+    let count_requests = |phase_name: &str, operation: &str| {
+        let rows = &phases.iter().find(|phase| phase["name"] == phase_name).unwrap()["rows"];
+        let is_total = |row: &&Value| row["operation"] == operation && row["site"] == "all";
+        rows.as_array().unwrap().iter().find(is_total).unwrap()["request_count"].as_u64().unwrap()
+    };
+    assert_eq!(count_requests("long poll", "notification"), 100);
+    assert!(count_requests("commit retry", "commit_retry") >= NODES.len() as u64);
+    assert!(count_requests("push beside 300 refs", "whole_push") >= NODES.len() as u64);
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use clap::{Args, Subcommand};
 
-use crate::scenario::{churn, cleanup, fetch, fleet, main_job, race};
+use crate::scenario::{api, churn, cleanup, fetch, fleet, main_job, race};
 use crate::target::TargetOptions;
 
 /// Older values must stay in a ref's history for as long as a request can be in flight.
@@ -38,6 +38,8 @@ pub enum Scenario {
     Fetch(fetch::FetchOptions),
     /// Create many repositories, then read and push across them
     Fleet(fleet::FleetOptions),
+    /// Time each JSON route, long polls, and scoped pushes beside many refs
+    Api(api::ApiOptions),
 }
 
 #[derive(Args, Debug)]

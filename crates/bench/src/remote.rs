@@ -63,7 +63,7 @@ pub fn get_body(response: Response<'_>, expected_status: u16) -> Result<&[u8], F
     Ok(response.body)
 }
 
-fn parse_json<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Failure> {
+pub fn parse_json<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Failure> {
     serde_json::from_slice(body).map_err(|_| Failure::from_malformed("JSON response", body))
 }
 
@@ -217,9 +217,30 @@ impl<'a> Remote<'a> {
         Ok(body.removed_object_count)
     }
 
-    pub async fn post_ref_transaction(&self, update: RefUpdate<'_>) -> Result<Outcome, Failure> {
-        let [old, new] = [update.old, update.new].map(|value| value.map(|oid| oid.to_string()));
-        let body = json!({"updates": [{"name": update.name, "old_oid": old, "new_oid": new}]}).to_string();
+    /// Returns the body of the response to `route`, which follows the repository's path in the JSON API.
+    pub async fn call_route(
+        self,
+        method: &str,
+        route: &str,
+        body: &[u8],
+        expected_status: u16,
+    ) -> Result<Vec<u8>, Failure> {
+        let path = ["/api/v1/repos/", &self.repository.name, route, ""];
+        let headers = if body.is_empty() { "" } else { JSON_HEADERS };
+        let request = Request { method, path, token: self.token, headers, body };
+        let copy_body = |response: Response<'_>| get_body(response, expected_status).map(<[u8]>::to_vec);
+        match method {
+            "GET" => self.pool.send_read(&request, copy_body).await,
+            _ => self.pool.send_write(&request, copy_body).await,
+        }
+    }
+
+    pub async fn post_ref_transaction(&self, updates: &[RefUpdate<'_>]) -> Result<Outcome, Failure> {
+        let encode_update = |update: &RefUpdate<'_>| {
+            let [old, new] = [update.old, update.new].map(|value| value.map(|oid| oid.to_string()));
+            json!({"name": update.name, "old_oid": old, "new_oid": new})
+        };
+        let body = json!({"updates": updates.iter().map(encode_update).collect::<Vec<_>>()}).to_string();
         let path = ["/api/v1/repos/", &self.repository.name, "/ref-transactions", ""];
         let request =
             Request { method: "POST", path, token: self.token, headers: JSON_HEADERS, body: body.as_bytes() };

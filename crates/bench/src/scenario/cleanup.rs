@@ -247,7 +247,9 @@ impl<'a> Cleanup<'a> {
         let exchange = async {
             let Some((mut connection, rest)) = connection? else {
                 let remote = worker.get_remote(node_index, &self.workload.repository);
-                return remote.post_ref_transaction(RefUpdate { name: &tracked.name, old: None, new }).await;
+                return remote
+                    .post_ref_transaction(&[RefUpdate { name: &tracked.name, old: None, new }])
+                    .await;
             };
             // The server can have answered and closed already.
             connection.send_bytes(rest).await.ok();

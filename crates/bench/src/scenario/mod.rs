@@ -1,5 +1,6 @@
 //! One module per subcommand, each with its options and `run_scenario`.
 
+pub mod api;
 pub mod churn;
 pub mod cleanup;
 mod faults;
