@@ -188,3 +188,51 @@ impl Registers {
         self.insert_registers(registers, Sequence::default, |_, _, _| {});
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{BTreeSet, VecDeque};
+
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+
+    /// A missed difference would leave an outdated ref in a cached listing.
+    #[test]
+    fn finds_every_difference_between_snapshots_that_share_nodes() {
+        let mut counter = 0u64;
+        let mut draw_number = |limit: u64| {
+            counter += 1;
+            xxh3_64(&counter.to_le_bytes()) % limit
+        };
+        let (mut registers, mut snapshots) = (Registers::default(), VecDeque::<Registers>::new());
+        for version in 1..=300 {
+            let (start, is_removal) = (draw_number(6000), draw_number(3) == 0);
+            for number in (start..).take([1, 1, 2, 20, 400][draw_number(5) as usize]) {
+                let name = RefName::from_trusted(&format!("refs/heads/{number:04}"));
+                let transaction = TransactionId { proposer: 0, counter: version };
+                let register = Register { version, value: None, transaction };
+                let stored = Arc::new(StoredRegister { register, sequence: Sequence::default() });
+                if is_removal {
+                    registers.0.remove(&name)
+                } else {
+                    registers.0.insert(name, stored)
+                };
+            }
+            for old in &snapshots {
+                let is_changed = |name: &&RefName| {
+                    old.get_register(name.as_str()) != registers.get_register(name.as_str())
+                };
+                let expected: BTreeSet<_> =
+                    old.0.keys().chain(registers.0.keys()).filter(is_changed).collect();
+                assert!(
+                    old.iterate_differences(&registers).eq(expected.iter().copied()),
+                    "version={version}"
+                );
+                assert!(registers.iterate_differences(old).eq(expected), "version={version}");
+            }
+            snapshots.truncate(2);
+            snapshots.push_front(registers.clone());
+        }
+    }
+}
