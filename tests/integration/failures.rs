@@ -4,6 +4,8 @@ use std::fs;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
+use serde_json::{Value, json};
+
 use crate::harness::*;
 
 /// Commits and pushes `main` through `node_name`, and returns the new oid.
@@ -87,6 +89,35 @@ fn paused_or_partitioned_node_never_answers_an_older_value() {
     for node_name in [EAST_1, EAST_2] {
         assert_eq!(remote.wait_for_refs(node_name), local.list_refs());
     }
+}
+
+#[test]
+fn partitioned_node_never_answers_for_a_new_repository_from_the_deleted_one() {
+    let cluster = TestCluster::start_private(&[]);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let oid = local.commit_file("secret", "content");
+    local.run_git(&["push", &remote.get_url(FAR_1), "main"]);
+    cluster.partition_nodes(&[FAR_1]).unwrap();
+    remote.call_api(EAST_1, "DELETE", "", &Value::Null).expect_status(204);
+    // The repository does not exist, so this token is valid for any repository with the name.
+    let remote_with_token = remote.issue_token(&["refs/*"], 3600);
+    remote.call_api(EAST_1, "PUT", "", &json!({"default_branch": "trunk"})).expect_status(201);
+
+    let authorization = format!("Bearer {}", remote_with_token.token);
+    let fetch_path = format!("/{}.git/git-upload-pack", remote.name);
+    let fetch_body = format!("0032want {oid}\n00000009done\n");
+    let commit_request = json!({
+        "ref": "refs/heads/new", "old_oid": null, "parent_oid": oid, "message": "Test",
+        "author": {"name": "A", "email": "a@example.com"}, "changes": [{"path": "absent", "delete": true}],
+    });
+    let headers = [("Authorization", &*authorization)];
+    let responses = [
+        cluster.send_request(FAR_1, "POST", &fetch_path, &headers, fetch_body.as_bytes()).unwrap(),
+        remote_with_token.send_get(FAR_1, &format!("/files/secret?revision={oid}")),
+        remote_with_token.call_api(FAR_1, "POST", "/commits", &commit_request),
+        remote_with_token.update_refs(FAR_1, &[(MAIN, Some(&oid), None)]),
+    ];
+    assert_eq!(responses.map(|response| response.status), [503; 4]);
 }
 
 #[test]

@@ -263,3 +263,16 @@ fn pushes_and_clones_one_gigabyte_in_bounded_memory() {
         assert_eq!(clone.list_refs(), local.list_refs());
     });
 }
+
+#[test]
+fn limits_the_nested_names_of_one_transaction() {
+    let cluster = TestCluster::get_shared();
+    let remote = cluster.create_remote();
+    let names: Vec<_> = (1..=10).map(|depth| format!("refs/heads{}", "/a".repeat(depth))).collect();
+    let updates: Vec<_> = names.iter().map(|name| (name.as_str(), None, None)).collect();
+    remote.update_refs(EAST_1, &updates[..9]).expect_status(200);
+    assert_contains(
+        &remote.update_refs(EAST_1, &updates).expect_status(422).text,
+        "max_updated_directory_count=8",
+    );
+}

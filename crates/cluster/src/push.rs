@@ -9,7 +9,7 @@ use refquorum_replication::{
     Command, Guard, Priority, Registers, Rejection, Selector, UpdateOutcome, UpdateRequest, Value,
 };
 use refquorum_storage::{InsertError, Pin};
-use refquorum_types::{ObjectId, RefName, RefTarget};
+use refquorum_types::{ObjectId, RefName, RefTarget, iterate_ancestors};
 
 use crate::attachment::encode_attachment;
 use crate::catalog::ROOT_NAME;
@@ -24,6 +24,9 @@ pub const MAX_INLINE_PACK_SIZE: usize = 128 << 10;
 const MAX_INLINE_UPDATE_COUNT: usize = 16;
 /// A pack that inflates to more is validated on the blocking pool, so that it cannot stall an async worker.
 const MAX_INLINE_INFLATED_SIZE: u64 = 4 << 20;
+/// Bounds the names of one request that are directories of another of its names. Every replica visits all
+/// refs in the directory of each name, so nested names multiply the time and memory of a transaction.
+const MAX_UPDATED_DIRECTORY_COUNT: usize = 8;
 
 /// One compare-and-swap. `None` means absent.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -183,8 +186,21 @@ impl<'a> Push<'a> {
             pushed_pack: None,
         };
         let mut seen_names = HashSet::default();
-        let repeated_names: HashSet<_> =
-            updates.iter().map(|update| &update.name).filter(|name| !seen_names.insert(*name)).collect();
+        let repeated_names: HashSet<_> = updates
+            .iter()
+            .map(|update| &update.name)
+            .filter(|name| !seen_names.insert(name.as_str()))
+            .collect();
+        let is_too_nested = |name: &&RefName| {
+            let mut directories = iterate_ancestors(name.as_str()).filter(|name| seen_names.contains(name));
+            directories.nth(MAX_UPDATED_DIRECTORY_COUNT).is_some()
+        };
+        if let Some(name) = updates.iter().map(|update| &update.name).find(is_too_nested) {
+            return Err(Error::InvalidRequest(format!(
+                "the updated names that are directories of {name} exceed \
+                 max_updated_directory_count={MAX_UPDATED_DIRECTORY_COUNT}"
+            )));
+        }
         let check_update = |update: &RefUpdate| match update.new_oid {
             _ if repeated_names.contains(&update.name) => Some(RefError::Duplicate),
             None if update.name == *repository.get_default_branch() => Some(RefError::DeletesDefaultBranch),
@@ -269,6 +285,10 @@ impl<'a> Push<'a> {
     async fn run_steps(&mut self, pack: Option<PackData>) -> Result<()> {
         let repository = self.repository;
         let is_small = !matches!(pack, Some(PackData::File(_)));
+        // The default branch may be that of an earlier repository with this name.
+        if self.results.contains(&Err(RefError::DeletesDefaultBranch)) {
+            self.run_barrier(false).await?;
+        }
         let _turn = loop {
             if self.check_commands()? {
                 let turn = match &self.commands[..] {

@@ -171,7 +171,11 @@ pub(crate) async fn create_commit(call: &Call<'_>, repository: &Repository) -> R
         let request = request.into_commit_request(reader, parent)?;
         Ok((build_commit(&reader, &request)?, Arc::new(request)))
     };
-    let (BuiltCommit { oid, tree, pack }, request) = call.server.blocking_tasks.run_task(build_pack).await?;
+    let (BuiltCommit { oid, tree, pack }, request) =
+        match call.server.blocking_tasks.run_task(build_pack).await {
+            Ok(built) => built,
+            Err(error) => return Err(confirm_error(repository, error).await),
+        };
     let update = RefUpdate { name, old_oid, new_oid: Some(oid) };
     let (status, oid) = match apply_transaction(
         repository,

@@ -84,9 +84,10 @@ async fn serve_fetch(
     repository: &Repository,
     request: Arc<FetchRequest>,
 ) -> Result<Response> {
-    // Objects are immutable, so a fetch by oid needs a barrier only before it reports an unknown one.
+    // Objects are immutable, so a fetch by oid from a known repository needs a barrier only before it
+    // reports an unknown one.
     let selection = request.get_ref_selection();
-    let snapshot = match selection.is_empty() {
+    let snapshot = match selection.is_empty() && call.claims.is_bound_to_serial() {
         true => repository.get_local_refs(),
         false => repository.read_refs(build_selectors(repository, &selection)).await?,
     };
