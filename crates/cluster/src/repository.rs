@@ -165,7 +165,10 @@ impl Repository {
         loop {
             let signal = self.handle.lock_replica().get_host_mut().watch_register(name);
             let change = signal.notified();
-            let target = self.read_refs([Selector::Name(name.clone())]).await?.get_ref(name.as_str());
+            let snapshot = self.read_refs([Selector::Name(name.clone())]).await?;
+            let (target, version) = (snapshot.get_ref(name.as_str()), snapshot.0.get_version(name.as_str()));
+            // A waiter must not retain the registers that later updates replace.
+            drop(snapshot);
             if target.map(|target| target.oid) != known_oid || tokio::time::Instant::now() >= deadline {
                 return Ok(target);
             }
@@ -174,6 +177,16 @@ impl Repository {
                 && self.get_local_refs().get_ref(name.as_str()) == target
             {
                 tokio::time::timeout_at(deadline, change).await.ok();
+            }
+            // Local registers hold only committed values. One that is newer than the result of the read
+            // was therefore current at some time during this call, and needs no second barrier.
+            let local = self.get_local_refs();
+            let target = local.get_ref(name.as_str());
+            if local.0.get_version(name.as_str()) > version
+                && target.map(|target| target.oid) != known_oid
+                && self.check_root(&local.0).is_ok()
+            {
+                return Ok(target);
             }
         }
     }
