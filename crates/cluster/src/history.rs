@@ -82,6 +82,11 @@ impl Repository {
     /// Returns up to `limit` changes of a ref, newest first, up to its current value.
     pub async fn list_history(&self, name: &RefName, limit: usize) -> Result<Vec<HistoryEntry>> {
         self.read_refs([Selector::Name(name.clone())]).await?;
+        self.list_local_history(name, limit).await
+    }
+
+    /// Like [`Self::list_history`], without a barrier: it is as current as the last read of the ref.
+    pub async fn list_local_history(&self, name: &RefName, limit: usize) -> Result<Vec<HistoryEntry>> {
         let storage = &self.cluster.shared.storage;
         let last_position = self.handle.lock_replica().get_last_position();
         storage.wait_until_indexed(last_position).await;

@@ -18,7 +18,7 @@ use refquorum_types::ObjectId;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::contents::{load_commit, pin_object, pin_ref};
+use super::contents::{load_commit, pin_object};
 use super::refs::apply_transaction;
 use super::{confirm_error, parse_oid_field, parse_ref_name};
 use crate::call::Call;
@@ -195,6 +195,7 @@ pub(crate) async fn create_commit(call: &Call<'_>, repository: &Repository) -> R
 }
 
 /// Looks for a commit that differs from `request` only in its time, and that the ref has pointed to.
+/// The rejection of `update` followed a read of the ref, so the local replica has that commit.
 async fn find_earlier_commit(
     call: &Call<'_>,
     repository: &Repository,
@@ -203,10 +204,10 @@ async fn find_earlier_commit(
     tree: ObjectId,
 ) -> Result<Option<ObjectId>> {
     // The history finds a commit that a forced update has since removed from the branch.
-    let history = repository.list_history(&update.name, SEARCHED_CHANGE_COUNT).await?;
-    let current = pin_ref(repository, &update.name).await?;
+    let history = repository.list_local_history(&update.name, SEARCHED_CHANGE_COUNT).await?;
+    let current = repository.get_local_refs().get_ref(update.name.as_str());
     let earlier_oids = history.iter().filter_map(|change| change.new_oid);
-    let mut starts: Vec<_> = current.iter().map(|(oid, _)| *oid).chain(earlier_oids).collect();
+    let mut starts: Vec<_> = current.iter().map(|target| target.oid).chain(earlier_oids).collect();
     let (pin, repository) = (repository.pin_objects(starts.clone()).await?, repository.clone());
     starts.retain(|oid| !pin.get_missing().contains(oid));
     let search_commits = move || {

@@ -27,7 +27,7 @@ pub(super) async fn pin_object(repository: &Repository, oid: ObjectId) -> Result
 }
 
 /// Returns the current value of a ref with a pin on it.
-pub(super) async fn pin_ref(repository: &Repository, name: &RefName) -> Result<Option<(ObjectId, Pin)>> {
+async fn pin_ref(repository: &Repository, name: &RefName) -> Result<Option<(ObjectId, Pin)>> {
     let snapshot = repository.read_refs([Selector::Name(name.clone())]).await?;
     let Some(target) = snapshot.get_ref(name.as_str()) else { return Ok(None) };
     let pin = repository.pin_objects(vec![target.oid]).await?;
