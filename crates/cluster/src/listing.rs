@@ -1,9 +1,10 @@
-//! Lists the repositories of an owner. No node knows all names, so every node contributes candidates.
+//! Lists the repositories of an owner.
+//! No node knows all names, so a majority of each group contributes candidates.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use refquorum_types::{Epoch, GroupId, NodeId, QUORUM_SIZE, RepositoryName};
 use serde::{Deserialize, Serialize};
@@ -11,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::rpc::{Rpc, RpcResult};
 use crate::{Cluster, Error, Result};
 
-const CONCURRENT_CHECK_COUNT: usize = 64;
+/// Each check takes two round trips.
+const CONCURRENT_CHECK_COUNT: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RepositoryPage {
@@ -69,21 +71,28 @@ impl Cluster {
         let map = self.require_map()?;
         let request = ListNames { prefix: prefix.into(), start_after, limit };
         let nodes = map.nodes.iter().map(|node| node.id).filter(|node| self.is_node_responsive(*node));
-        let responses = join_all(nodes.map(|node| self.call_node(node, request.clone()))).await;
+        let start_call = |node| {
+            let (cluster, request) = (self.clone(), request.clone());
+            // As a task, a call whose response is not awaited completes and keeps its connection.
+            tokio::spawn(async move { cluster.call_node(node, request).await })
+        };
+        let mut responses: FuturesUnordered<_> = nodes.map(start_call).collect();
 
         // A committed entry has a vote or a register on at least one replica of every majority of one epoch.
         let (mut epochs, mut candidates) = (vec![Vec::new(); map.groups.len()], BTreeSet::new());
-        for (groups, names) in responses.into_iter().flatten() {
-            groups.into_iter().for_each(|(group, epoch)| epochs[group.0 as usize].push(epoch));
-            candidates.extend(names);
-        }
         let has_majority = |epochs: &[Epoch]| {
             epochs.iter().any(|epoch| epochs.iter().filter(|other| *other == epoch).count() >= QUORUM_SIZE)
         };
-        if let Some(group) = epochs.iter().position(|epochs| !has_majority(epochs)) {
-            return Err(Error::NoQuorum(format!(
-                "fewer than {QUORUM_SIZE} replicas of placement group {group} answered"
-            )));
+        while let Some(group) = epochs.iter().position(|epochs| !has_majority(epochs)) {
+            let response = responses.next().await.ok_or_else(|| {
+                Error::NoQuorum(format!(
+                    "fewer than {QUORUM_SIZE} replicas of placement group {group} answered"
+                ))
+            })?;
+            if let Ok(Ok((groups, names))) = response {
+                groups.into_iter().for_each(|(group, epoch)| epochs[group.0 as usize].push(epoch));
+                candidates.extend(names);
+            }
         }
         let candidates: Vec<RepositoryName> = candidates.into_iter().take(limit).collect();
         let next_start_after = candidates.last().filter(|_| candidates.len() == limit).cloned();
