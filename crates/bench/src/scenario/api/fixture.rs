@@ -87,7 +87,7 @@ impl Entry {
 pub struct Fixture {
     pub repository: Repository,
     pub root: Entry,
-    /// The root commit, and the value of main outside the long polls.
+    /// The root commit, and the first value of main.
     pub commit_oid: ObjectId,
     pub commit_text: String,
     pub small_content: Vec<u8>,

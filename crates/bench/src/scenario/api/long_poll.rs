@@ -16,7 +16,6 @@ use crate::arguments::BULK_TIMEOUT;
 use crate::client::{Pool, limit_duration};
 use crate::failure::Failure;
 use crate::fetched_pack::FetchedPack;
-use crate::monorepo::{create_pack_writer, finish_pack};
 use crate::protocol::{FetchRequest, RefUpdate};
 use crate::random::create_random;
 use crate::recorder::Operation;
@@ -24,7 +23,7 @@ use crate::ref_table::MAIN_REF;
 use crate::remote::{Remote, parse_json};
 use crate::report::round_value;
 use crate::run::PhaseKind;
-use crate::worker::{Worker, WorkerGroup, run_on_worker};
+use crate::worker::{Worker, WorkerGroup};
 
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -42,7 +41,7 @@ struct Round<'a> {
 
 impl Scenario<'_> {
     pub(super) fn measure_long_polls(&self) -> Result<()> {
-        let (run, base_oid) = (self.run, self.fixture.commit_oid);
+        let run = self.run;
         let node_count = run.target.endpoints.len();
         let thread_count =
             WorkerGroup::from_concurrency(run, "poll", self.options.waiter_count).thread_count + 1;
@@ -51,7 +50,7 @@ impl Scenario<'_> {
         let waiter_count = self.options.waiter_count.min(max_waiter_count);
         // `waiter_count` bounds the connections, so no pool needs to.
         let group = WorkerGroup { name: "poll", thread_count, connection_count: u32::MAX as usize };
-        let (mut old_oid, mut last_delays) = (base_oid, Vec::new());
+        let (mut old_oid, mut last_delays) = (self.fixture.commit_oid, Vec::new());
         for index in 0..self.options.round_count {
             run.check_interrupt()?;
             let (new_oid, pack) =
@@ -77,11 +76,7 @@ impl Scenario<'_> {
         }
         run.report_value("waiter_count", waiter_count);
         run.report_value("last_notification_ms_by_round", last_delays);
-        let update = RefUpdate { name: MAIN_REF, old: Some(old_oid), new: Some(base_oid) };
-        let pack = finish_pack(create_pack_writer());
-        run_on_worker(run, async |worker| {
-            Ok(worker.get_remote(0, &self.fixture.repository).apply_updates(&[update], &pack).await?)
-        })
+        Ok(())
     }
 }
 

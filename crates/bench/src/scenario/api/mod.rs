@@ -65,7 +65,7 @@ struct Scenario<'a> {
     fixture: Fixture,
     /// Gives each client of each phase its own ref and repository names.
     next_client_id: AtomicUsize,
-    cpu_microseconds_by_phase: Mutex<serde_json::Map<String, serde_json::Value>>,
+    cpu_microseconds_by_phase: &'a Mutex<serde_json::Map<String, serde_json::Value>>,
 }
 
 /// A sequence of requests through one node.
@@ -82,23 +82,26 @@ struct Client<'a> {
 pub fn run_scenario(run: &Run, options: &ApiOptions) -> Result<()> {
     ensure!(run.target.is_cluster(), "the scenario api needs --dir or --cluster");
     ensure!(options.ref_counts.is_sorted(), "--ref-counts {:?} is not ascending", options.ref_counts);
-    let repository = Repository::from_name(format!("bench/api-{}", run.seed));
-    run.report_value("repository", &repository.name);
-    let scenario = Scenario {
-        run,
-        options,
-        fixture: Fixture::set_up(run, repository, options)?,
-        next_client_id: AtomicUsize::new(0),
-        cpu_microseconds_by_phase: Mutex::default(),
-    };
-    let result = options.parts.iter().try_for_each(|part| match part {
-        Part::Reads => scenario.measure_reads(),
-        Part::Writes => scenario.measure_writes(),
-        Part::Repositories => scenario.measure_repositories(),
-        Part::LongPoll => scenario.measure_long_polls(),
-        Part::RefCounts => scenario.measure_ref_counts(),
+    let cpu_microseconds_by_phase = Mutex::default();
+    let result = options.parts.iter().try_for_each(|part| {
+        // With a repository of its own, a part does not depend on the refs that another one leaves.
+        let repository = Repository::from_name(format!("bench/api-{}-{part:?}", run.seed).to_lowercase());
+        let scenario = Scenario {
+            run,
+            options,
+            fixture: Fixture::set_up(run, repository, options)?,
+            next_client_id: AtomicUsize::new(0),
+            cpu_microseconds_by_phase: &cpu_microseconds_by_phase,
+        };
+        match part {
+            Part::Reads => scenario.measure_reads(),
+            Part::Writes => scenario.measure_writes(),
+            Part::Repositories => scenario.measure_repositories(),
+            Part::LongPoll => scenario.measure_long_polls(),
+            Part::RefCounts => scenario.measure_ref_counts(),
+        }
     });
-    run.report_value("cluster_cpu_microseconds_per_request", scenario.cpu_microseconds_by_phase.into_inner());
+    run.report_value("cluster_cpu_microseconds_per_request", cpu_microseconds_by_phase.into_inner());
     result
 }
 

@@ -47,11 +47,6 @@ impl Agent {
 
 impl Scenario<'_> {
     pub(super) fn measure_writes(&self) -> Result<()> {
-        for (name, ref_count) in [("small transaction", 1), ("large transaction", self.options.entry_count)] {
-            self.measure_phase(name, Agent::create_agent, async |client, agent| {
-                self.send_transaction(client, agent, ref_count).await
-            })?;
-        }
         self.measure_phase("push POST", Agent::create_agent, async |client, agent| {
             self.send_push(client, agent, Operation::PushPost).await
         })?;
@@ -84,7 +79,14 @@ impl Scenario<'_> {
                 check_equality("the oid of a retry", parse_created_commit(&answer, *tree)?, *oid)
             };
             client.measure_request(Operation::CommitRetry, request, check_answer).await
-        })
+        })?;
+        // These phases are last, because the purge of their deleted refs can delay later writes.
+        for (name, ref_count) in [("small transaction", 1), ("large transaction", self.options.entry_count)] {
+            self.measure_phase(name, Agent::create_agent, async |client, agent| {
+                self.send_transaction(client, agent, ref_count).await
+            })?;
+        }
+        Ok(())
     }
 
     /// Times whole pushes with ref-scoped tokens while the repository grows.
