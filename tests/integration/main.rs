@@ -21,5 +21,6 @@ mod node_process;
 mod other_clients;
 mod push;
 mod smart_http;
+mod stored_formats;
 mod tokens;
 mod transfer;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use refquorum_replication::{Command, Selector, UpdateOutcome, UpdateRequest, Value};
+use refquorum_replication::{Command, ReadError, Selector, UpdateOutcome, UpdateRequest, Value};
 use refquorum_types::{GroupId, NodeId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
@@ -31,6 +31,9 @@ impl Rpc for ReadRegister {
         let handle = cluster.open_replica(&self.repository).await?;
         let result =
             cluster.read_registers(&handle, smallvec![select_register(&self.name)], true, Vec::new()).await;
+        if matches!(result, Err(ReadError::NotVoter)) {
+            return Err(ReadError::NotVoter.into());
+        }
         let get_data = |registers: refquorum_replication::Registers| {
             registers.get_value(self.name.as_str())?.get_data().cloned()
         };
@@ -64,7 +67,8 @@ impl Rpc for SwapRegister {
     type Response = SwapOutcome;
 
     async fn execute(self, cluster: &Arc<Cluster>, _caller: NodeId) -> RpcResult<SwapOutcome> {
-        if cluster.shared.membership.get_voting_group(self.repository.group).is_none() {
+        let is_voter = || cluster.shared.membership.get_voting_group(self.repository.group).is_some();
+        if !is_voter() {
             return Ok(SwapOutcome::NotVoter);
         }
         let handle = cluster.open_replica(&self.repository).await?;
@@ -81,6 +85,7 @@ impl Rpc for SwapRegister {
         Ok(match cluster.update_registers(&handle, request).await {
             UpdateOutcome::Committed => SwapOutcome::Swapped,
             UpdateOutcome::Rejected(_) => SwapOutcome::Stale,
+            UpdateOutcome::Refused if !is_voter() => SwapOutcome::NotVoter,
             UpdateOutcome::Refused => SwapOutcome::Refused,
             UpdateOutcome::Unknown => SwapOutcome::Unknown,
         })
