@@ -23,7 +23,6 @@ use crate::clone_tips::CloneTips;
 use crate::membership::{Membership, open_storage};
 use crate::metrics::Counters;
 use crate::peer::PeerEndpoint;
-use crate::proxy::Probes;
 use crate::pushed_pack::PushedPacks;
 use crate::repair::RepairQueue;
 use crate::replicas::{ReplicaTable, Timers};
@@ -76,7 +75,6 @@ pub struct Cluster {
     pub(crate) runtime: Handle,
     /// Runs the peers' messages, so that client requests cannot delay a vote or a barrier.
     pub(crate) frame_runtime: BackgroundRuntime,
-    pub(crate) probes: Probes,
     pub(crate) proxy_handler: OnceLock<ProxyHandler>,
     pub(crate) repairs: Arc<RepairQueue>,
     pub(crate) counters: Counters,
@@ -173,7 +171,6 @@ impl Cluster {
             blocking_pool: BackgroundRuntime::new_for_blocking()?,
             runtime: Handle::current(),
             frame_runtime,
-            probes: Probes::default(),
             proxy_handler: OnceLock::new(),
             repairs,
             counters: Counters::default(),

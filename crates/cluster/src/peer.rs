@@ -19,7 +19,7 @@ use crate::listing::ListNames;
 use crate::membership::{
     DescribeNode, ExportPacks, ExportSeat, FetchState, OfferState, RegisterNode, Report,
 };
-use crate::proxy::{HOP_COUNT_HEADER, Probe};
+use crate::proxy::HOP_COUNT_HEADER;
 use crate::register::{ReadRegister, SwapRegister};
 use crate::repair::ReadEntry;
 use crate::replicas::{Envelope, Event, ReplicaHandle};
@@ -162,7 +162,6 @@ impl Cluster {
             ExportSeat::PATH => serve_rpc::<ExportSeat>(self, caller, body).await,
             ExportPacks::PATH => serve_rpc::<ExportPacks>(self, caller, body).await,
             ReadEntry::PATH => serve_rpc::<ReadEntry>(self, caller, body).await,
-            Probe::PATH => serve_rpc::<Probe>(self, caller, body).await,
             path => Err(format!("unknown peer request {path:?}").into()),
         }
     }

@@ -9,20 +9,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use foldhash::HashMap;
 use futures_util::{StreamExt, stream};
 use http::header::{EXPECT, RETRY_AFTER};
 use http::{HeaderName, HeaderValue, Request, Response, StatusCode};
 use http_body_util::{BodyExt, BodyStream, StreamBody};
 use hyper::body::Body as _;
-use parking_lot::Mutex;
 use refquorum_transport::body::{box_body, create_full_body};
 use refquorum_transport::{Body, BoxFuture, ProxiedRequest};
 use refquorum_types::NodeId;
-use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, Semaphore};
 
-use crate::rpc::{Rpc, RpcResult};
 use crate::{Cluster, Error, Result};
 
 /// Marks a proxied client request, and counts the nodes that it has passed.
@@ -38,23 +34,6 @@ static PROXY_PERMITS: Semaphore = Semaphore::const_new(MAX_PROXIED_COUNT);
 
 /// Serves a client request that a peer has proxied, given its hop count.
 pub type ProxyHandler = Box<dyn Fn(Request<Body>, u8) -> BoxFuture<'static, Response<Body>> + Send + Sync>;
-
-/// The last probe of each node, which all slow requests share. Its channel closes when the probe ends, and
-/// holds whether the node answered.
-#[derive(Default)]
-pub(crate) struct Probes(Mutex<HashMap<NodeId, watch::Receiver<bool>>>);
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Probe;
-
-impl Rpc for Probe {
-    const PATH: &'static str = "/probe";
-    type Response = ();
-
-    async fn execute(self, _cluster: &Arc<Cluster>, _caller: NodeId) -> RpcResult<()> {
-        Ok(())
-    }
-}
 
 /// Holds back a request body. Whoever sets `is_decided` first either releases the body or withdraws it.
 #[derive(Default)]
@@ -158,25 +137,9 @@ impl Cluster {
     }
 
     /// Returns whether `node` answers a probe in time.
-    async fn probe_after_delay(self: &Arc<Self>, node: NodeId) -> bool {
+    async fn probe_after_delay(&self, node: NodeId) -> bool {
         let delay = PROBE_DELAY + 4 * self.shared.transport.get_round_trip(node).unwrap_or_default();
         tokio::time::sleep(delay).await;
-        self.join_probe(node, delay).wait_for(|has_answered| *has_answered).await.is_ok()
-    }
-
-    fn join_probe(self: &Arc<Self>, node: NodeId, timeout: Duration) -> watch::Receiver<bool> {
-        let mut probes = self.probes.0.lock();
-        if let Some(probe) = probes.get(&node).filter(|probe| probe.has_changed().is_ok()) {
-            return probe.clone();
-        }
-        let (cluster, (sender, receiver)) = (self.clone(), watch::channel(false));
-        self.runtime.spawn(async move {
-            sender.send(matches!(
-                tokio::time::timeout(timeout, cluster.call_node(node, Probe)).await,
-                Ok(Ok(()))
-            ))
-        });
-        probes.insert(node, receiver.clone());
-        receiver
+        self.shared.transport.probe_peer(node, delay).await
     }
 }

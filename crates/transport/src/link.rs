@@ -11,7 +11,7 @@ use futures_util::future::{BoxFuture, OptionFuture};
 use refquorum_types::NodeId;
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
-use tokio::time::{MissedTickBehavior, interval_at};
+use tokio::time::{MissedTickBehavior, interval_at, sleep};
 
 use crate::client::ConnectionPool;
 use crate::connector::{Connection, REJECTION_DELAY, connect_frame_stream};
@@ -34,6 +34,8 @@ pub(crate) struct Link {
     pub echoes: ActivityCounter,
     /// Signalled when the peer opens a frame connection to this node.
     pub inbound_signal: Notify,
+    /// Requests a heartbeat before the next one is due.
+    probe_signal: Notify,
     /// Set at each tick once echoes are missing for the silence timeout. Any data from the peer clears it.
     pub is_silent: AtomicBool,
     /// 0 if the peer is unresponsive.
@@ -49,6 +51,7 @@ impl Link {
             pool: ConnectionPool::new(shared.silence_timeout),
             echoes: ActivityCounter::default(),
             inbound_signal: Notify::new(),
+            probe_signal: Notify::new(),
             is_silent: AtomicBool::new(false),
             round_trip_nanoseconds: AtomicU64::new(0),
         }
@@ -57,6 +60,17 @@ impl Link {
     pub fn get_round_trip(&self) -> Option<Duration> {
         Some(Duration::from_nanos(self.round_trip_nanoseconds.load(Relaxed)))
             .filter(|duration| !duration.is_zero())
+    }
+
+    /// Returns whether an echo arrives. If none does within `passive_time`, it sends a heartbeat and waits for `timeout`.
+    pub async fn probe_peer(&self, passive_time: Duration, timeout: Duration) -> bool {
+        let echo_count = self.echoes.get_count();
+        sleep(passive_time).await;
+        if self.echoes.get_count() == echo_count {
+            self.probe_signal.notify_one();
+            sleep(timeout).await;
+        }
+        self.echoes.get_count() != echo_count
     }
 
     fn set_round_trip(&self, round_trip: Option<Duration>) {
@@ -96,6 +110,8 @@ struct LinkTask<'a> {
     missed_tick_count: u32,
     /// Ticks since the last one that was due to send a heartbeat.
     skipped_tick_count: u32,
+    /// Whether a probe has sent a heartbeat since the last echo or handshake.
+    is_probing: bool,
     reconnect_delay: Duration,
 }
 
@@ -112,6 +128,7 @@ pub(crate) async fn run_link(shared: Arc<Shared>, link: Arc<Link>, handler: Arc<
         estimator: RoundTripEstimator::default(),
         missed_tick_count: 0,
         skipped_tick_count: 0,
+        is_probing: false,
         reconnect_delay: Duration::ZERO,
     };
     let mut ticker = interval_at(shared.start_time, shared.heartbeat_interval);
@@ -138,6 +155,7 @@ pub(crate) async fn run_link(shared: Arc<Shared>, link: Arc<Link>, handler: Arc<
                 task.handle_connection(connection);
             }
             _ = ticker.tick() => task.handle_tick(),
+            () = link.probe_signal.notified() => task.handle_probe(),
             Ok(()) = contexts.changed() => {
                 attempt = None;
                 task.handle_reload();
@@ -161,6 +179,7 @@ impl LinkTask<'_> {
 
     fn reset_silence(&mut self) {
         self.missed_tick_count = 0;
+        self.is_probing = false;
         self.link.is_silent.store(false, Relaxed);
     }
 
@@ -202,6 +221,12 @@ impl LinkTask<'_> {
         self.reset_silence();
         self.link.echoes.record_activity();
         self.link.set_round_trip(self.estimator.get_estimate().filter(|_| echo.can_reply));
+    }
+
+    fn handle_probe(&mut self) {
+        if self.session.is_some() && !std::mem::replace(&mut self.is_probing, true) {
+            self.send_heartbeat();
+        }
     }
 
     fn handle_tick(&mut self) {

@@ -21,14 +21,18 @@ impl ActivityCounter {
         self.0.fetch_add(1, Relaxed);
     }
 
+    /// Returns the value of the counter.
+    pub fn get_count(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+
     /// Returns an error once no activity has been recorded for `timeout`.
     pub async fn wait_for_silence(&self, timeout: Duration) -> io::Error {
         let mut silent_check_count = 0;
         while silent_check_count < CHECKS_PER_TIMEOUT {
-            let previous_count = self.0.load(Relaxed);
+            let previous_count = self.get_count();
             tokio::time::sleep(timeout / CHECKS_PER_TIMEOUT).await;
-            silent_check_count =
-                if self.0.load(Relaxed) == previous_count { silent_check_count + 1 } else { 0 };
+            silent_check_count = if self.get_count() == previous_count { silent_check_count + 1 } else { 0 };
         }
         io::Error::new(io::ErrorKind::TimedOut, format!("the peer was unresponsive for {timeout:?}"))
     }

@@ -185,6 +185,14 @@ impl Transport {
         self.shared.links.read().get(&node)?.get_round_trip()
     }
 
+    /// Returns whether `node` echoes a heartbeat within `timeout` and a quarter of the heartbeat interval.
+    ///
+    /// Concurrent probes share heartbeats, so any number of them add at most four per interval.
+    pub async fn probe_peer(&self, node: NodeId, timeout: Duration) -> bool {
+        let Some(link) = self.shared.get_link(node) else { return false };
+        link.probe_peer(self.shared.heartbeat_interval / 4, timeout).await
+    }
+
     /// Sends `request`, whose URI is a path and query, to a node in the peer list. The transport must be started.
     ///
     /// The request and both bodies fail when the peer is unresponsive for the silence timeout. There is no other

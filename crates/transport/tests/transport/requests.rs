@@ -94,3 +94,16 @@ async fn accepts_requests_but_no_frames_from_a_joining_node() {
     member.transport.set_peers(vec![joining.peer.clone()]);
     joining.deliver_frame(&member, "after joining").await;
 }
+
+#[tokio::test]
+async fn probes_a_peer_without_opening_connections() {
+    let (east, west, proxy) = start_pair(&Authority::new("ca")).await;
+    let connection_count = east.transport.get_statistics().opened_connections;
+    let probes = (0..1000).map(|_| east.transport.probe_peer(west.id, Duration::from_secs(1)));
+    assert_eq!(futures_util::future::join_all(probes).await, [true; 1000]);
+    assert_eq!(east.transport.get_statistics().opened_connections, connection_count);
+
+    proxy.is_paused.send_replace(true);
+    wait_until("the peer is unresponsive", || !east.can_reach(&west)).await;
+    assert!(!east.transport.probe_peer(west.id, Duration::from_millis(100)).await);
+}
