@@ -11,7 +11,7 @@ use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use tokio::io::BufReader;
-use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::timeout;
 
 use crate::body::box_body;
@@ -26,7 +26,11 @@ const MAX_POOL_LENGTH: usize = 256;
 /// Limit on the connections to one peer that are being opened, for proxied and for other requests each.
 /// Further requests wait for their turn or for a pooled connection.
 const MAX_HANDSHAKE_COUNT: usize = 16;
+/// Each further multiple of this many peers adds one to the divisor of `MAX_HANDSHAKE_COUNT`. Handshakes delay the
+/// requests of a busy node, and delayed requests need more connections, so the total must not grow with the cluster.
+const PEERS_PER_PERMIT: usize = 4;
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+const SILENCE_MESSAGE: &str = "the peer is unresponsive";
 
 /// Marks a client's request. Thousands may arrive at once, so other requests do not queue behind them.
 #[derive(Clone, Copy)]
@@ -35,8 +39,8 @@ pub struct ProxiedRequest;
 /// The HTTP connections to one peer. A connection that leaves the pool closes after its current response.
 pub(crate) struct ConnectionPool {
     state: Mutex<PoolState>,
-    handshake_permits: Semaphore,
-    proxy_handshake_permits: Semaphore,
+    handshake_permits: Arc<Semaphore>,
+    proxy_handshake_permits: Arc<Semaphore>,
     sender_addition: Notify,
     silence_timeout: Duration,
 }
@@ -56,8 +60,8 @@ impl ConnectionPool {
                 last_check_time: Instant::now(),
                 last_clear_time: Instant::now(),
             }),
-            handshake_permits: Semaphore::new(MAX_HANDSHAKE_COUNT),
-            proxy_handshake_permits: Semaphore::new(MAX_HANDSHAKE_COUNT),
+            handshake_permits: Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT)),
+            proxy_handshake_permits: Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT)),
             sender_addition: Notify::new(),
             silence_timeout,
         }
@@ -88,24 +92,19 @@ impl ConnectionPool {
         senders.remove(index).map(|(_, sender)| sender)
     }
 
-    /// Returns a pooled connection, or else the permit to open one.
-    async fn wait_for_sender(
-        &self,
-        is_proxied: bool,
-    ) -> (Option<SendRequest<Body>>, Option<SemaphorePermit<'_>>) {
-        let permits = if is_proxied { &self.proxy_handshake_permits } else { &self.handshake_permits };
-        let mut acquisition = std::pin::pin!(permits.acquire());
+    async fn wait_for_sender(&self) -> SendRequest<Body> {
         loop {
-            let permit = tokio::select! {
-                permit = &mut acquisition => permit.ok(),
-                () = self.sender_addition.notified() => None,
-            };
-            match self.take_sender() {
-                Some(sender) => return (Some(sender), None),
-                None if permit.is_some() => return (None, permit),
-                None => {}
+            self.sender_addition.notified().await;
+            if let Some(sender) = self.take_sender() {
+                return sender;
             }
         }
+    }
+
+    fn has_handshakes(&self) -> bool {
+        [&self.handshake_permits, &self.proxy_handshake_permits]
+            .iter()
+            .any(|permits| permits.available_permits() < MAX_HANDSHAKE_COUNT)
     }
 
     fn add_sender(&self, sender: SendRequest<Body>, request_time: Instant) {
@@ -121,8 +120,44 @@ impl ConnectionPool {
     }
 }
 
+/// Adds `sender` to the pool. While requests may be waiting, it first waits until they can use it.
+fn release_sender(shared: &Shared, link: &Arc<Link>, mut sender: SendRequest<Body>, request_time: Instant) {
+    if sender.is_ready() || !link.pool.has_handshakes() {
+        return link.pool.add_sender(sender, request_time);
+    }
+    let link = link.clone();
+    shared.tasks.spawn_task(async move {
+        if sender.ready().await.is_ok() {
+            link.pool.add_sender(sender, request_time);
+        }
+    });
+}
+
+/// Waits for a handshake permit and opens a connection. If this is cancelled later, the connection goes to the pool.
+async fn open_in_turn(
+    shared: &Arc<Shared>,
+    link: &Arc<Link>,
+    is_proxied: bool,
+) -> io::Result<SendRequest<Body>> {
+    let permits = if is_proxied { &link.pool.proxy_handshake_permits } else { &link.pool.handshake_permits };
+    let permit_count = shared.links.read().len().div_ceil(PEERS_PER_PERMIT).clamp(1, MAX_HANDSHAKE_COUNT);
+    let permit = permits.clone().acquire_many_owned(permit_count as u32).await.map_err(io::Error::other)?;
+    if link.is_silent.load(Relaxed) {
+        return Err(io::Error::other(SILENCE_MESSAGE));
+    }
+    let (result_sender, result_receiver) = oneshot::channel();
+    let (task_shared, link, start_time) = (shared.clone(), link.clone(), Instant::now());
+    shared.tasks.spawn_task(async move {
+        if let Err(Ok(sender)) = result_sender.send(open_connection(&task_shared, &link).await) {
+            release_sender(&task_shared, &link, sender, start_time);
+        }
+        drop(permit);
+    });
+    result_receiver.await.map_err(|_| io::Error::other("the transport was shut down"))?
+}
+
 pub(crate) async fn send_request(
-    shared: &Shared,
+    shared: &Arc<Shared>,
     link: &Arc<Link>,
     mut request: Request<Body>,
 ) -> Result<Response<Body>, RequestError> {
@@ -131,27 +166,22 @@ pub(crate) async fn send_request(
         |cause: &dyn std::fmt::Display| format!("{} at {}: {cause}", link.peer.name, link.peer.address);
     let is_proxied = request.extensions().get::<ProxiedRequest>().is_some();
     loop {
-        let (pooled_sender, handshake_permit) = match link.pool.take_sender() {
-            None => Box::pin(link.pool.wait_for_sender(is_proxied)).await,
-            sender => (sender, None),
-        };
-        if link.is_silent.load(Relaxed) {
-            return Err(RequestError::NotSent {
-                node,
-                reason: describe_failure(&"the peer is unresponsive"),
-            });
-        }
-        let (mut sender, is_pooled) = match pooled_sender {
-            Some(sender) => (sender, true),
-            None => match Box::pin(open_connection(shared, link)).await {
-                Ok(sender) => (sender, false),
-                Err(error) => return Err(RequestError::NotSent { node, reason: describe_failure(&error) }),
+        let (result, is_pooled) = match link.pool.take_sender() {
+            Some(sender) => (Ok(sender), true),
+            None => tokio::select! {
+                biased;
+                result = Box::pin(open_in_turn(shared, link, is_proxied)) => (result, false),
+                sender = link.pool.wait_for_sender() => (Ok(sender), true),
             },
         };
-        drop(handshake_permit);
+        let mut sender =
+            result.map_err(|error| RequestError::NotSent { node, reason: describe_failure(&error) })?;
+        if link.is_silent.load(Relaxed) {
+            return Err(RequestError::NotSent { node, reason: describe_failure(&SILENCE_MESSAGE) });
+        }
         let mut error = match sender.try_send_request(request).await {
             Ok(response) => {
-                link.pool.add_sender(sender, request_time);
+                release_sender(shared, link, sender, request_time);
                 return Ok(response.map(box_body));
             }
             Err(error) => error,

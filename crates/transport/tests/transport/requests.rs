@@ -107,3 +107,12 @@ async fn probes_a_peer_without_opening_connections() {
     wait_until("the peer is unresponsive", || !east.can_reach(&west)).await;
     assert!(!east.transport.probe_peer(west.id, Duration::from_millis(100)).await);
 }
+
+#[tokio::test]
+async fn completes_the_handshake_of_a_cancelled_request() {
+    let (east, west, _proxy) = start_pair(&Authority::new("ca")).await;
+    let get_connection_count = || east.transport.get_statistics().opened_connections;
+    let initial_count = get_connection_count();
+    assert!(futures_util::FutureExt::now_or_never(east.post(&west, "/echo", create_empty_body())).is_none());
+    wait_until("the connection is open", || get_connection_count() > initial_count).await;
+}
