@@ -127,8 +127,6 @@ impl Cluster {
                 let bytes = value.as_ref().and_then(Value::get_data);
                 known_entry = bytes.map(|bytes| decode_value(bytes)).transpose()?.map(Arc::new);
                 known_entry.iter().for_each(|entry| self.names.0.insert(name.clone(), entry.clone()));
-            } else if hop_count == 0 {
-                return Err(self.build_elsewhere_error(catalog_id.group));
             }
         }
         if let Some(entry) = known_entry {
@@ -138,6 +136,10 @@ impl Cluster {
                 Ok(_) | Err(Error::Elsewhere(_)) => drop(self.names.0.remove(name)),
                 Err(error) => return Err(error),
             }
+        }
+        let name_group = self.get_catalog_id(name)?.group;
+        if hop_count == 0 && self.shared.membership.get_voting_group(name_group).is_none() {
+            return Err(self.build_elsewhere_error(name_group));
         }
         let entry = Arc::new(self.resolve_valid_name(name).await?.entry);
         self.names.0.insert(name.clone(), entry.clone());
