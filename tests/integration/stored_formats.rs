@@ -8,8 +8,6 @@ use serde_json::{Value, json};
 
 use crate::harness::*;
 
-/// The stored cluster map names the peer ports, so every fixture uses the same ones.
-const BASE_PORT: [&str; 2] = ["--base-port", "7431"];
 /// The other two nodes start with empty disks.
 const STORED_NODES: [&str; 3] = [EAST_1, WEST_1, FAR_1];
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
@@ -20,9 +18,10 @@ fn run_tar(cluster: &TestCluster, arguments: &[&str], archive: &Path) {
     expect_success(command.args(arguments));
 }
 
+/// Every node has another address than in the stored cluster map.
 #[test]
 fn opens_the_data_directories_of_format_1() {
-    let mut cluster = TestCluster::start_private(&BASE_PORT);
+    let mut cluster = TestCluster::start_private(&[]);
     assert!(cluster.process.stop_cluster().unwrap().success());
     fs::remove_dir_all(cluster.get_directory().join("nodes")).unwrap();
     run_tar(&cluster, &["--extract"], &Path::new(FIXTURE_DIRECTORY).join("format-1.tar.gz"));
@@ -54,11 +53,11 @@ fn writes_the_fixture_of_the_current_format() {
     let archive = stem.with_extension("tar.gz");
     assert!(!archive.exists(), "{} exists", archive.display());
 
-    let mut cluster = TestCluster::start_private(&BASE_PORT);
+    let mut cluster = TestCluster::start_private(&[]);
     let (remote, local) = (cluster.open_remote("fixture/original"), GitRepository::create_with_history(20));
     remote.call_api(EAST_1, "PUT", "", &Value::Null).expect_status(201);
     local.run_git(&["tag", "--annotate", "--message", "tag", "v1"]);
-    local.run_git(&["push", &remote.get_url(EAST_1), "main", "v1", "main:refs/heads/deleted"]);
+    local.run_git(&["push", &remote.get_url(EAST_1), "refs/*:refs/*", "main:refs/heads/deleted"]);
     let incompressible = (0..17_000_u64)
         .flat_map(|index| refquorum_types::NodeId::from_name(&index.to_string()).0.to_le_bytes());
     local.commit_file("large", incompressible.collect::<Vec<u8>>());

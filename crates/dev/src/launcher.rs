@@ -32,10 +32,7 @@ impl ClusterProcess {
         timeout: Duration,
     ) -> Result<Self> {
         let mut command = Command::new(executable);
-        command.args(["dev", "up", "--dir"]).arg(directory).args(arguments);
-        if !arguments.contains(&"--base-port") {
-            command.args(["--base-port", "0"]);
-        }
+        command.args(["dev", "up", "--base-port", "0", "--dir"]).arg(directory).args(arguments);
         command.stdin(Stdio::null()).stdout(Stdio::null());
         let (child_sender, child_receiver) = mpsc::channel();
         let (spawner_guard, guard_receiver) = mpsc::channel();

@@ -18,8 +18,8 @@ mod synchronization;
 mod throttle;
 mod view;
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
 use refquorum_placement::ClusterMap;
@@ -54,6 +54,8 @@ pub(crate) struct Membership {
     /// The index holds every vote that this node cast under a map older than this version.
     indexed_map_version: AtomicU64,
     copy_throttle: Throttle,
+    /// Whether the first map of this process had another address for this node than its configuration.
+    has_new_address: OnceLock<bool>,
 }
 
 impl Membership {

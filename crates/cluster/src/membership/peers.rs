@@ -214,13 +214,23 @@ impl Cluster {
     }
 
     /// Returns the nodes of the map and, until this node can vote, the other configured peers.
+    /// A node with a new address prefers the configured addresses, because its peers may have new ones too,
+    /// and the map cannot change until a majority is connected.
     pub(super) fn list_peers(&self) -> Vec<Peer> {
         let view = self.shared.membership.view.load();
         let configured = self.shared.config.peers.iter().filter(|_| !view.can_vote());
         let members = view.state.map.iter().flat_map(|map| &map.nodes);
+        let (config, has_new_address) = (&self.shared.config, &self.shared.membership.has_new_address);
+        let own_node = members.clone().find(|node| node.name == config.name);
+        let prefers_configuration = own_node.is_some_and(|node| {
+            *has_new_address.get_or_init(|| node.peer_address != config.peer_network.advertised_address)
+        });
+        let is_member = |name: &String| members.clone().any(|node| node.name == *name);
+        let overrides = config.peers.iter().filter(|peer| prefers_configuration && is_member(&peer.name));
         let addresses: BTreeMap<_, _> = configured
             .map(|peer| (&peer.name, &peer.address))
-            .chain(members.map(|node| (&node.name, &node.peer_address)))
+            .chain(members.clone().map(|node| (&node.name, &node.peer_address)))
+            .chain(overrides.map(|peer| (&peer.name, &peer.address)))
             .filter(|(name, _)| **name != self.shared.config.name)
             .collect();
         addresses

@@ -99,6 +99,7 @@ impl Membership {
             marks,
             peers: Peers::load(storage)?,
             indexed_map_version: 0.into(),
+            has_new_address: std::sync::OnceLock::new(),
             copy_throttle: Throttle::new(config.copy_rate),
         })
     }
