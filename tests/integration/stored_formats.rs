@@ -35,7 +35,7 @@ fn opens_the_data_directories_of_format_1() {
         mirror.check_objects();
         assert_eq!(json!(mirror.list_refs()), expected_refs, "node_name={node_name}");
     }
-    for name in ["fixture/original", "demo/hello"] {
+    for name in ["fixture/original", "fixture/deleted"] {
         cluster.open_remote(name).call_api(EAST_1, "GET", "", &Value::Null).expect_status(404);
     }
     let clone = GitRepository::clone_remote(&[&remote.get_url(EAST_1)]);
@@ -63,7 +63,11 @@ fn writes_the_fixture_of_the_current_format() {
     local.commit_file("large", incompressible.collect::<Vec<u8>>());
     local.run_git(&["push", &remote.get_url(WEST_1), "main", ":refs/heads/deleted"]);
     remote.call_api(EAST_1, "POST", "/rename", &json!({"name": "fixture/renamed"})).expect_status(200);
-    cluster.open_remote("demo/hello").call_api(EAST_1, "DELETE", "", &Value::Null).expect_status(204);
+    for (method, expected_status) in [("PUT", 201), ("DELETE", 204)] {
+        cluster
+            .call_api(EAST_1, method, "repos/fixture/deleted", &Value::Null)
+            .expect_status(expected_status);
+    }
     cluster.open_remote("fixture/renamed").wait_until_converged(EAST_1);
     drop(remote);
     cluster.kill_nodes(&[FAR_1]);
