@@ -47,12 +47,26 @@ Five 4-core nodes with `retention = "5m"`, and one 4-core generator per site. To
         --push-rate 160 --read-rate 16000 --full-listing-rate 0.8 --clone-rate 0.4 \
         --duration 45m --report-interval 5m            # the far site sends half
 
-**The first attempt (78df79d) collapsed in minute 22 and did not recover.** The whole push p99 in the east had gone from 69 ms
+**The first attempt (78df79d) collapsed in minute 22 and did not recover.** The whole push p99 in the west had gone from 69 ms
 through 88 and 95 to 259 ms. One node's CPU use rose first, while it collected or compacted. The nodes then proxied reads, each
 concurrent one opened a TLS connection, and P-384 handshakes took most of the CPU time of all five. bb38bf5 and b63c5f2 had
 already made handshakes cheaper and limited them. The time left for a second attempt was 45 minutes.
 
-The second attempt (69bcdd0~) had at most 1,556 MiB resident after 35 minutes.
+One generator of that attempt reported a single wrong answer, "repository not found". It was still sending its backlog 19 s after
+the nodes had been erased and created again for the second attempt, which is the probable cause. The report has no time for that answer.
+
+The second attempt (69bcdd0~) had no miss and no wrong answer.
+
+| from minute | 0 | 5 | 10 | 15 | 20 | 25 | 30 | 35 | 40 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| whole push p99, east (ms) | 80 | 79 | 86 | 85 | 77 | 81 | 92 | 71 | 101 |
+| west | 53 | 65 | 85 | 89 | 76 | 91 | 82 | 99 | 65 |
+| far | 78 | 89 | 104 | 91 | 103 | 116 | 122 | 90 | 101 |
+| most resident memory of a node (MiB) | 763 | 893 | 1,143 | 1,287 | 1,356 | 1,437 | 1,556 | 1,511 | 1,614 |
+| mean disk use (MiB) | 1,243 | 2,189 | 2,631 | 2,804 | 3,520 | 3,672 | 3,910 | 4,350 | 4,207 |
+
+The last interval's p99 is 1.22 to 1.30 times the first, so **the target of 1.2 is missed**. Memory stayed below 2 GB, but was still rising
+by about 70 MiB per interval. Each interval had a push that took about 1.1 s; the cause was not traced.
 
 ## 10, 30 and 100 nodes
 
