@@ -70,3 +70,33 @@ The proxy now sends the body of a write only after `100 Continue`, and probes a 
 `Availability` violation: a push through a node without a seat, not answered within 1.1 s of a replica's isolation.
 Closing that window needs a transaction whose id and read set the origin fixes, so that a second replica can propose
 it. A node without a seat has no read set, so that costs a round trip on every proxied push. It was not built.
+
+## The final code
+
+Commit ae5524f, release build, each of the 16 fault kinds once per run. A model that wrote none of the code ran the three
+checks concurrently on one 32-core VM, at load averages of 45 to 49. No run was repeated, and no limit changed.
+
+| Seed | Nodes | Fault count | Operations | Result |
+| --- | --- | --- | --- | --- |
+| 101 | 5 | 16 | 71,345 | pass |
+| 102 | 5 | 16 | 80,260 | pass |
+| 103 | 10 (`--sites east=4,west=4,far=2 --clients-per-node 2`) | 16 | 86,825 | **fail**: findings 2 and 4 |
+
+In 238,430 operations and 48 faults there was no wrong answer, lost write or stuck ref. Seed 103 had two violations
+of one operation each:
+
+- **Finding 2, `Availability`, still open.** A push that `east-1` had proxied to `east-4` was in flight when `east-4` was
+  killed. It ended with an unknown outcome after 21 ms.
+- **Finding 4, `RefusalTime`, new and open.** A lookup in a repository of the catalog workload reached `west-1` 20 ms after
+  that node was cut off, and was refused with `no quorum` after 2.03 s. Another lookup there took 1.62 s, and all other
+  requests to that node during the fault at most 1.55 s. The request timeout is 1.5 s, so two consecutive waits, as in
+  finding 1, are a likelier cause than load. This was not traced.
+
+The documents promise more than `refquorum check` tests:
+
+| Promise | Tested by |
+| --- | --- |
+| Power loss, clock jumps, full disks, packet loss, one-way partitions | Only external faults with `--cluster`, on earlier commits; see [separate-machines.md](separate-machines.md) |
+| fsync errors; permanent refusal after three lost disks | Not injected by the check |
+| Shallow and partial fetches, exports, refusal of a token outside its scope | Not sent by the check |
+| Latency during a far pause, a bounded queue in a race on `main` | `refquorum bench` |
