@@ -190,3 +190,39 @@ fn rejects_a_transaction_with_a_missing_field() {
     assert_contains(&response.text, "new_oid");
     remote.assert_refs(&[(branch, &oid)]);
 }
+
+#[test]
+fn serves_no_object_of_a_repository_whose_deletion_it_missed() {
+    let cluster = TestCluster::start_private(&[]);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let oid = local.commit_file("file", "content");
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    let reader = remote.issue_token(&[], 3600);
+    let authorization = format!("Bearer {}", reader.token);
+    let send_fetch = |version: &str, body: String| {
+        let headers = [("Authorization", &*authorization), ("Git-Protocol", version)];
+        let path = format!("/{}.git/git-upload-pack", reader.name);
+        cluster.send_request(WEST_2, "POST", &path, &headers, body.as_bytes()).unwrap()
+    };
+    let read_by_oid = || {
+        let responses = [
+            reader.send_get(WEST_2, &format!("/commits/{oid}")),
+            reader.send_get(WEST_2, &format!("/trees?revision={oid}")),
+            reader.send_get(WEST_2, &format!("/files/file?revision={oid}")),
+            send_fetch("version=0", format!("0032want {oid}\n00000009done\n")),
+            send_fetch("version=2", format!("0012command=fetch\n00010032want {oid}\n0009done\n0000")),
+        ];
+        responses.map(|response| response.status)
+    };
+    assert_eq!(read_by_oid(), [200; 5]);
+
+    cluster.partition_nodes(&[WEST_2]).unwrap();
+    remote.call_api(EAST_1, "DELETE", "", &Value::Null).expect_status(204);
+    assert_eq!(read_by_oid(), [503; 5]);
+    cluster.heal_partition().unwrap();
+    wait_until("the node reports the deletion", || {
+        let statuses = read_by_oid();
+        assert!(!statuses.contains(&200), "statuses={statuses:?}");
+        statuses == [404; 5]
+    });
+}

@@ -19,7 +19,7 @@ pub trait RefSnapshot {
     fn visit_refs(&self, prefix: &str, visit_ref: &mut dyn FnMut(&str, &RefTarget));
 }
 
-/// The refs that a request reads. If it is empty, the request needs no barrier.
+/// The refs that a request reads.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RefSelection {
     /// The request reads the default branch.
@@ -27,12 +27,6 @@ pub struct RefSelection {
     pub names: Vec<String>,
     /// Byte prefixes, sorted and disjoint. Each starts with `refs/`.
     pub prefixes: Vec<String>,
-}
-
-impl RefSelection {
-    pub fn is_empty(&self) -> bool {
-        !self.includes_head && self.names.is_empty() && self.prefixes.is_empty()
-    }
 }
 
 /// Appends the complete v0 discovery response.

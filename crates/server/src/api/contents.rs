@@ -40,16 +40,11 @@ async fn pin_ref(repository: &Repository, name: &RefName) -> Result<Option<(Obje
 }
 
 /// `revision` is percent-encoded, and is `HEAD`, a full ref name or a full oid.
-async fn resolve_revision(
-    call: &Call<'_>,
-    repository: &Repository,
-    revision: &str,
-) -> Result<(ObjectId, Pin)> {
+async fn resolve_revision(repository: &Repository, revision: &str) -> Result<(ObjectId, Pin)> {
     let revision = decode_component(revision);
     if let Some(oid) = parse_oid(repository.get_object_format(), &revision) {
-        if !call.claims.is_bound_to_serial() {
-            repository.read_refs([]).await?;
-        }
+        // This node may have missed the deletion of the repository.
+        repository.read_refs([]).await?;
         let build_error =
             || Error::from_not_found("object_not_found", format_args!("object {oid} not found"));
         return Ok((oid, pin_object(repository, oid).await?.ok_or_else(build_error)?));
@@ -72,7 +67,7 @@ async fn read_at_revision<T: Send + 'static>(
     revision: &str,
     read_objects: impl FnOnce(ObjectReader<'_>, ObjectId) -> Result<T> + Send + 'static,
 ) -> Result<(T, Pin)> {
-    let ((oid, pin), repository) = (resolve_revision(call, repository, revision).await?, repository.clone());
+    let ((oid, pin), repository) = (resolve_revision(repository, revision).await?, repository.clone());
     call.server.blocking_tasks.run_task(move || Ok((read_objects(repository.get_reader(), oid)?, pin))).await
 }
 

@@ -84,13 +84,8 @@ async fn serve_fetch(
     repository: &Repository,
     request: Arc<FetchRequest>,
 ) -> Result<Response> {
-    // Objects are immutable, so a fetch by oid from a known repository needs a barrier only before it
-    // reports an unknown one.
-    let selection = request.get_ref_selection();
-    let snapshot = match selection.is_empty() && call.claims.is_bound_to_serial() {
-        true => repository.get_local_refs(),
-        false => repository.read_refs(build_selectors(repository, &selection)).await?,
-    };
+    // Even a fetch that selects no ref needs a barrier: this node may have missed the repository's deletion.
+    let snapshot = repository.read_refs(build_selectors(repository, &request.get_ref_selection())).await?;
     let body = match generate_body(call, repository, request.clone(), snapshot).await {
         Err(Error::Cluster(ClusterError::Git(
             GitError::UnknownWant { .. } | GitError::MissingObject { .. },

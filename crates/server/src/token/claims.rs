@@ -75,12 +75,6 @@ impl Claims {
         }
     }
 
-    /// Returns whether the token is valid for one repository only. A read by oid with any other token needs
-    /// a barrier, because an outdated replica may resolve the name to an earlier repository.
-    pub fn is_bound_to_serial(&self) -> bool {
-        matches!(self.grant, Grant::Repository { key: Some(_), .. })
-    }
-
     pub fn get_write_scope(&self) -> &WriteScope {
         match &self.grant {
             Grant::Admin => &FULL_SCOPE,
