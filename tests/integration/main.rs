@@ -19,6 +19,7 @@ mod limits;
 mod membership;
 mod node_process;
 mod other_clients;
+mod proxy;
 mod push;
 mod smart_http;
 mod stored_formats;

@@ -19,6 +19,7 @@ use tokio::runtime::Handle;
 
 use crate::anti_entropy::AntiEntropy;
 use crate::catalog::NameCache;
+use crate::claims::Attempts;
 use crate::clone_tips::CloneTips;
 use crate::membership::{Membership, open_storage};
 use crate::metrics::Counters;
@@ -76,6 +77,7 @@ pub struct Cluster {
     /// Runs the peers' messages, so that client requests cannot delay a vote or a barrier.
     pub(crate) frame_runtime: BackgroundRuntime,
     pub(crate) proxy_handler: OnceLock<ProxyHandler>,
+    pub(crate) attempts: Attempts,
     pub(crate) repairs: Arc<RepairQueue>,
     pub(crate) counters: Counters,
 }
@@ -172,6 +174,7 @@ impl Cluster {
             runtime: Handle::current(),
             frame_runtime,
             proxy_handler: OnceLock::new(),
+            attempts: Attempts::default(),
             repairs,
             counters: Counters::default(),
         });

@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 use crate::Cluster;
 use crate::anti_entropy::ListChanges;
 use crate::attachment::store_attachment;
+use crate::claims::{ClaimTransaction, SettleTransaction};
 use crate::clone_tips::RecordCloneTip;
 use crate::inspection::InspectReplica;
 use crate::listing::ListNames;
@@ -78,7 +79,7 @@ impl PeerHandler for PeerEndpoint {
             return Box::pin(async { build_response(Err("the caller belongs to another cluster".into())) });
         }
         match request.headers().contains_key(HOP_COUNT_HEADER) {
-            true => Box::pin(async move { cluster.serve_proxied_request(request).await }),
+            true => Box::pin(async move { cluster.serve_proxied_request(caller, request).await }),
             false => {
                 Box::pin(async move { build_response(cluster.serve_peer_request(caller, request).await) })
             }
@@ -154,6 +155,8 @@ impl Cluster {
             ListNames::PATH => serve_rpc::<ListNames>(self, caller, body).await,
             ReadRegister::PATH => serve_rpc::<ReadRegister>(self, caller, body).await,
             SwapRegister::PATH => serve_rpc::<SwapRegister>(self, caller, body).await,
+            ClaimTransaction::PATH => serve_rpc::<ClaimTransaction>(self, caller, body).await,
+            SettleTransaction::PATH => serve_rpc::<SettleTransaction>(self, caller, body).await,
             InspectReplica::PATH => serve_rpc::<InspectReplica>(self, caller, body).await,
             FetchState::PATH => serve_rpc::<FetchState>(self, caller, body).await,
             OfferState::PATH => serve_rpc::<OfferState>(self, caller, body).await,

@@ -1,26 +1,22 @@
 //! Proxies client requests between nodes.
 //!
 //! A replica that has just stopped must not hold a request until its heartbeats are missed. So a slow request
-//! makes the sender probe the replica, and move on if it is silent. A write can move on only if it will never
-//! run there, so its body is sent only after the replica has asked for it with `100 Continue`.
+//! makes the sender probe the replica, and move on if it is silent. `claims.rs` makes that safe for a write.
 
-use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
-use http::header::{EXPECT, RETRY_AFTER};
+use http::header::RETRY_AFTER;
 use http::{HeaderName, HeaderValue, Request, Response, StatusCode};
-use http_body_util::{BodyExt, BodyStream, StreamBody};
-use hyper::body::Body as _;
-use refquorum_transport::body::{box_body, create_full_body};
+use refquorum_transport::body::create_full_body;
 use refquorum_transport::{Body, BoxFuture, ProxiedRequest};
-use refquorum_types::NodeId;
-use tokio::sync::{Notify, Semaphore};
+use refquorum_types::{NodeId, RefName};
+use tokio::sync::Semaphore;
 
-use crate::{Cluster, Error, Result};
+use crate::{Cluster, Error, ProxiedWrite, Result};
 
+/// Marks a proxied write, and identifies the sender's attempt.
+const ATTEMPT_HEADER: HeaderName = HeaderName::from_static("refquorum-attempt");
 /// Marks a proxied client request, and counts the nodes that it has passed.
 pub(crate) const HOP_COUNT_HEADER: HeaderName = HeaderName::from_static("refquorum-hop-count");
 /// One hop reaches the name's group, one a renamed repository's group, and one a current replica.
@@ -35,43 +31,15 @@ static PROXY_PERMITS: Semaphore = Semaphore::const_new(MAX_PROXIED_COUNT);
 /// Serves a client request that a peer has proxied, given its hop count.
 pub type ProxyHandler = Box<dyn Fn(Request<Body>, u8) -> BoxFuture<'static, Response<Body>> + Send + Sync>;
 
-/// Holds back a request body. Whoever sets `is_decided` first either releases the body or withdraws it.
-#[derive(Default)]
-struct BodyGate {
-    is_decided: AtomicBool,
-    release_signal: Notify,
+/// The result of proxying a request.
+pub enum Forwarded {
+    Response(Response<Body>),
+    /// The replica did not answer, but the write has updated these refs, and no others.
+    Committed(Vec<RefName>),
 }
 
-impl BodyGate {
-    fn install_gate(request: &mut Request<Body>) -> Arc<Self> {
-        let gate = Arc::new(Self::default());
-        let (callback_gate, body_gate) = (gate.clone(), gate.clone());
-        hyper::ext::on_informational(request, move |_| {
-            if !callback_gate.is_decided.swap(true, Ordering::SeqCst) {
-                callback_gate.release_signal.notify_one();
-            }
-        });
-        request.headers_mut().insert(EXPECT, HeaderValue::from_static("100-continue"));
-        let frames = BodyStream::new(std::mem::take(request.body_mut()));
-        let released_frames = stream::once(async move {
-            body_gate.release_signal.notified().await;
-            frames
-        });
-        *request.body_mut() = box_body(StreamBody::new(released_frames.flatten()));
-        gate
-    }
-
-    /// Returns whether the body has not been sent, and never will be.
-    fn withdraw_body(&self) -> bool {
-        !self.is_decided.swap(true, Ordering::SeqCst)
-    }
-}
-
-fn build_refusal(message: &'static str) -> Response<Body> {
-    let mut response = Response::new(create_full_body(message));
-    *response.status_mut() = StatusCode::SERVICE_UNAVAILABLE;
-    response.headers_mut().insert(RETRY_AFTER, HeaderValue::from(1));
-    response
+fn parse_header<T: std::str::FromStr>(request: &Request<Body>, name: HeaderName) -> Option<T> {
+    request.headers().get(name)?.to_str().ok()?.parse().ok()
 }
 
 impl Cluster {
@@ -80,25 +48,26 @@ impl Cluster {
         self.proxy_handler.get_or_init(|| handler);
     }
 
-    pub(crate) async fn serve_proxied_request(&self, mut request: Request<Body>) -> Response<Body> {
-        let hop_count =
-            request.headers().get(HOP_COUNT_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
-        if request.headers_mut().remove(EXPECT).is_some() {
-            // Reading the body sends `100 Continue`.
-            let Some(Ok(first_frame)) = request.body_mut().frame().await else {
-                return build_refusal("overloaded: the proxying node withdrew the request");
-            };
-            let frames =
-                stream::iter([Ok(first_frame)]).chain(BodyStream::new(std::mem::take(request.body_mut())));
-            *request.body_mut() = box_body(StreamBody::new(frames));
+    pub(crate) async fn serve_proxied_request(
+        &self,
+        sender: NodeId,
+        mut request: Request<Body>,
+    ) -> Response<Body> {
+        let Some(handler) = self.proxy_handler.get() else {
+            let mut response = Response::new(create_full_body("overloaded: the node is starting"));
+            *response.status_mut() = StatusCode::SERVICE_UNAVAILABLE;
+            response.headers_mut().insert(RETRY_AFTER, HeaderValue::from(1));
+            return response;
+        };
+        if let Some(attempt_id) = parse_header(&request, ATTEMPT_HEADER) {
+            request.extensions_mut().insert(ProxiedWrite { sender, attempt_id });
         }
-        match self.proxy_handler.get() {
-            Some(handler) => handler(request, hop_count.unwrap_or(MAX_HOP_COUNT)).await,
-            None => build_refusal("overloaded: the node is starting"),
-        }
+        let hop_count = parse_header(&request, HOP_COUNT_HEADER).unwrap_or(MAX_HOP_COUNT);
+        handler(request, hop_count).await
     }
 
     /// Proxies a client request, which has passed `hop_count` nodes before this one, to the first of `nodes`.
+    /// A write that a peer has proxied keeps its [`ProxiedWrite`] extension.
     ///
     /// After [`Error::NoQuorum`] the caller may try the remaining nodes. Only a write can fail with
     /// [`Error::OutcomeUnknown`].
@@ -108,7 +77,7 @@ impl Cluster {
         mut request: Request<Body>,
         hop_count: u8,
         is_write: bool,
-    ) -> Result<Response<Body>> {
+    ) -> Result<Forwarded> {
         let Some(&node) = nodes.first().filter(|_| hop_count < MAX_HOP_COUNT) else {
             return Err(Error::NoQuorum("no current replica of the repository is reachable".into()));
         };
@@ -118,22 +87,27 @@ impl Cluster {
         self.counters.forwarded_requests.inc();
         request.extensions_mut().insert(ProxiedRequest);
         request.headers_mut().insert(HOP_COUNT_HEADER, HeaderValue::from(u16::from(hop_count) + 1));
-        let gate =
-            (is_write && !request.body().is_end_stream()).then(|| BodyGate::install_gate(&mut request));
-        let withdraw_request = || !is_write || gate.as_ref().is_some_and(|gate| gate.withdraw_body());
-        let mut response = pin!(self.shared.transport.request(node, request));
-        let result = tokio::select! {
+        let attempt = is_write.then(|| self.attempts.start_attempt(request.extensions_mut().remove()));
+        if let Some(attempt) = &attempt {
+            request.headers_mut().insert(ATTEMPT_HEADER, attempt.id.into());
+        }
+        let reason = tokio::select! {
             biased;
-            result = &mut response => result,
-            false = self.probe_after_delay(node), if nodes.len() > 1 => match withdraw_request() {
-                true => return Err(Error::NoQuorum(format!("the replica on node {node} does not answer"))),
-                false => response.await,
+            result = self.shared.transport.request(node, request) => match result {
+                Ok(response) => return Ok(Forwarded::Response(response)),
+                Err(error) => error.to_string(),
             },
+            false = self.probe_after_delay(node), if nodes.len() > 1 => {
+                format!("the replica on node {node} does not answer")
+            }
         };
-        result.map_err(|error| match error.may_have_been_sent() && !withdraw_request() {
-            true => Error::OutcomeUnknown(error.to_string()),
-            false => Error::NoQuorum(error.to_string()),
-        })
+        // A replica claims a transaction only after its previous one has failed, so at most one commits.
+        for claim in attempt.map(|attempt| attempt.end_attempt()).unwrap_or_default().iter().rev() {
+            if Box::pin(self.settle_claim(claim, node)).await? {
+                return Ok(Forwarded::Committed(claim.transaction.iterate_names().cloned().collect()));
+            }
+        }
+        Err(Error::NoQuorum(reason))
     }
 
     /// Returns whether `node` answers a probe in time.

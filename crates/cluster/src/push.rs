@@ -1,18 +1,22 @@
 //! Updates of refs: checks, pack validation, replication of the objects, and the transaction.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashSet;
 use refquorum_git::{Error as GitError, Limits, ObjectKind, PackData, index_pack};
 use refquorum_replication::{
-    Command, Guard, Priority, Registers, Rejection, Selector, UpdateOutcome, UpdateRequest, Value,
+    Command, Guard, Priority, Registers, Rejection, Selector, TransactionId, UpdateOutcome, UpdateRequest,
+    Value,
 };
 use refquorum_storage::{InsertError, Pin};
 use refquorum_types::{ObjectId, RefName, RefTarget, iterate_ancestors};
 
+use crate::admission::Turn;
 use crate::attachment::encode_attachment;
 use crate::catalog::ROOT_NAME;
+use crate::claims::Claim;
 use crate::pushed_pack::PushedPack;
 use crate::replicas::Event;
 use crate::{Cluster, Error, Repository, Result};
@@ -27,6 +31,10 @@ const MAX_INLINE_INFLATED_SIZE: u64 = 4 << 20;
 /// Bounds the names of one request that are directories of another of its names. Every replica visits all
 /// refs in the directory of each name, so nested names multiply the time and memory of a transaction.
 const MAX_UPDATED_DIRECTORY_COUNT: usize = 8;
+/// Bounds the transactions of one update whose refs change their versions but keep the expected values.
+const MAX_SUPERSEDED_COUNT: usize = 16;
+/// A push gives up the turn of its ref if the node that has proxied it does not answer in this time.
+const CLAIM_TURN_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// One compare-and-swap. `None` means absent.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -81,6 +89,7 @@ struct Push<'a> {
     has_barrier: bool,
     /// Set once a read has covered all refs, which makes a missing object final.
     has_full_barrier: bool,
+    turn: Option<Turn<'a>>,
     pins: Vec<Pin>,
     pushed_pack: Option<Arc<PushedPack>>,
 }
@@ -103,16 +112,18 @@ impl Repository {
     ) -> Result<Vec<Result<(), RefError>>> {
         self.cluster.check_load()?;
         let mut push = Push::new(self, updates, is_atomic)?;
-        let has_left_seat =
-            || self.cluster.shared.membership.get_voting_group(self.handle.id.group).is_none();
         match push.run_steps(pack).await {
-            Err(Error::NoQuorum(_)) if has_left_seat() => return Err(Error::Moved),
+            Err(Error::NoQuorum(_)) if self.has_left_seat() => return Err(Error::Moved),
             result => result?,
         }
         if let ([update], [result]) = (updates, &push.results[..]) {
             self.record_result(&update.name, result);
         }
         Ok(push.results)
+    }
+
+    fn has_left_seat(&self) -> bool {
+        self.cluster.shared.membership.get_voting_group(self.handle.id.group).is_none()
     }
 
     fn record_result(&self, name: &RefName, result: &Result<(), RefError>) {
@@ -182,6 +193,7 @@ impl<'a> Push<'a> {
             commands: updates.iter().map(to_command).enumerate().collect(),
             has_barrier: false,
             has_full_barrier: false,
+            turn: None,
             pins: Vec::new(),
             pushed_pack: None,
         };
@@ -289,7 +301,7 @@ impl<'a> Push<'a> {
         if self.results.contains(&Err(RefError::DeletesDefaultBranch)) {
             self.run_barrier(false).await?;
         }
-        let _turn = loop {
+        self.turn = loop {
             if self.check_commands()? {
                 let turn = match &self.commands[..] {
                     [(_, command)] if is_small => {
@@ -392,17 +404,41 @@ impl<'a> Push<'a> {
     }
 
     async fn commit_commands(&mut self, attachment: Bytes) -> Result<()> {
-        let Repository { cluster, handle, .. } = self.repository;
+        let Repository { cluster, handle, proxied_write, .. } = self.repository;
+        let (shared, mut superseded_count) = (&cluster.shared, 0);
         while !self.commands.is_empty() {
-            let request = {
-                let registers = handle.get_registers();
-                self.repository.check_root(&registers)?;
-                UpdateRequest { attachment: attachment.clone(), ..self.build_request(&registers) }
-            };
+            let registers = handle.get_registers();
+            self.repository.check_root(&registers)?;
+            let mut request =
+                UpdateRequest { attachment: attachment.clone(), ..self.build_request(&registers) };
+            let proposer = shared.ballot_clock.get_proposer();
+            let id = TransactionId { proposer, counter: shared.allocate_sequence().counter };
+            let transaction = Arc::new(request.build_transaction(id, &registers));
+            drop(registers);
+            request.fixed_transaction = Some(transaction.clone());
+            let claim = Claim { repository: handle.id.clone(), transaction };
+            if let Some(write) = proxied_write {
+                let mut grant = cluster.claim_transaction(*write, claim.clone());
+                match tokio::time::timeout(CLAIM_TURN_TIMEOUT, &mut grant).await {
+                    Ok(result) => result?,
+                    Err(_) => {
+                        self.turn = None;
+                        grant.await?;
+                    }
+                }
+            }
             match cluster.update_registers(handle, request).await {
                 UpdateOutcome::Committed => break,
                 UpdateOutcome::Rejected(rejections) => self.reject_commands(rejections),
                 UpdateOutcome::Refused => return Err(Error::from_refused_update()),
+                UpdateOutcome::Superseded if superseded_count < MAX_SUPERSEDED_COUNT => superseded_count += 1,
+                UpdateOutcome::Superseded => {
+                    return Err(Error::Overloaded("other updates keep changing the same refs".into()));
+                }
+                UpdateOutcome::Unknown if self.repository.has_left_seat() => {
+                    let is_committed = Box::pin(cluster.settle_claim(&claim, shared.node_id)).await?;
+                    return if is_committed { Ok(()) } else { Err(Error::Moved) };
+                }
                 UpdateOutcome::Unknown => return Err(Error::from_unknown_update()),
             }
         }

@@ -86,7 +86,7 @@ impl Rpc for SwapRegister {
             UpdateOutcome::Committed => SwapOutcome::Swapped,
             UpdateOutcome::Rejected(_) => SwapOutcome::Stale,
             UpdateOutcome::Refused if !is_voter() => SwapOutcome::NotVoter,
-            UpdateOutcome::Refused => SwapOutcome::Refused,
+            UpdateOutcome::Refused | UpdateOutcome::Superseded => SwapOutcome::Refused,
             UpdateOutcome::Unknown => SwapOutcome::Unknown,
         })
     }
@@ -96,7 +96,7 @@ const NO_REPLICA_MESSAGE: &str = "no voting replica is reachable";
 
 impl Cluster {
     /// Returns this node if it votes in `group`, then the responsive replicas.
-    fn list_coordinators(&self, group: GroupId) -> impl Iterator<Item = NodeId> + use<> {
+    pub(crate) fn list_coordinators(&self, group: GroupId) -> impl Iterator<Item = NodeId> + use<> {
         let own_id = self.shared.membership.get_voting_group(group).map(|_| self.shared.node_id);
         own_id.into_iter().chain(self.list_responsive_replicas(group))
     }

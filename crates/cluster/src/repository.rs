@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use crate::catalog::{CatalogEntry, ROOT_NAME};
 use crate::register::select_register;
 use crate::replicas::{Event, ReplicaHandle};
-use crate::{Cluster, Error, RefSnapshot, Result};
+use crate::{Cluster, Error, ProxiedWrite, RefSnapshot, Result};
 
 /// A push advertisement prepares ballots for at most this many scopes.
 const MAX_PREPARED_SCOPE_COUNT: usize = 2;
@@ -27,9 +27,15 @@ pub struct Repository {
     pub(crate) handle: Arc<ReplicaHandle>,
     pub(crate) entry: Arc<CatalogEntry>,
     pub(crate) hop_count: u8,
+    pub(crate) proxied_write: Option<ProxiedWrite>,
 }
 
 impl Repository {
+    /// Must be called before an update for a request that has a [`ProxiedWrite`] extension.
+    pub fn set_proxied_write(&mut self, write: Option<ProxiedWrite>) {
+        self.proxied_write = write;
+    }
+
     pub fn get_name(&self) -> &RepositoryName {
         &self.entry.name
     }

@@ -71,7 +71,7 @@ impl BallotClock {
         Ballot { epoch, round: self.round.fetch_add(step, Ordering::Relaxed) + step, proposer: self.proposer }
     }
 
-    pub(crate) fn get_proposer(&self) -> u64 {
+    pub fn get_proposer(&self) -> u64 {
         self.proposer
     }
 

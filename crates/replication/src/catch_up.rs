@@ -32,6 +32,8 @@ pub(crate) struct Peer {
     /// The last barrier whose reply was received, and the last whose reply is wholly merged.
     received_barrier_id: Sequence,
     merged_barrier_id: Sequence,
+    /// When the first barrier since the peer's last message was sent.
+    pub unanswered_since: Option<Timestamp>,
     /// The end of the last reply that this replica sent to the peer.
     sent_sequence: Sequence,
 }
@@ -173,6 +175,7 @@ impl<H: Host> Replica<H> {
         let interval = self.settings.lag_timeout * 2
             + self.get_size_allowance(self.committed.registers.count_registers()) / 16;
         let peer = &mut self.catch_up.peers[seat];
+        peer.unanswered_since.get_or_insert(self.now);
         let is_incremental =
             peer.has_complete_report || peer.complete_request_at.is_some_and(|at| self.now < at + interval);
         if !is_incremental {

@@ -1,12 +1,13 @@
 //! Update requests and their preconditions.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use refquorum_types::RefName;
 
 use crate::name_index::iterate_overlapping;
-use crate::{Registers, Value};
+use crate::{Registers, Transaction, TransactionId, Value, Write};
 
 /// One compare-and-swap. `None` means absent. Expected objects are compared by oid alone.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,6 +35,9 @@ pub struct UpdateRequest {
     pub removes_descendants: bool,
     /// Opaque bytes that travel with the Accept: the new objects, if they are small.
     pub attachment: Bytes,
+    /// The result of [`Self::build_transaction`], if the update may commit only as that transaction.
+    /// Whoever knows it can learn the outcome from [`Replica::start_settlement`](crate::Replica::start_settlement).
+    pub fixed_transaction: Option<Arc<Transaction>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,6 +60,8 @@ pub enum UpdateOutcome {
     Rejected(Vec<(usize, Rejection)>),
     /// Did not happen and never will: no majority answered in time, or other updates held it up.
     Refused,
+    /// Did not happen and never will: the fixed transaction is outdated, although the commands may still pass.
+    Superseded,
     /// May have happened, or may still happen.
     Unknown,
 }
@@ -72,6 +78,14 @@ fn is_object(value: Option<&Value>) -> bool {
 }
 
 impl UpdateRequest {
+    /// Returns the transaction that performs the commands on `registers`. `id` must be new.
+    pub fn build_transaction(&self, id: TransactionId, registers: &Registers) -> Transaction {
+        let build_write =
+            |command: &Command| Write { name: command.name.clone(), value: command.new.clone() };
+        let writes = self.commands.iter().map(build_write).collect();
+        Transaction::new(id, writes, self.removes_descendants, registers)
+    }
+
     /// Returns the commands that fail against `registers`, by index. A failure may be reported to a
     /// client only if `registers` came from a read that covers the names and began after the request.
     pub fn find_rejections(&self, registers: &Registers) -> Vec<(usize, Rejection)> {

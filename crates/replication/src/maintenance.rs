@@ -72,10 +72,10 @@ impl<H: Host> Replica<H> {
         if self
             .proposals
             .iterate_overlapping(&names)
-            .all(|other| !other.has_lock && !matches!(other.goal, Goal::Settle(_)))
+            .all(|other| !other.has_lock && !matches!(other.goal, Goal::Settle(..)))
         {
             self.proposals.settle_count += 1;
-            self.start_proposal(Goal::Settle(transaction.clone()), names, Priority::Normal);
+            self.start_proposal(Goal::Settle(transaction.clone(), None), names, Priority::Normal);
         }
     }
 

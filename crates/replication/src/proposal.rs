@@ -17,8 +17,8 @@ pub(crate) type ProposalId = u64;
 pub(crate) enum Goal<T> {
     /// Commit a caller's commands. `has_barrier` is set once a read has made a rejection final.
     Update { token: T, request: UpdateRequest, has_barrier: bool },
-    /// Make an undecided transaction superseded, by committing it or a no-op.
-    Settle(Arc<Transaction>),
+    /// Make an undecided transaction superseded, by committing it or a no-op. A caller may await its outcome.
+    Settle(Arc<Transaction>, Option<T>),
     /// Commit a no-op on a directory name, which drops the tombstones in it.
     Purge(RefName),
     /// Hold a ballot for an expected update.
@@ -68,6 +68,7 @@ pub(crate) struct Proposal<T> {
     pub register_count: usize,
     /// When the current attempt or backoff ends. It is at most `deadline`.
     pub timeout_at: Timestamp,
+    pub started_at: Timestamp,
     pub deadline: Timestamp,
 }
 
@@ -106,7 +107,9 @@ impl<T> Default for Proposals<T> {
 
 impl<T> Proposals<T> {
     pub fn has_updates(&self) -> bool {
-        self.by_id.values().any(|proposal| matches!(proposal.goal, Goal::Update { .. }))
+        self.by_id
+            .values()
+            .any(|proposal| matches!(proposal.goal, Goal::Update { .. } | Goal::Settle(_, Some(_))))
     }
 
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
@@ -181,7 +184,7 @@ impl<T> Proposals<T> {
     /// Removes a proposal that was taken out of `by_id` from the indexes.
     pub fn remove_proposal(&mut self, proposal: &mut Proposal<T>) {
         self.end_phase(proposal);
-        self.settle_count -= usize::from(matches!(proposal.goal, Goal::Settle(_)));
+        self.settle_count -= usize::from(matches!(proposal.goal, Goal::Settle(_, None)));
         self.ids_by_name.remove_key(&proposal.names, proposal.id);
         if proposal.needs_lock() {
             self.release_lock(proposal);

@@ -34,6 +34,15 @@ impl<H: Host> Replica<H> {
         });
     }
 
+    /// Decides a transaction that another node may have proposed. The outcome is `Committed`, `Superseded`
+    /// or `Unknown`.
+    pub fn start_settlement(&mut self, transaction: Arc<Transaction>, token: H::UpdateToken) {
+        self.run_step(|replica| {
+            let names = compute_minimal_cover(transaction.iterate_names().cloned());
+            replica.start_proposal(Goal::Settle(transaction, Some(token)), names, Priority::Normal);
+        });
+    }
+
     /// Tries once to hold a ballot for `name` and its directory, so that an update there needs no Prepare.
     pub fn hold_ballot(&mut self, name: RefName, priority: Priority) {
         self.run_step(|replica| {
@@ -56,7 +65,7 @@ impl<H: Host> Replica<H> {
         let id = self.proposals.next_id;
         self.proposals.next_id += 1;
         let register_count = match (&goal, priority) {
-            (Goal::Settle(transaction), _) => transaction.count_registers(),
+            (Goal::Settle(transaction, _), _) => transaction.count_registers(),
             (_, Priority::Exclusive) => self.committed.registers.count_registers(),
             _ => 2 * names.len(),
         };
@@ -77,6 +86,7 @@ impl<H: Host> Replica<H> {
             refusers: SeatSet::default(),
             register_count,
             timeout_at: deadline,
+            started_at: self.now,
             deadline,
         };
         self.proposals.by_id.insert(id, Box::new(proposal));
@@ -99,8 +109,17 @@ impl<H: Host> Replica<H> {
             let proposer = self.host.get_ballot_clock().get_proposer();
             self.send_message(&self.list_nodes(), Message::Release { proposer, names: proposal.names });
         }
-        if let Goal::Update { token, .. } = proposal.goal {
-            self.host.complete_update(token, outcome);
+        match proposal.goal {
+            Goal::Update { token, .. } => self.host.complete_update(token, outcome),
+            Goal::Settle(transaction, Some(token)) => {
+                let outcome = match transaction.find_resolution(&self.committed.registers, None) {
+                    Some(Resolution::Applied) => UpdateOutcome::Committed,
+                    Some(Resolution::NotApplied) => UpdateOutcome::Superseded,
+                    Some(Resolution::Unknown) | None => UpdateOutcome::Unknown,
+                };
+                self.host.complete_update(token, outcome);
+            }
+            _ => {}
         }
     }
 
@@ -256,7 +275,7 @@ impl<H: Host> Replica<H> {
     fn check_goal(&mut self, proposal: &mut HostProposal<H>) -> Progress {
         let registers = &self.committed.registers;
         match &proposal.goal {
-            Goal::Settle(transaction) if transaction.get_status(registers) == Status::Superseded => {
+            Goal::Settle(transaction, _) if transaction.get_status(registers) == Status::Superseded => {
                 Some(UpdateOutcome::Committed)
             }
             Goal::Purge(_) if !self.needs_purge() => Some(UpdateOutcome::Committed),
@@ -288,6 +307,9 @@ impl<H: Host> Replica<H> {
     }
 
     fn start_attempt(&mut self, proposal: &mut HostProposal<H>) -> Progress {
+        if proposal.transaction.is_none() && self.has_waited_without_majority(proposal.started_at) {
+            return Some(UpdateOutcome::Refused);
+        }
         if proposal.needs_lock() && !self.proposals.acquire_lock(proposal) {
             return None;
         }
@@ -388,30 +410,31 @@ impl<H: Host> Replica<H> {
         prepared: PreparedBallot,
     ) -> Progress {
         let registers = &self.committed.registers;
+        let proposer = self.host.get_ballot_clock().get_proposer();
+        let id = TransactionId { proposer, counter: self.host.allocate_sequence().counter };
         let build_no_op = |name: &RefName| {
-            (vec![Write { name: name.clone(), value: registers.get_value(name.as_str()).cloned() }], false)
+            let write = Write { name: name.clone(), value: registers.get_value(name.as_str()).cloned() };
+            Arc::new(Transaction::new(id, vec![write], false, registers))
         };
-        let (writes, removes_descendants) = match &proposal.goal {
-            Goal::Update { request, .. } => {
-                let commands = request.commands.iter();
-                let writes =
-                    commands.map(|command| Write { name: command.name.clone(), value: command.new.clone() });
-                (writes.collect(), request.removes_descendants)
-            }
-            Goal::Settle(transaction) => build_no_op(&transaction.writes[0].name),
-            Goal::Purge(name) => build_no_op(name),
-            Goal::Hold => {
+        let transaction = match (&proposal.transaction, &proposal.goal) {
+            // A transaction that was sent may still commit, so it is proposed again under its own id.
+            (Some(transaction), _) => transaction.clone(),
+            (None, Goal::Update { request, .. }) => match &request.fixed_transaction {
+                None => Arc::new(request.build_transaction(id, registers)),
+                Some(fixed) if fixed.get_status(registers) == Status::Ready => fixed.clone(),
+                Some(_) => {
+                    self.held_ballots.insert_ballot(prepared);
+                    return Some(UpdateOutcome::Superseded);
+                }
+            },
+            (None, Goal::Settle(transaction, _)) => build_no_op(&transaction.writes[0].name),
+            (None, Goal::Purge(name)) => build_no_op(name),
+            (None, Goal::Hold) => {
                 self.held_ballots.insert_ballot(prepared);
                 return Some(UpdateOutcome::Committed);
             }
         };
-        // A transaction that was sent may still commit, so it is proposed again under its own id.
-        let transaction = proposal.transaction.get_or_insert_with(|| {
-            let proposer = self.host.get_ballot_clock().get_proposer();
-            let id = TransactionId { proposer, counter: self.host.allocate_sequence().counter };
-            Arc::new(Transaction::new(id, writes, removes_descendants, registers))
-        });
-        let transaction = transaction.clone();
+        proposal.transaction = Some(transaction.clone());
         self.send_accept(proposal, prepared.ballot, transaction);
         self.start_phase(proposal, Phase::Accepting { prepared });
         None

@@ -47,7 +47,7 @@ enum Waiter<T> {
 struct Read<T> {
     waiter: Waiter<T>,
     selectors: SmallVec<[Selector; 2]>,
-    deadline: Timestamp,
+    started_at: Timestamp,
 }
 
 /// The reads that arrived before one barrier was sent.
@@ -132,11 +132,7 @@ impl<H: Host> Replica<H> {
     }
 
     fn queue_read(&mut self, selectors: SmallVec<[Selector; 2]>, waiter: Waiter<H::ReadToken>) {
-        self.reads.unsent.push(Read {
-            waiter,
-            selectors,
-            deadline: self.now + self.settings.request_timeout,
-        });
+        self.reads.unsent.push(Read { waiter, selectors, started_at: self.now });
     }
 
     fn finish_read(&mut self, read: Read<H::ReadToken>, result: Result<(), ReadError>) {
@@ -176,12 +172,19 @@ impl<H: Host> Replica<H> {
     }
 
     /// Sends a barrier to the nearest peers, with one spare so that a paused peer costs no time.
+    /// While a reply is overdue, it goes to all peers, which also shows when that peer is back.
     fn send_barrier(&mut self, is_retry: bool) {
         let Some(own_seat) = self.own_seat else { return };
         let id = self.host.allocate_sequence();
         let peers = self.list_responsive_peers();
+        let is_overdue = |(_, seat): &(_, usize)| {
+            let round_trip = self.host.get_round_trip(self.group.seats[*seat].node);
+            self.is_overdue(*seat, round_trip.unwrap_or_default())
+        };
         let seats: SmallVec<[usize; SEAT_COUNT]> = match peers.get(..QUORUM_SIZE) {
-            Some(nearest) if !is_retry => nearest.iter().map(|(_, seat)| *seat).collect(),
+            Some(nearest) if !is_retry && !peers.iter().any(is_overdue) => {
+                nearest.iter().map(|(_, seat)| *seat).collect()
+            }
             _ => self.iterate_peer_seats().collect(),
         };
         for seat in seats {
@@ -310,9 +313,13 @@ impl<H: Host> Replica<H> {
     pub(crate) fn expire_reads(&mut self) {
         let now = self.now;
         if self.reads.retry_at.take_if(|retry_at| *retry_at <= now).is_some() {
+            let timeout = match self.get_quorum_round_trip() {
+                Some(_) => self.settings.request_timeout,
+                None => self.settings.no_majority_timeout,
+            };
             let barriers = self.reads.barriers.iter_mut();
-            let expired =
-                barriers.flat_map(|barrier| barrier.reads.extract_if(.., |read| read.deadline <= now));
+            let expired = barriers
+                .flat_map(|barrier| barrier.reads.extract_if(.., |read| read.started_at + timeout <= now));
             for read in expired.collect::<Vec<_>>() {
                 self.finish_read(read, Err(ReadError::NoQuorum));
             }
@@ -336,7 +343,7 @@ impl<H: Host> Replica<H> {
                     self.finish_read(blocked.read, Err(ReadError::Lagging));
                     continue;
                 }
-                if blocked.read.deadline <= self.now {
+                if blocked.read.started_at + self.settings.request_timeout <= self.now {
                     let error =
                         if blocked.versions.is_empty() { ReadError::Undecided } else { ReadError::Lagging };
                     self.finish_read(blocked.read, Err(error));

@@ -202,6 +202,7 @@ impl<H: Host> Replica<H> {
     }
 
     fn dispatch_message(&mut self, seat: usize, message: Message) {
+        self.catch_up.peers[seat].unanswered_since = None;
         match message {
             Message::Prepare { ballot, names, priority, protection } => {
                 self.handle_prepare(seat, ballot, &names, priority, protection);
@@ -290,18 +291,37 @@ impl<H: Host> Replica<H> {
         (0..SEAT_COUNT).filter(move |seat| own_seat.is_some_and(|own_seat| own_seat != *seat))
     }
 
-    /// Returns the round trips and seats of the responsive peers, nearest first.
+    /// Returns the round trips and seats of the responsive peers, nearest first. The host takes a second to
+    /// notice a failure, so a peer whose reply is overdue counts as farther than all others until it sends a message.
     pub(crate) fn list_responsive_peers(&self) -> SmallVec<[(Duration, usize); SEAT_COUNT]> {
         let get_round_trip =
             |seat: usize| Some((self.host.get_round_trip(self.group.seats[seat].node)?, seat));
-        let mut peers: SmallVec<_> = self.iterate_peer_seats().filter_map(get_round_trip).collect();
+        let mut peers: SmallVec<[_; SEAT_COUNT]> =
+            self.iterate_peer_seats().filter_map(get_round_trip).collect();
+        let max_round_trip = peers.iter().map(|(round_trip, _)| *round_trip).max().unwrap_or_default();
+        for (round_trip, seat) in &mut peers {
+            if self.is_overdue(*seat, *round_trip) {
+                *round_trip += max_round_trip;
+            }
+        }
         peers.sort_unstable();
         peers
+    }
+
+    /// Returns whether the peer in `seat` has sent nothing since a barrier that it should have answered.
+    pub(crate) fn is_overdue(&self, seat: usize, round_trip: Duration) -> bool {
+        let timeout = self.settings.barrier_hedge_delay + 2 * round_trip;
+        self.catch_up.peers[seat].unanswered_since.is_some_and(|since| self.now >= since + timeout)
     }
 
     /// Returns the round trip to the peer that completes the nearest majority, if one is responsive.
     pub(crate) fn get_quorum_round_trip(&self) -> Option<Duration> {
         self.list_responsive_peers().get(QUORUM_SIZE - 2).map(|(round_trip, _)| *round_trip)
+    }
+
+    /// Returns whether a request that started at `started_at` should be refused before its deadline.
+    pub(crate) fn has_waited_without_majority(&self, started_at: Timestamp) -> bool {
+        self.now >= started_at + self.settings.no_majority_timeout && self.get_quorum_round_trip().is_none()
     }
 
     /// Returns `base` plus `round_trip_count` quorum round trips.

@@ -6,6 +6,8 @@ use std::time::Duration;
 pub struct Settings {
     /// A read or update without a result after this long is refused, or has an unknown outcome.
     pub request_timeout: Duration,
+    /// The same, while the host reports that no majority is responsive. A client request can wait twice.
+    pub no_majority_timeout: Duration,
     /// A Prepare or Accept without a majority after this long plus four round trips is retried.
     pub attempt_timeout: Duration,
     /// Extends the timeouts of a transaction for each register in its writes and read set.
@@ -37,6 +39,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             request_timeout: Duration::from_millis(1500),
+            no_majority_timeout: Duration::from_millis(500),
             attempt_timeout: Duration::from_millis(200),
             timeout_per_register: Duration::from_micros(50),
             backoff_unit: Duration::from_millis(2),

@@ -9,7 +9,6 @@ use http::request::Parts;
 use http::{HeaderName, HeaderValue, Request, StatusCode};
 use refquorum_cluster::Error as ClusterError;
 use refquorum_transport::Body;
-use refquorum_transport::body::create_full_body;
 use refquorum_types::RepositoryName;
 
 use crate::api::{cluster, commits, contents, openapi, refs, repositories, tokens};
@@ -18,7 +17,7 @@ use crate::call::{Call, Origin, RequestId, parse_repository_name};
 use crate::error::{Error, Result};
 use crate::metrics::RouteClass;
 use crate::node::Server;
-use crate::proxy::forward_call;
+use crate::proxy::forward_route;
 use crate::response::{Response, TEXT_TYPE, build_error_response, build_ok_response};
 use crate::route::{API_PREFIX, AdminRoute, PublicRoute, RepositoryRoute, Route};
 use crate::smart_http::{advertisement, fetch, push};
@@ -118,8 +117,7 @@ async fn serve_route(
         match result {
             Err(Error::Cluster(ClusterError::Moved)) => {}
             Err(Error::Cluster(ClusterError::Elsewhere(nodes))) => {
-                let create_body = || Ok(create_full_body(call.body.clone()));
-                return Box::pin(forward_call(&call, &nodes, route.is_write(), create_body)).await;
+                return Box::pin(forward_route(&call, &nodes, route)).await;
             }
             result => return result,
         }

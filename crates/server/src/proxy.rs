@@ -6,16 +6,18 @@ use http::header::{ACCEPT_ENCODING, AUTHORIZATION, CONNECTION, DATE, TRANSFER_EN
 use http::{HeaderName, HeaderValue, Request};
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
-use refquorum_cluster::Error as ClusterError;
+use refquorum_cluster::{Error as ClusterError, Forwarded, ProxiedWrite};
 use refquorum_transport::Body;
-use refquorum_transport::body::box_body;
+use refquorum_transport::body::{box_body, create_full_body};
 use refquorum_types::NodeId;
 
+use crate::api::refs::build_transaction_response;
 use crate::call::{Call, Origin};
 use crate::dispatch::{REQUEST_ID_HEADER, handle_request};
 use crate::error::Result;
 use crate::node::Server;
 use crate::response::Response;
+use crate::route::{RepositoryRoute, Route};
 use crate::smart_http::GIT_PROTOCOL_HEADER;
 
 /// Marks the refusal of a node that is shutting down, which another replica would not repeat.
@@ -38,13 +40,28 @@ pub(crate) async fn serve_peer_request(
     response
 }
 
-/// Tries `nodes` in order. A write goes to the next node only if it was not sent to the previous one.
+/// Proxies any request other than a push.
+pub(crate) async fn forward_route(call: &Call<'_>, nodes: &[NodeId], route: Route<'_>) -> Result<Response> {
+    let create_body = || Ok(create_full_body(call.body.clone()));
+    match (forward_call(call, nodes, route.is_write(), create_body).await?, route) {
+        (Forwarded::Response(response), _) => Ok(response),
+        (Forwarded::Committed(names), Route::Repository(_, RepositoryRoute::UpdateRefs)) => {
+            Ok(build_transaction_response(names.len()))
+        }
+        (Forwarded::Committed(_), _) => {
+            Err(ClusterError::OutcomeUnknown("the replica stopped before it returned the new commit".into())
+                .into())
+        }
+    }
+}
+
+/// Tries `nodes` in order. A write goes to the next node only if it has no effect through the previous one.
 pub(crate) async fn forward_call(
     call: &Call<'_>,
     nodes: &[NodeId],
     is_write: bool,
     mut create_body: impl FnMut() -> Result<Body>,
-) -> Result<Response> {
+) -> Result<Forwarded> {
     let mut last_error = ClusterError::Elsewhere(Vec::new());
     for index in 0..nodes.len() {
         let mut request = Request::new(create_body()?);
@@ -56,21 +73,25 @@ pub(crate) async fn forward_call(
             }
         }
         request.headers_mut().insert(REQUEST_ID_HEADER, call.request_id.to_header_value());
+        if let Some(write) = call.head.extensions.get::<ProxiedWrite>() {
+            request.extensions_mut().insert(*write);
+        }
         last_error = match call
             .server
             .cluster
             .forward_request(&nodes[index..], request, call.hop_count, is_write)
             .await
         {
-            Ok(response) if response.headers().contains_key(SHUTDOWN_HEADER) => {
+            Ok(Forwarded::Response(response)) if response.headers().contains_key(SHUTDOWN_HEADER) => {
                 ClusterError::Overloaded("the replica is shutting down".into())
             }
-            Ok(mut response) => {
+            Ok(Forwarded::Response(mut response)) => {
                 for name in [CONNECTION, TRANSFER_ENCODING, DATE] {
                     response.headers_mut().remove(name);
                 }
-                return Ok(response);
+                return Ok(Forwarded::Response(response));
             }
+            Ok(committed) => return Ok(committed),
             Err(error @ ClusterError::NoQuorum(_)) => error,
             Err(error) => return Err(error.into()),
         };

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use refquorum_replication::{
@@ -40,6 +41,7 @@ pub type OperationId = usize;
 pub(crate) enum Input {
     Read(Selector),
     Update(UpdateRequest),
+    Settlement(TransactionId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -70,6 +72,8 @@ pub(crate) struct Checker {
     operations_by_transaction: BTreeMap<TransactionId, OperationId>,
     voters: BTreeMap<(TransactionId, Ballot), BTreeSet<usize>>,
     chosen_ids: BTreeSet<TransactionId>,
+    /// A settlement has reported that these never commit.
+    superseded_ids: BTreeSet<TransactionId>,
     first_violation: Option<Violation>,
 }
 
@@ -101,6 +105,14 @@ impl Checker {
         }
     }
 
+    /// Returns the fixed transactions of all updates, latest first.
+    pub fn iterate_fixed_transactions(&self) -> impl Iterator<Item = &Arc<Transaction>> {
+        self.operations.iter().rev().filter_map(|operation| match &operation.input {
+            Input::Update(request) => request.fixed_transaction.as_ref(),
+            _ => None,
+        })
+    }
+
     pub fn bind_transaction(&mut self, transaction: TransactionId, id: OperationId) {
         self.operations_by_transaction.insert(transaction, id);
     }
@@ -121,6 +133,9 @@ impl Checker {
 
     /// Checks that a transaction which is about to enter the model is what a client asked for.
     fn record_effect(&mut self, transaction: &Transaction) -> Result<(), String> {
+        if self.superseded_ids.contains(&transaction.id) {
+            return Err(format!("outcome: {transaction:?} takes effect after it was settled as superseded"));
+        }
         let has_value = |name: &str, value: &Option<Value>| self.model.get_latest(name).value == *value;
         let mut writes = transaction.writes.iter();
         let Some(&id) = self.operations_by_transaction.get(&transaction.id) else {
@@ -164,7 +179,11 @@ impl Checker {
 
     pub fn complete_update(&mut self, id: OperationId, outcome: UpdateOutcome, now: Duration) {
         let operation = &self.operations[id];
-        let has_taken_effect = operation.has_taken_effect;
+        let mut has_taken_effect = operation.has_taken_effect;
+        if let Input::Settlement(transaction) = operation.input {
+            has_taken_effect = self.chosen_ids.contains(&transaction);
+            self.superseded_ids.extend((outcome == UpdateOutcome::Superseded).then_some(transaction));
+        }
         let is_justified = |(index, rejection): &(usize, Rejection)| {
             self.is_rejection_justified(operation, *index, rejection)
         };

@@ -92,6 +92,7 @@ fn generate_settings(random: &mut Random, is_arbitrary: bool) -> Settings {
     let mut scale = |duration: Duration| duration * choose_value(random, percents) / 100 / divisor;
     Settings {
         request_timeout: scale(defaults.request_timeout),
+        no_majority_timeout: scale(defaults.no_majority_timeout),
         attempt_timeout: scale(defaults.attempt_timeout),
         timeout_per_register: scale(defaults.timeout_per_register),
         backoff_unit: scale(defaults.backoff_unit),

@@ -69,9 +69,9 @@ pub fn run_schedule(seed: u64, is_traced: bool) -> Result<Statistics, Violation>
             Some(Outcome::Read(Ok(()))) => statistics.answered_read_count += 1,
             Some(Outcome::Update(UpdateOutcome::Committed)) => statistics.committed_count += 1,
             Some(Outcome::Update(UpdateOutcome::Rejected(_))) => statistics.rejected_count += 1,
-            Some(Outcome::Update(UpdateOutcome::Refused) | Outcome::Read(Err(_))) => {
-                statistics.refused_count += 1
-            }
+            Some(
+                Outcome::Update(UpdateOutcome::Refused | UpdateOutcome::Superseded) | Outcome::Read(Err(_)),
+            ) => statistics.refused_count += 1,
             Some(Outcome::Update(UpdateOutcome::Unknown) | Outcome::Aborted) | None => {
                 statistics.unknown_count += 1
             }

@@ -1,9 +1,13 @@
 //! The requests of simulated clients.
 
+use std::sync::Arc;
+
 use bytes::{Buf, BufMut, Bytes};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use refquorum_replication::{Command, Guard, Priority, Selector, UpdateRequest, Value};
+use refquorum_replication::{
+    Command, Guard, Host, Priority, Selector, Transaction, TransactionId, UpdateRequest, Value,
+};
 use refquorum_types::RefName;
 
 use crate::checker::Input;
@@ -17,6 +21,7 @@ use crate::{OperationId, Simulation};
 pub(crate) enum Request {
     SingleUpdate,
     AtomicUpdate,
+    Settlement,
     NameRead,
     PrefixRead,
     SpeculativeHold,
@@ -27,9 +32,10 @@ pub(crate) enum Request {
 
 impl Request {
     /// Each request with its weight in a workload that enables it.
-    pub const WEIGHTS: [(Self, u32); 8] = [
+    pub const WEIGHTS: [(Self, u32); 9] = [
         (Self::SingleUpdate, 8),
         (Self::AtomicUpdate, 10),
+        (Self::Settlement, 3),
         (Self::NameRead, 6),
         (Self::PrefixRead, 4),
         (Self::SpeculativeHold, 4),
@@ -114,6 +120,12 @@ impl Simulation {
         id
     }
 
+    fn start_settlement(&mut self, node: usize, transaction: Arc<Transaction>) {
+        let id = self.checker.start_operation(node, Input::Settlement(transaction.id), self.now);
+        trace!(self, "n{node} starts settlement {id}: {transaction:?}");
+        self.call_replica(node, |replica| replica.start_settlement(transaction, id));
+    }
+
     pub fn hold_ballot(&mut self, node: usize, name: &str, priority: Priority) {
         trace!(self, "n{node} holds a ballot for {name} with {priority:?}");
         self.call_replica(node, |replica| replica.hold_ballot(RefName::from_trusted(name), priority));
@@ -146,6 +158,11 @@ impl Simulation {
                 let name_count = self.random.random_range(2..=3);
                 let names: Vec<&str> = workload.names.sample(&mut self.random, name_count).copied().collect();
                 self.issue_update(node, &names, workload);
+            }
+            Request::Settlement => {
+                let index = self.random.random_range(0..3);
+                let transaction = self.checker.iterate_fixed_transactions().nth(index).cloned();
+                transaction.into_iter().for_each(|transaction| self.start_settlement(node, transaction));
             }
             Request::NameRead => {
                 self.start_read(node, Selector::Name(RefName::from_trusted(name)), waits_while_lagging);
@@ -184,7 +201,15 @@ impl Simulation {
             commands.push(Command { name: RefName::from_trusted(name), expected, new });
         }
         let guard = Guard { name: RefName::from_trusted(ROOT_NAME), expected: get_expected(self, ROOT_NAME) };
-        let request = UpdateRequest { commands, guard: Some(guard), ..UpdateRequest::default() };
+        let mut request = UpdateRequest { commands, guard: Some(guard), ..UpdateRequest::default() };
+        if self.random.random_bool(0.4) {
+            let id = self.call_replica(node, |replica| {
+                let host = replica.get_host_mut();
+                let counter = host.allocate_sequence().counter;
+                TransactionId { proposer: host.get_ballot_clock().get_proposer(), counter }
+            });
+            request.fixed_transaction = Some(Arc::new(request.build_transaction(id, &local_registers)));
+        }
         let attaches_objects = self.random.random_bool(workload.attachment_probability);
         self.start_update(node, request, attaches_objects);
     }

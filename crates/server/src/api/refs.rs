@@ -148,7 +148,11 @@ pub(crate) async fn update_refs(call: &Call<'_>, repository: &Repository) -> Res
     };
     repository.check_current()?;
     apply_transaction(repository, &updates, None).await?;
-    Ok(build_json_response(StatusCode::OK, &TransactionResult { updated_ref_count: updates.len() }))
+    Ok(build_transaction_response(updates.len()))
+}
+
+pub(crate) fn build_transaction_response(updated_ref_count: usize) -> Response {
+    build_json_response(StatusCode::OK, &TransactionResult { updated_ref_count })
 }
 
 pub(super) async fn apply_transaction(

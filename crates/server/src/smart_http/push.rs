@@ -4,6 +4,7 @@
 //! it commit the push or pass it to a peer, because libcurl sends a POST again if its connection closes
 //! before the first byte of the response.
 
+use std::collections::HashSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,7 +14,7 @@ use futures_util::{FutureExt, stream};
 use http::{HeaderValue, StatusCode};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
-use refquorum_cluster::{Error as ClusterError, RefError, RefUpdate, Repository};
+use refquorum_cluster::{Error as ClusterError, Forwarded, RefError, RefUpdate, Repository};
 use refquorum_git::pkt_line::KEEPALIVE_PACKET;
 use refquorum_git::receive_pack::{Capabilities, Command, PushRequest, encode_fatal_message, encode_report};
 use refquorum_transport::Body;
@@ -155,7 +156,7 @@ async fn complete_push(
         let result = match open_current_repository(call, name, section, is_spooled).await {
             Ok(repository) => apply_commands(call, &repository, request, &mut upload).await,
             Err(Error::Cluster(ClusterError::Elsewhere(nodes))) => {
-                match Box::pin(forward_push(call, &nodes, &upload)).await {
+                match Box::pin(forward_push(call, &nodes, request, &upload)).await {
                     Ok(report) => return report,
                     Err(error) => break error,
                 }
@@ -229,8 +230,25 @@ async fn apply_commands(
     Ok(results)
 }
 
-async fn forward_push(call: &Call<'_>, nodes: &[NodeId], upload: &Upload) -> Result<Bytes> {
-    let response = forward_call(call, nodes, true, || upload.create_body(call.server)).await?;
+async fn forward_push(
+    call: &Call<'_>,
+    nodes: &[NodeId],
+    request: &PushRequest,
+    upload: &Upload,
+) -> Result<Bytes> {
+    let response = match forward_call(call, nodes, true, || upload.create_body(call.server)).await? {
+        Forwarded::Response(response) => response,
+        Forwarded::Committed(names) => {
+            let names: HashSet<_> = names.iter().map(|name| name.as_str().as_bytes()).collect();
+            let get_result = |command: &Command| match names.contains(&command.name[..]) {
+                true => Ok(()),
+                false => {
+                    Err("overloaded: the replica stopped before it reported why it left this ref unchanged")
+                }
+            };
+            return Ok(build_report(request, Ok(()), request.commands.iter().map(get_result)));
+        }
+    };
     let (status, content) = (response.status(), response.into_body().collect().await);
     let content = content.map_err(|error| ClusterError::OutcomeUnknown(error.to_string()))?.to_bytes();
     match status {

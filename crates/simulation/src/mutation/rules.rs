@@ -6,6 +6,15 @@ use super::Mutation;
 pub(super) const MUTATIONS: &[Mutation] = &[
     // Ballots order by epoch, and a new occupant copies no promises.
     Mutation {
+        name: "settlement-reports-undecided-as-superseded",
+        expectation: Unsafe,
+        substitutions: &[[
+            "replication/proposer",
+            "Some(Resolution::Unknown) | None => UpdateOutcome::Unknown,",
+            "Some(Resolution::Unknown) => UpdateOutcome::Unknown, None => UpdateOutcome::Superseded,",
+        ]],
+    },
+    Mutation {
         name: "ballots-order-by-round",
         expectation: UnsafeInScript("low-round-in-new-epoch"),
         substitutions: &[[

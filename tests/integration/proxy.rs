@@ -1,0 +1,45 @@
+//! Writes through a node without a replica, while the replica that coordinates them fails.
+
+use std::time::Duration;
+
+use serde_json::json;
+
+use crate::harness::*;
+
+/// With round trips of 200 ms, a coordinator is in its Prepare after the first delay and in its Accept after
+/// the second. The expected results do not depend on that.
+const FAULT_DELAYS: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(300)];
+
+#[test]
+fn acknowledges_a_write_whose_coordinator_stops() {
+    let cluster =
+        TestCluster::start_private(&["--sites=east=3,west=2,far=1", "--near-rtt=200ms", "--far-rtt=200ms"]);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_with_history(30));
+    local.run_git(&["push", &remote.get_url(WEST_1), "main"]);
+    let oid = local.run_git(&["rev-parse", "main"]);
+    let replicas = remote.send_get(WEST_1, "").expect_json(200)["replicas"].clone();
+    let (coordinators, proxies): (Vec<&str>, Vec<&str>) = [EAST_1, EAST_2, "east-3"]
+        .into_iter()
+        .partition(|name| replicas.as_array().unwrap().contains(&json!(name)));
+    let (proxy, empty_pack) = (proxies[0], local.create_pack(&[]));
+
+    for (index, delay) in FAULT_DELAYS.into_iter().chain(FAULT_DELAYS).enumerate() {
+        let (ref_name, is_push) = (format!("refs/heads/branch-{index}"), index < FAULT_DELAYS.len());
+        let updates = [(&*ref_name, None, Some(&*oid))];
+        remote.wait_until_converged(proxy);
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                std::thread::sleep(delay);
+                cluster.kill_nodes(&coordinators);
+            });
+            if is_push {
+                let report = remote.send_raw_push(proxy, "", &updates, &empty_pack);
+                assert_contains(&report, &format!("ok {ref_name}"));
+            } else {
+                remote.update_refs(proxy, &updates).expect_status(200);
+            }
+        });
+        assert_eq!(remote.read_ref(WEST_2, &ref_name).as_ref(), Some(&oid));
+        cluster.restart_nodes(&coordinators);
+    }
+}
