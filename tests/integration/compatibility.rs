@@ -121,9 +121,11 @@ fn negotiates_pushes_and_accepts_options() {
     assert_contains(&String::from_utf8_lossy(&output.stderr), "Total 3 ");
     assert_eq!(remote.read_ref(WEST_1, "refs/heads/new"), Some(oid));
 
-    // The 40 unknown haves exceed 1 KiB, above which Git compresses a request.
+    // Git sends the newest 16 haves first and then 32, which exceed the 1 KiB above which it compresses a
+    // request. A commit of the same second as `origin/new` would let that common commit into the first round.
     for _ in 0..40 {
-        clone.run_git(&["commit", "--allow-empty", "-m", "Unpublished"]);
+        let mut command = clone.create_command(&["commit", "--allow-empty", "-m", "Unpublished"]);
+        expect_success(command.env("GIT_COMMITTER_DATE", "@4000000000 +0000"));
     }
     let mut command = clone.create_command(&["fetch", "origin", "main"]);
     let output = command.envs([("GIT_TRACE_PACKET", "1"), ("GIT_TRACE_CURL", "1")]).output().unwrap();
