@@ -71,6 +71,23 @@ The proxy now sends the body of a write only after `100 Continue`, and probes a 
 Closing that window needs a transaction whose id and read set the origin fixes, so that a second replica can propose
 it. A node without a seat has no read set, so that costs a round trip on every proxied push. It was not built.
 
+## Changed fault tests
+
+A model that wrote neither the tests nor their changes judged each change.
+
+| Change | Was the test wrong? | Was the replacement as strict? | Now |
+| --- | --- | --- | --- |
+| 2797654: `mark_file_detects_a_restored_disk...` stopped waiting until `west-2` votes | Yes. A restarted node votes only once two other members have reported, and the restored node is none, so the wait could not end. | No. For the same reason none of the three nodes voted, so the refusals did not depend on the restored node's abstention. | The two outdated nodes are cut off instead of killed, and the test waits until both vote. With the mark file removed, the test fails on an answered read. |
+| 09cdd72: `rebuilds_a_damaged_log...` flips every 7th byte of the log instead of every 97th | Yes. After a clean stop no payload is read again, so a stride that misses the frame headers is harmless, and the expected error need not appear. | No. Denser damage is easier to detect, and no node test had damaged payloads between intact headers. | `loses_nothing_with_sparse_damage_to_a_log` flips every 97th byte on a stopped and on a killed node. The killed one must report it, and both must then complete a majority with all data. |
+| The clock jump on separate machines was 20 h instead of a day | Yes. The check's tokens lived for a day, and a 401 for an expired token is the specified answer. | No. The fault was reduced to suit the workload, when the workload was the defect. | The tokens live for five years. `keeps_the_guarantees_while_clocks_jump` runs the check while each node's clock jumps every 300 ms, between 12 h behind and a year ahead. |
+
+A clock more than a day behind the creation of the peer certificates fails their validity check. The guarantees had omitted that.
+
+`negotiates_pushes_and_accepts_options` failed once because Git sent no compressed request. If the test's 40 local commits
+fall into the same second as a commit that the server has, Git sends that commit among its first 16 haves, and the negotiation
+ends after one request of 937 bytes. Equal commit dates reproduce this every time. The 40 commits now have a later date, and
+the assertions are unchanged.
+
 ## The final code
 
 Commit ae5524f, release build, each of the 16 fault kinds once per run. A model that wrote none of the code ran the three

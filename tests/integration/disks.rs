@@ -91,27 +91,31 @@ fn restarts_from_three_nodes_without_mark_files_and_reports_no_loss() {
 fn mark_file_detects_a_restored_disk_that_no_reachable_peer_can() {
     let cluster = TestCluster::start_private(&ARGUMENTS);
     let workload = Workload::create(&cluster, 1);
-    cluster.kill_nodes(&[WEST_2, FAR_1]);
+    // The cut-off nodes keep running, because a restarted node votes only with two other members. The others
+    // restart, so that the partition holds back no message about the push.
+    let connected_nodes = [EAST_1, EAST_2, WEST_1];
+    cluster.partition_nodes(&[WEST_2, FAR_1]).unwrap();
+    cluster.kill_nodes(&connected_nodes);
+    cluster.restart_nodes(&connected_nodes);
     let backup = create_backup(&cluster, EAST_1);
     wait_until("a push is acknowledged", || workload.push_commit(0, EAST_2).is_some());
-    cluster.kill_nodes(&[EAST_1, EAST_2, WEST_1]);
+    cluster.kill_nodes(&connected_nodes);
     restore_backup(&cluster, EAST_1, &backup);
 
-    // None of these three has the push, so they must not form a majority.
-    for node_name in [EAST_1, WEST_2, FAR_1] {
-        cluster.start_node(node_name).unwrap();
-    }
-    wait_until("the rollback is logged", || read_log(&cluster, EAST_1).contains("older than its mark"));
-    for node_name in [EAST_1, FAR_1] {
-        wait_until("the node is reachable", || {
-            cluster.read_node_status(WEST_2, node_name)["is_reachable"] == true
+    // None of east-1, west-2 and far-1 has the push, so they must not form a majority.
+    cluster.heal_partition().unwrap();
+    cluster.start_node(EAST_1).unwrap();
+    for node_name in [WEST_2, FAR_1] {
+        wait_until("the node votes and is reachable", || {
+            cluster.read_node_status(EAST_1, node_name)["voting_seat_count"] == 8
         });
     }
     // A node waits one second for further marks before it votes.
     std::thread::sleep(std::time::Duration::from_secs(2));
-    for node_name in [EAST_1, WEST_2, FAR_1] {
+    for node_name in [WEST_2, FAR_1, EAST_1] {
         assert!(workload.remotes[0].send_get(node_name, "/refs").is_refused(), "node_name={node_name}");
     }
+    assert_contains(&read_log(&cluster, EAST_1), "older than its mark");
     cluster.restart_nodes(&NODES);
     workload.assert_complete(EAST_1);
 }
@@ -165,6 +169,26 @@ fn rebuilds_a_damaged_log_and_a_damaged_index() {
         let remote = cluster.open_remote(&name);
         remote.wait_for_refs(node_name);
         local.assert_mirrored_at(&remote.get_url(node_name));
+    }
+}
+
+/// The stride misses most frame headers, so a node may or may not need one of the damaged bytes.
+#[test]
+fn loses_nothing_with_sparse_damage_to_a_log() {
+    let cluster = TestCluster::start_private(&ARGUMENTS);
+    let workload = Workload::create(&cluster, 1);
+    // The clean stop indexes every record of east-1. The log of west-1 is replayed.
+    send_signal(cluster.get_node(EAST_1).pid.unwrap(), "TERM");
+    cluster.wait_until_stopped(EAST_1);
+    cluster.kill_nodes(&[WEST_1]);
+    for node_name in [EAST_1, WEST_1] {
+        flip_bytes(&cluster, node_name, "log", 97);
+    }
+    cluster.restart_nodes(&[EAST_1, WEST_1]);
+    assert_contains(&read_log(&cluster, WEST_1), "the storage is corrupt");
+    cluster.kill_nodes(&[EAST_2, WEST_2]);
+    for node_name in [EAST_1, WEST_1] {
+        workload.assert_complete(node_name);
     }
 }
 

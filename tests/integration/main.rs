@@ -3,10 +3,12 @@
 mod administration;
 mod api;
 mod bench;
+mod clocks_and_syncs;
 mod collection;
 mod command_line;
 mod compatibility;
 mod contents;
+mod coordinator;
 mod deployment;
 mod dev_cluster;
 mod disks;

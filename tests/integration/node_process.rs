@@ -80,7 +80,10 @@ fn serves_https() {
         &expect_failure(&mut create_node_command(&peer_files.ca_file)),
         "expected a PEM private key",
     );
-    let _node = NodeProcess::spawn_node(create_node_command(&peer_files.key_file));
+    let _node = NodeProcess::spawn_node(
+        create_node_command(&peer_files.key_file),
+        &cluster.get_node(EAST_1).log_file,
+    );
 
     let port = cluster.get_node(EAST_1).url.rsplit(':').next().unwrap();
     local.run_git(&["config", "http.curloptResolve", &format!("{EAST_1}:{port}:127.0.0.1")]);

@@ -40,7 +40,10 @@ fn check_client(client: Client) {
         let files = ["https.pem", "https.key"].map(get_key_path);
         authority.issue_node_certificate("localhost").unwrap().create_files(&files[0], &files[1]).unwrap();
         cluster.kill_nodes(&[WEST_1]);
-        let node = NodeProcess::spawn_node(cluster.create_https_command(WEST_1, &files[0], &files[1]));
+        let node = NodeProcess::spawn_node(
+            cluster.create_https_command(WEST_1, &files[0], &files[1]),
+            &cluster.get_node(WEST_1).log_file,
+        );
         url = url.replace("http:", "https:").replace("127.0.0.1", "localhost");
         wait_until("the node serves HTTPS", || {
             let mut command = local.create_command(&["ls-remote", &url]);

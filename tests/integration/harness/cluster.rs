@@ -9,7 +9,7 @@ use parking_lot::{Condvar, Mutex};
 use refquorum_dev::{ClusterDescription, ClusterProcess, DevCluster, NodeDescription};
 use tempfile::TempDir;
 
-use super::{EXECUTABLE, TIMEOUT, create_command, create_directory, expect_success};
+use super::{EXECUTABLE, TIMEOUT, create_command, create_directory, expect_success, wait_until};
 
 pub const EAST_1: &str = "east-1";
 pub const EAST_2: &str = "east-2";
@@ -118,6 +118,12 @@ impl TestCluster {
     pub fn restart_nodes(&self, node_names: &[&str]) {
         node_names.iter().for_each(|node_name| self.start_node(node_name).unwrap());
         node_names.iter().for_each(|node_name| self.wait_until_ready(node_name, TIMEOUT).unwrap());
+    }
+
+    pub fn wait_until_stopped(&self, node_name: &str) {
+        wait_until("the node has exited", || {
+            self.read_description().unwrap().get_node(node_name).unwrap().pid.is_none()
+        });
     }
 
     /// Prints the end of every node's log if the test is failing.

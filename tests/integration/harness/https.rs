@@ -1,16 +1,23 @@
 //! A node that a test runs by itself, with HTTPS.
 
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus};
 
-use super::{TestCluster, create_command};
+use super::{TestCluster, create_command, wait_until};
 
 /// Kills the process when it is dropped.
 pub struct NodeProcess(Child);
 
 impl NodeProcess {
-    pub fn spawn_node(mut command: Command) -> Self {
-        Self(command.stderr(Stdio::null()).spawn().unwrap())
+    /// Appends the standard error of `command` to `log_file`.
+    pub fn spawn_node(mut command: Command, log_file: &Path) -> Self {
+        let log = std::fs::File::options().append(true).open(log_file).unwrap();
+        Self(command.stderr(log).spawn().unwrap())
+    }
+
+    pub fn wait_for_exit(&mut self) -> ExitStatus {
+        wait_until("the node has exited", || self.0.try_wait().unwrap().is_some());
+        self.0.wait().unwrap()
     }
 }
 

@@ -6,6 +6,7 @@ mod git;
 mod http;
 mod https;
 mod load;
+mod preload;
 mod remote;
 mod socket;
 
@@ -18,6 +19,7 @@ pub use git::GitRepository;
 pub use http::Response;
 pub use https::NodeProcess;
 pub use load::Workload;
+pub use preload::PreloadedNode;
 pub use remote::Remote;
 pub use socket::build_creation;
 

@@ -141,6 +141,16 @@ impl Remote<'_> {
         updates: &[RefUpdate],
         pack: &[u8],
     ) -> String {
+        self.try_raw_push(node_name, capabilities, updates, pack).unwrap().expect_status(200).text
+    }
+
+    pub fn try_raw_push(
+        &self,
+        node_name: &str,
+        capabilities: &str,
+        updates: &[RefUpdate],
+        pack: &[u8],
+    ) -> Result<Response, ureq::Error> {
         let zero_oid = "0".repeat(40);
         let mut commands = String::new();
         for (name, old_oid, new_oid) in updates {
@@ -154,7 +164,7 @@ impl Remote<'_> {
         let headers =
             [("Authorization", &*authorization), ("Content-Type", "application/x-git-receive-pack-request")];
         let body = [commands.as_bytes(), b"0000", pack].concat();
-        self.cluster.send_request(node_name, "POST", &path, &headers, &body).unwrap().expect_status(200).text
+        self.cluster.send_request(node_name, "POST", &path, &headers, &body)
     }
 }
 

@@ -30,6 +30,8 @@ pub const MAIN_BRANCH: &str = "refs/heads/main";
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const COLLECTION_INTERVAL: Duration = Duration::from_millis(400);
 const CATALOG_CLIENT_COUNT: usize = 3;
+/// Five years, so that the tokens stay valid on a node whose clock jumps ahead.
+const TOKEN_TTL_SECONDS: u64 = 5 * 365 * 86_400;
 
 pub struct Workload<'a> {
     pub recorder: &'a Recorder,
@@ -179,7 +181,7 @@ impl<'a> Workload<'a> {
         struct IssuedToken {
             token: String,
         }
-        let body = json!({"repository": self.shared_repository, "write": patterns, "ttl_seconds": 86_400});
+        let body = json!({"repository": self.shared_repository, "write": patterns, "ttl_seconds": TOKEN_TTL_SECONDS});
         self.create_remote(&create_agent(), &self.get_node(0), &self.shared_repository)
             .send_request(&HttpRequest::from_json("POST", "/api/v1/tokens".into(), &body))
             .and_then(|body| parse_json::<IssuedToken>(&body))

@@ -1,0 +1,52 @@
+//! Jumps of the time of day, and failing syncs, in real node processes.
+
+use std::time::Duration;
+
+use crate::harness::*;
+
+const DAY_SECONDS: i64 = 86_400;
+
+#[test]
+fn keeps_the_guarantees_while_clocks_jump() {
+    let cluster = TestCluster::start_private(&["--set=retention=0s"]);
+    let nodes = NODES.map(|node_name| PreloadedNode::replace_process(&cluster, node_name));
+    let short_lived_remote = cluster.create_remote().issue_token(&[], 3600);
+    nodes[0].set_clock_offset(DAY_SECONDS);
+    short_lived_remote.send_get(NODES[0], "").expect_error(401);
+
+    let parent = create_directory();
+    let mut command = create_command(&["check", "--seed=1", "--clients-per-node=1", "--duration=5s"]);
+    command.arg("--cluster").arg(cluster.get_directory().join("cluster.json"));
+    command.arg("--dir").arg(parent.path().join("run"));
+    std::thread::scope(|scope| {
+        let check = scope.spawn(|| expect_success(&mut command));
+        // The certificates are valid from one day before their creation.
+        let mut offsets =
+            [DAY_SECONDS, -3600, 0, 365 * DAY_SECONDS, -DAY_SECONDS / 2, 60].into_iter().cycle();
+        while !check.is_finished() {
+            nodes.iter().zip(&mut offsets).for_each(|(node, seconds)| node.set_clock_offset(seconds));
+            std::thread::sleep(Duration::from_millis(300));
+        }
+    });
+}
+
+#[test]
+fn node_with_a_failing_sync_casts_no_vote_and_exits() {
+    let cluster = TestCluster::start_private(&[]);
+    let workload = Workload::create(&cluster, 1);
+    let mut node = PreloadedNode::replace_process(&cluster, EAST_2);
+    cluster.kill_nodes(&[WEST_2, FAR_1]);
+    wait_until("a push is acknowledged", || workload.push_commit(0, EAST_1).is_some());
+
+    node.fail_syncs();
+    assert_eq!(workload.push_commit(0, EAST_1), None, "only two replicas can sync");
+    assert_eq!(node.process.wait_for_exit().code(), Some(1));
+    let log = std::fs::read_to_string(&cluster.get_node(EAST_2).log_file).unwrap();
+    assert_contains(&log, "Input/output error");
+
+    cluster.restart_nodes(&[EAST_2]);
+    wait_until("a push is acknowledged", || workload.push_commit(0, EAST_2).is_some());
+    cluster.restart_nodes(&NODES);
+    cluster.kill_nodes(&[EAST_1, WEST_1]);
+    workload.assert_complete(EAST_2);
+}

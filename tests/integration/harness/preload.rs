@@ -1,0 +1,45 @@
+//! A node whose time of day and syncs a test controls, through the `LD_PRELOAD` library in `preload.c`.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::process::Command;
+
+use tempfile::TempDir;
+
+use super::{NodeProcess, TIMEOUT, TestCluster, create_command, create_directory, expect_success};
+
+const SOURCE_FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/integration/harness/preload.c");
+
+pub struct PreloadedNode {
+    pub process: NodeProcess,
+    fault_file: File,
+    _directory: TempDir,
+}
+
+impl PreloadedNode {
+    /// Replaces the process of a node, and waits until the node is ready.
+    pub fn replace_process(cluster: &TestCluster, node_name: &str) -> Self {
+        let directory = create_directory();
+        let [library_path, fault_path] = ["preload.so", "faults"].map(|name| directory.path().join(name));
+        expect_success(Command::new("cc").args(["-shared", "-fPIC", SOURCE_FILE, "-o"]).arg(&library_path));
+        let fault_file = File::create(&fault_path).unwrap();
+        fault_file.set_len(16).unwrap();
+
+        cluster.kill_node(node_name).unwrap();
+        let mut command = create_command(&["node", "--config"]);
+        command.arg(cluster.get_config_file(node_name));
+        command.env("LD_PRELOAD", library_path).env("FAULT_FILE", fault_path);
+        let process = NodeProcess::spawn_node(command, &cluster.get_node(node_name).log_file);
+        cluster.wait_until_ready(node_name, TIMEOUT).unwrap();
+        Self { process, fault_file, _directory: directory }
+    }
+
+    pub fn set_clock_offset(&self, seconds: i64) {
+        self.fault_file.write_all_at(&seconds.to_ne_bytes(), 0).unwrap();
+    }
+
+    /// Makes every later `fsync` and `fdatasync` of the process fail with `EIO`.
+    pub fn fail_syncs(&self) {
+        self.fault_file.write_all_at(&1i64.to_ne_bytes(), 8).unwrap();
+    }
+}
