@@ -29,7 +29,7 @@ fn cleanup_race_loses_nothing_and_removes_garbage() {
 fn fleet_is_readable_after_a_restart() {
     let report = run_bench(
         &TestCluster::start_private(&[]),
-        "fleet --repositories 100 --restart --idle 100ms --duration 1s --push-rate 20 --read-rate 200",
+        "fleet --repositories 100 --size-spread --restart --idle 100ms --duration 1s --push-rate 20 --read-rate 200",
     );
     assert_eq!(report["values"]["repository_count"], 100);
     assert!(report["values"]["restart_to_ready_seconds"].is_number());

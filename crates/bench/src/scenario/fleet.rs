@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use rand::RngExt;
 use rand::rngs::SmallRng;
 use refquorum_git::ObjectKind;
 use refquorum_git::object::{FileMode, TreeEntry, encode_tree};
@@ -32,6 +33,11 @@ use crate::worker::{Attempt, BackgroundJob, Worker, WorkerGroup, run_with_backgr
 const OWNER_COUNT: usize = 4096;
 /// One in this many repositories has hundreds or thousands of files and some history.
 const LARGE_REPOSITORY_INTERVAL: usize = 10_000;
+/// Replaces `LARGE_REPOSITORY_INTERVAL` with `--size-spread`.
+const SPREAD_REPOSITORY_INTERVAL: usize = 1000;
+/// With `--size-spread`, the fraction of the other repositories with n commits or more is n to this power.
+const COMMIT_COUNT_EXPONENT: f64 = -1.25;
+const MAX_COMMIT_COUNT: usize = 2000;
 const MAX_COLD_SAMPLE_COUNT: usize = 1000;
 const COLD_READ_CONCURRENCY: usize = 8;
 const CLONE_PERCENT: usize = 1;
@@ -41,6 +47,9 @@ pub struct FleetOptions {
     /// Repositories
     #[arg(long = "repositories", default_value = "4000000", value_parser = parse_count, value_name = "N")]
     repository_count: usize,
+    /// Give the repositories a power-law number of commits, and make ten times as many large
+    #[arg(long = "size-spread")]
+    has_size_spread: bool,
     /// Creations in flight
     #[arg(long, default_value = "1024", value_parser = parse_count, value_name = "N")]
     concurrency: usize,
@@ -68,6 +77,7 @@ pub struct FleetOptions {
 
 struct Fleet<'a> {
     run: &'a Run,
+    has_size_spread: bool,
     text_generator: TextGenerator,
     /// The commit of each repository's main, which follows from the seed and never moves.
     main_oids: Vec<OnceLock<ObjectId>>,
@@ -82,6 +92,7 @@ pub fn run_scenario(run: &Run, options: &FleetOptions) -> Result<()> {
     let count = options.repository_count;
     let fleet = Fleet {
         run,
+        has_size_spread: options.has_size_spread,
         text_generator: TextGenerator::new(run.seed),
         main_oids: (0..count).map(|_| OnceLock::new()).collect(),
         work_refs: (0..count).map(|_| OnceLock::new()).collect(),
@@ -153,31 +164,42 @@ pub fn run_scenario(run: &Run, options: &FleetOptions) -> Result<()> {
     })
 }
 
+fn draw_commit_count(random: &mut SmallRng) -> usize {
+    (random.random::<f64>().powf(COMMIT_COUNT_EXPONENT.recip()) as usize).min(MAX_COMMIT_COUNT)
+}
+
 impl Fleet<'_> {
     fn get_repository(&self, index: usize) -> Repository {
         Repository::from_name(format!("fleet-{}-{}/repository-{index}", self.run.seed, index % OWNER_COUNT))
     }
 
-    /// Returns a commit whose tree has one new file, and its pack.
-    fn build_commit(&self, parent: Option<ObjectId>, random: &mut SmallRng) -> (ObjectId, Vec<u8>) {
-        let (mut text, mut writer, length) =
-            (Vec::new(), create_pack_writer(), draw_log_uniform(random, 300, 3000));
-        self.text_generator.append_text(random, length, &mut text);
-        let oid = add_whole_object(&mut writer, ObjectKind::Blob, &text);
-        let tree = encode_tree(&mut [TreeEntry { mode: FileMode::FILE, name: b"main.rs", oid }]);
-        let tree = add_whole_object(&mut writer, ObjectKind::Tree, &tree);
-        let oid = add_whole_object(
-            &mut writer,
-            ObjectKind::Commit,
-            &encode_commit(tree, parent, ROOT_UNIX_SECONDS, random),
-        );
-        (oid, finish_pack(writer))
+    /// Returns the last of `commit_count` new commits, and their pack. Each tree has one new file.
+    fn build_commits(
+        &self,
+        mut parent: Option<ObjectId>,
+        commit_count: usize,
+        random: &mut SmallRng,
+    ) -> (ObjectId, Vec<u8>) {
+        let mut writer = create_pack_writer();
+        for _ in 0..commit_count {
+            let (mut text, length) = (Vec::new(), draw_log_uniform(random, 300, 3000));
+            self.text_generator.append_text(random, length, &mut text);
+            let oid = add_whole_object(&mut writer, ObjectKind::Blob, &text);
+            let tree = encode_tree(&mut [TreeEntry { mode: FileMode::FILE, name: b"main.rs", oid }]);
+            let tree = add_whole_object(&mut writer, ObjectKind::Tree, &tree);
+            let commit = encode_commit(tree, parent, ROOT_UNIX_SECONDS, random);
+            parent = Some(add_whole_object(&mut writer, ObjectKind::Commit, &commit));
+        }
+        (parent.expect("commit_count is at least 1"), finish_pack(writer))
     }
 
     fn build_main(&self, index: usize) -> (ObjectId, Vec<u8>) {
         let mut random = create_random(self.run.seed, "fleet", index as u64);
-        if !(index + LARGE_REPOSITORY_INTERVAL / 2).is_multiple_of(LARGE_REPOSITORY_INTERVAL) {
-            return self.build_commit(None, &mut random);
+        let interval =
+            if self.has_size_spread { SPREAD_REPOSITORY_INTERVAL } else { LARGE_REPOSITORY_INTERVAL };
+        if !(index + interval / 2).is_multiple_of(interval) {
+            let commit_count = if self.has_size_spread { draw_commit_count(&mut random) } else { 1 };
+            return self.build_commits(None, commit_count, &mut random);
         }
         let (file_count, commit_count) =
             (draw_log_uniform(&mut random, 100, 3000), draw_log_uniform(&mut random, 10, 300));
@@ -291,8 +313,11 @@ impl Fleet<'_> {
         let index = index.unwrap_or_else(|| self.draw_repository_index(worker));
         let (repository, tracked) = (self.get_repository(index), self.get_work_ref(index));
         let old = tracked.get_history().get_current();
-        let (oid, pack) = self
-            .build_commit(old.or_else(|| Some(self.get_main_oid(index))), &mut worker.random.borrow_mut());
+        let (oid, pack) = self.build_commits(
+            old.or_else(|| Some(self.get_main_oid(index))),
+            1,
+            &mut worker.random.borrow_mut(),
+        );
         let body = encode_push(&[RefUpdate { name: &tracked.name, old, new: Some(oid) }], &pack);
 
         let (attempt, ticket) =
