@@ -1,12 +1,11 @@
 //! Update requests and their preconditions.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use refquorum_types::RefName;
 
-use crate::name_index::iterate_overlapping;
+use crate::name_index::NameMap;
 use crate::{Registers, Transaction, TransactionId, Value, Write};
 
 /// One compare-and-swap. `None` means absent. Expected objects are compared by oid alone.
@@ -94,7 +93,7 @@ impl UpdateRequest {
         {
             return (0..self.commands.len()).map(|index| (index, Rejection::GuardFailed)).collect();
         }
-        let new_values: BTreeMap<RefName, Option<&Value>> =
+        let new_values: NameMap<Option<&Value>> =
             self.commands.iter().map(|command| (command.name.clone(), command.new.as_ref())).collect();
         let check_command = |command: &Command| {
             let actual = registers.get_value(command.name.as_str());
@@ -106,9 +105,9 @@ impl UpdateRequest {
             }
             let remaining = registers
                 .iterate_overlapping(&command.name)
-                .filter(|(name, _)| !new_values.contains_key(*name))
+                .filter(|(name, _)| new_values.get_key_value(name.as_str()).is_none())
                 .map(|(name, register)| (name, register.value.as_ref()));
-            let written = iterate_overlapping(&new_values, &command.name).map(|(name, value)| (name, *value));
+            let written = new_values.iterate_overlapping(&command.name).map(|(name, value)| (name, *value));
             let (other, _) =
                 remaining.chain(written).find(|(name, value)| **name != command.name && is_object(*value))?;
             Some(Rejection::NameConflict { other: other.clone() })

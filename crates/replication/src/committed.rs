@@ -54,7 +54,7 @@ impl Committed {
         let mut committed = Self::default();
         for (name, stored) in stored_registers {
             committed.statistics.add_register(&name, &stored);
-            committed.registers.0.insert(name, Arc::new(stored));
+            committed.registers.insert_stored(name, Arc::new(stored));
         }
         committed
     }

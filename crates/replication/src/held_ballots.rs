@@ -1,10 +1,8 @@
 //! Ballots whose Prepare and recovery are complete, so that an update needs only an Accept.
 
-use std::collections::BTreeMap;
-
 use refquorum_types::RefName;
 
-use crate::name_index::{iterate_covering_names, iterate_overlapping};
+use crate::name_index::{NameMap, iterate_covering_names};
 use crate::{Ballot, Timestamp};
 
 /// A prepared ballot with the names that it covers. None of the names lies in the directory of another.
@@ -18,7 +16,7 @@ pub(crate) struct PreparedBallot {
 /// No two names here overlap, so a ballot that is taken for one transaction cannot be taken for a
 /// conflicting one until it is put back.
 #[derive(Debug, Default)]
-pub(crate) struct HeldBallots(BTreeMap<RefName, (Ballot, Timestamp)>);
+pub(crate) struct HeldBallots(NameMap<(Ballot, Timestamp)>);
 
 impl HeldBallots {
     pub fn is_empty(&self) -> bool {
@@ -28,7 +26,7 @@ impl HeldBallots {
     pub fn insert_ballot(&mut self, prepared: PreparedBallot) {
         for name in prepared.names {
             let overlapping: Vec<RefName> =
-                iterate_overlapping(&self.0, &name).map(|(name, _)| name.clone()).collect();
+                self.0.iterate_overlapping(&name).map(|(name, _)| name.clone()).collect();
             for other in overlapping {
                 self.0.remove(&other);
             }

@@ -1,6 +1,6 @@
 //! Overlap queries on maps keyed by name.
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::{BTreeMap, Entry, Range};
 use std::ops::Bound;
 
 use refquorum_types::{RefName, iterate_ancestors};
@@ -11,16 +11,106 @@ pub(crate) fn iterate_covering_names(name: &str) -> impl Iterator<Item = &str> {
     iterate_ancestors(name).chain([name])
 }
 
-/// Iterates over the entries of `map` whose names overlap `name`.
-pub(crate) fn iterate_overlapping<'a, V>(
-    map: &'a BTreeMap<RefName, V>,
-    name: &'a RefName,
-) -> impl Iterator<Item = (&'a RefName, &'a V)> {
-    let directory = [name.as_str(), "/"].concat();
-    let descendants = map
-        .range::<str, _>((Bound::Included(directory.as_str()), Bound::Unbounded))
-        .take_while(|(other, _)| name.covers(other.as_str()));
-    iterate_covering_names(name.as_str()).filter_map(|other| map.get_key_value(other)).chain(descendants)
+/// Summarizes the names that a map has held, so that an overlap query omits most of its searches.
+/// It has false positives, and no false negatives.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct NameFilter {
+    /// One bit for each byte length, modulo 64.
+    length_mask: u64,
+    max_slash_count: usize,
+}
+
+impl NameFilter {
+    pub fn add_name(&mut self, name: &str) {
+        self.length_mask |= 1 << (name.len() % 64);
+        self.max_slash_count = self.max_slash_count.max(count_slashes(name));
+    }
+
+    pub fn may_contain(self, name: &str) -> bool {
+        self.length_mask & 1 << (name.len() % 64) != 0
+    }
+
+    /// Returns the prefix of the descendants of `name`, unless no name is deep enough to be one.
+    pub fn find_descendant_prefix(self, name: &str) -> Option<String> {
+        (count_slashes(name) < self.max_slash_count).then(|| [name, "/"].concat())
+    }
+}
+
+fn count_slashes(name: &str) -> usize {
+    name.bytes().filter(|byte| *byte == b'/').count()
+}
+
+/// An ordered map with overlap queries.
+#[derive(Debug)]
+pub(crate) struct NameMap<V> {
+    entries: BTreeMap<RefName, V>,
+    filter: NameFilter,
+}
+
+impl<V> Default for NameMap<V> {
+    fn default() -> Self {
+        Self { entries: BTreeMap::new(), filter: NameFilter::default() }
+    }
+}
+
+impl<V> FromIterator<(RefName, V)> for NameMap<V> {
+    fn from_iter<I: IntoIterator<Item = (RefName, V)>>(entries: I) -> Self {
+        let mut map = Self::default();
+        entries.into_iter().for_each(|(name, value)| map.insert(name, value));
+        map
+    }
+}
+
+impl<V> NameMap<V> {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn get_key_value(&self, name: &str) -> Option<(&RefName, &V)> {
+        self.filter.may_contain(name).then(|| self.entries.get_key_value(name))?
+    }
+
+    pub fn get_mut(&mut self, name: &RefName) -> Option<&mut V> {
+        self.entries.get_mut(name)
+    }
+
+    pub fn get_entry(&mut self, name: RefName) -> Entry<'_, RefName, V> {
+        if self.is_empty() {
+            self.filter = NameFilter::default();
+        }
+        self.filter.add_name(name.as_str());
+        self.entries.entry(name)
+    }
+
+    pub fn insert(&mut self, name: RefName, value: V) {
+        self.get_entry(name).insert_entry(value);
+    }
+
+    pub fn remove(&mut self, name: &RefName) {
+        self.entries.remove(name);
+    }
+
+    pub fn retain(&mut self, predicate: impl FnMut(&RefName, &mut V) -> bool) {
+        self.entries.retain(predicate);
+    }
+
+    /// Iterates over the entries whose names overlap `name`.
+    pub fn iterate_overlapping<'a>(
+        &'a self,
+        name: &'a RefName,
+    ) -> impl Iterator<Item = (&'a RefName, &'a V)> {
+        let descendants = self
+            .filter
+            .find_descendant_prefix(name.as_str())
+            .map(|prefix| self.iterate_from(&prefix).take_while(|(other, _)| name.covers(other.as_str())));
+        iterate_covering_names(name.as_str())
+            .filter_map(|other| self.get_key_value(other))
+            .chain(descendants.into_iter().flatten())
+    }
+
+    fn iterate_from<'a>(&'a self, start: &str) -> Range<'a, RefName, V> {
+        self.entries.range::<str, _>((Bound::Included(start), Bound::Unbounded))
+    }
 }
 
 /// Returns the names, sorted, without those that lie in the directory of another.
@@ -44,18 +134,18 @@ fn contains_name(sorted_names: &[RefName], name: &str) -> bool {
 
 /// Maps each name to the keys of the items that involve it.
 #[derive(Debug)]
-pub(crate) struct NameIndex<K>(BTreeMap<RefName, SmallVec<[K; 1]>>);
+pub(crate) struct NameIndex<K>(NameMap<SmallVec<[K; 1]>>);
 
 impl<K> Default for NameIndex<K> {
     fn default() -> Self {
-        Self(BTreeMap::new())
+        Self(NameMap::default())
     }
 }
 
 impl<K: Copy + Ord> NameIndex<K> {
     pub fn insert_key<'a>(&mut self, names: impl IntoIterator<Item = &'a RefName>, key: K) {
         for name in names {
-            self.0.entry(name.clone()).or_default().push(key);
+            self.0.get_entry(name.clone()).or_default().push(key);
         }
     }
 
@@ -74,7 +164,7 @@ impl<K: Copy + Ord> NameIndex<K> {
         let mut found_keys = SmallVec::<[K; 4]>::new();
         if !self.0.is_empty() {
             for name in names {
-                found_keys.extend(iterate_overlapping(&self.0, name).flat_map(|(_, keys)| keys).copied());
+                found_keys.extend(self.0.iterate_overlapping(name).flat_map(|(_, keys)| keys).copied());
             }
             found_keys.sort_unstable();
             found_keys.dedup();
@@ -84,11 +174,33 @@ impl<K: Copy + Ord> NameIndex<K> {
 
     /// Iterates over the keys whose names start with `prefix` or are a directory prefix of it.
     pub fn iterate_prefix<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = K> {
-        let matches = self
-            .0
-            .range::<str, _>((Bound::Included(prefix), Bound::Unbounded))
-            .take_while(move |(name, _)| name.as_str().starts_with(prefix))
-            .map(|(_, keys)| keys);
-        iterate_ancestors(prefix).filter_map(|name| self.0.get(name)).chain(matches).flatten().copied()
+        let matches =
+            self.0.iterate_from(prefix).take_while(move |(name, _)| name.as_str().starts_with(prefix));
+        let ancestors = iterate_ancestors(prefix).filter_map(|name| self.0.get_key_value(name));
+        ancestors.chain(matches).flat_map(|(_, keys)| keys).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finds_the_same_overlaps_as_a_scan() {
+        let long_name = format!("a/{}", "b".repeat(63));
+        let names =
+            ["a", "a-b", "a/b", "a/b/c", "a/bc", "b", "b/c/d/e", &long_name].map(RefName::from_trusted);
+        let mut map = NameMap::default();
+        for subset in 0..1 << names.len() {
+            let members = || names.iter().enumerate().filter(|(index, _)| subset >> index & 1 == 1);
+            map.retain(|_, _| false);
+            members().for_each(|(index, name)| map.insert(name.clone(), index));
+            for name in &names {
+                let mut actual: Vec<_> = map.iterate_overlapping(name).map(|(_, index)| *index).collect();
+                actual.sort_unstable();
+                let expected = members().filter(|(_, other)| other.overlaps(name)).map(|(index, _)| index);
+                assert_eq!(actual, expected.collect::<Vec<_>>(), "subset={subset:b}, name={name}");
+            }
+        }
     }
 }

@@ -1,11 +1,10 @@
 //! An acceptor's promises. They live in memory, under the node's durable ballot ceiling.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use refquorum_types::RefName;
 
-use crate::name_index::iterate_overlapping;
+use crate::name_index::NameMap;
 use crate::{Ballot, Priority, Timestamp};
 
 /// An uncontested reservation lasts this many times its protection, to be in force when the next race starts.
@@ -24,14 +23,14 @@ struct NamePromise {
 
 #[derive(Debug)]
 pub(crate) struct Promises {
-    by_name: BTreeMap<RefName, NamePromise>,
+    by_name: NameMap<NamePromise>,
     /// Stands for all forgotten promises: ballots with a round up to this one are refused.
     floor: u64,
 }
 
 impl Promises {
     pub fn new(floor: u64) -> Self {
-        Self { by_name: BTreeMap::new(), floor }
+        Self { by_name: NameMap::default(), floor }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -65,7 +64,7 @@ impl Promises {
     ) -> bool {
         names
             .into_iter()
-            .all(|name| iterate_overlapping(&self.by_name, name).all(|(_, promise)| predicate(promise)))
+            .all(|name| self.by_name.iterate_overlapping(name).all(|(_, promise)| predicate(promise)))
     }
 
     /// Raises the promise on `name` to `ballot`, which [`Self::allows_ballot`] has accepted.
@@ -89,13 +88,13 @@ impl Promises {
                 (promise.ballot, promise.updated_at) = (ballot, now);
             }
             Some(promise) => *promise = new,
-            None => drop(self.by_name.insert(name.clone(), new)),
+            None => self.by_name.insert(name.clone(), new),
         }
     }
 
     /// Starts the protection of the reservations that overlap `names`, whose Prepare was refused.
     pub fn contest_reservations(&mut self, names: &[RefName], now: Timestamp) {
-        let overlapping = names.iter().flat_map(|name| iterate_overlapping(&self.by_name, name));
+        let overlapping = names.iter().flat_map(|name| self.by_name.iterate_overlapping(name));
         let reserved = overlapping.filter(|(_, promise)| promise.contested_protection.is_some());
         for name in reserved.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
             if let Some(promise) = self.by_name.get_mut(&name)

@@ -10,7 +10,7 @@ use refquorum_types::{ObjectId, RefName, RefTarget, iterate_ancestors};
 use serde::{Deserialize, Serialize};
 
 use crate::TransactionId;
-use crate::name_index::iterate_covering_names;
+use crate::name_index::{NameFilter, iterate_covering_names};
 
 /// Orders the changes of one node. It never repeats, because `generation` grows with each process start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -74,11 +74,11 @@ pub struct StoredRegister {
 /// No register is older than a register whose name is a directory prefix of its own. An absent name
 /// counts as a tombstone at the version of its newest such ancestor, which lets tombstones be dropped.
 #[derive(Clone, Debug, Default)]
-pub struct Registers(pub(crate) OrdMap<RefName, Arc<StoredRegister>>);
+pub struct Registers(pub(crate) OrdMap<RefName, Arc<StoredRegister>>, NameFilter);
 
 impl Registers {
     pub fn get_register(&self, name: &str) -> Option<&Register> {
-        self.0.get(name).map(|stored| &stored.register)
+        self.1.may_contain(name).then(|| self.0.get(name))?.map(|stored| &stored.register)
     }
 
     pub fn get_value(&self, name: &str) -> Option<&Value> {
@@ -134,7 +134,8 @@ impl Registers {
         &'a self,
         name: &'a RefName,
     ) -> impl Iterator<Item = (&'a RefName, &'a Register)> {
-        self.iterate_from(&[name.as_str(), "/"].concat()).take_while(|(other, _)| name.covers(other.as_str()))
+        let later = self.1.find_descendant_prefix(name.as_str()).map(|prefix| self.iterate_from(&prefix));
+        later.into_iter().flatten().take_while(|(other, _)| name.covers(other.as_str()))
     }
 
     pub(crate) fn iterate_overlapping<'a>(
@@ -148,7 +149,10 @@ impl Registers {
         &'a self,
         names: impl Iterator<Item = &'a str>,
     ) -> impl Iterator<Item = (&'a RefName, &'a Register)> {
-        names.filter_map(|name| self.0.get_key_value(name)).map(|(name, stored)| (name, &stored.register))
+        let candidates = names.filter(|name| self.1.may_contain(name));
+        candidates
+            .filter_map(|name| self.0.get_key_value(name))
+            .map(|(name, stored)| (name, &stored.register))
     }
 
     pub(crate) fn collect_registers(&self) -> Vec<(RefName, Register)> {
@@ -158,6 +162,16 @@ impl Registers {
     /// Removes the elements of `registers` that are not newer than this snapshot.
     pub(crate) fn retain_newer(&self, registers: &mut Vec<(RefName, Register)>) {
         registers.retain(|(name, register)| register.version > self.get_version(name.as_str()));
+    }
+
+    /// Returns the register that `stored` replaces.
+    pub(crate) fn insert_stored(
+        &mut self,
+        name: RefName,
+        stored: Arc<StoredRegister>,
+    ) -> Option<Arc<StoredRegister>> {
+        self.1.add_name(name.as_str());
+        self.0.insert(name, stored)
     }
 
     /// Inserts `registers` as one change, then drops the descendants that they made obsolete.
@@ -172,7 +186,7 @@ impl Registers {
         for (name, register) in registers {
             versions.push((name.clone(), register.version));
             let stored = Arc::new(StoredRegister { register, sequence: allocate_sequence() });
-            report_change(&name, self.0.insert(name.clone(), stored.clone()), Some(stored));
+            report_change(&name, self.insert_stored(name.clone(), stored.clone()), Some(stored));
         }
         for (name, version) in versions {
             let obsolete = self.iterate_descendants(&name).filter(|(_, register)| register.version < version);
@@ -216,7 +230,7 @@ mod tests {
                 if is_removal {
                     registers.0.remove(&name)
                 } else {
-                    registers.0.insert(name, stored)
+                    registers.insert_stored(name, stored)
                 };
             }
             for old in &snapshots {
