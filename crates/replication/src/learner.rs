@@ -27,6 +27,12 @@ impl SeatSet {
     }
 }
 
+impl FromIterator<usize> for SeatSet {
+    fn from_iter<I: IntoIterator<Item = usize>>(seats: I) -> Self {
+        Self(seats.into_iter().fold(0, |bits, seat| bits | 1 << seat))
+    }
+}
+
 /// The votes for one transaction under one ballot.
 #[derive(Debug)]
 pub(crate) struct Tally {

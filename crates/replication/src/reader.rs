@@ -2,14 +2,16 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use refquorum_types::{QUORUM_SIZE, RefName, SEAT_COUNT, iterate_ancestors};
 use smallvec::SmallVec;
 
+use crate::learner::SeatSet;
 use crate::proposal::ProposalId;
 use crate::replica::lower_deadline;
 use crate::transaction::Status;
-use crate::{Host, Replica, Sequence, Timestamp, Transaction, TransactionId};
+use crate::{Host, Replica, Sequence, Settings, Timestamp, Transaction, TransactionId};
 
 /// Further reads wait for a reply or a retry when this many barriers are in flight.
 const MAX_BARRIER_COUNT: usize = 128;
@@ -54,6 +56,7 @@ struct Read<T> {
 struct Barrier<T> {
     id: Sequence,
     reads: Vec<Read<T>>,
+    asked_seats: SeatSet,
     /// The sequence of each seat that has replied to this barrier or a later one, and of the own seat.
     sequences: [Option<Sequence>; SEAT_COUNT],
 }
@@ -74,8 +77,8 @@ pub(crate) struct Reads<T> {
     blocked: Vec<BlockedRead<T>>,
     pub should_check_blocked: bool,
     /// The earliest time for the next barrier.
-    send_at: Timestamp,
-    /// When the oldest barrier is repeated to all peers.
+    send_at: Option<Timestamp>,
+    /// When the oldest barrier is retried.
     retry_at: Option<Timestamp>,
     blocked_check_at: Option<Timestamp>,
 }
@@ -87,7 +90,7 @@ impl<T> Default for Reads<T> {
             barriers: VecDeque::new(),
             blocked: Vec::new(),
             should_check_blocked: false,
-            send_at: Timestamp::ZERO,
+            send_at: None,
             retry_at: None,
             blocked_check_at: None,
         }
@@ -104,7 +107,7 @@ impl<T> Reads<T> {
     }
 
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
-        let send_at = self.has_barrier_to_send().then_some(self.send_at);
+        let send_at = self.send_at.filter(|_| self.has_barrier_to_send());
         [send_at, self.retry_at, self.blocked_check_at].into_iter().flatten().min()
     }
 
@@ -163,48 +166,65 @@ impl<H: Host> Replica<H> {
             self.complete_barrier(barrier);
         } else if std::mem::take(&mut self.reads.should_check_blocked) && !self.reads.blocked.is_empty() {
             self.release_blocked_reads();
-        } else if self.reads.has_barrier_to_send() && self.now >= self.reads.send_at {
-            self.send_barrier(false);
+        } else if self.reads.has_barrier_to_send() && Some(self.now) >= self.reads.send_at {
+            self.start_barrier();
         } else {
             return false;
         }
         true
     }
 
-    /// Sends a barrier to the nearest peers, with one spare so that a paused peer costs no time.
-    /// While a reply is overdue, it goes to all peers, which also shows when that peer is back.
-    fn send_barrier(&mut self, is_retry: bool) {
-        let Some(own_seat) = self.own_seat else { return };
-        let id = self.host.allocate_sequence();
+    /// Chooses the peers for a new barrier: the nearest two, and one spare so that a paused peer costs no time.
+    /// While a reply is overdue it chooses all, which shows when that peer is back.
+    fn choose_barrier_seats(&self) -> SeatSet {
         let peers = self.list_responsive_peers();
         let is_overdue = |(_, seat): &(_, usize)| {
             let round_trip = self.host.get_round_trip(self.group.seats[*seat].node);
             self.is_overdue(*seat, round_trip.unwrap_or_default())
         };
-        let seats: SmallVec<[usize; SEAT_COUNT]> = match peers.get(..QUORUM_SIZE) {
-            Some(nearest) if !is_retry && !peers.iter().any(is_overdue) => {
-                nearest.iter().map(|(_, seat)| *seat).collect()
-            }
+        match peers.get(..QUORUM_SIZE) {
+            Some(nearest) if !peers.iter().any(is_overdue) => nearest.iter().map(|(_, seat)| *seat).collect(),
             _ => self.iterate_peer_seats().collect(),
-        };
-        for seat in seats {
+        }
+    }
+
+    /// Asks the peers that the oldest barrier has not gone to, or else all peers again.
+    fn retry_barrier(&mut self) {
+        let Some(oldest) = self.reads.barriers.front() else { return };
+        let unasked: SeatSet =
+            self.iterate_peer_seats().filter(|seat| !oldest.asked_seats.contains_seat(*seat)).collect();
+        let all_seats: SeatSet = self.iterate_peer_seats().collect();
+        self.reads.barriers.iter_mut().for_each(|barrier| barrier.asked_seats = all_seats);
+        self.send_barrier(
+            if unasked.count_seats() > 0 { unasked } else { all_seats },
+            self.settings.lag_timeout,
+        );
+    }
+
+    /// Sends a barrier for the unsent reads.
+    fn start_barrier(&mut self) {
+        let Some(own_seat) = self.own_seat else { return };
+        let asked_seats = self.choose_barrier_seats();
+        let id = self.send_barrier(asked_seats, self.settings.barrier_hedge_delay);
+        let Settings { min_barrier_interval, max_barrier_interval, .. } = *self.settings;
+        let round_trip = self.get_quorum_round_trip().unwrap_or_default();
+        self.reads.send_at =
+            Some(self.now + (round_trip / 4).clamp(min_barrier_interval, max_barrier_interval));
+        let mut sequences = [None; SEAT_COUNT];
+        sequences[own_seat] = Some(self.latest_sequence);
+        let reads = std::mem::take(&mut self.reads.unsent);
+        self.reads.barriers.push_back(Barrier { id, reads, asked_seats, sequences });
+    }
+
+    /// Sends a barrier to `seats`, and returns its id. A retry follows after `retry_delay` plus two round trips.
+    fn send_barrier(&mut self, seats: SeatSet, retry_delay: Duration) -> Sequence {
+        let id = self.host.allocate_sequence();
+        for seat in self.iterate_peer_seats().filter(|seat| seats.contains_seat(*seat)) {
             self.send_barrier_request(seat, id);
         }
-        let round_trip = peers.get(QUORUM_SIZE - 2).map(|(round_trip, _)| *round_trip).unwrap_or_default();
-        let settings = &self.settings;
-        self.reads.send_at =
-            self.now + (round_trip / 4).clamp(settings.min_barrier_interval, settings.max_barrier_interval);
-        let retry_delay = if is_retry { settings.lag_timeout } else { settings.barrier_hedge_delay };
-        lower_deadline(&mut self.reads.retry_at, self.now + retry_delay + 2 * round_trip);
-        if !self.reads.unsent.is_empty() {
-            let mut sequences = [None; SEAT_COUNT];
-            sequences[own_seat] = Some(self.latest_sequence);
-            self.reads.barriers.push_back(Barrier {
-                id,
-                reads: std::mem::take(&mut self.reads.unsent),
-                sequences,
-            });
-        }
+        let retry_at = self.now + self.add_round_trips(retry_delay, 2);
+        lower_deadline(&mut self.reads.retry_at, retry_at);
+        id
     }
 
     fn complete_barrier(&mut self, barrier: Barrier<H::ReadToken>) {
@@ -324,9 +344,7 @@ impl<H: Host> Replica<H> {
                 self.finish_read(read, Err(ReadError::NoQuorum));
             }
             self.reads.barriers.retain(|barrier| !barrier.reads.is_empty());
-            if !self.reads.barriers.is_empty() {
-                self.send_barrier(true);
-            }
+            self.retry_barrier();
         }
         if self.reads.blocked_check_at.take_if(|check_at| *check_at <= now).is_some() {
             self.check_blocked_reads();

@@ -17,7 +17,7 @@ pub struct Settings {
     /// Barriers are spaced by a quarter of the quorum round trip, within these bounds.
     pub min_barrier_interval: Duration,
     pub max_barrier_interval: Duration,
-    /// A barrier is repeated to all peers after this long plus two round trips.
+    /// A barrier also goes to the remaining peers after this long plus two round trips.
     pub barrier_hedge_delay: Duration,
     /// A replica waits this long for a message in flight before it asks its peers for missing state.
     pub catch_up_delay: Duration,
