@@ -142,7 +142,7 @@ async fn open_in_turn(
     let permits = if is_proxied { &link.pool.proxy_handshake_permits } else { &link.pool.handshake_permits };
     let permit_count = shared.links.read().len().div_ceil(PEERS_PER_PERMIT).clamp(1, MAX_HANDSHAKE_COUNT);
     let permit = permits.clone().acquire_many_owned(permit_count as u32).await.map_err(io::Error::other)?;
-    if link.is_silent.load(Relaxed) {
+    if link.is_silent() {
         return Err(io::Error::other(SILENCE_MESSAGE));
     }
     let (result_sender, result_receiver) = oneshot::channel();
@@ -156,12 +156,29 @@ async fn open_in_turn(
     result_receiver.await.map_err(|_| io::Error::other("the transport was shut down"))?
 }
 
+/// Counts a request as waiting for its response head, so that a failure of the peer is detected early.
+struct RequestGuard<'a>(&'a Link);
+
+impl<'a> RequestGuard<'a> {
+    fn new(link: &'a Link) -> Self {
+        link.request_count.fetch_add(1, Relaxed);
+        Self(link)
+    }
+}
+
+impl Drop for RequestGuard<'_> {
+    fn drop(&mut self) {
+        self.0.request_count.fetch_sub(1, Relaxed);
+    }
+}
+
 pub(crate) async fn send_request(
     shared: &Arc<Shared>,
     link: &Arc<Link>,
     mut request: Request<Body>,
 ) -> Result<Response<Body>, RequestError> {
     let (node, request_time) = (link.node, Instant::now());
+    let _guard = RequestGuard::new(link);
     let describe_failure =
         |cause: &dyn std::fmt::Display| format!("{} at {}: {cause}", link.peer.name, link.peer.address);
     let is_proxied = request.extensions().get::<ProxiedRequest>().is_some();
@@ -176,7 +193,7 @@ pub(crate) async fn send_request(
         };
         let mut sender =
             result.map_err(|error| RequestError::NotSent { node, reason: describe_failure(&error) })?;
-        if link.is_silent.load(Relaxed) {
+        if link.is_silent() {
             return Err(RequestError::NotSent { node, reason: describe_failure(&SILENCE_MESSAGE) });
         }
         let mut error = match sender.try_send_request(request).await {
@@ -195,7 +212,7 @@ pub(crate) async fn send_request(
     }
 }
 
-/// Opens a connection that closes, failing its request and bodies, when the peer stops echoing heartbeats.
+/// Opens a connection that closes, failing its request and bodies, when the peer is silent.
 async fn open_connection(shared: &Shared, link: &Arc<Link>) -> io::Result<SendRequest<Body>> {
     let silence_timeout = shared.silence_timeout;
     let handshake = async {
@@ -204,7 +221,7 @@ async fn open_connection(shared: &Shared, link: &Arc<Link>) -> io::Result<SendRe
     };
     let connection = tokio::select! {
         result = timeout(silence_timeout * MAX_HANDSHAKE_TIMEOUT_FACTOR, handshake) => result??,
-        error = link.echoes.wait_for_silence(silence_timeout) => return Err(error),
+        error = link.wait_for_silence() => return Err(error),
     };
     let (sender, driver) =
         http1::handshake(TokioIo::new(connection.stream)).await.map_err(io::Error::other)?;
@@ -213,7 +230,7 @@ async fn open_connection(shared: &Shared, link: &Arc<Link>) -> io::Result<SendRe
         let result = tokio::select! {
             biased;
             result = driver => result.map_err(io::Error::other),
-            error = link.echoes.wait_for_silence(silence_timeout) => Err(error),
+            error = link.wait_for_silence() => Err(error),
             error = connection.revocation => Err(error),
         };
         if let Err(error) = result {

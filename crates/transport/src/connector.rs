@@ -13,19 +13,21 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::client::TlsStream;
 
 use crate::link::Link;
+use crate::session::FrameConnection;
 use crate::shared::Shared;
 use crate::tls::wait_for_revocation;
 use crate::{ConnectionKind, Preamble};
 
 /// Delay after a refused or reset attempt.
-const RETRY_DELAY: Duration = Duration::from_millis(100);
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Delay after either side rejected the TLS handshake.
 pub(crate) const REJECTION_DELAY: Duration = Duration::from_secs(1);
 /// The handshake timeout doubles from the silence timeout up to this multiple of it.
 pub(crate) const MAX_HANDSHAKE_TIMEOUT_FACTOR: u32 = 16;
 
-pub(crate) struct Connection<S = TcpStream> {
-    pub stream: TlsStream<S>,
+/// An authenticated TLS stream.
+pub(crate) struct Connection<S> {
+    pub stream: S,
     /// Completes if reloaded credentials no longer trust the peer.
     pub revocation: BoxFuture<'static, io::Error>,
 }
@@ -55,7 +57,7 @@ pub(crate) async fn perform_handshake<S: AsyncRead + AsyncWrite + Unpin>(
     link: &Link,
     mut socket: S,
     kind: ConnectionKind,
-) -> io::Result<Connection<S>> {
+) -> io::Result<Connection<TlsStream<S>>> {
     let server_name = ServerName::try_from(link.peer.name.clone())
         .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
     let contexts = shared.tls.subscribe();
@@ -71,14 +73,16 @@ pub(crate) async fn perform_handshake<S: AsyncRead + AsyncWrite + Unpin>(
 ///
 /// The kernel of a paused peer accepts the socket and leaves the handshake unanswered. That attempt stays open for
 /// a growing timeout, so few sockets accumulate in the peer's backlog and the last one completes when it resumes.
-pub(crate) async fn connect_frame_stream(shared: &Shared, link: &Link, mut delay: Duration) -> Connection {
+pub(crate) async fn connect_frame_stream(
+    shared: &Shared,
+    link: &Link,
+    mut delay: Duration,
+) -> FrameConnection {
     let mut timeout_factor = 1;
     loop {
         if !delay.is_zero() {
-            let _ = timeout(delay, link.inbound_signal.notified()).await;
+            sleep(delay).await;
         }
-        // Discard a signal from before this attempt.
-        link.inbound_signal.notified().now_or_never();
         let attempt = async {
             let socket = connect_socket(shared, link).await?;
             let handshake = perform_handshake(shared, link, socket, ConnectionKind::Frames);
@@ -87,18 +91,12 @@ pub(crate) async fn connect_frame_stream(shared: &Shared, link: &Link, mut delay
                 if result.is_err() { MAX_HANDSHAKE_TIMEOUT_FACTOR.min(2 * timeout_factor) } else { 1 };
             result?
         };
-        // An inbound connection proves that the peer is reachable, so it restarts an attempt that has stalled.
-        let restart = async {
-            sleep(RETRY_DELAY).await;
-            link.inbound_signal.notified().await;
-        };
-        let result: io::Result<Connection> = tokio::select! {
-            biased;
-            result = attempt => result,
-            () = restart => Err(io::ErrorKind::TimedOut.into()),
-        };
+        let result: io::Result<Connection<_>> = attempt.await;
         delay = match result {
-            Ok(connection) => return connection,
+            Ok(Connection { stream, revocation }) => {
+                let (socket, tls) = stream.into_inner();
+                return FrameConnection { socket, tls: tls.into(), revocation };
+            }
             Err(error) if error.kind() == io::ErrorKind::TimedOut => Duration::ZERO,
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 tracing::warn!(peer = link.peer.name, address = link.peer.address, %error, "peer handshake failed");

@@ -1,12 +1,12 @@
 //! Frames and their wire format.
 //!
-//! The node that opened a frame connection writes records. A record is two little-endian `u32` lengths followed by
-//! two parts: the header and attachment of a frame or, if the first length has `HEARTBEAT_FLAG`, the timestamp and
-//! payload of a heartbeat. The other node writes only echoes.
+//! Both nodes of a frame connection write records. A record is two little-endian `u32` lengths followed by two parts:
+//! the header and attachment of a frame or, if the first length has a flag, the timestamp and payload of a heartbeat
+//! or an echo.
 
 use std::io;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 
 /// Limit on the header and attachment of one frame together. A longer frame is dropped by the sender.
 pub const MAX_FRAME_LENGTH: usize = 256 << 20;
@@ -15,6 +15,7 @@ pub const MAX_HEARTBEAT_PAYLOAD_LENGTH: usize = 64 << 10;
 
 const PREFIX_LENGTH: usize = 8;
 const HEARTBEAT_FLAG: u32 = 1 << 31;
+const ECHO_FLAG: u32 = 1 << 30;
 const TIMESTAMP_LENGTH: usize = 8;
 /// The decoder allocates at most this much for a part before its bytes arrive.
 const MAX_INITIAL_CAPACITY: usize = 512 << 10;
@@ -38,7 +39,7 @@ impl Frame {
     }
 }
 
-/// An encoded frame or heartbeat. It shares the buffers of its input.
+/// An encoded message. It shares the buffers of its input.
 pub(crate) struct Record {
     prefix: [u8; PREFIX_LENGTH],
     parts: [Bytes; 2],
@@ -52,6 +53,11 @@ impl Record {
 
     pub fn from_heartbeat(timestamp: u64, payload: Bytes) -> Self {
         Self::from_parts(HEARTBEAT_FLAG, [Bytes::copy_from_slice(&timestamp.to_le_bytes()), payload])
+    }
+
+    pub fn from_echo(echo: Echo) -> Self {
+        let timestamp = Bytes::copy_from_slice(&echo.timestamp.unwrap_or(u64::MAX).to_le_bytes());
+        Self::from_parts(ECHO_FLAG, [timestamp, Bytes::from_static(if echo.is_listed { &[1] } else { &[0] })])
     }
 
     fn from_parts(flags: u32, parts: [Bytes; 2]) -> Self {
@@ -72,6 +78,7 @@ impl Record {
 pub(crate) enum Message {
     Frame(Frame),
     Heartbeat { timestamp: u64, payload: Bytes },
+    Echo(Echo),
 }
 
 /// Decodes records incrementally. It copies each part once, into an allocation of exactly its length.
@@ -88,14 +95,16 @@ impl Decoder {
         let Some(prefix) = self.prefix.first_chunk().map(|bytes| u64::from_le_bytes(*bytes)) else {
             return Ok(None);
         };
-        let is_heartbeat = prefix as u32 & HEARTBEAT_FLAG != 0;
-        let lengths = [(prefix as u32 & !HEARTBEAT_FLAG) as usize, (prefix >> 32) as usize];
-        let is_valid = match is_heartbeat {
-            true => lengths[0] == TIMESTAMP_LENGTH && lengths[1] <= MAX_HEARTBEAT_PAYLOAD_LENGTH,
-            false => lengths[0].saturating_add(lengths[1]) <= MAX_FRAME_LENGTH,
+        let flags = prefix as u32 & (HEARTBEAT_FLAG | ECHO_FLAG);
+        let lengths = [(prefix as u32 & !flags) as usize, (prefix >> 32) as usize];
+        let is_valid = match flags {
+            0 => lengths[0].saturating_add(lengths[1]) <= MAX_FRAME_LENGTH,
+            HEARTBEAT_FLAG => lengths[0] == TIMESTAMP_LENGTH && lengths[1] <= MAX_HEARTBEAT_PAYLOAD_LENGTH,
+            ECHO_FLAG => lengths == [TIMESTAMP_LENGTH, 1],
+            _ => false,
         };
         if !is_valid {
-            let message = format!("invalid record: lengths={lengths:?}, is_heartbeat={is_heartbeat}");
+            let message = format!("invalid record: lengths={lengths:?}, flags={flags:#x}");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
         for (part, length) in self.parts.iter_mut().zip(lengths) {
@@ -106,11 +115,13 @@ impl Decoder {
         }
         self.prefix.clear();
         let [mut header, attachment] = std::mem::take(&mut self.parts).map(Bytes::from);
-        Ok(Some(match is_heartbeat {
-            true => {
-                Message::Heartbeat { timestamp: bytes::Buf::get_u64_le(&mut header), payload: attachment }
-            }
-            false => Message::Frame(Frame { header, attachment }),
+        Ok(Some(match flags {
+            HEARTBEAT_FLAG => Message::Heartbeat { timestamp: header.get_u64_le(), payload: attachment },
+            ECHO_FLAG => Message::Echo(Echo {
+                timestamp: Some(header.get_u64_le()).filter(|&timestamp| timestamp != u64::MAX),
+                is_listed: attachment[0] != 0,
+            }),
+            _ => Message::Frame(Frame { header, attachment }),
         }))
     }
 }
@@ -126,28 +137,13 @@ fn fill_buffer(buffer: &mut Vec<u8>, length: usize, input: &mut &[u8]) {
     *input = remainder;
 }
 
-/// Confirms that the receiver of a frame connection is reading it.
+/// Confirms that a node is reading its frame connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Echo {
     /// The timestamp of the latest heartbeat, or `None` if that heartbeat is still behind a backlog of frames.
     pub timestamp: Option<u64>,
-    /// Whether the receiver has the sender in its peer list and a connection for replies.
-    pub can_reply: bool,
-}
-
-impl Echo {
-    pub const LENGTH: usize = TIMESTAMP_LENGTH + 1;
-
-    pub fn encode(self) -> [u8; Self::LENGTH] {
-        let mut bytes = [u8::from(self.can_reply); Self::LENGTH];
-        bytes[..TIMESTAMP_LENGTH].copy_from_slice(&self.timestamp.unwrap_or(u64::MAX).to_le_bytes());
-        bytes
-    }
-
-    pub fn parse([timestamp @ .., can_reply]: [u8; Self::LENGTH]) -> Self {
-        let timestamp = Some(u64::from_le_bytes(timestamp)).filter(|&timestamp| timestamp != u64::MAX);
-        Self { timestamp, can_reply: can_reply != 0 }
-    }
+    /// Whether the node has the receiver of the echo in its peer list.
+    pub is_listed: bool,
 }
 
 #[cfg(test)]
@@ -170,6 +166,10 @@ mod tests {
                     Message::Heartbeat { timestamp, payload: payload.clone() },
                     Record::from_heartbeat(timestamp, payload),
                 )
+            } else if random.random_bool(0.3) {
+                let timestamp = random.random_bool(0.5).then(|| random.random());
+                let echo = Echo { timestamp, is_listed: random.random() };
+                (Message::Echo(echo), Record::from_echo(echo))
             } else {
                 let frame = Frame { header: generate_bytes(random), attachment: generate_bytes(random) };
                 (Message::Frame(frame.clone()), Record::from_frame(frame))

@@ -1,7 +1,7 @@
 //! Mutually authenticated connections between nodes.
 //!
-//! A node listens on one port. It opens two kinds of TLS connection to each peer: one lossy, ordered stream of
-//! [`Frame`]s and heartbeats for protocol messages, and a pool of HTTP/1.1 connections for bulk transfers and
+//! A node listens on one port. Two nodes have two kinds of TLS connection: one lossy, ordered stream of [`Frame`]s
+//! and heartbeats for the protocol messages of both, and a pool of HTTP/1.1 connections each for bulk transfers and
 //! proxied requests, so that a large transfer never delays a frame.
 
 pub mod body;
@@ -15,7 +15,9 @@ mod liveness;
 mod options;
 mod outbox;
 mod preamble;
+mod reader;
 mod server;
+mod session;
 mod shared;
 mod statistics;
 mod tls;

@@ -1,59 +1,73 @@
-//! The outbound state of one peer, and the task that keeps its frame connection open and sends its heartbeats.
+//! The state of one peer, and the task that ticks all of them.
 
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, OptionFuture};
+use parking_lot::Mutex;
 use refquorum_types::NodeId;
-use tokio::net::TcpStream;
-use tokio::sync::Notify;
-use tokio::time::{MissedTickBehavior, interval_at, sleep};
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{MissedTickBehavior, interval, sleep};
 
+use crate::Peer;
 use crate::client::ConnectionPool;
-use crate::connector::{Connection, REJECTION_DELAY, connect_frame_stream};
-use crate::frame::{Echo, MAX_HEARTBEAT_PAYLOAD_LENGTH, Record};
-use crate::liveness::{ActivityCounter, RoundTripEstimator};
+use crate::liveness::{Liveness, Tick, is_heartbeat_due};
 use crate::outbox::Outbox;
+use crate::session::FrameConnection;
 use crate::shared::Shared;
-use crate::{Peer, PeerHandler};
 
-/// Heartbeat intervals, beyond the round trip, after which a peer without an echo has no round trip.
-const MAX_MISSED_INTERVALS: u32 = 3;
-/// A silent peer gets a heartbeat once in this many intervals, so that few accumulate in its socket.
-const SILENT_HEARTBEAT_PERIOD: u32 = 10;
+/// Requested heartbeats are sent at most once in this many intervals.
+const REQUESTED_HEARTBEAT_PERIOD: usize = 4;
 
 pub(crate) struct Link {
     pub peer: Peer,
     pub node: NodeId,
     pub outbox: Outbox,
     pub pool: ConnectionPool,
-    pub echoes: ActivityCounter,
-    /// Signalled when the peer opens a frame connection to this node.
-    pub inbound_signal: Notify,
-    /// Requests a heartbeat before the next one is due.
-    probe_signal: Notify,
-    /// Set at each tick once echoes are missing for the silence timeout. Any data from the peer clears it.
-    pub is_silent: AtomicBool,
-    /// 0 if the peer is unresponsive.
+    /// Passes the frame connections that the peer opened to the link task.
+    pub accepted_connections: mpsc::Sender<FrameConnection>,
+    /// Makes the link task send a heartbeat, and check whether it needs a new connection.
+    pub heartbeat_signal: Notify,
+    /// Requests that have no response head yet.
+    pub request_count: AtomicUsize,
+    has_sent_frame: AtomicBool,
+    /// Counts the reads of the frame connection.
+    read_count: AtomicU64,
+    /// `read_count` when a probe last sent a heartbeat.
+    probed_read_count: AtomicU64,
+    state: Mutex<LinkState>,
+    /// Copies of the results of `Liveness`, for the hot paths. The round trip is 0 if the peer is unresponsive.
     round_trip_nanoseconds: AtomicU64,
+    is_silent: AtomicBool,
+    silence_signal: Notify,
+}
+
+struct LinkState {
+    liveness: Liveness,
+    /// The values at the previous tick.
+    read_count: u64,
+    had_requests: bool,
 }
 
 impl Link {
-    pub fn new(peer: Peer, shared: &Shared) -> Self {
+    pub fn new(peer: Peer, shared: &Shared, accepted_connections: mpsc::Sender<FrameConnection>) -> Self {
+        let liveness = Liveness::new(shared.heartbeat_interval, shared.silence_timeout);
         Self {
             node: NodeId::from_name(&peer.name),
             peer,
             outbox: Outbox::new(shared.max_queue_bytes, shared.counters.clone()),
             pool: ConnectionPool::new(shared.silence_timeout),
-            echoes: ActivityCounter::default(),
-            inbound_signal: Notify::new(),
-            probe_signal: Notify::new(),
-            is_silent: AtomicBool::new(false),
+            accepted_connections,
+            heartbeat_signal: Notify::new(),
+            request_count: AtomicUsize::new(0),
+            has_sent_frame: AtomicBool::new(false),
+            read_count: AtomicU64::new(0),
+            probed_read_count: AtomicU64::new(0),
+            state: Mutex::new(LinkState { liveness, read_count: 0, had_requests: false }),
             round_trip_nanoseconds: AtomicU64::new(0),
+            is_silent: AtomicBool::new(false),
+            silence_signal: Notify::new(),
         }
     }
 
@@ -62,210 +76,103 @@ impl Link {
             .filter(|duration| !duration.is_zero())
     }
 
-    /// Returns whether an echo arrives. If none does within `passive_time`, it sends a heartbeat and waits for `timeout`.
+    /// Returns whether the peer has owed a response for the silence timeout.
+    pub fn is_silent(&self) -> bool {
+        self.is_silent.load(Relaxed)
+    }
+
+    pub async fn wait_for_silence(&self) -> std::io::Error {
+        let signal = self.silence_signal.notified();
+        if !self.is_silent() {
+            signal.await;
+        }
+        std::io::Error::new(std::io::ErrorKind::TimedOut, "the peer is unresponsive")
+    }
+
+    /// Fails the requests of a link that has left the peer list.
+    pub fn close(&self) {
+        self.is_silent.store(true, Relaxed);
+        self.silence_signal.notify_waiters();
+    }
+
+    pub fn record_sent_frame(&self) {
+        if !self.has_sent_frame.load(Relaxed) {
+            self.has_sent_frame.store(true, Relaxed);
+        }
+    }
+
+    /// Returns whether the peer was silent before this read.
+    pub fn record_read(&self) -> bool {
+        self.read_count.fetch_add(1, Relaxed);
+        let was_silent = self.is_silent();
+        if self.get_round_trip().is_none() {
+            self.update_liveness(Liveness::handle_data);
+        }
+        was_silent
+    }
+
+    pub fn update_liveness(&self, update: impl FnOnce(&mut Liveness)) {
+        let liveness = &mut self.state.lock().liveness;
+        update(liveness);
+        self.publish_liveness(liveness);
+    }
+
+    fn publish_liveness(&self, liveness: &Liveness) {
+        let round_trip = liveness.get_round_trip().map_or(0, |duration| duration.as_nanos().max(1) as u64);
+        self.round_trip_nanoseconds.store(round_trip, Relaxed);
+        if !self.is_silent.swap(liveness.is_silent(), Relaxed) && liveness.is_silent() {
+            self.outbox.drop_queued_frames();
+            self.silence_signal.notify_waiters();
+            self.heartbeat_signal.notify_one();
+        }
+    }
+
+    /// Returns whether data arrives. If none does within `passive_time`, it sends a heartbeat and waits for `timeout`.
     pub async fn probe_peer(&self, passive_time: Duration, timeout: Duration) -> bool {
-        let echo_count = self.echoes.get_count();
+        let read_count = self.read_count.load(Relaxed);
         sleep(passive_time).await;
-        if self.echoes.get_count() == echo_count {
-            self.probe_signal.notify_one();
+        if self.read_count.load(Relaxed) == read_count {
+            if self.probed_read_count.swap(read_count, Relaxed) != read_count {
+                self.heartbeat_signal.notify_one();
+            }
             sleep(timeout).await;
         }
-        self.echoes.get_count() != echo_count
+        self.read_count.load(Relaxed) != read_count
     }
 
-    fn set_round_trip(&self, round_trip: Option<Duration>) {
-        self.round_trip_nanoseconds
-            .store(round_trip.map_or(0, |duration| duration.as_nanos().max(1) as u64), Relaxed);
+    fn handle_tick(&self, is_heartbeat_due: bool) {
+        self.pool.remove_expired();
+        let state = &mut *self.state.lock();
+        let (read_count, has_requests) =
+            (self.read_count.load(Relaxed), self.request_count.load(Relaxed) > 0);
+        let is_waiting = std::mem::replace(&mut state.had_requests, has_requests) && has_requests;
+        let tick = Tick {
+            has_received: std::mem::replace(&mut state.read_count, read_count) != read_count,
+            is_used: self.has_sent_frame.swap(false, Relaxed) || is_waiting,
+            is_heartbeat_due,
+        };
+        if state.liveness.handle_tick(tick) {
+            self.heartbeat_signal.notify_one();
+        }
+        self.publish_liveness(&state.liveness);
     }
 }
 
-/// The parts of an open frame connection that only the link task uses.
-struct Session {
-    socket: Arc<TcpStream>,
-    revocation: BoxFuture<'static, io::Error>,
-    has_echo: bool,
-    /// Whether the credentials were reloaded after the handshake.
-    is_outdated: bool,
-}
-
-impl Session {
-    /// Writes queued frames until the next echo or an error. It is cancellation safe.
-    async fn wait_for_echo(&mut self, outbox: &Outbox) -> io::Result<Echo> {
-        tokio::select! {
-            biased;
-            Err(error) = outbox.run_writer(&self.socket) => Err(error),
-            result = outbox.read_echo(&self.socket) => result,
-            error = &mut self.revocation => Err(error),
+/// Runs until the task is aborted. It wakes only the link tasks that have a heartbeat to send.
+pub(crate) async fn run_ticker(shared: Arc<Shared>) {
+    let mut ticker = interval(shared.heartbeat_interval);
+    ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut next_request_index = 0;
+    for tick_index in 0.. {
+        ticker.tick().await;
+        let is_requested =
+            tick_index >= next_request_index && shared.has_heartbeat_request.swap(false, Relaxed);
+        if is_requested {
+            next_request_index = tick_index + REQUESTED_HEARTBEAT_PERIOD;
         }
-    }
-}
-
-struct LinkTask<'a> {
-    shared: &'a Shared,
-    link: &'a Link,
-    handler: &'a dyn PeerHandler,
-    session: Option<Session>,
-    estimator: RoundTripEstimator,
-    /// Ticks that were not skipped since the last echo or handshake.
-    missed_tick_count: u32,
-    /// Ticks since the last one that was due to send a heartbeat.
-    skipped_tick_count: u32,
-    /// Whether a probe has sent a heartbeat since the last echo or handshake.
-    is_probing: bool,
-    reconnect_delay: Duration,
-}
-
-/// Runs until the task is aborted.
-///
-/// A silent connection stays open while a new one is attempted beside it, and the first to respond is kept: the old
-/// one after a pause of the peer, the new one after a partition, when TCP retransmits too rarely.
-pub(crate) async fn run_link(shared: Arc<Shared>, link: Arc<Link>, handler: Arc<dyn PeerHandler>) {
-    let mut task = LinkTask {
-        shared: &shared,
-        link: &link,
-        handler: &*handler,
-        session: None,
-        estimator: RoundTripEstimator::default(),
-        missed_tick_count: 0,
-        skipped_tick_count: 0,
-        is_probing: false,
-        reconnect_delay: Duration::ZERO,
-    };
-    let mut ticker = interval_at(shared.start_time, shared.heartbeat_interval);
-    ticker.set_missed_tick_behavior(MissedTickBehavior::Skip);
-    let mut contexts = shared.tls.subscribe();
-    let mut attempt = None;
-    loop {
-        if !task.needs_connection() {
-            attempt = None;
-        } else if attempt.is_none() {
-            attempt =
-                Some(connect_frame_stream(&shared, &link, std::mem::take(&mut task.reconnect_delay)).boxed());
+        let links = shared.links.read();
+        for (peer_index, link) in links.values().enumerate() {
+            link.handle_tick(is_requested || is_heartbeat_due(tick_index, peer_index, links.len()));
         }
-        let echo =
-            OptionFuture::from(task.session.as_mut().map(|session| session.wait_for_echo(&link.outbox)));
-        tokio::select! {
-            biased;
-            Some(result) = echo => match result {
-                Ok(echo) => task.handle_echo(echo),
-                Err(error) => task.handle_disconnection(&error),
-            },
-            Some(connection) = OptionFuture::from(attempt.as_mut()) => {
-                attempt = None;
-                task.handle_connection(connection);
-            }
-            _ = ticker.tick() => task.handle_tick(),
-            () = link.probe_signal.notified() => task.handle_probe(),
-            Ok(()) = contexts.changed() => {
-                attempt = None;
-                task.handle_reload();
-            }
-        }
-    }
-}
-
-impl LinkTask<'_> {
-    fn get_silence(&self) -> Duration {
-        self.shared.heartbeat_interval.saturating_mul(self.missed_tick_count)
-    }
-
-    fn is_silent(&self) -> bool {
-        self.get_silence() > self.shared.silence_timeout
-    }
-
-    fn needs_connection(&self) -> bool {
-        self.is_silent() || self.session.as_ref().is_none_or(|session| session.is_outdated)
-    }
-
-    fn reset_silence(&mut self) {
-        self.missed_tick_count = 0;
-        self.is_probing = false;
-        self.link.is_silent.store(false, Relaxed);
-    }
-
-    fn handle_connection(&mut self, connection: Connection) {
-        let (socket, tls) = connection.stream.into_inner();
-        let socket = Arc::new(socket);
-        self.link.outbox.connect(socket.clone(), tls);
-        self.session =
-            Some(Session { socket, revocation: connection.revocation, has_echo: false, is_outdated: false });
-        self.reset_silence();
-        self.send_heartbeat();
-    }
-
-    fn handle_disconnection(&mut self, error: &io::Error) {
-        tracing::info!(peer = self.link.peer.name, %error, "peer disconnected");
-        // In TLS 1.3 the client completes its handshake before the server has verified its certificate.
-        if self.session.take().is_some_and(|session| !session.has_echo) {
-            self.reconnect_delay = REJECTION_DELAY;
-        }
-        self.link.set_round_trip(None);
-        self.link.outbox.disconnect();
-    }
-
-    fn handle_reload(&mut self) {
-        self.link.pool.clear();
-        if let Some(session) = &mut self.session {
-            session.is_outdated = true;
-        }
-    }
-
-    fn handle_echo(&mut self, echo: Echo) {
-        if self.session.as_mut().is_some_and(|session| !std::mem::replace(&mut session.has_echo, true)) {
-            tracing::info!(peer = self.link.peer.name, "peer connected");
-        }
-        if let Some(timestamp) = echo.timestamp {
-            self.estimator
-                .add_sample(self.shared.start_time.elapsed().saturating_sub(Duration::from_nanos(timestamp)));
-        }
-        self.reset_silence();
-        self.link.echoes.record_activity();
-        self.link.set_round_trip(self.estimator.get_estimate().filter(|_| echo.can_reply));
-    }
-
-    fn handle_probe(&mut self) {
-        if self.session.is_some() && !std::mem::replace(&mut self.is_probing, true) {
-            self.send_heartbeat();
-        }
-    }
-
-    fn handle_tick(&mut self) {
-        self.link.pool.remove_expired();
-        self.skipped_tick_count += 1;
-        let is_due =
-            self.shared.heartbeat_interval * self.skipped_tick_count >= self.shared.get_heartbeat_period();
-        if !is_due && self.missed_tick_count == 0 && self.link.get_round_trip().is_some() {
-            return;
-        }
-        self.skipped_tick_count = 0;
-        self.missed_tick_count = self.missed_tick_count.saturating_add(1);
-        let round_trip = self.link.get_round_trip().unwrap_or_default();
-        if self.get_silence() > self.shared.heartbeat_interval * MAX_MISSED_INTERVALS + round_trip {
-            self.link.set_round_trip(None);
-        }
-        if self.is_silent() {
-            self.link.is_silent.store(true, Relaxed);
-            self.link.outbox.drop_queued_frames();
-        }
-        if self.session.is_some()
-            && (!self.is_silent() || self.missed_tick_count.is_multiple_of(SILENT_HEARTBEAT_PERIOD))
-        {
-            self.send_heartbeat();
-        }
-    }
-
-    fn send_heartbeat(&self) {
-        let mut payload = self.handler.build_heartbeat(self.link.node);
-        if payload.len() > MAX_HEARTBEAT_PAYLOAD_LENGTH {
-            tracing::error!(
-                length = payload.len(),
-                MAX_HEARTBEAT_PAYLOAD_LENGTH,
-                "heartbeat payload is too long"
-            );
-            payload.clear();
-        }
-        let timestamp = self.shared.start_time.elapsed().as_nanos() as u64;
-        self.link.outbox.push_heartbeat(Record::from_heartbeat(timestamp, payload));
-        self.link.outbox.flush();
     }
 }

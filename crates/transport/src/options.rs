@@ -25,10 +25,9 @@ pub struct TransportOptions {
     pub node_name: String,
     pub listen_address: SocketAddr,
     pub credentials: Credentials,
-    /// A responsive peer gets one heartbeat per interval with up to 25 peers, one per two intervals with up to 50,
-    /// and so on, but about four or more per `silence_timeout`. An unanswered one is repeated at each interval.
+    /// Five peers get a heartbeat per interval, in turn. So does a peer that is in use and has sent nothing.
     pub heartbeat_interval: Duration,
-    /// After this long without a heartbeat echo from a peer, frames for it are dropped and its requests fail.
+    /// Once a peer has owed a response for this long, frames for it are dropped and its requests fail.
     pub silence_timeout: Duration,
     /// Limit on the queued frames of one peer. The frame that crosses the limit is still accepted.
     pub max_queue_bytes: usize,

@@ -5,20 +5,22 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::io::{self, IoSlice, Read, Write};
+use std::io::{self, IoSlice, Write};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rustls::ClientConnection;
-use tokio::net::TcpStream;
+use tokio::net::tcp::OwnedWriteHalf;
 use tokio::sync::Notify;
 
 use crate::frame::{Echo, Frame, MAX_FRAME_LENGTH, Record};
 use crate::statistics::Counters;
+use crate::tls::SharedTls;
 
 /// Limits on one TLS write.
 const MAX_WRITE_LENGTH: usize = 128 << 10;
 const MAX_WRITE_RECORD_COUNT: usize = 256;
+/// Covers the headers and tags of the TLS records of one write.
+const TLS_OVERHEAD_LENGTH: usize = 256;
 /// Writes after which a flushing thread leaves the remainder to the link task.
 const MAX_WRITES_PER_FLUSH: usize = 4;
 /// An empty queue keeps at most this many slots allocated.
@@ -43,6 +45,7 @@ struct Queue {
     /// Memory of the batch that the stream is writing. It counts toward the limit.
     batch_memory: usize,
     has_heartbeat: bool,
+    has_echo: bool,
     is_connected: bool,
     state: WriteState,
 }
@@ -65,7 +68,7 @@ impl Queue {
     /// Exchanges the records with `empty`, and returns their frame count and frame bytes.
     fn take_records(&mut self, empty: &mut VecDeque<Record>) -> (usize, usize) {
         std::mem::swap(&mut self.records, empty);
-        self.has_heartbeat = false;
+        (self.has_heartbeat, self.has_echo) = (false, false);
         (std::mem::take(&mut self.frame_count), std::mem::take(&mut self.frame_bytes))
     }
 }
@@ -119,17 +122,27 @@ impl Outbox {
         }
     }
 
-    pub fn is_connected(&self) -> bool {
-        self.queue.lock().is_connected
+    /// Queues an echo regardless of the limit, unless one is already queued.
+    pub fn push_echo(&self, echo: Echo) {
+        let mut queue = self.queue.lock();
+        if !std::mem::replace(&mut queue.has_echo, true) {
+            queue.push_record(Record::from_echo(echo));
+        }
     }
 
     /// Replaces the connection. The batch that the previous one was writing is lost.
-    pub fn connect(&self, socket: Arc<TcpStream>, mut tls: ClientConnection) {
+    pub fn connect(&self, socket: Arc<OwnedWriteHalf>, tls: SharedTls) {
         // `Stream::encrypt_batch` limits the buffer.
-        tls.set_buffer_limit(None);
+        tls.lock().set_buffer_limit(None);
         let mut stream = self.stream.lock();
-        *stream =
-            Some(Stream { socket, tls, batch: VecDeque::new(), written_length: 0, echo_buffer: Vec::new() });
+        *stream = Some(Stream {
+            socket,
+            tls,
+            batch: VecDeque::new(),
+            encrypted_length: 0,
+            ciphertext: Vec::new(),
+            sent_length: 0,
+        });
         let mut queue = self.queue.lock();
         queue.is_connected = true;
         queue.batch_memory = 0;
@@ -208,7 +221,7 @@ impl Outbox {
     }
 
     /// Writes whatever no flush writes. It returns only on an error, and is cancellation safe.
-    pub async fn run_writer(&self, socket: &TcpStream) -> io::Result<Infallible> {
+    pub async fn run_writer(&self, socket: &OwnedWriteHalf) -> io::Result<Infallible> {
         loop {
             if self.queue.lock().state != WriteState::Pending {
                 self.writer_signal.notified().await;
@@ -219,27 +232,18 @@ impl Outbox {
             }
         }
     }
-
-    /// Returns the next echo. It is cancellation safe.
-    pub async fn read_echo(&self, socket: &TcpStream) -> io::Result<Echo> {
-        loop {
-            let result = self.stream.lock().as_mut().ok_or(io::ErrorKind::NotConnected)?.read_echo();
-            match result {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => socket.readable().await?,
-                result => return result,
-            }
-        }
-    }
 }
 
 /// The sending side of a frame connection.
 struct Stream {
-    socket: Arc<TcpStream>,
-    tls: ClientConnection,
+    socket: Arc<OwnedWriteHalf>,
+    tls: SharedTls,
     batch: VecDeque<Record>,
     /// Bytes of the first record of `batch` that are already encrypted.
-    written_length: usize,
-    echo_buffer: Vec<u8>,
+    encrypted_length: usize,
+    ciphertext: Vec<u8>,
+    /// Bytes of `ciphertext` that the socket has taken.
+    sent_length: usize,
 }
 
 impl Stream {
@@ -247,7 +251,7 @@ impl Stream {
     fn encrypt_batch(&mut self) -> io::Result<()> {
         let records = self.batch.iter().take(MAX_WRITE_RECORD_COUNT);
         let mut slices = Vec::with_capacity(3 * records.len());
-        let (mut skip_length, mut available_length) = (self.written_length, MAX_WRITE_LENGTH);
+        let (mut skip_length, mut available_length) = (self.encrypted_length, MAX_WRITE_LENGTH);
         for slice in records.flat_map(Record::get_slices) {
             let start = skip_length.min(slice.len());
             let length = available_length.min(slice.len() - start);
@@ -257,58 +261,26 @@ impl Stream {
                 slices.push(IoSlice::new(&slice[start..start + length]));
             }
         }
-        self.written_length += self.tls.writer().write_vectored(&slices)?;
-        while let Some(record) = self.batch.pop_front_if(|record| record.get_length() <= self.written_length)
+        let mut tls = self.tls.lock();
+        self.encrypted_length += tls.writer().write_vectored(&slices)?;
+        self.ciphertext.reserve(MAX_WRITE_LENGTH - available_length + TLS_OVERHEAD_LENGTH);
+        while tls.wants_write() {
+            tls.write_tls(&mut self.ciphertext)?;
+        }
+        drop(tls);
+        while let Some(record) =
+            self.batch.pop_front_if(|record| record.get_length() <= self.encrypted_length)
         {
-            self.written_length -= record.get_length();
+            self.encrypted_length -= record.get_length();
         }
         Ok(())
     }
 
     fn write_ciphertext(&mut self) -> io::Result<()> {
-        while self.tls.wants_write() {
-            self.tls.write_tls(&mut NonBlockingSocket(&self.socket))?;
+        while self.sent_length < self.ciphertext.len() {
+            self.sent_length += self.socket.try_write(&self.ciphertext[self.sent_length..])?;
         }
-        Ok(())
-    }
-
-    fn read_echo(&mut self) -> io::Result<Echo> {
-        loop {
-            let missing_length = (Echo::LENGTH - self.echo_buffer.len()) as u64;
-            match self.tls.reader().take(missing_length).read_to_end(&mut self.echo_buffer) {
-                Ok(_) => {
-                    let bytes = *self.echo_buffer.first_chunk().ok_or(io::ErrorKind::UnexpectedEof)?;
-                    self.echo_buffer.clear();
-                    return Ok(Echo::parse(bytes));
-                }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                    self.tls.read_tls(&mut NonBlockingSocket(&self.socket))?;
-                    self.tls.process_new_packets().map_err(io::Error::other)?;
-                }
-                Err(error) => return Err(error),
-            }
-        }
-    }
-}
-
-struct NonBlockingSocket<'a>(&'a TcpStream);
-
-impl Read for NonBlockingSocket<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.0.try_read(buffer)
-    }
-}
-
-impl Write for NonBlockingSocket<'_> {
-    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
-        self.0.try_write(data)
-    }
-
-    fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
-        self.0.try_write_vectored(slices)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
+        (self.ciphertext, self.sent_length) = (Vec::new(), 0);
         Ok(())
     }
 }

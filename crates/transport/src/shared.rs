@@ -17,19 +17,18 @@ use crate::link::Link;
 use crate::statistics::Counters;
 use crate::tls::TlsContext;
 
-/// Each further multiple of this many peers adds one interval between the heartbeats to a responsive peer.
-const PEERS_PER_INTERVAL: usize = 25;
-
 pub(crate) struct Shared {
     pub node: NodeId,
     pub heartbeat_interval: Duration,
     pub silence_timeout: Duration,
     pub max_queue_bytes: usize,
-    /// The origin of heartbeat timestamps. All links tick in phase with it, so they share one timer wake-up.
+    /// The origin of heartbeat timestamps.
     pub start_time: Instant,
     pub tls: watch::Sender<Arc<TlsContext>>,
     pub links: RwLock<HashMap<NodeId, Arc<Link>>>,
     pub pending_links: PendingLinks,
+    /// Whether every peer is to get a heartbeat before its turn.
+    pub has_heartbeat_request: AtomicBool,
     pub counters: Arc<Counters>,
     pub tasks: TaskSet,
     pub frame_tasks: TaskSet,
@@ -38,12 +37,6 @@ pub(crate) struct Shared {
 impl Shared {
     pub fn get_link(&self, node: NodeId) -> Option<Arc<Link>> {
         self.links.read().get(&node).cloned()
-    }
-
-    /// Returns the time from an answered heartbeat to the next one. It bounds the heartbeat rate of a large cluster.
-    pub fn get_heartbeat_period(&self) -> Duration {
-        let interval_count = self.links.read().len().div_ceil(PEERS_PER_INTERVAL).max(1);
-        (self.heartbeat_interval * interval_count as u32).min(self.silence_timeout / 4)
     }
 }
 

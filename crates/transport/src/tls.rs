@@ -20,6 +20,9 @@ pub(crate) const READ_BUFFER_LENGTH: usize = 64 << 10;
 /// A peer may have a new certificate while a connection still uses its old one. This lets a successor open first.
 const REVOCATION_DELAY: Duration = Duration::from_secs(1);
 
+/// The TLS state of a frame connection, for its reader and its writers. The lock is never held during a system call.
+pub(crate) type SharedTls = Arc<parking_lot::Mutex<rustls::Connection>>;
+
 pub(crate) struct TlsContext {
     pub acceptor: TlsAcceptor,
     pub connector: TlsConnector,

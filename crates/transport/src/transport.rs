@@ -12,14 +12,15 @@ use parking_lot::Mutex;
 use refquorum_types::NodeId;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Handle;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
 use crate::client::send_request;
-use crate::link::{Link, run_link};
+use crate::link::{Link, run_ticker};
 use crate::outbox::Admission;
 use crate::server::run_server;
+use crate::session::run_link;
 use crate::shared::{Shared, TaskSet};
 use crate::tls::TlsContext;
 use crate::{
@@ -70,6 +71,7 @@ impl Transport {
             tls: watch::Sender::new(Arc::new(tls)),
             links: Default::default(),
             pending_links: Default::default(),
+            has_heartbeat_request: Default::default(),
             counters: Default::default(),
             tasks: TaskSet::new(Handle::current()),
             frame_tasks: TaskSet::new(options.frame_runtime.unwrap_or_else(Handle::current)),
@@ -89,6 +91,7 @@ impl Transport {
             panic!("the transport of node {} was already started or shut down", self.control.node_name);
         };
         self.update_links(&mut lifecycle, peers);
+        self.shared.frame_tasks.spawn_task(run_ticker(self.shared.clone()));
         self.shared.tasks.spawn_task(run_server(self.shared.clone(), listener, handler));
     }
 
@@ -109,16 +112,23 @@ impl Transport {
             new_peers.into_iter().map(|peer| (NodeId::from_name(&peer.name), peer)).collect();
         peers.remove(&self.shared.node);
         let mut links = self.shared.links.write();
-        for (node, _) in links.extract_if(|node, link| peers.get(node) != Some(&link.peer)) {
+        for (node, link) in links.extract_if(|node, link| peers.get(node) != Some(&link.peer)) {
             link_tasks.remove(&node).inspect(|task| task.abort());
+            let silence_timeout = self.shared.silence_timeout;
+            self.shared.tasks.spawn_task(async move {
+                tokio::time::sleep(silence_timeout).await;
+                link.close();
+            });
         }
         for (node, peer) in peers {
             links.entry(node).or_insert_with(|| {
-                let link = Arc::new(Link::new(peer, &self.shared));
+                let (connection_sender, connection_receiver) = mpsc::channel(1);
+                let link = Arc::new(Link::new(peer, &self.shared, connection_sender));
                 let task = self.shared.frame_tasks.spawn_task(run_link(
                     self.shared.clone(),
                     link.clone(),
                     handler.clone(),
+                    connection_receiver,
                 ));
                 link_tasks.extend(task.map(|task| (node, task)));
                 link
@@ -160,7 +170,7 @@ impl Transport {
     fn push_frame(&self, to: NodeId, frame: Frame, schedule_write: impl FnOnce(&Arc<Link>)) -> bool {
         let length = frame.get_length();
         let links = self.shared.links.read();
-        let link = links.get(&to).filter(|link| !link.is_silent.load(Relaxed));
+        let link = links.get(&to).filter(|link| !link.is_silent()).inspect(|link| link.record_sent_frame());
         match link.map(|link| (link, link.outbox.push_frame(frame))) {
             Some((link, Admission::NeedsFlush)) => schedule_write(link),
             Some((_, Admission::Appended)) => {}
@@ -177,15 +187,20 @@ impl Transport {
         self.shared.pending_links.flush();
     }
 
+    /// Sends every peer a heartbeat within four intervals. Call it when the payload has a change that peers wait for.
+    pub fn request_heartbeats(&self) {
+        self.shared.has_heartbeat_request.store(true, Relaxed);
+    }
+
     /// Returns the recent minimum round trip to `node`.
     ///
-    /// Returns `None` unless frames flow in both directions: if either side is disconnected or does not list the
-    /// other, or if no heartbeat was echoed for three intervals and a round trip.
+    /// Returns `None` if the nodes are disconnected, if either does not list the other, or if `node` has not responded
+    /// to a frame, a request or a heartbeat for three intervals and a round trip.
     pub fn get_round_trip(&self, node: NodeId) -> Option<Duration> {
         self.shared.links.read().get(&node)?.get_round_trip()
     }
 
-    /// Returns whether `node` echoes a heartbeat within `timeout` and a quarter of the heartbeat interval.
+    /// Returns whether `node` sends a frame or echoes a heartbeat within `timeout` and a quarter of the heartbeat interval.
     ///
     /// Concurrent probes share heartbeats, so any number of them add at most four per interval.
     pub async fn probe_peer(&self, node: NodeId, timeout: Duration) -> bool {
@@ -225,6 +240,8 @@ impl Transport {
 fn bind_listener(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
+    // Accepted sockets inherit this. It releases the connection of a lost node that is not in the peer list.
+    socket.set_keepalive(true)?;
     socket.bind(address)?;
     let local_address = socket.local_addr()?;
     Ok((socket.listen(LISTEN_BACKLOG)?, local_address))

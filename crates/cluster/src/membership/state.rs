@@ -134,6 +134,7 @@ impl Cluster {
             }
             membership.publish_state(state);
             cluster.update_peer_list();
+            cluster.shared.transport.request_heartbeats();
             cluster.refresh_replicas(&old);
         };
         // The task is cancelled only when the runtime shuts down, which also ends the caller.

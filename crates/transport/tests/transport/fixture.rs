@@ -98,16 +98,19 @@ impl Node {
     }
 }
 
-/// Starts two connected nodes. The first reaches the second through the proxy.
+/// Starts two connected nodes. Both reach each other through the proxy.
 pub async fn start_pair(authority: &Authority) -> (Node, Node, Arc<Proxy>) {
     let east =
         Node::start(TransportOptions { max_queue_bytes: 4 << 20, ..create_options(authority, "east-1") })
             .await;
     let west = Node::start(create_options(authority, "west-1")).await;
-    let (proxy, address) = Proxy::start(west.transport.get_local_address()).await;
-    east.transport
-        .set_peers(vec![east.peer.clone(), Peer { address: address.to_string(), ..west.peer.clone() }]);
-    west.transport.set_peers(vec![east.peer.clone(), west.peer.clone()]);
+    let proxy = Arc::new(Proxy::default());
+    // `west` connects last, and only once, so no attempt is in progress after the return.
+    east.transport.set_peers(vec![east.peer.clone(), proxy.listen_for(&west).await]);
+    wait_until("the first node has connected", || east.transport.get_statistics().opened_connections == 1)
+        .await;
+    sleep(Duration::from_millis(20)).await;
+    west.transport.set_peers(vec![proxy.listen_for(&east).await, west.peer.clone()]);
     wait_until("both nodes are connected", || east.can_reach(&west) && west.can_reach(&east)).await;
     (east, west, proxy)
 }
@@ -134,16 +137,17 @@ pub struct Proxy {
 }
 
 impl Proxy {
-    pub async fn start(target: SocketAddr) -> (Arc<Self>, SocketAddr) {
+    /// Returns the entry of `node` with an address of this proxy.
+    pub async fn listen_for(self: &Arc<Self>, node: &Node) -> Peer {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let result = (Arc::new(Self::default()), listener.local_addr().unwrap());
-        let proxy = result.0.clone();
+        let peer = Peer { address: listener.local_addr().unwrap().to_string(), ..node.peer.clone() };
+        let (proxy, target) = (self.clone(), node.transport.get_local_address());
         tokio::spawn(async move {
             while let Ok((client, _)) = listener.accept().await {
                 tokio::spawn(proxy.clone().forward_connection(client, target));
             }
         });
-        result
+        peer
     }
 
     async fn forward_connection(

@@ -58,18 +58,20 @@ async fn delivers_frames_of_concurrent_threads_in_order() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn delivers_a_frame_that_exceeds_the_queue_limit_and_the_silence_timeout() {
     let (east, west, proxy) = start_pair(&Authority::new("ca")).await;
+    let initial_count = proxy.connection_count.load(SeqCst);
     assert!(!east.transport.send(west.id, Frame::from_header(vec![0; MAX_FRAME_LENGTH + 1])));
     proxy.chunk_delay_milliseconds.store(2, SeqCst);
     let frame = Frame::from_header((0..12 << 20).map(|index| (index % 251) as u8).collect::<Bytes>());
     assert!(east.transport.send(west.id, frame.clone()));
     wait_until("the frame arrives", || !west.handler.frames.lock().is_empty()).await;
     assert!(west.handler.frames.lock()[0].1 == frame);
-    assert_eq!(proxy.connection_count.load(SeqCst), 1);
+    assert_eq!(proxy.connection_count.load(SeqCst), initial_count);
 }
 
 #[tokio::test]
 async fn bounds_the_queue_and_the_connections_of_a_paused_peer() {
     let (east, west, proxy) = start_pair(&Authority::new("ca")).await;
+    let initial_count = proxy.connection_count.load(SeqCst);
     proxy.is_paused.send_replace(true);
     let frame = Frame::from_header(vec![0; 1 << 20]);
     let accepted_count = (0..100).filter(|_| east.transport.send(west.id, frame.clone())).count();
@@ -78,8 +80,8 @@ async fn bounds_the_queue_and_the_connections_of_a_paused_peer() {
     wait_until("the round trip is unknown", || !east.can_reach(&west)).await;
     sleep(Duration::from_secs(5)).await;
     assert!(!east.transport.send(west.id, Frame::from_header("dropped")));
-    // The first connection, and attempts after 1, 2 and 4 s.
-    assert!(proxy.connection_count.load(SeqCst) <= 4);
+    // Each node makes attempts after 1, 2 and 4 s.
+    assert!(proxy.connection_count.load(SeqCst) <= initial_count + 2 * 3);
     proxy.is_paused.send_replace(false);
     east.deliver_frame(&west, "after the pause").await;
     wait_until("the round trip is known", || east.can_reach(&west)).await;
@@ -97,13 +99,14 @@ async fn replaces_a_connection_that_stays_silent() {
 #[tokio::test]
 async fn keeps_peers_responsive_across_its_own_pause() {
     let (east, west, proxy) = start_pair(&Authority::new("ca")).await;
+    let initial_count = proxy.connection_count.load(SeqCst);
     // This blocks the only runtime thread, and with it both nodes.
     std::thread::sleep(Duration::from_millis(1500));
     for _ in 0..20 {
         assert!(east.can_reach(&west) && east.transport.send(west.id, Frame::default()));
         sleep(Duration::from_millis(5)).await;
     }
-    assert_eq!(proxy.connection_count.load(SeqCst), 1);
+    assert_eq!(proxy.connection_count.load(SeqCst), initial_count);
 }
 
 #[tokio::test]
@@ -123,33 +126,65 @@ async fn reconnects_to_a_restarted_peer() {
 
 #[tokio::test]
 async fn follows_changes_of_the_peer_list() {
-    let (east, west, proxy) = start_pair(&Authority::new("ca")).await;
+    let (east, west, _proxy) = start_pair(&Authority::new("ca")).await;
     east.transport.set_peers(Vec::new());
     assert!(!east.transport.send(west.id, Frame::default()));
     wait_until("the removed peer has no round trip", || !west.can_reach(&east)).await;
     east.transport.set_peers(vec![west.peer.clone()]);
+    wait_until("both nodes are connected", || east.can_reach(&west) && west.can_reach(&east)).await;
     east.deliver_frame(&west, "to the new address").await;
+    let connection_count = east.transport.get_statistics().opened_connections;
     east.transport.set_peers(vec![west.peer.clone()]);
     assert!(east.transport.send(west.id, Frame::default()));
-    assert_eq!(proxy.connection_count.load(SeqCst), 1);
+    east.deliver_frame(&west, "with an unchanged entry").await;
+    assert_eq!(east.transport.get_statistics().opened_connections, connection_count);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn settles_on_one_connection_when_all_nodes_connect_at_once() {
+    let authority = Authority::new("ca");
+    let options = (0..8).map(|index| create_options(&authority, &format!("east-{index}")));
+    let nodes = futures_util::future::join_all(options.map(Node::start)).await;
+    for node in &nodes {
+        node.transport.set_peers(nodes.iter().map(|node| node.peer.clone()).collect());
+    }
+    for source in &nodes {
+        for destination in nodes.iter().filter(|node| node.id != source.id) {
+            source.deliver_frame(destination, "after the concurrent attempts").await;
+        }
+    }
+    let count_connections =
+        || nodes.iter().map(|node| node.transport.get_statistics().opened_connections).sum::<u64>();
+    sleep(Duration::from_millis(500)).await;
+    let connection_count = count_connections();
+    sleep(Duration::from_millis(1200)).await;
+    assert_eq!(count_connections(), connection_count);
 }
 
 #[tokio::test]
 async fn detects_a_pause_at_the_heartbeat_rate_of_a_large_cluster() {
-    let (east, west, _proxy) = start_pair(&Authority::new("ca")).await;
-    let (proxy, address) = Proxy::start(west.transport.get_local_address()).await;
+    let authority = Authority::new("ca");
+    let (east, west) = (
+        Node::start(create_options(&authority, "east-1")).await,
+        Node::start(create_options(&authority, "west-1")).await,
+    );
+    let proxy = Arc::new(Proxy::default());
     // The additional peers point at a listener that never accepts.
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let idle_address = listener.local_addr().unwrap().to_string();
     let idle_peers =
-        (0..99).map(|index| Peer { name: format!("idle-{index}"), address: idle_address.clone() });
-    east.transport
-        .set_peers(idle_peers.chain([Peer { address: address.to_string(), ..west.peer.clone() }]).collect());
+        (0..199).map(|index| Peer { name: format!("idle-{index}"), address: idle_address.clone() });
+    west.transport.set_peers(vec![Peer { address: idle_address.clone(), ..east.peer.clone() }]);
+    east.transport.set_peers(idle_peers.chain([proxy.listen_for(&west).await]).collect());
     wait_until("the round trip is known", || east.can_reach(&west)).await;
     for _ in 0..120 {
         assert!(east.can_reach(&west));
         sleep(Duration::from_millis(10)).await;
     }
     proxy.is_paused.send_replace(true);
-    wait_until("the round trip is unknown", || !east.can_reach(&west)).await;
+    wait_until("the round trip is unknown", || {
+        east.transport.send(west.id, Frame::default());
+        !east.can_reach(&west)
+    })
+    .await;
 }
