@@ -101,7 +101,13 @@ fn retry_with_an_idempotency_key_returns_the_first_commit() {
     request["idempotency_key"] = json!("key-1");
     let oid = get_oid(remote.call_api(EAST_1, "POST", "/commits", &request), 201);
     remote.wait_until_converged(EAST_1);
-    let later_oid = create_commit(Some(&oid), "2");
+    let mut later_oid = create_commit(Some(&oid), "2");
+    // These evict the receipt of the first request, whose retry then searches the branch.
+    for index in 0..32 {
+        let mut later_request = build_commit_request(Some(&later_oid), json!([]));
+        later_request["idempotency_key"] = json!(format!("later-{index}"));
+        later_oid = get_oid(remote.call_api(EAST_1, "POST", "/commits", &later_request), 201);
+    }
     // In another second, the retry builds a commit with another oid.
     std::thread::sleep(std::time::Duration::from_secs(1));
     for node_name in NODES {
@@ -121,6 +127,36 @@ fn retry_with_an_idempotency_key_returns_the_first_commit() {
     let replacement_oid = get_oid(remote.call_api(EAST_1, "POST", "/commits", &replacement), 201);
     assert_eq!(get_oid(remote.call_api(WEST_2, "POST", "/commits", &request), 200), oid);
     remote.assert_refs(&[(MAIN, &replacement_oid)]);
+}
+
+#[test]
+fn commits_a_keyed_request_once_although_the_ref_returns_to_old_oid() {
+    let cluster = TestCluster::get_shared();
+    let remote = cluster.create_remote();
+    let base_oid =
+        get_oid(remote.call_api(EAST_1, "POST", "/commits", &build_commit_request(None, json!([]))), 201);
+    for (name, old_oid) in [(MAIN, Some(&*base_oid)), ("refs/heads/topic", None)] {
+        let mut request = build_commit_request(old_oid, json!([{"path": "file", "content": "1"}]));
+        (request["ref"], request["idempotency_key"]) = (json!(name), json!("key-1"));
+        // Each duplicate that creates a commit resets the ref at once, while the others are in flight.
+        let send_duplicate = |node_name| {
+            let response = remote.call_api(node_name, "POST", "/commits", &request);
+            let status = if response.status == 201 { 201 } else { 200 };
+            let oid = get_oid(response, status);
+            if status == 201 {
+                remote.update_refs(node_name, &[(name, Some(&oid), old_oid)]).expect_status(200);
+            }
+            (status, oid)
+        };
+        let mut answers = std::thread::scope(|scope| {
+            let threads = NODES.map(|node_name| scope.spawn(move || send_duplicate(node_name)));
+            Vec::from(threads.map(|thread| thread.join().unwrap()))
+        });
+        answers.extend(NODES.map(send_duplicate));
+        assert_eq!(answers.iter().filter(|(status, _)| *status == 201).count(), 1, "{answers:?}");
+        assert!(answers.iter().all(|(_, oid)| *oid == answers[0].1), "{answers:?}");
+        remote.assert_refs(&[(MAIN, &base_oid)]);
+    }
 }
 
 #[test]

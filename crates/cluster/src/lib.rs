@@ -21,6 +21,7 @@ mod peer;
 mod proxy;
 mod push;
 mod pushed_pack;
+mod receipts;
 mod register;
 mod repair;
 mod replicas;
@@ -42,6 +43,7 @@ pub use membership::{ClusterStatus, DedicatedGroup, NodeCommand, NodeReport, Nod
 pub use node::Cluster;
 pub use proxy::{Forwarded, ProxyHandler};
 pub use push::{MAX_INLINE_PACK_SIZE, RefError, RefUpdate};
+pub use receipts::{Receipt, RequestDigest};
 pub use refquorum_replication::Selector;
 pub use refquorum_storage::Pin;
 pub use repair::wait_for_index_damage;

@@ -63,6 +63,10 @@ pub enum RefError {
     AtomicFailure,
 }
 
+fn is_internal((_, command): &(usize, Command)) -> bool {
+    command.expected.iter().chain(&command.new).any(|value| value.get_data().is_some())
+}
+
 fn describe_oid(oid: &Option<ObjectId>) -> String {
     oid.map_or_else(|| "no ref".into(), |oid| oid.to_string())
 }
@@ -110,13 +114,26 @@ impl Repository {
         is_atomic: bool,
         pack: Option<PackData>,
     ) -> Result<Vec<Result<(), RefError>>> {
+        self.update_refs_and_registers(updates, Vec::new(), is_atomic, pack).await
+    }
+
+    /// Like [`Self::update_refs`], with `commands` on internal registers. Their results follow the others.
+    pub(crate) async fn update_refs_and_registers(
+        &self,
+        updates: &[RefUpdate],
+        commands: Vec<Command>,
+        is_atomic: bool,
+        pack: Option<PackData>,
+    ) -> Result<Vec<Result<(), RefError>>> {
         self.cluster.check_load()?;
         let mut push = Push::new(self, updates, is_atomic)?;
+        push.results.resize(updates.len() + commands.len(), Ok(()));
+        push.commands.extend((updates.len()..).zip(commands));
         match push.run_steps(pack).await {
             Err(Error::NoQuorum(_)) if self.has_left_seat() => return Err(Error::Moved),
             result => result?,
         }
-        if let ([update], [result]) = (updates, &push.results[..]) {
+        if let ([update], [result, ..]) = (updates, &push.results[..]) {
             self.record_result(&update.name, result);
         }
         Ok(push.results)
@@ -304,7 +321,7 @@ impl<'a> Push<'a> {
         self.turn = loop {
             if self.check_commands()? {
                 let turn = match &self.commands[..] {
-                    [(_, command)] if is_small => {
+                    [(_, command), others @ ..] if is_small && others.iter().all(is_internal) => {
                         Some(repository.handle.admission.wait_for_turn(&command.name).await?)
                     }
                     _ => None,

@@ -1,20 +1,20 @@
 //! Creates a commit from file changes, and moves a branch to it.
 //!
-//! An idempotency key is a trailer of the commit message, so it is replicated with the commit. A retry fails
-//! its compare-and-swap, and then finds the commit of the first attempt on the branch.
+//! A request with an idempotency key stores a [`Receipt`] with its update, from which a retry is answered.
+//! The key is also a trailer of the message, so a retry without a receipt can find the commit on the branch.
 
 use std::collections::{HashSet, VecDeque};
-use std::sync::Arc;
+use std::time::SystemTime;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use http::StatusCode;
-use refquorum_cluster::{RefUpdate, Repository};
+use refquorum_cluster::{Receipt, RefError, RefUpdate, Repository, RequestDigest};
 use refquorum_git::object::{Commit, FileMode, Signature};
 use refquorum_git::{
     BuiltCommit, CommitRequest, FileChange, ObjectKind, ObjectReader, PackData, build_commit,
 };
-use refquorum_types::ObjectId;
+use refquorum_types::{ObjectId, RefName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -31,7 +31,7 @@ const MAX_KEY_LENGTH: usize = 128;
 const SEARCHED_CHANGE_COUNT: usize = 250;
 const SEARCHED_COMMIT_COUNT: usize = 10_000;
 
-#[derive(Deserialize, ToSchema)]
+#[derive(Deserialize, Serialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct CreateCommitRequest {
     /// The full name of the ref to move.
@@ -51,7 +51,7 @@ struct CreateCommitRequest {
     idempotency_key: Option<String>,
 }
 
-#[derive(Clone, Deserialize, ToSchema)]
+#[derive(Clone, Deserialize, Serialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct Identity {
     name: String,
@@ -59,7 +59,7 @@ struct Identity {
 }
 
 /// Has exactly one of `content`, `content_base64` and `delete`.
-#[derive(Deserialize, ToSchema)]
+#[derive(Deserialize, Serialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct Change {
     path: String,
@@ -149,6 +149,30 @@ pub(crate) async fn create_commit(call: &Call<'_>, repository: &Repository) -> R
     let request: CreateCommitRequest = call.parse_json().await?;
     let name = parse_ref_name(&request.r#ref)?;
     call.claims.check_write(&name)?;
+    let serialize_request = || serde_json::to_vec(&request).expect("a request has only string keys");
+    let digest = request.idempotency_key.is_some().then(|| RequestDigest::from_bytes(&serialize_request()));
+    let (status, oid, tree) = match apply_request(call, repository, &name, request, digest).await {
+        Ok(answer) => answer,
+        // After the first attempt, the ref may have moved and the parent may have been collected.
+        Err(error) => match digest.map(|digest| repository.find_local_receipt(&name, digest)).transpose()? {
+            Some(Some(receipt)) => {
+                repository.read_refs([]).await?;
+                (StatusCode::OK, receipt.oid, receipt.tree)
+            }
+            _ => return Err(error),
+        },
+    };
+    Ok(build_json_response(status, &CreatedCommit { oid: oid.to_string(), tree: tree.to_string() }))
+}
+
+/// Returns the status, the commit and its tree. Fails if the request has a receipt.
+async fn apply_request(
+    call: &Call<'_>,
+    repository: &Repository,
+    name: &RefName,
+    request: CreateCommitRequest,
+    digest: Option<RequestDigest>,
+) -> Result<(StatusCode, ObjectId, ObjectId)> {
     let parse_field = |field, value: &Option<String>| {
         parse_oid_field(repository.get_object_format(), field, value.as_deref())
     };
@@ -165,47 +189,47 @@ pub(crate) async fn create_commit(call: &Call<'_>, repository: &Repository) -> R
         None => None,
     };
 
-    let (has_key, task_repository) = (request.idempotency_key.is_some(), repository.clone());
+    let task_repository = repository.clone();
     let build_pack = move || {
         let reader = task_repository.get_reader();
         let request = request.into_commit_request(reader, parent)?;
-        Ok((build_commit(&reader, &request)?, Arc::new(request)))
+        Ok((build_commit(&reader, &request)?, request))
     };
     let (BuiltCommit { oid, tree, pack }, request) =
         match call.server.blocking_tasks.run_task(build_pack).await {
             Ok(built) => built,
             Err(error) => return Err(confirm_error(repository, error).await),
         };
-    let update = RefUpdate { name, old_oid, new_oid: Some(oid) };
-    let (status, oid) = match apply_transaction(
-        repository,
-        std::slice::from_ref(&update),
-        Some(PackData::Memory(pack)),
-    )
-    .await
-    {
-        Ok(()) => (StatusCode::CREATED, oid),
-        Err(error) if has_key && error.classify_error().1 == "stale_ref" => (
-            StatusCode::OK,
-            find_earlier_commit(call, repository, &update, request, tree).await?.ok_or(error)?,
-        ),
-        Err(error) => return Err(error),
+    let update = RefUpdate { name: name.clone(), old_oid, new_oid: Some(oid) };
+    let Some(digest) = digest else {
+        apply_transaction(repository, &[update], Some(PackData::Memory(pack))).await?;
+        return Ok((StatusCode::CREATED, oid, tree));
     };
-    Ok(build_json_response(status, &CreatedCommit { oid: oid.to_string(), tree: tree.to_string() }))
+    let receipt = Receipt { digest, oid, tree, time: SystemTime::now() };
+    let Err(error) = repository.update_ref_once(&update, pack, receipt).await? else {
+        return Ok((StatusCode::CREATED, oid, tree));
+    };
+    if matches!(error, RefError::Stale { .. })
+        && repository.find_local_receipt(name, digest)?.is_none()
+        && let Some(earlier_oid) = find_earlier_commit(call, repository, name, request, tree).await?
+    {
+        return Ok((StatusCode::OK, earlier_oid, tree));
+    }
+    Err(Error::from_ref_error(name, &error))
 }
 
 /// Looks for a commit that differs from `request` only in its time, and that the ref has pointed to.
-/// The rejection of `update` followed a read of the ref, so the local replica has that commit.
+/// The rejection of the update followed a read of the ref, so the local replica has that commit.
 async fn find_earlier_commit(
     call: &Call<'_>,
     repository: &Repository,
-    update: &RefUpdate,
-    request: Arc<CommitRequest>,
+    name: &RefName,
+    request: CommitRequest,
     tree: ObjectId,
 ) -> Result<Option<ObjectId>> {
     // The history finds a commit that a forced update has since removed from the branch.
-    let history = repository.list_local_history(&update.name, SEARCHED_CHANGE_COUNT).await?;
-    let current = repository.get_local_refs().get_ref(update.name.as_str());
+    let history = repository.list_local_history(name, SEARCHED_CHANGE_COUNT).await?;
+    let current = repository.get_local_refs().get_ref(name.as_str());
     let earlier_oids = history.iter().filter_map(|change| change.new_oid);
     let mut starts: Vec<_> = current.iter().map(|target| target.oid).chain(earlier_oids).collect();
     let (pin, repository) = (repository.pin_objects(starts.clone()).await?, repository.clone());

@@ -1,0 +1,125 @@
+//! Receipts make a ref update idempotent. See `journal/idempotency.md`.
+//!
+//! Each ref has one internal register with its newest receipts. It is written in the same transaction as
+//! the ref, so of two updates with one request digest at most one commits, whatever value the ref has.
+
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use refquorum_git::{ObjectKind, PackData, hash_object};
+use refquorum_replication::{Command, Registers, Value};
+use refquorum_types::{ObjectFormat, ObjectId, RefName};
+use serde::{Deserialize, Serialize};
+
+use crate::rpc::{decode_value, encode_value};
+use crate::{RefError, RefUpdate, Repository, Result};
+
+/// No ref is in this directory, because a component of a ref name cannot start with a period.
+const RECEIPT_PREFIX: &str = "refs/.receipts/";
+const MAX_RECEIPTS_PER_REF: usize = 32;
+const RECEIPT_RETENTION: Duration = Duration::from_hours(24);
+/// The creation of a register deletes the expired ones among this many that follow it, which bounds the
+/// number of registers without a background task.
+const SWEPT_REGISTER_COUNT: usize = 8;
+
+/// Identifies a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestDigest([u8; 16]);
+
+impl RequestDigest {
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        let oid = hash_object(ObjectFormat::Sha256, ObjectKind::Blob, bytes).expect("SHA-256 cannot fail");
+        Self(*oid.as_bytes().first_chunk().expect("a SHA-256 digest has 32 bytes"))
+    }
+}
+
+/// Records that a request has moved a ref to the commit `oid`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub digest: RequestDigest,
+    pub oid: ObjectId,
+    pub tree: ObjectId,
+    pub time: SystemTime,
+}
+
+fn build_register_name(ref_name: &RefName) -> RefName {
+    let digest = u128::from_be_bytes(RequestDigest::from_bytes(ref_name.as_str().as_bytes()).0);
+    RefName::from_trusted(&format!("{RECEIPT_PREFIX}{digest:032x}"))
+}
+
+/// Returns the receipts in a register, newest first.
+fn decode_receipts(value: Option<&Value>) -> Result<Vec<Receipt>> {
+    Ok(value.and_then(Value::get_data).map(|data| decode_value(data)).transpose()?.unwrap_or_default())
+}
+
+/// Returns the commands that add `receipt`, or `None` if its request already has one.
+fn build_commands(
+    registers: &Registers,
+    ref_name: &RefName,
+    receipt: Receipt,
+) -> Result<Option<Vec<Command>>> {
+    let is_retained = |other: &Receipt| other.time + RECEIPT_RETENTION > receipt.time;
+    let name = build_register_name(ref_name);
+    let expected = registers.get_value(name.as_str()).cloned();
+    let earlier = decode_receipts(expected.as_ref())?;
+    if earlier.iter().any(|other| other.digest == receipt.digest) {
+        return Ok(None);
+    }
+    let mut commands = Vec::new();
+    if expected.is_none() {
+        let is_in_directory = |(name, _): &(&RefName, _)| name.as_str().starts_with(RECEIPT_PREFIX);
+        let following = registers.iterate_from(name.as_str()).take_while(is_in_directory);
+        let live = following.filter(|(_, register)| register.value.is_some());
+        for (name, register) in live.take(SWEPT_REGISTER_COUNT) {
+            if !decode_receipts(register.value.as_ref())?.iter().any(is_retained) {
+                commands.push(Command { name: name.clone(), expected: register.value.clone(), new: None });
+            }
+        }
+    }
+    let receipts: Vec<_> =
+        [receipt].into_iter().chain(earlier).filter(is_retained).take(MAX_RECEIPTS_PER_REF).collect();
+    commands.push(Command { name, expected, new: Some(Value::Data(encode_value(&receipts).into())) });
+    Ok(Some(commands))
+}
+
+impl Repository {
+    /// Looks for a receipt without a barrier. A receipt that is found is committed. An absence is current
+    /// after [`Self::update_ref_once`] has failed, or after [`Self::read_all_refs`].
+    pub fn find_local_receipt(&self, name: &RefName, digest: RequestDigest) -> Result<Option<Receipt>> {
+        let registers = self.handle.get_registers();
+        let receipts = decode_receipts(registers.get_value(build_register_name(name).as_str()))?;
+        Ok(receipts.into_iter().find(|receipt| receipt.digest == digest))
+    }
+
+    /// Applies `update` and stores `receipt` atomically. Fails with [`RefError::Duplicate`] if the ref has
+    /// a receipt with the same digest.
+    pub async fn update_ref_once(
+        &self,
+        update: &RefUpdate,
+        pack: Bytes,
+        receipt: Receipt,
+    ) -> Result<Result<(), RefError>> {
+        loop {
+            let Some(commands) = build_commands(&self.handle.get_registers(), &update.name, receipt)? else {
+                return Ok(Err(RefError::Duplicate));
+            };
+            let (updates, pack) = (std::slice::from_ref(update), Some(PackData::Memory(pack.clone())));
+            let result = self.update_refs_and_registers(updates, commands, true, pack).await?.swap_remove(0);
+            // Only a register of receipts was stale. The rejection has made the local one current.
+            if result != Err(RefError::AtomicFailure) {
+                return Ok(result);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_no_register_that_a_client_can_name() {
+        let name = build_register_name(&RefName::from_trusted("refs/heads/main"));
+        assert!(RefName::parse_bytes(name.as_str().as_bytes()).is_err(), "{name}");
+    }
+}
