@@ -20,6 +20,7 @@ use crate::{
 /// Largest object that is held in memory. Only blobs are larger; they are stored whole and streamed.
 pub const MAX_BUFFERED_OBJECT_SIZE: u64 = 16 << 20;
 const MAX_CACHED_BLOB_SIZE: usize = 256 << 10;
+const MAX_UNCOMPRESSED_TREE_SIZE: u64 = 1024;
 /// A longer chain is taken to be a cycle. Chains exceed their recorded depth only through duplicates.
 const MAX_CHAIN_LENGTH: usize = u16::MAX as usize;
 /// The collector can rewrite a delta as a whole entry and delete its base while a chain is being read.
@@ -36,11 +37,13 @@ pub struct ObjectReader<'a> {
     pub(crate) cache_key: CacheKey,
     /// Also caches each compressed entry that is read, for a pack that is about to include it.
     pub(crate) caches_entries: bool,
+    /// Caches the result of each delta in a chain, and not only the whole object at its root.
+    pub(crate) caches_delta_results: bool,
 }
 
 impl<'a> ObjectReader<'a> {
     pub fn new(source: &'a dyn EntrySource, cache: &'a ObjectCache, cache_key: CacheKey) -> Self {
-        Self { source, cache, cache_key, caches_entries: false }
+        Self { source, cache, cache_key, caches_entries: false, caches_delta_results: true }
     }
 
     pub fn get_object_format(&self) -> ObjectFormat {
@@ -123,7 +126,8 @@ impl<'a> ObjectReader<'a> {
     }
 
     pub(crate) fn load_object(&self, oid: &ObjectId) -> Result<Object> {
-        self.find_cached_object(oid).map_or_else(|| self.read_object(oid), |cached| Ok(cached.object))
+        let read_object = || self.resolve_uncached_entry(&self.get_entry(oid)?);
+        Ok(self.find_cached_object(oid).map_or_else(read_object, Ok)?.object)
     }
 
     pub(crate) fn load_data(&self, oid: &ObjectId, expected_kind: ObjectKind) -> Result<Bytes> {
@@ -132,7 +136,7 @@ impl<'a> ObjectReader<'a> {
         }
         let entry = self.get_entry(oid)?;
         check_kind(oid, expected_kind, entry.header.kind)?;
-        Ok(self.resolve_entry(&entry)?.object.data)
+        Ok(self.resolve_uncached_entry(&entry)?.object.data)
     }
 
     pub(crate) fn load_commit<T>(
@@ -167,6 +171,10 @@ impl<'a> ObjectReader<'a> {
         if let Some(cached) = self.find_cached_object(&entry.oid) {
             return Ok(cached);
         }
+        self.resolve_uncached_entry(entry)
+    }
+
+    pub(crate) fn resolve_uncached_entry(&self, entry: &StoredEntry) -> Result<CachedObject> {
         let mut entry = *entry;
         for _ in 0..MAX_CHAIN_ATTEMPT_COUNT {
             match self.resolve_chain(entry)? {
@@ -202,7 +210,9 @@ impl<'a> ObjectReader<'a> {
             let data = data.filter(|data| data.len() as u64 == entry.header.size);
             cached.object.data = data.ok_or_else(|| self.report_corruption(entry))?.into();
             cached.depth = cached.depth.saturating_add(1);
-            self.cache_object(&entry.oid, &cached);
+            if self.caches_delta_results {
+                self.cache_object(&entry.oid, &cached);
+            }
         }
         Ok(Some(cached))
     }
@@ -246,13 +256,19 @@ impl<'a> ObjectReader<'a> {
     }
 }
 
-/// Trees are mostly oids, which no compression level reduces.
-fn choose_compression(kind: ObjectKind) -> Compression {
-    if kind == ObjectKind::Tree { Compression::BEST_SPEED } else { Compression::DEFAULT }
+/// Trees are mostly oids, which no compression level reduces. For a small one, building and reading the
+/// Huffman tables costs more than all other work on it.
+pub(crate) fn choose_compression(kind: ObjectKind, size: u64, blob_level: Compression) -> Compression {
+    match kind {
+        ObjectKind::Tree if size <= MAX_UNCOMPRESSED_TREE_SIZE => Compression::NONE,
+        ObjectKind::Tree => Compression::BEST_SPEED,
+        _ => blob_level,
+    }
 }
 
 pub(crate) fn encode_whole_object(object: &Object) -> (EntryHeader, Vec<u8>) {
-    let stream = deflate_bytes(&object.data, choose_compression(object.kind));
+    let level = choose_compression(object.kind, object.data.len() as u64, Compression::DEFAULT);
+    let stream = deflate_bytes(&object.data, level);
     (EntryHeader::describe_whole(object.kind, object.data.len(), &stream), stream)
 }
 

@@ -11,7 +11,7 @@ use super::content::Content;
 use super::gitmodules::{MAX_GITMODULES_SIZE, check_gitmodules};
 use super::table::{EntryList, MAX_IMPLIED_OBJECT_COUNT, PackTable};
 use crate::error::{check_kind, check_limit};
-use crate::object::{TreeDiff, visit_links};
+use crate::object::{Commit, TreeDiff, visit_links};
 use crate::{EntrySource, Error, ObjectKind, ObjectReader, OidMap, Result, StoredEntry};
 
 /// Up to this many open links to trees and blobs, lookups cost less than reading the parent's trees.
@@ -70,8 +70,9 @@ pub(super) fn check_connectivity(
     for (oid, kind) in open_links.extract_if(|_, kind| *kind == ObjectKind::Commit) {
         let entry = store_reader.get_entry(&oid)?;
         check_kind(&oid, kind, entry.header.kind)?;
-        store_reader.resolve_entry(&entry)?;
-        let tree = store_reader.load_commit(&oid, |commit| commit.tree)?;
+        let data = store_reader.resolve_entry(&entry)?.object.data;
+        let commit = Commit::parse_bytes(store_reader.get_object_format(), &data);
+        let tree = commit.map_err(|error| error.attach_object(&oid, kind))?.tree;
         implied_objects.insert(tree, ObjectKind::Tree);
         external_trees.insert(oid, tree);
         external_bases.remove(&oid);

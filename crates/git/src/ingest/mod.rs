@@ -80,6 +80,8 @@ impl Default for Limits {
 /// Every object of an accepted pack has all its links in the pack, or in the store as long as the
 /// manifest's prerequisites are. The caller must pin the prerequisites and check them again when it stores.
 pub fn index_pack(data: PackData, reader: &ObjectReader<'_>, limits: &Limits) -> Result<IndexedPack> {
+    // The pack supersedes its bases, so another push is unlikely to need them.
+    let reader = &ObjectReader { caches_delta_results: false, ..*reader };
     if let PackData::Memory(bytes) = &data {
         // A base that is cached but not stored fails the final check, although the pack may contain it.
         match validate_pack(PackData::Memory(bytes.clone()), reader, limits, true) {

@@ -21,6 +21,7 @@ use crate::cache::CachedObject;
 use crate::delta::{DeltaDecoder, Instruction, apply_delta};
 use crate::error::check_limit;
 use crate::object::Hasher;
+use crate::reader::choose_compression;
 use crate::zlib::{inflate_bytes, inflate_stream};
 use crate::{
     Delta, EntryHeader, Error, MAX_BUFFERED_OBJECT_SIZE, Object, ObjectKind, ObjectReader, PackEntry, Result,
@@ -112,6 +113,9 @@ impl Resolver<'_> {
             }
             Ok(())
         };
+        if thread_count == 1 {
+            return run_worker();
+        }
         std::thread::scope(|scope| {
             let workers: Vec<_> = (1..thread_count).map(|_| scope.spawn(run_worker)).collect();
             let result = run_worker();
@@ -172,7 +176,7 @@ impl Resolver<'_> {
                 let Some(entry) = self.reader.source.find_entry(oid)? else { return Ok(None) };
                 self.count_inflated_size(entry.header.size)?;
                 if entry.header.size <= MAX_BUFFERED_OBJECT_SIZE {
-                    split_cached(self.reader.resolve_entry(&entry)?)
+                    split_cached(self.reader.resolve_uncached_entry(&entry)?)
                 } else {
                     (
                         entry.header.kind,
@@ -244,8 +248,11 @@ impl Resolver<'_> {
         let is_stored_whole = base.depth >= max_depth
             || size.max(delta.size).max(base.content.get_size()) > MAX_BUFFERED_OBJECT_SIZE;
         let depth = if is_stored_whole { 0 } else { base.depth + 1 };
-        let (stream, crc32) =
-            if is_stored_whole { self.append_whole(&content)? } else { (delta.stream.clone(), delta.crc32) };
+        let (stream, crc32) = if is_stored_whole {
+            self.append_whole(base.kind, &content)?
+        } else {
+            (delta.stream.clone(), delta.crc32)
+        };
         let header = EntryHeader {
             kind: base.kind,
             size,
@@ -327,11 +334,12 @@ impl Resolver<'_> {
     }
 
     /// Compresses `content` into the appendix, and returns its range in the final pack data and its CRC-32.
-    fn append_whole(&self, content: &Content) -> Result<(Range<u64>, u32)> {
+    fn append_whole(&self, kind: ObjectKind, content: &Content) -> Result<(Range<u64>, u32)> {
         let mut appendix = self.appendix.lock();
         let start = self.pack.get_size() + appendix.stream_position()?;
         let output = flate2::CrcWriter::new(BufWriter::new(&mut *appendix));
-        let mut deflater = deflate::Write::new(output, Compression::BEST_SPEED);
+        let level = choose_compression(kind, content.get_size(), Compression::BEST_SPEED);
+        let mut deflater = deflate::Write::new(output, level);
         content.visit_chunks(0..content.get_size(), |chunk| deflater.write_all(chunk))?;
         deflater.flush()?;
         let output = deflater.into_inner();
