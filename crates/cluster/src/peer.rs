@@ -96,6 +96,7 @@ impl Cluster {
     ) -> std::io::Result<()> {
         let envelope: Envelope = decode_value(header)?;
         let (membership, group, epoch) = (&self.shared.membership, envelope.0.group, envelope.1);
+        envelope.3.into_iter().for_each(|position| membership.raise_peer_mark(sender, position));
         let is_current = membership.get_voting_group(group).is_some_and(|group| group.epoch == epoch);
         if membership.is_foreign_peer(sender) || !(is_current || membership.is_future_epoch(group, epoch)) {
             return Ok(());
@@ -132,7 +133,7 @@ impl Cluster {
         envelope: Envelope,
         attachment: Bytes,
     ) {
-        let (_, epoch, message) = envelope;
+        let (_, epoch, message, _) = envelope;
         let _pin = if attachment.is_empty() {
             None
         } else if self.shared.storage.is_overloaded() {

@@ -1,6 +1,6 @@
 //! The state that the new occupant of a seat copies before it votes.
 
-use refquorum_types::{ObjectId, QUORUM_SIZE, RefName};
+use refquorum_types::{ObjectId, RefName};
 use serde::{Deserialize, Serialize};
 
 use crate::recovery::{collect_undecided_votes, select_votes};
@@ -22,12 +22,12 @@ impl<H: Host> Replica<H> {
         }
     }
 
-    /// Adopts the copies of three distinct other seats, while this node does not vote yet. The host makes
-    /// the resulting records durable before it votes.
+    /// Adopts `copies` while this node does not vote yet. Before it votes, the host imports those of three
+    /// distinct other seats in one call, and makes the resulting records durable.
     ///
     /// If objects are absent, nothing changes and the error lists all that the result needs. The host
     /// fetches them and calls again, with new copies if the sources no longer have them.
-    pub fn import_seat_copies(&mut self, copies: &[SeatCopy; QUORUM_SIZE]) -> Result<(), Vec<ObjectId>> {
+    pub fn import_seat_copies(&mut self, copies: &[SeatCopy]) -> Result<(), Vec<ObjectId>> {
         self.run_step(|replica| {
             let mut merged = replica.committed.registers.clone();
             let mut votes = replica.pending.collect_all_votes();

@@ -32,10 +32,28 @@ pub(super) struct Mark {
     run_index: u64,
     /// Random, because a restored directory repeats indexes.
     run_id: u64,
+    pub position: LogPosition,
+}
+
+/// The part of a mark that advances within a run. Votes carry it, because a heartbeat may come too late.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct RunPosition {
+    run_id: u64,
     position: LogPosition,
 }
 
 impl Mark {
+    pub fn get_run_position(&self) -> RunPosition {
+        RunPosition { run_id: self.run_id, position: self.position }
+    }
+
+    /// Has no effect if `other` belongs to another run.
+    pub fn raise_position(&mut self, other: RunPosition) {
+        if self.run_id == other.run_id {
+            self.position = self.position.max(other.position);
+        }
+    }
+
     fn encode(&self) -> [u8; ENCODED_LENGTH] {
         let mut bytes = [0; ENCODED_LENGTH];
         let (content, checksum) = bytes.split_at_mut(ENCODED_LENGTH - 4);
@@ -85,6 +103,7 @@ impl RunHistory {
 /// The marks of the current run.
 pub(super) struct Marks {
     history: RunHistory,
+    /// Advances only after the file has it.
     position: AtomicU64,
     path: PathBuf,
     file: File,
@@ -123,21 +142,26 @@ impl Marks {
         self.history.contains_mark(mark, storage.get_durable_position())
     }
 
+    pub fn get_position(&self) -> LogPosition {
+        LogPosition(self.position.load(Ordering::Acquire))
+    }
+
     pub fn get_mark(&self, storage_id: u64) -> Mark {
         let RunHistory { first_index, runs } = &self.history;
         Mark {
             storage_id,
             run_index: first_index + runs.len() as u64 - 1,
             run_id: runs.back().expect("the history contains the current run").0,
-            position: LogPosition(self.position.load(Ordering::Acquire)),
+            position: self.get_position(),
         }
     }
 
     /// Rewrites the file without a sync. `position` must be durable.
     pub fn advance_position(&self, position: LogPosition) {
         let storage_id = self.file_storage_id.lock();
-        if self.position.fetch_max(position.0, Ordering::AcqRel) < position.0 {
-            self.write_file(*storage_id);
+        if self.get_position() < position {
+            self.write_file(*storage_id, position);
+            self.position.store(position.0, Ordering::Release);
         }
     }
 
@@ -145,14 +169,15 @@ impl Marks {
     pub fn set_identity(&self, identity: Identity) {
         let mut storage_id = self.file_storage_id.lock();
         *storage_id = identity.is_registered.then_some(identity.storage_id);
-        self.write_file(*storage_id);
+        self.write_file(*storage_id, self.get_position());
         drop(storage_id);
         self.sync_file();
     }
 
-    fn write_file(&self, storage_id: Option<u64>) {
+    fn write_file(&self, storage_id: Option<u64>, position: LogPosition) {
         if let Some(storage_id) = storage_id {
-            self.report_error(self.file.write_all_at(&self.get_mark(storage_id).encode(), 0));
+            let mark = Mark { position, ..self.get_mark(storage_id) };
+            self.report_error(self.file.write_all_at(&mark.encode(), 0));
             self.is_dirty.store(true, Ordering::Release);
         }
     }
@@ -195,6 +220,15 @@ mod tests {
             flipped[bit / 8] ^= 1 << (bit % 8);
             assert_eq!(Mark::decode(&flipped), None, "bit={bit}");
             assert_eq!(Mark::decode(&bytes[..bit / 8]), None, "length={}", bit / 8);
+        }
+    }
+
+    #[test]
+    fn raises_a_position_only_within_its_run() {
+        for (run_id, position, expected) in [(7, 200, 200), (7, 50, 100), (8, 200, 100)] {
+            let mut mark = create_mark(0, 7, 100);
+            mark.raise_position(create_mark(0, run_id, position).get_run_position());
+            assert_eq!(mark, create_mark(0, 7, expected), "run_id={run_id}, position={position}");
         }
     }
 

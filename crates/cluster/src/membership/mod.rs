@@ -15,6 +15,8 @@ mod seat_export;
 mod seats;
 mod state;
 mod synchronization;
+#[cfg(test)]
+mod tests;
 mod throttle;
 mod view;
 
@@ -31,6 +33,7 @@ pub use administration::{ClusterStatus, DedicatedGroup, NodeCommand, NodeReport,
 pub use data_directory::initialize_node;
 pub(crate) use data_directory::{measure_disk_space, open_storage};
 use marks::Marks;
+pub(crate) use marks::RunPosition;
 use peers::Peers;
 pub(crate) use peers::Report;
 pub(crate) use registration::RegisterNode;
@@ -110,6 +113,15 @@ impl Membership {
     /// every message that relies on that position.
     pub fn advance_mark(&self, position: LogPosition) {
         self.marks.advance_position(position);
+    }
+
+    /// Returns the durable log position that the mark file has received.
+    pub fn get_marked_position(&self) -> LogPosition {
+        self.marks.get_position()
+    }
+
+    pub fn get_run_position(&self) -> RunPosition {
+        self.marks.get_mark(self.get_storage_id()).get_run_position()
     }
 }
 

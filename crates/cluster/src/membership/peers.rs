@@ -15,7 +15,7 @@ use refquorum_types::{GroupId, NodeId, QUORUM_SIZE};
 use serde::{Deserialize, Serialize};
 
 use super::Membership;
-use super::marks::Mark;
+use super::marks::{Mark, RunPosition};
 use super::state::put_value;
 use super::view::{GroupSet, View};
 use crate::Cluster;
@@ -38,8 +38,8 @@ pub(crate) struct Report {
     joining_groups: GroupSet,
     pub(super) released_groups: GroupSet,
     /// Absent until the sender has checked `receiver_mark` of the opposite direction, which this replaces.
-    sender_mark: Option<Mark>,
-    receiver_mark: Option<Mark>,
+    pub(super) sender_mark: Option<Mark>,
+    pub(super) receiver_mark: Option<Mark>,
 }
 
 impl Report {
@@ -94,6 +94,11 @@ impl Membership {
             && self.peers.get_verdict(node) == Some(Verdict::ForeignCluster)
     }
 
+    /// Raises the mark of `peer` that heartbeats have delivered.
+    pub fn raise_peer_mark(&self, peer: NodeId, position: RunPosition) {
+        self.peers.marks.lock().entry(peer).and_modify(|mark| mark.raise_position(position));
+    }
+
     pub fn build_report(&self, receiver: NodeId) -> Report {
         let view = self.view.load();
         let is_checked = view.is_member && self.peers.get_verdict(receiver) == Some(Verdict::Consistent);
@@ -135,8 +140,12 @@ impl Cluster {
         let membership = &self.shared.membership;
         let view = membership.view.load();
         let verdict = self.judge_report(&view, &report);
-        if let Some(mark) = report.sender_mark.filter(|_| verdict != Verdict::ForeignCluster) {
-            membership.peers.marks.lock().insert(sender, mark);
+        if let Some(mut mark) = report.sender_mark.filter(|_| verdict != Verdict::ForeignCluster) {
+            let mut marks = membership.peers.marks.lock();
+            // A vote may have overtaken this heartbeat.
+            let previous = marks.get(&sender).map(Mark::get_run_position);
+            previous.into_iter().for_each(|position| mark.raise_position(position));
+            marks.insert(sender, mark);
         }
         let previous = membership.peers.reports.write().insert(sender, (report, verdict));
         match verdict {

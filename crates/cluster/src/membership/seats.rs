@@ -95,16 +95,18 @@ impl Cluster {
         .then_some(SeatTask::Removal)
     }
 
-    /// Blocks. It fails while a request still uses a replica of the group.
-    fn remove_group(self: &Arc<Self>, group: GroupId) -> RpcResult<()> {
-        let unload_replicas = || self.unload_group(group).then_some(()).ok_or("a replica is still in use");
+    /// Blocks. It fails before it removes anything while a request still uses a replica of the group.
+    pub(super) fn remove_group(self: &Arc<Self>, group: GroupId) -> RpcResult<()> {
         self.runtime.block_on(self.update_state(move |state| {
             state.occupancies.entry(group).and_modify(|occupancy| occupancy.phase = Phase::Incomplete);
         }));
-        unload_replicas()?;
-        self.shared.storage.remove_group(group)?;
-        // A peer's request may have loaded a replica meanwhile, whose objects are now gone.
-        unload_replicas()?;
+        self.unload_group(group).then_some(()).ok_or("a replica is still in use")?;
+        let result = self.shared.storage.remove_group(group);
+        // A replica that was loaded meanwhile has registers whose objects are gone. No copy may merge into it.
+        while !self.unload_group(group) {
+            std::thread::sleep(RETRY_DELAY);
+        }
+        result?;
         self.runtime.block_on(self.update_state(move |state| _ = state.occupancies.remove(&group)));
         Ok(())
     }

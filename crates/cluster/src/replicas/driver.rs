@@ -19,6 +19,7 @@ use tokio::sync::oneshot;
 use super::ReplicaHandle;
 use super::host::{Effect, NodeHost, ReadSender};
 use crate::Cluster;
+use crate::membership::RunPosition;
 use crate::rpc::encode_value;
 
 /// Batches that a thread runs before it leaves the queue to a task and returns to its own work.
@@ -26,8 +27,8 @@ const MAX_INLINE_BATCH_COUNT: usize = 2;
 /// Messages from peers are dropped while this many events are queued.
 const MAX_QUEUE_LENGTH: usize = 32_768;
 
-/// The header of a frame.
-pub(crate) type Envelope = (RepositoryId, Epoch, Message);
+/// The header of a frame. A message that implies the sender's vote carries its mark.
+pub(crate) type Envelope = (RepositoryId, Epoch, Message, Option<RunPosition>);
 
 /// The pins keep objects until the replica has seen the event.
 pub(crate) enum Event {
@@ -184,8 +185,10 @@ impl Cluster {
     fn perform_effect(self: &Arc<Self>, handle: &Arc<ReplicaHandle>, effect: Effect) {
         match effect {
             Effect::Send { peers, epoch, message, attachment } => {
-                let frame =
-                    Frame { header: Bytes::from(encode_value(&(&handle.id, epoch, message))), attachment };
+                let position = matches!(message, Message::Accepted { .. } | Message::Commit { .. })
+                    .then(|| self.shared.membership.get_run_position());
+                let header = Bytes::from(encode_value(&(&handle.id, epoch, message, position)));
+                let frame = Frame { header, attachment };
                 for peer in peers {
                     self.shared.transport.enqueue(peer, frame.clone());
                 }

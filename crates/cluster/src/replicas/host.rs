@@ -137,8 +137,9 @@ impl Host for NodeHost {
         self.shared.storage.put_metadata(BALLOT_CEILING_KEY, Some(&encode_value(&round)))
     }
 
+    /// No vote may precede the mark that covers it.
     fn get_durable_position(&self) -> LogPosition {
-        self.shared.storage.get_durable_position()
+        self.shared.membership.get_marked_position()
     }
 
     fn request_sync(&mut self, position: LogPosition) {

@@ -1,0 +1,166 @@
+//! Races and local decisions of one node whose peers never answer.
+
+use std::net::TcpListener;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use bytes::Bytes;
+use refquorum_config::{CertificateAuthority, NodeConfig};
+use refquorum_replication::{Host, Message, Register, SeatCopy, TransactionId, Value};
+use refquorum_transport::PeerHandler;
+use refquorum_types::{
+    Epoch, GroupId, NodeId, ObjectFormat, RefName, RepositoryId, RepositoryKey, RepositoryName,
+};
+use tempfile::TempDir;
+
+use super::marks::Mark;
+use crate::peer::PeerEndpoint;
+use crate::rpc::encode_value;
+use crate::{Cluster, Error, initialize_node};
+
+const GROUP: GroupId = GroupId(0);
+const REPOSITORY: RepositoryId = RepositoryId {
+    group: GROUP,
+    key: RepositoryKey::Git { object_format: ObjectFormat::Sha1, serial: [1; 12] },
+};
+
+/// The founder "a" of a cluster with one group. It does not vote until `set_verification` permits it.
+struct TestNode {
+    cluster: Arc<Cluster>,
+    _peer_listeners: [TcpListener; 5],
+    _directory: TempDir,
+}
+
+impl TestNode {
+    async fn start_node() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, authority) = (directory.path(), CertificateAuthority::generate_new().unwrap());
+        let authority_files = authority.get_key_and_certificate();
+        authority_files.create_files(&path.join("ca.crt"), &path.join("ca.key")).unwrap();
+        let node_files = authority.issue_node_certificate("a").unwrap();
+        node_files.create_files(&path.join("a.crt"), &path.join("a.key")).unwrap();
+        let listeners = [(); 5].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let peers = ('a'..).zip(&listeners).map(|(name, listener)| {
+            format!("{{ name = '{name}', site = 'east', address = '{}' }}", listener.local_addr().unwrap())
+        });
+        let text = format!(
+            "name = 'a'\nsite = 'east'\ndata_directory = 'data'\ntoken_key_file = 'token.key'\n\
+             group_count = 1\nworker_threads = 1\npeers = [{}]\n\
+             [http]\nlisten_address = '127.0.0.1:0'\n\
+             [peer_network]\nlisten_address = '127.0.0.1:0'\n\
+             ca_file = 'ca.crt'\ncertificate_file = 'a.crt'\nkey_file = 'a.key'",
+            peers.collect::<Vec<_>>().join(", ")
+        );
+        let config = NodeConfig::parse_toml(&text, &path.join("node.toml")).unwrap();
+        initialize_node(&config).unwrap();
+        Self {
+            cluster: Cluster::start(config).await.unwrap(),
+            _peer_listeners: listeners,
+            _directory: directory,
+        }
+    }
+
+    async fn set_verification(&self, is_verified: bool) {
+        self.cluster.update_state(move |state| state.is_verified = is_verified).await;
+    }
+
+    async fn store_register(&self, repository: &RepositoryId, name: &str, data: Vec<u8>) {
+        let transaction = TransactionId { proposer: 1, counter: 1 };
+        let register = Register { version: 1, value: Some(Value::Data(data.into())), transaction };
+        let copy = SeatCopy { registers: vec![(RefName::from_trusted(name), register)], votes: Vec::new() };
+        let handle = self.cluster.open_replica(repository).await.unwrap();
+        self.cluster.drive_replica(&handle, |replica| replica.import_seat_copies(&[copy])).unwrap();
+        let storage = &self.cluster.shared.storage;
+        storage.wait_until_indexed(storage.get_last_position()).await;
+    }
+}
+
+impl Drop for TestNode {
+    /// The storage would end the process if its directory were deleted first.
+    fn drop(&mut self) {
+        self.cluster.shared.storage.shutdown();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn removal_of_a_group_outlasts_a_replica_that_is_loaded_meanwhile() {
+    let node = TestNode::start_node().await;
+    let cluster = &node.cluster;
+    node.store_register(&REPOSITORY, "refs/heads/main", vec![1]).await;
+
+    // A collection holds up the removal after the replicas have been unloaded.
+    let ((start_sender, start_receiver), (end_sender, end_receiver)) = (mpsc::channel(), mpsc::channel());
+    let (storage, remover) = (cluster.shared.storage.clone(), cluster.clone());
+    let collection = cluster.run_blocking(move || {
+        storage.collect_garbage(&REPOSITORY, || {
+            start_sender.send(()).unwrap();
+            Ok(end_receiver.recv().unwrap())
+        })
+    });
+    start_receiver.recv().unwrap();
+    let removal = cluster.run_blocking(move || remover.remove_group(GROUP));
+    while cluster.replicas.count_replicas() > 0 {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    let stale_handle = cluster.open_replica(&REPOSITORY).await.unwrap();
+    assert_eq!(stale_handle.get_registers().count_registers(), 1);
+    end_sender.send(Vec::new()).unwrap();
+    collection.await.unwrap();
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    drop(stale_handle);
+
+    // A copy may start as soon as the removal returns, with or without an error.
+    removal.await.ok();
+    assert_eq!(cluster.open_replica(&REPOSITORY).await.unwrap().get_registers().count_registers(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replica_sees_no_durable_position_beyond_the_mark_file() {
+    let node = TestNode::start_node().await;
+    // This syncs the log without a callback that advances the mark.
+    node.store_register(&REPOSITORY, "refs/heads/main", vec![1]).await;
+    let handle = node.cluster.open_replica(&REPOSITORY).await.unwrap();
+    let position = handle.lock_replica().get_host_mut().get_durable_position();
+    let mark = Mark::read_file(&node.cluster.shared.config.mark_file).unwrap();
+    assert!(position <= mark.position, "position={position:?}, mark={mark:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn vote_raises_the_mark_of_its_sender_before_the_next_heartbeat() {
+    let (node, sender) = (TestNode::start_node().await, NodeId::from_name("b"));
+    let membership = &node.cluster.shared.membership;
+    // The marks of this node stand for those of the sender.
+    let send_heartbeat = |mark| {
+        let mut report = membership.build_report(sender);
+        report.sender_mark = Some(mark);
+        node.cluster.handle_report(sender, report);
+    };
+    let old_mark = membership.marks.get_mark(0);
+    send_heartbeat(old_mark);
+    node.store_register(&REPOSITORY, "refs/heads/main", vec![1]).await;
+    membership.advance_mark(node.cluster.shared.storage.get_durable_position());
+    let expected = membership.marks.get_mark(0);
+    assert_ne!(expected, old_mark);
+
+    let message = Message::Commit { transaction: TransactionId { proposer: 1, counter: 1 } };
+    let header = encode_value(&(REPOSITORY, Epoch(1), message, Some(expected.get_run_position())));
+    PeerEndpoint(node.cluster.clone()).handle_frame(sender, header.into(), Bytes::new());
+    send_heartbeat(old_mark);
+    assert_eq!(membership.build_report(sender).receiver_mark, Some(expected));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn proxies_a_cached_name_without_resolving_it_after_the_loss_of_the_seat() {
+    let node = TestNode::start_node().await;
+    let name = RepositoryName::parse_str("owner/name").unwrap();
+    let catalog_id = RepositoryId { group: GROUP, key: RepositoryKey::CatalogEntry(name.clone()) };
+    let entry = (&name, REPOSITORY, RefName::from_trusted("refs/heads/main"), None::<u64>);
+    node.store_register(&catalog_id, "entry", encode_value(&entry)).await;
+    node.set_verification(true).await;
+    node.cluster.open_repository(&name, 0).await.unwrap();
+
+    // Resolving the name would fail with `NoQuorum`.
+    node.set_verification(false).await;
+    let error = node.cluster.open_repository(&name, 0).await.err();
+    assert!(matches!(error, Some(Error::Elsewhere(_))), "{error:?}");
+}
