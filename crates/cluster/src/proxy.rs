@@ -111,7 +111,7 @@ impl Cluster {
     }
 
     /// Returns whether `node` answers a probe in time.
-    async fn probe_after_delay(&self, node: NodeId) -> bool {
+    pub(crate) async fn probe_after_delay(&self, node: NodeId) -> bool {
         let delay = PROBE_DELAY + 4 * self.shared.transport.get_round_trip(node).unwrap_or_default();
         tokio::time::sleep(delay).await;
         self.shared.transport.probe_peer(node, delay).await

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use refquorum_git::{
     CacheKey, IndexedPack, ObjectCache, ObjectReader, list_history, read_peer_pack, write_peer_pack,
@@ -214,13 +214,15 @@ impl Cluster {
         let build_request =
             |wants, haves, boundary| PackRequest { repository: handle.id.clone(), wants, haves, boundary };
         if is_push || wants.len() <= MAX_SHORT_HISTORY_LENGTH {
-            self.fetch_pack(
-                handle,
-                source,
-                build_request(wants.clone(), haves.clone(), Boundary::Guessed),
-                Vec::new(),
-            )
-            .await?;
+            let request =
+                self.request_pack(source, build_request(wants.clone(), haves.clone(), Boundary::Guessed));
+            // A replica runs one fetch for its votes at a time, so it does not wait for a peer that has stopped.
+            let body = tokio::select! {
+                biased;
+                body = request => body?,
+                false = self.probe_after_delay(source), if !is_push => return Err("the peer does not answer".into()),
+            };
+            self.store_fetched_pack(handle, body, Vec::new()).await?;
             wants = self.pin_objects(handle, wants).await?.get_missing().to_vec();
             if wants.is_empty() {
                 return Ok(());
@@ -232,24 +234,28 @@ impl Cluster {
         let fetches = stream::iter(packs.into_iter().zip(senders)).map(|(pack, sender)| {
             let dependencies = pack.dependencies.iter().map(|index| receivers[*index].clone()).collect();
             let request = build_request(pack.wants, pack.boundary, Boundary::Exact);
-            self.fetch_pack(handle, source, request, dependencies).inspect(|_| drop(sender))
+            self.request_pack(source, request)
+                .and_then(|body| self.store_fetched_pack(handle, body, dependencies))
+                .inspect(|_| drop(sender))
         });
         fetches.buffer_unordered(MAX_PARALLEL_REQUEST_COUNT).try_collect().await
     }
 
-    /// Downloads a pack, and stores it once the channels of `dependencies` have closed.
-    async fn fetch_pack(
-        self: &Arc<Self>,
-        handle: &Arc<ReplicaHandle>,
-        source: NodeId,
-        request: PackRequest,
-        dependencies: Vec<watch::Receiver<()>>,
-    ) -> RpcResult<()> {
+    async fn request_pack(&self, source: NodeId, request: PackRequest) -> RpcResult<Body> {
         let storage = &self.shared.storage;
         if storage.get_backlog_bytes() > MAX_BACKLOG_BYTES {
             storage.wait_until_indexed(storage.get_last_position()).await;
         }
-        let body = self.post_value(source, PACK_PATH, &request).await?;
+        Ok(self.post_value(source, PACK_PATH, &request).await?)
+    }
+
+    /// Downloads a pack, and stores it once the channels of `dependencies` have closed.
+    async fn store_fetched_pack(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+        body: Body,
+        dependencies: Vec<watch::Receiver<()>>,
+    ) -> RpcResult<()> {
         let (cluster, handle) = (self.clone(), handle.clone());
         let store_pack = move || {
             let pack = cluster.receive_pack(BodyReader::new(body))?;

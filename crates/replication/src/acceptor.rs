@@ -44,6 +44,7 @@ impl<H: Host> Replica<H> {
     pub(crate) fn handle_accept(&mut self, seat: usize, vote: Vote, broadcast: bool) {
         let Vote { ballot, transaction } = vote;
         self.host.get_ballot_clock().observe_round(ballot.round);
+        self.catch_up.peers[seat].has_near_majority = !broadcast;
         let is_chosen = self.is_chosen(transaction.id, ballot);
         let pending = self.pending.get_or_insert(&transaction, self.now);
         pending.is_committed |= is_chosen;

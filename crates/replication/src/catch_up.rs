@@ -34,6 +34,8 @@ pub(crate) struct Peer {
     merged_barrier_id: Sequence,
     /// When the first barrier since the peer's last message was sent.
     pub unanswered_since: Option<Timestamp>,
+    /// As of the peer's last Accept or barrier reply.
+    pub has_near_majority: bool,
     /// The end of the last reply that this replica sent to the peer.
     sent_sequence: Sequence,
 }
@@ -210,12 +212,14 @@ impl<H: Host> Replica<H> {
         let registers = if is_equal { Vec::new() } else { self.committed.collect_changes(start) };
         let votes =
             self.pending.collect_votes_after(if is_incremental { start } else { Sequence::default() });
-        let reply = BarrierReply { id, is_incremental, start, end, registers, votes };
+        let has_near_majority = self.has_near_majority();
+        let reply = BarrierReply { id, is_incremental, has_near_majority, start, end, registers, votes };
         self.send_message(&[self.group.seats[seat].node], Message::BarrierReply(reply));
     }
 
     pub(crate) fn handle_barrier_reply(&mut self, seat: usize, mut reply: BarrierReply) {
         let peer = &mut self.catch_up.peers[seat];
+        peer.has_near_majority = reply.has_near_majority;
         if reply.id < self.catch_up.first_barrier_id {
             return;
         }

@@ -12,6 +12,7 @@ mod ballot;
 mod catch_up;
 mod command;
 mod committed;
+mod delegation;
 mod held_ballots;
 mod host;
 mod learner;

@@ -88,9 +88,7 @@ impl<H: Host> Replica<H> {
     /// Purges the deepest directory that holds most of the tombstones. Updates there wait for the purge,
     /// so a replica whose majority is far away leaves it to the others for longer.
     fn purge_tombstones(&mut self) {
-        let is_near =
-            self.get_quorum_round_trip().is_some_and(|time| time <= self.settings.vote_broadcast_threshold);
-        let odds = if is_near { SEAT_COUNT as u64 } else { 16 * SEAT_COUNT as u64 };
+        let odds = if self.has_near_majority() { SEAT_COUNT as u64 } else { 16 * SEAT_COUNT as u64 };
         if !self.needs_purge() || !self.host.generate_random().is_multiple_of(odds) {
             return;
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use refquorum_types::RefName;
+use refquorum_types::{NodeId, RefName};
 use serde::{Deserialize, Serialize};
 
 use crate::{Ballot, Priority, Register, Sequence, Transaction, TransactionId};
@@ -41,6 +41,8 @@ pub struct BarrierReply {
     pub id: Sequence,
     /// If not set, `votes` lists every vote, regardless of `start`.
     pub is_incremental: bool,
+    /// Set if the sender would commit a delegated transaction quickly.
+    pub has_near_majority: bool,
     pub start: Sequence,
     pub end: Sequence,
     pub registers: Vec<(RefName, Register)>,
@@ -72,6 +74,11 @@ pub enum Message {
         ballot: Ballot,
         transaction: Option<TransactionId>,
         round: u64,
+    },
+    /// Asks `delegate` to propose the transaction. The other receivers only store its objects.
+    Delegate {
+        delegate: NodeId,
+        transaction: Arc<Transaction>,
     },
     Commit {
         transaction: TransactionId,

@@ -17,6 +17,8 @@ pub(crate) type ProposalId = u64;
 pub(crate) enum Goal<T> {
     /// Commit a caller's commands. `has_barrier` is set once a read has made a rejection final.
     Update { token: T, request: UpdateRequest, has_barrier: bool },
+    /// Commit a transaction that a peer has built, unless it is superseded.
+    Delegated(Arc<Transaction>),
     /// Make an undecided transaction superseded, by committing it or a no-op. A caller may await its outcome.
     Settle(Arc<Transaction>, Option<T>),
     /// Commit a no-op on a directory name, which drops the tombstones in it.
@@ -38,6 +40,8 @@ pub(crate) enum Phase {
     Recovering { prepared: PreparedBallot, transactions: Vec<Arc<Transaction>> },
     /// Waits for the proposal's own transaction to commit.
     Accepting { prepared: PreparedBallot },
+    /// Waits for a peer to commit the proposal's own transaction.
+    Delegated,
 }
 
 impl Phase {
@@ -45,7 +49,7 @@ impl Phase {
         match self {
             Self::Preparing { ballot, .. } => Some(*ballot),
             Self::Recovering { prepared, .. } | Self::Accepting { prepared } => Some(prepared.ballot),
-            Self::Queued | Self::Confirming | Self::Backoff => None,
+            Self::Queued | Self::Confirming | Self::Backoff | Self::Delegated => None,
         }
     }
 }
@@ -57,7 +61,7 @@ pub(crate) struct Proposal<T> {
     /// The names to prepare: a minimal cover of the written names, widened by recovery.
     pub names: Vec<RefName>,
     pub phase: Phase,
-    /// The proposal's own transaction, from its first Accept until it is superseded.
+    /// The proposal's own transaction, from its first Accept or its delegation until it is superseded.
     pub transaction: Option<Arc<Transaction>>,
     /// Set by the change of the registers that supersedes `transaction`.
     pub resolution: Option<Resolution>,
@@ -75,7 +79,7 @@ pub(crate) struct Proposal<T> {
 impl<T> Proposal<T> {
     /// Updates and purges queue behind each other. The others must not delay an update.
     pub fn needs_lock(&self) -> bool {
-        matches!(self.goal, Goal::Update { .. } | Goal::Purge(_))
+        matches!(self.goal, Goal::Update { .. } | Goal::Delegated(_) | Goal::Purge(_))
     }
 }
 

@@ -65,7 +65,7 @@ impl<H: Host> Replica<H> {
         let id = self.proposals.next_id;
         self.proposals.next_id += 1;
         let register_count = match (&goal, priority) {
-            (Goal::Settle(transaction, _), _) => transaction.count_registers(),
+            (Goal::Settle(transaction, _) | Goal::Delegated(transaction), _) => transaction.count_registers(),
             (_, Priority::Exclusive) => self.committed.registers.count_registers(),
             _ => 2 * names.len(),
         };
@@ -246,7 +246,7 @@ impl<H: Host> Replica<H> {
                 Phase::Queued | Phase::Backoff => replica.start_attempt(proposal),
                 Phase::Preparing { .. } => replica.start_recovery(proposal),
                 Phase::Recovering { .. } => replica.finish_recovery(proposal),
-                Phase::Confirming | Phase::Accepting { .. } => None,
+                Phase::Confirming | Phase::Accepting { .. } | Phase::Delegated => None,
             }
         });
     }
@@ -275,7 +275,9 @@ impl<H: Host> Replica<H> {
     fn check_goal(&mut self, proposal: &mut HostProposal<H>) -> Progress {
         let registers = &self.committed.registers;
         match &proposal.goal {
-            Goal::Settle(transaction, _) if transaction.get_status(registers) == Status::Superseded => {
+            Goal::Settle(transaction, _) | Goal::Delegated(transaction)
+                if transaction.get_status(registers) == Status::Superseded =>
+            {
                 Some(UpdateOutcome::Committed)
             }
             Goal::Purge(_) if !self.needs_purge() => Some(UpdateOutcome::Committed),
@@ -314,13 +316,21 @@ impl<H: Host> Replica<H> {
             return None;
         }
         proposal.attempt_count += 1;
-        if proposal.priority == Priority::Normal
-            && proposal.needs_lock()
-            && proposal.transaction.is_none()
-            && let Some(prepared) = self.find_held_ballot(&proposal.names)
-        {
-            self.held_ballots.remove_ballot(&prepared);
-            return self.propose_own_transaction(proposal, prepared);
+        if proposal.priority == Priority::Normal && proposal.needs_lock() && proposal.transaction.is_none() {
+            if let Some(prepared) = self.find_held_ballot(&proposal.names) {
+                self.held_ballots.remove_ballot(&prepared);
+                return self.propose_own_transaction(proposal, prepared);
+            }
+            if proposal.attempt_count == 1
+                && matches!(proposal.goal, Goal::Update { .. })
+                && let Some(seat) = self.choose_delegate(proposal)
+            {
+                let Some(transaction) = self.build_own_transaction(&proposal.goal) else {
+                    return Some(UpdateOutcome::Superseded);
+                };
+                self.delegate_transaction(proposal, transaction, seat);
+                return None;
+            }
         }
         let priority = proposal.priority;
         let ballot = self.host.get_ballot_clock().allocate_ballot(self.group.epoch, priority);
@@ -404,35 +414,36 @@ impl<H: Host> Replica<H> {
         self.propose_own_transaction(proposal, prepared)
     }
 
-    fn propose_own_transaction(
-        &mut self,
-        proposal: &mut HostProposal<H>,
-        prepared: PreparedBallot,
-    ) -> Progress {
+    /// Returns the transaction that reaches `goal`, if there is one that is ready.
+    fn build_own_transaction(&mut self, goal: &Goal<H::UpdateToken>) -> Option<Arc<Transaction>> {
         let registers = &self.committed.registers;
         let proposer = self.host.get_ballot_clock().get_proposer();
         let id = TransactionId { proposer, counter: self.host.allocate_sequence().counter };
         let build_no_op = |name: &RefName| {
             let write = Write { name: name.clone(), value: registers.get_value(name.as_str()).cloned() };
-            Arc::new(Transaction::new(id, vec![write], false, registers))
+            Some(Arc::new(Transaction::new(id, vec![write], false, registers)))
         };
-        let transaction = match (&proposal.transaction, &proposal.goal) {
-            // A transaction that was sent may still commit, so it is proposed again under its own id.
-            (Some(transaction), _) => transaction.clone(),
-            (None, Goal::Update { request, .. }) => match &request.fixed_transaction {
-                None => Arc::new(request.build_transaction(id, registers)),
-                Some(fixed) if fixed.get_status(registers) == Status::Ready => fixed.clone(),
-                Some(_) => {
-                    self.held_ballots.insert_ballot(prepared);
-                    return Some(UpdateOutcome::Superseded);
-                }
-            },
-            (None, Goal::Settle(transaction, _)) => build_no_op(&transaction.writes[0].name),
-            (None, Goal::Purge(name)) => build_no_op(name),
-            (None, Goal::Hold) => {
-                self.held_ballots.insert_ballot(prepared);
-                return Some(UpdateOutcome::Committed);
-            }
+        match goal {
+            Goal::Update { request: UpdateRequest { fixed_transaction: Some(fixed), .. }, .. }
+            | Goal::Delegated(fixed) => (fixed.get_status(registers) == Status::Ready).then(|| fixed.clone()),
+            Goal::Update { request, .. } => Some(Arc::new(request.build_transaction(id, registers))),
+            Goal::Settle(transaction, _) => build_no_op(&transaction.writes[0].name),
+            Goal::Purge(name) => build_no_op(name),
+            Goal::Hold => None,
+        }
+    }
+
+    fn propose_own_transaction(
+        &mut self,
+        proposal: &mut HostProposal<H>,
+        prepared: PreparedBallot,
+    ) -> Progress {
+        // A transaction that was sent may still commit, so it is proposed again under its own id.
+        let Some(transaction) =
+            proposal.transaction.clone().or_else(|| self.build_own_transaction(&proposal.goal))
+        else {
+            self.held_ballots.insert_ballot(prepared);
+            return Some(UpdateOutcome::Superseded);
         };
         proposal.transaction = Some(transaction.clone());
         self.send_accept(proposal, prepared.ballot, transaction);
@@ -448,8 +459,7 @@ impl<H: Host> Replica<H> {
             }
             _ => Bytes::new(),
         };
-        let broadcast =
-            self.get_quorum_round_trip().is_some_and(|time| time > self.settings.vote_broadcast_threshold);
+        let broadcast = !self.has_near_majority();
         let message = Message::Accept { vote: Vote { ballot, transaction }, broadcast };
         self.send_with_attachment(&self.list_nodes(), message, attachment);
     }

@@ -213,6 +213,10 @@ impl<H: Host> Replica<H> {
             Message::Refusal { ballot, transaction, round } => {
                 self.handle_refusal(seat, ballot, transaction, round)
             }
+            Message::Delegate { delegate, transaction } if delegate == self.host.get_node_id() => {
+                self.handle_delegation(transaction)
+            }
+            Message::Delegate { .. } => {}
             Message::Commit { transaction } => self.mark_committed(transaction),
             Message::Barrier(request) => self.handle_barrier(seat, request),
             Message::BarrierReply(reply) => self.handle_barrier_reply(seat, reply),

@@ -25,8 +25,9 @@ pub struct Settings {
     pub lag_timeout: Duration,
     /// A transaction that blocks a read is settled once it has been undecided for this long.
     pub settle_grace: Duration,
-    /// Acceptors send their votes to all replicas if the coordinator's quorum round trip exceeds this.
-    pub vote_broadcast_threshold: Duration,
+    /// A coordinator whose quorum round trip exceeds this delegates its transactions if it holds no ballot, and
+    /// otherwise has the acceptors send their votes to all replicas.
+    pub near_round_trip: Duration,
     /// A coordinator uses a ballot for this long. Acceptors keep each promise for twice as long.
     pub ballot_lifetime: Duration,
     /// Interval of the maintenance pass, while the replica has transient state.
@@ -49,7 +50,7 @@ impl Default for Settings {
             catch_up_delay: Duration::from_millis(3),
             lag_timeout: Duration::from_millis(40),
             settle_grace: Duration::from_millis(75),
-            vote_broadcast_threshold: Duration::from_millis(5),
+            near_round_trip: Duration::from_millis(5),
             ballot_lifetime: Duration::from_secs(15),
             maintenance_interval: Duration::from_secs(1),
             min_purge_count: 4096,

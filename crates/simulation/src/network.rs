@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
-use refquorum_replication::{Message, Sequence};
+use refquorum_replication::{Message, Sequence, Vote};
 use refquorum_types::{Epoch, NodeId, RefName};
 
 use crate::simulation::Event;
@@ -12,7 +12,7 @@ use crate::workload::Attachment;
 use crate::{NODE_COUNT, Simulation};
 
 /// The number of values of [`get_message_kind`].
-pub(crate) const MESSAGE_KIND_COUNT: usize = 9;
+pub(crate) const MESSAGE_KIND_COUNT: usize = 10;
 
 #[derive(Clone, Debug)]
 pub struct Envelope {
@@ -62,6 +62,7 @@ fn get_message_kind(message: &Message) -> usize {
         Message::Barrier(_) => 6,
         Message::BarrierReply(_) => 7,
         Message::Release { .. } => 8,
+        Message::Delegate { .. } => 9,
     }
 }
 
@@ -76,10 +77,11 @@ impl Simulation {
 
     pub(crate) fn send_envelope(&mut self, envelope: Envelope) {
         let Envelope { sender, receiver, .. } = envelope;
-        if let Message::Accept { vote, .. } = &envelope.message
+        if let Message::Accept { vote: Vote { transaction, .. }, .. } | Message::Delegate { transaction, .. } =
+            &envelope.message
             && let Some(attachment) = Attachment::decode_bytes(&envelope.attachment)
         {
-            self.checker.bind_transaction(vote.transaction.id, attachment.operation_id);
+            self.checker.bind_transaction(transaction.id, attachment.operation_id);
         }
         match self.network.filter.as_mut().map_or(Delivery::Deliver, |filter| filter(&envelope)) {
             Delivery::Deliver => {}

@@ -104,7 +104,7 @@ fn generate_settings(random: &mut Random, is_arbitrary: bool) -> Settings {
         settle_grace: scale(defaults.settle_grace),
         maintenance_interval: scale(defaults.maintenance_interval / 2),
         ballot_lifetime: scale(defaults.ballot_lifetime / 16),
-        vote_broadcast_threshold: Duration::from_millis(choose_value(random, &[0, 5, 5, 1000])),
+        near_round_trip: Duration::from_millis(choose_value(random, &[0, 5, 5, 1000])),
         min_purge_count: choose_value(random, &[1, 1, 2, 4096]),
     }
 }

@@ -70,11 +70,26 @@ fn is_rejected(operation: &Operation) -> bool {
 
 #[test]
 fn commits_in_one_round_trip_with_a_held_ballot_and_in_two_without() {
-    for (node, round_trip) in [(1, NEAR_ROUND_TRIP), (FAR_NODE, FAR_ROUND_TRIP)] {
-        let simulation = &mut start_cluster(0, 0);
-        assert_eq!(measure_push(simulation, node, "refs/d"), 2 * round_trip + SYNC_LATENCY, "node={node}");
-        assert_eq!(measure_push(simulation, node, "refs/d"), round_trip + SYNC_LATENCY, "node={node}");
+    let simulation = &mut start_cluster(0, 0);
+    assert_eq!(measure_push(simulation, 1, "refs/d"), 2 * NEAR_ROUND_TRIP + SYNC_LATENCY);
+    assert_eq!(measure_push(simulation, 1, "refs/d"), NEAR_ROUND_TRIP + SYNC_LATENCY);
+}
+
+#[test]
+fn commits_at_the_far_site_in_one_far_round_trip_without_a_ballot() {
+    let simulation = &mut start_cluster(0, 0);
+    for near_round_trip_count in [2, 1] {
+        let expected = FAR_ROUND_TRIP + near_round_trip_count * NEAR_ROUND_TRIP + SYNC_LATENCY;
+        assert_eq!(measure_push(simulation, FAR_NODE, "refs/d"), expected);
     }
+}
+
+#[test]
+fn commits_at_the_far_site_when_the_delegate_is_paused() {
+    let simulation = &mut start_cluster(0, 0);
+    // Only node 0 has shown that its majority is near.
+    simulation.pause_node(0);
+    assert!(measure_push(simulation, FAR_NODE, "refs/d") < 8 * FAR_ROUND_TRIP);
 }
 
 #[test]
@@ -118,10 +133,15 @@ fn loses_no_time_to_one_paused_replica() {
 #[test]
 fn does_not_make_a_near_read_wait_for_a_far_coordinator() {
     let simulation = &mut start_cluster(0, 0);
-    measure_push(simulation, FAR_NODE, "refs/d");
+    simulation.hold_ballot(FAR_NODE, "refs/d", Priority::Speculative);
+    simulation.advance_time(2 * FAR_ROUND_TRIP).unwrap();
     simulation.start_push(FAR_NODE, &["refs/d"]);
     simulation.advance_time(FAR_ROUND_TRIP / 2).unwrap();
     assert_eq!(measure_read(simulation, 0, "refs/d"), NEAR_ROUND_TRIP);
+    // Without a ballot, the far node delegates, and the read waits as for a near coordinator.
+    simulation.start_push(FAR_NODE, &["refs/e"]);
+    simulation.advance_time(FAR_ROUND_TRIP / 2 + NEAR_ROUND_TRIP).unwrap();
+    assert_eq!(measure_read(simulation, 0, "refs/e"), NEAR_ROUND_TRIP + SYNC_LATENCY);
 }
 
 #[test]

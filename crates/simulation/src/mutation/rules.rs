@@ -6,6 +6,11 @@ use super::Mutation;
 pub(super) const MUTATIONS: &[Mutation] = &[
     // Ballots order by epoch, and a new occupant copies no promises.
     Mutation {
+        name: "delegation-times-out-as-refusal",
+        expectation: Unsafe,
+        substitutions: &[["replication/delegation", "proposal.transaction = Some(transaction.clone());", ""]],
+    },
+    Mutation {
         name: "settlement-reports-undecided-as-superseded",
         expectation: Unsafe,
         substitutions: &[[

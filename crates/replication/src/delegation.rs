@@ -1,0 +1,69 @@
+//! Delegation: a coordinator whose majority is far away has a peer with a near majority propose its transaction.
+//!
+//! That takes one far round trip instead of two for a Prepare and an Accept. The transaction is complete, so it
+//! commits at most once, whoever proposes it. After a timeout, the coordinator proposes it itself.
+
+use std::sync::Arc;
+
+use refquorum_types::SEAT_COUNT;
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::name_index::compute_minimal_cover;
+use crate::proposal::{Goal, Phase, Proposal};
+use crate::{Host, Message, Priority, Replica, Transaction};
+
+impl<H: Host> Replica<H> {
+    /// Returns whether the nearest responsive majority is within `near_round_trip`.
+    pub(crate) fn has_near_majority(&self) -> bool {
+        self.get_quorum_round_trip().is_some_and(|time| time <= self.settings.near_round_trip)
+    }
+
+    /// Returns the seat that should propose the first attempt of an update. The same name gives the same seat,
+    /// which then often holds a ballot.
+    pub(crate) fn choose_delegate(&self, proposal: &Proposal<H::UpdateToken>) -> Option<usize> {
+        let is_preparing = |other: &Proposal<_>| matches!(other.goal, Goal::Hold);
+        if self.has_near_majority() || self.proposals.iterate_overlapping(&proposal.names).any(is_preparing) {
+            return None;
+        }
+        // A near peer cannot be much closer to a majority than this node, and a farther one saves no time.
+        let (near_round_trip, quorum_round_trip) =
+            (self.settings.near_round_trip, self.get_quorum_round_trip()?);
+        let is_candidate = |seat: &usize| {
+            let round_trip = self.host.get_round_trip(self.group.seats[*seat].node).unwrap_or_default();
+            self.catch_up.peers[*seat].has_near_majority
+                && round_trip > near_round_trip
+                && round_trip <= quorum_round_trip + near_round_trip
+                && !self.is_overdue(*seat, round_trip)
+        };
+        let seats: SmallVec<[usize; SEAT_COUNT]> = self.iterate_peer_seats().filter(is_candidate).collect();
+        let hash = xxh3_64(proposal.names[0].as_str().as_bytes()) as usize;
+        seats.get(hash % seats.len().max(1)).copied()
+    }
+
+    /// Sends the transaction to every peer, so that each has its objects before the delegate's Accept arrives.
+    pub(crate) fn delegate_transaction(
+        &mut self,
+        proposal: &mut Proposal<H::UpdateToken>,
+        transaction: Arc<Transaction>,
+        seat: usize,
+    ) {
+        let Goal::Update { request, .. } = &proposal.goal else { unreachable!("only updates are delegated") };
+        let (delegate, attachment) = (self.group.seats[seat].node, request.attachment.clone());
+        let allowance = self.settings.lag_timeout + self.get_size_allowance(proposal.register_count);
+        let timeout_at = self.now + self.add_round_trips(allowance, 2);
+        self.proposals.set_phase(proposal, Phase::Delegated, timeout_at);
+        proposal.transaction = Some(transaction.clone());
+        self.catch_up.peers[seat].unanswered_since.get_or_insert(self.now);
+        self.send_with_attachment(
+            &self.list_nodes(),
+            Message::Delegate { delegate, transaction },
+            attachment,
+        );
+    }
+
+    pub(crate) fn handle_delegation(&mut self, transaction: Arc<Transaction>) {
+        let names = compute_minimal_cover(transaction.iterate_names().cloned());
+        self.start_proposal(Goal::Delegated(transaction), names, Priority::Normal);
+    }
+}
