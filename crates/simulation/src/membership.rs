@@ -155,7 +155,7 @@ impl Simulation {
 
     fn import_seat_copies(&mut self, node: usize, since_epoch: Epoch) {
         let join = std::mem::take(self.get_join_mut(node));
-        let copies = std::array::from_fn(|index| join.copies[index].copy.clone());
+        let copies: [_; QUORUM_SIZE] = std::array::from_fn(|index| join.copies[index].copy.clone());
         self.nodes[node].unpin_objects(PinOwner::Join);
         match self.call_replica(node, |replica| replica.import_seat_copies(&copies)) {
             Ok(()) => self.append_and_sync(node, Entry::StartVoting(since_epoch)),
