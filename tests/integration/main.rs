@@ -23,6 +23,7 @@ mod node_process;
 mod other_clients;
 mod proxy;
 mod push;
+mod recovery;
 mod smart_http;
 mod stored_formats;
 mod tokens;

@@ -81,11 +81,20 @@ fn move_resumes_after_a_crash_and_survives_two_lost_disks() {
     let arguments = ["--sites=east=3,west=2,far=1", "--set", "group_count=1", "--set", "copy_rate=32KiB"];
     let cluster = TestCluster::start_private(&arguments);
     let workload = Workload::create(&cluster, 2);
+    // Each name prolongs both passes of the copy, so that the test observes them.
+    let _remotes = [(); 12].map(|()| cluster.create_remote());
     let has_seat = |node_name: &&str| cluster.read_node_status(WEST_1, node_name)["seat_count"] == 1;
     let (occupants, spares): (Vec<_>, Vec<_>) = [EAST_1, EAST_2, EAST_3].into_iter().partition(has_seat);
     workload.run_under_load(&[WEST_1, occupants[0]], || {
         change_node(&cluster, occupants[0], "drain").expect_status(200);
-        wait_until("the copy begins", || {
+        wait_until("the copy of the bulk begins", || {
+            cluster.read_node_status(WEST_1, spares[0])["copied_repository_count"].as_u64() > Some(0)
+        });
+        cluster.kill_node(spares[0]).unwrap();
+        workload.wait_for_pushes();
+        assert_eq!(cluster.read_node_status(WEST_1, occupants[0])["voting_seat_count"], 1);
+        cluster.start_node(spares[0]).unwrap();
+        wait_until("the seat has moved", || {
             cluster.read_node_status(WEST_1, spares[0])["joining_seat_count"] == 1
         });
         cluster.kill_node(spares[0]).unwrap();

@@ -20,14 +20,14 @@ fn run_tar(cluster: &TestCluster, arguments: &[&str], archive: &Path) {
 
 /// Every node has another address than in the stored cluster map.
 #[test]
-fn opens_the_data_directories_of_format_1() {
+fn opens_the_data_directories_of_format_2() {
     let mut cluster = TestCluster::start_private(&[]);
     assert!(cluster.process.stop_cluster().unwrap().success());
     fs::remove_dir_all(cluster.get_directory().join("nodes")).unwrap();
-    run_tar(&cluster, &["--extract"], &Path::new(FIXTURE_DIRECTORY).join("format-1.tar.gz"));
+    run_tar(&cluster, &["--extract"], &Path::new(FIXTURE_DIRECTORY).join("format-2.tar.gz"));
     cluster.reopen_cluster();
 
-    let expected_text = fs::read(Path::new(FIXTURE_DIRECTORY).join("format-1.json")).unwrap();
+    let expected_text = fs::read(Path::new(FIXTURE_DIRECTORY).join("format-2.json")).unwrap();
     let expected_refs: Value = serde_json::from_slice(&expected_text).unwrap();
     let remote = cluster.open_remote("fixture/renamed");
     for node_name in NODES {

@@ -12,6 +12,7 @@ use ureq::http::Method;
 
 use crate::client::Client;
 use crate::output::{Output, format_table};
+use crate::recovery::{RecoveryArguments, recover_groups};
 use crate::repository::NameArgument;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -36,6 +37,8 @@ pub enum ClusterCommand {
     Activate(NodeChange),
     /// Remove a node that holds no seat
     Remove(NodeChange),
+    /// Restart the groups that have lost three or more disks. Acknowledged updates may be lost
+    Recover(RecoveryArguments),
     /// Reserve five nodes for the placement group of a repository
     Dedicate {
         #[command(flatten)]
@@ -78,7 +81,7 @@ pub struct NodeChange {
     change: ChangeArguments,
 }
 
-fn parse_node_name(text: &str) -> Result<String, &'static str> {
+pub(crate) fn parse_node_name(text: &str) -> Result<String, &'static str> {
     validate_name(text).map(|()| text.into())
 }
 
@@ -244,6 +247,7 @@ pub(crate) fn run_cluster_command(client: &Client, output: Output, command: Clus
         ClusterCommand::Wait { node_names, wait } => {
             return print_status(output, &wait_until_settled(client, 0, &node_names, &wait)?);
         }
+        ClusterCommand::Recover(arguments) => return recover_groups(client, output, &arguments),
         ClusterCommand::Drain(node) => describe_change(Method::POST, "/drain", node),
         ClusterCommand::Replace(node) => describe_change(Method::POST, "/replace", node),
         ClusterCommand::Activate(node) => describe_change(Method::POST, "/activate", node),

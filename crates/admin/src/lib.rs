@@ -6,6 +6,7 @@ mod client;
 mod cluster;
 mod connection;
 mod output;
+mod recovery;
 mod repository;
 mod token;
 mod transfer;

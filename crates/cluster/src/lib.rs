@@ -39,7 +39,10 @@ pub use error::{Error, Result, StartError};
 pub use history::HistoryEntry;
 pub use inspection::{ReplicaDescription, ReplicaState};
 pub use listing::RepositoryPage;
-pub use membership::{ClusterStatus, DedicatedGroup, NodeCommand, NodeReport, NodeStatus, initialize_node};
+pub use membership::{
+    ClusterStatus, DedicatedGroup, NodeCommand, NodeReport, NodeStatus, RecoveredGroup, RecoveryReport,
+    initialize_node,
+};
 pub use node::Cluster;
 pub use proxy::{Forwarded, ProxyHandler};
 pub use push::{MAX_INLINE_PACK_SIZE, RefError, RefUpdate};

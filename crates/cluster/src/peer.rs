@@ -18,7 +18,7 @@ use crate::clone_tips::RecordCloneTip;
 use crate::inspection::InspectReplica;
 use crate::listing::ListNames;
 use crate::membership::{
-    DescribeNode, ExportPacks, ExportSeat, FetchState, OfferState, RegisterNode, Report,
+    DescribeNode, ExportPacks, ExportSeat, FetchState, ListOccupancies, OfferState, RegisterNode, Report,
 };
 use crate::proxy::HOP_COUNT_HEADER;
 use crate::register::{ReadRegister, SwapRegister};
@@ -163,6 +163,7 @@ impl Cluster {
             OfferState::PATH => serve_rpc::<OfferState>(self, caller, body).await,
             RegisterNode::PATH => serve_rpc::<RegisterNode>(self, caller, body).await,
             DescribeNode::PATH => serve_rpc::<DescribeNode>(self, caller, body).await,
+            ListOccupancies::PATH => serve_rpc::<ListOccupancies>(self, caller, body).await,
             ExportSeat::PATH => serve_rpc::<ExportSeat>(self, caller, body).await,
             ExportPacks::PATH => serve_rpc::<ExportPacks>(self, caller, body).await,
             ReadEntry::PATH => serve_rpc::<ReadEntry>(self, caller, body).await,

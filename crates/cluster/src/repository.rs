@@ -78,7 +78,9 @@ impl Repository {
     /// Fails with [`Error::Elsewhere`] if another replica would serve a write sooner. Call it before
     /// reading a request body, because [`Self::update_refs`] never asks for a request to be proxied.
     pub fn check_current(&self) -> Result<()> {
-        if !self.waits_while_lagging() && self.handle.is_far_behind() {
+        let is_leaving =
+            self.hop_count == 0 && self.cluster.shared.membership.is_leaving_seat(self.handle.id.group);
+        if is_leaving || (!self.waits_while_lagging() && self.handle.is_far_behind()) {
             let nodes = self.cluster.list_responsive_replicas(self.handle.id.group);
             if !nodes.is_empty() {
                 return Err(Error::Elsewhere(nodes));

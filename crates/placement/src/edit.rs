@@ -1,12 +1,12 @@
 //! Edits of the cluster map. Each returns the next version.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use refquorum_types::{Epoch, Group, GroupId, NodeId, SEAT_COUNT, Seat};
 
 use crate::map::has_duplicate;
 use crate::site::SiteSummary;
-use crate::{ClusterMap, Move, Node, NodeDescription, NodeState, PlacementError};
+use crate::{ClusterMap, Move, Node, NodeDescription, NodeState, PlacementError, Recovery};
 
 impl ClusterMap {
     fn create_next_version(&self) -> Self {
@@ -20,6 +20,14 @@ impl ClusterMap {
     fn edit_node(&self, node: NodeId, edit: impl FnOnce(&mut Node)) -> Result<Self, PlacementError> {
         let mut map = self.create_next_version();
         edit(&mut map.nodes[self.find_node_index(node)?]);
+        Ok(map)
+    }
+
+    /// Also cancels the pending moves that the new state makes wrong or unnecessary.
+    fn set_node_state(&self, node: NodeId, state: NodeState) -> Result<Self, PlacementError> {
+        let mut map = self.edit_node(node, |node| node.state = state)?;
+        map.pending_moves
+            .retain(|_, pending| node != if state == NodeState::Active { pending.from } else { pending.to });
         Ok(map)
     }
 
@@ -61,19 +69,19 @@ impl ClusterMap {
 
     /// Fails if the other nodes of the site cannot hold the seats of `node`.
     pub fn drain_node(&self, node: NodeId) -> Result<Self, PlacementError> {
-        let map = self.edit_node(node, |node| node.state = NodeState::Draining)?;
+        let map = self.set_node_state(node, NodeState::Draining)?;
         SiteSummary::new(&map).get_site_of_node(map.find_node_index(node)?).validate_capacity()?;
         Ok(map)
     }
 
     /// The node keeps its seats until its site has another node for them.
     pub fn mark_node_dead(&self, node: NodeId) -> Result<Self, PlacementError> {
-        self.edit_node(node, |node| node.state = NodeState::Dead)
+        self.set_node_state(node, NodeState::Dead)
     }
 
     /// Reverses `drain_node` or `mark_node_dead`. The node stays the occupant of the seats that have not moved.
     pub fn activate_node(&self, node: NodeId) -> Result<Self, PlacementError> {
-        self.edit_node(node, |node| node.state = NodeState::Active)
+        self.set_node_state(node, NodeState::Active)
     }
 
     /// Fails while the node holds a seat or is dedicated to a group.
@@ -86,6 +94,8 @@ impl ClusterMap {
         if let Some((&group, _)) = self.dedicated_groups.iter().find(|(_, nodes)| nodes.contains(&node)) {
             return Err(PlacementError::NodeIsDedicated { name, group });
         }
+        map.pending_moves.retain(|_, pending| pending.to != node);
+        map.recoveries.values_mut().for_each(|recovery| recovery.sources.retain(|source| *source != node));
         map.index_nodes()?;
         Ok(map)
     }
@@ -106,6 +116,7 @@ impl ClusterMap {
             return Err(PlacementError::SiteMismatch { group, expected, actual });
         }
         map.dedicated_groups.insert(group, nodes);
+        map.pending_moves.retain(|id, pending| *id != group && !nodes.contains(&pending.to));
         let summary = SiteSummary::new(&map);
         for index in nodes.map(|node| map.node_indexes[&node]) {
             let node = &map.nodes[index];
@@ -131,6 +142,7 @@ impl ClusterMap {
     pub fn release_group(&self, group: GroupId) -> Result<Self, PlacementError> {
         let mut map = self.create_next_version();
         map.dedicated_groups.remove(&group).ok_or(PlacementError::GroupNotDedicated(group))?;
+        map.pending_moves.remove(&group);
         Ok(map)
     }
 
@@ -155,6 +167,25 @@ impl ClusterMap {
                 return Err(PlacementError::InvalidMove { seat_move, reason });
             }
             begin_occupancy(group, seat_index, to);
+            map.pending_moves.remove(&group_id);
+        }
+        Ok(map)
+    }
+
+    /// Begins a new occupancy in every seat of each group in `sources`. The version and their epochs rise by `increment`.
+    pub fn recover_groups(
+        &self,
+        sources: &BTreeMap<GroupId, Vec<NodeId>>,
+        increment: u64,
+    ) -> Result<Self, PlacementError> {
+        let mut map = Self { version: self.version + increment, ..self.clone() };
+        for (&id, sources) in sources {
+            sources.iter().try_for_each(|node| self.find_node_index(*node).map(drop))?;
+            let group = map.groups.get_mut(id.0 as usize).ok_or(PlacementError::UnknownGroup(id))?;
+            let epoch = Epoch(group.epoch.0 + increment);
+            *group = Group { epoch, seats: group.seats.map(|seat| Seat { since_epoch: epoch, ..seat }) };
+            map.pending_moves.remove(&id);
+            map.recoveries.insert(id, Recovery { epoch, sources: sources.clone() });
         }
         Ok(map)
     }

@@ -4,7 +4,7 @@ use refquorum_types::{Epoch, Group, GroupId, NodeId, SEAT_COUNT, Seat};
 use serde::{Deserialize, Serialize};
 
 use crate::map::{has_duplicate, validate_group_count};
-use crate::{ClusterMap, Node, NodeDescription, NodeState, PlacementError};
+use crate::{ClusterMap, Move, Node, NodeDescription, NodeState, PlacementError, Recovery};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct EncodedMap {
@@ -14,6 +14,9 @@ pub(crate) struct EncodedMap {
     nodes: Vec<(NodeDescription, NodeState, u64)>,
     groups: Vec<EncodedGroup>,
     dedicated_groups: Vec<(GroupId, [NodeIndex; SEAT_COUNT])>,
+    /// Each with its seat index and destination.
+    pending_moves: Vec<(GroupId, usize, NodeIndex)>,
+    recoveries: Vec<(GroupId, Epoch, Vec<NodeIndex>)>,
 }
 
 type NodeIndex = u32;
@@ -47,6 +50,13 @@ impl From<ClusterMap> for EncodedMap {
             nodes: group.seats.map(|seat| get_index(seat.node)),
             since_epochs: group.seats.map(|seat| seat.since_epoch),
         });
+        let pending_moves = map
+            .pending_moves
+            .values()
+            .map(|pending| (pending.group, pending.seat_index, get_index(pending.to)));
+        let recoveries = map.recoveries.into_iter().map(|(group, Recovery { epoch, sources })| {
+            (group, epoch, sources.into_iter().map(get_index).collect())
+        });
         let nodes = map.nodes.into_iter().map(
             |Node { name, site, peer_address, weight, state, storage_id, .. }| {
                 (NodeDescription { name, site, peer_address, weight }, state, storage_id)
@@ -62,6 +72,8 @@ impl From<ClusterMap> for EncodedMap {
                 .iter()
                 .map(|(&group, nodes)| (group, nodes.map(get_index)))
                 .collect(),
+            pending_moves: pending_moves.collect(),
+            recoveries: recoveries.collect(),
         }
     }
 }
@@ -92,20 +104,39 @@ impl TryFrom<EncodedMap> for ClusterMap {
             map.get_group(group).ok_or(PlacementError::UnknownGroup(group))?;
             map.dedicated_groups.insert(group, resolve_nodes(&node_ids, nodes)?);
         }
+        for (group, seat_index, destination) in encoded.pending_moves {
+            let seat = map.get_group(group).and_then(|group| group.seats.get(seat_index));
+            let seat = seat.ok_or_else(|| {
+                PlacementError::InvalidEncoding(format!("{group:?} has no seat_index={seat_index}"))
+            })?;
+            let (from, to) = (seat.node, resolve_node(&node_ids, destination)?);
+            map.pending_moves.insert(group, Move { group, seat_index, from, to });
+        }
+        for (group, epoch, sources) in encoded.recoveries {
+            map.get_group(group).ok_or(PlacementError::UnknownGroup(group))?;
+            let sources = sources.into_iter().map(|index| resolve_node(&node_ids, index));
+            map.recoveries.insert(group, Recovery { epoch, sources: sources.collect::<Result<_, _>>()? });
+        }
         Ok(map)
     }
+}
+
+fn resolve_node(node_ids: &[NodeId], index: NodeIndex) -> Result<NodeId, PlacementError> {
+    node_ids.get(index as usize).copied().ok_or_else(|| {
+        PlacementError::InvalidEncoding(format!("node index {index} is not below {}", node_ids.len()))
+    })
 }
 
 fn resolve_nodes(
     node_ids: &[NodeId],
     indexes: [NodeIndex; SEAT_COUNT],
 ) -> Result<[NodeId; SEAT_COUNT], PlacementError> {
-    let is_in_range = indexes.iter().all(|&index| (index as usize) < node_ids.len());
-    let nodes = is_in_range.then(|| indexes.map(|index| node_ids[index as usize]));
-    nodes.filter(|nodes| !has_duplicate(nodes)).ok_or_else(|| {
-        let node_count = node_ids.len();
-        PlacementError::InvalidEncoding(format!(
-            "node indexes {indexes:?} are not distinct and below {node_count}"
-        ))
-    })
+    let mut nodes = [NodeId(0); SEAT_COUNT];
+    for (node, index) in nodes.iter_mut().zip(indexes) {
+        *node = resolve_node(node_ids, index)?;
+    }
+    match has_duplicate(&nodes) {
+        true => Err(PlacementError::InvalidEncoding(format!("node indexes {indexes:?} are not distinct"))),
+        false => Ok(nodes),
+    }
 }

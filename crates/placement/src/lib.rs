@@ -1,7 +1,7 @@
 //! The cluster map and the assignment of placement groups to nodes.
 //!
 //! Everything here is a pure function with integer arithmetic, so all nodes compute the same result. An edit changes
-//! only the intended state of a node or group. [`ClusterMap::plan_moves`] then moves seats toward it in safe steps.
+//! only the intended state of a node or group. [`ClusterMap::advance_moves`] then moves seats toward it in safe steps.
 
 mod apportionment;
 mod creation;
@@ -10,12 +10,15 @@ mod encoding;
 mod error;
 mod map;
 mod planning;
+mod rebalancing;
 mod replacement;
 mod site;
 
 pub use error::PlacementError;
 pub use map::{
     ClusterMap, DEFAULT_GROUP_COUNT, INITIAL_EPOCH, MAX_GROUP_COUNT, Node, NodeDescription, NodeState,
+    Recovery,
 };
 pub use planning::{Move, MoveLimits};
+pub use rebalancing::ClusterObserver;
 pub use replacement::ReplacementPolicy;

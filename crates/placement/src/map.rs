@@ -6,8 +6,8 @@ use refquorum_types::{Epoch, Group, GroupId, NodeId, RepositoryName, SEAT_COUNT}
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::PlacementError;
 use crate::encoding::EncodedMap;
+use crate::{Move, PlacementError};
 
 pub const DEFAULT_GROUP_COUNT: u32 = 4096;
 pub const MAX_GROUP_COUNT: u32 = 65536;
@@ -74,13 +74,22 @@ impl Node {
     }
 }
 
+/// The restart of a group that had lost its majority.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Recovery {
+    /// The epoch in which all five seats began a new occupancy.
+    pub epoch: Epoch,
+    /// The nodes whose earlier data those occupants merge.
+    pub sources: Vec<NodeId>,
+}
+
 /// The nodes of a cluster and the seats of its placement groups. Change it only through its methods.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "EncodedMap", try_from = "EncodedMap")]
 pub struct ClusterMap {
     /// A hash of the initial node names, sites and weights and of the group count.
     pub cluster_id: u64,
-    /// Starts at 1 and increases by 1 with each edit.
+    /// Starts at 1 and increases with each edit.
     pub version: u64,
     /// Sorted by name.
     pub nodes: Vec<Node>,
@@ -88,6 +97,10 @@ pub struct ClusterMap {
     pub groups: Vec<Group>,
     /// The nodes that are reserved for a group. Its seats may not have moved to them yet.
     pub dedicated_groups: BTreeMap<GroupId, [NodeId; SEAT_COUNT]>,
+    /// The moves whose destinations copy the bulk of the group. They have not changed a seat yet.
+    pub pending_moves: BTreeMap<GroupId, Move>,
+    /// The latest recovery of each group that has had one.
+    pub recoveries: BTreeMap<GroupId, Recovery>,
     pub(crate) node_indexes: BTreeMap<NodeId, usize>,
 }
 
@@ -98,8 +111,17 @@ impl ClusterMap {
         version: u64,
         nodes: Vec<Node>,
     ) -> Result<Self, PlacementError> {
-        let (dedicated_groups, node_indexes) = Default::default();
-        let mut map = Self { cluster_id, version, nodes, groups: Vec::new(), dedicated_groups, node_indexes };
+        let (groups, dedicated_groups, pending_moves, recoveries, node_indexes) = Default::default();
+        let mut map = Self {
+            cluster_id,
+            version,
+            nodes,
+            groups,
+            dedicated_groups,
+            pending_moves,
+            recoveries,
+            node_indexes,
+        };
         map.index_nodes()?;
         Ok(map)
     }
@@ -136,6 +158,13 @@ impl ClusterMap {
     /// Returns the groups in which `node` has a seat.
     pub fn iterate_groups_of_node(&self, node: NodeId) -> impl Iterator<Item = (GroupId, &Group)> {
         self.iterate_groups().filter(move |(_, group)| group.find_seat(node).is_some())
+    }
+
+    /// Returns whether `group` has restarted without the data that `node` stored for an occupancy of `since_epoch`.
+    /// Such data may contain other updates under the same versions, and must never be merged.
+    pub fn is_data_obsolete(&self, group: GroupId, node: NodeId, since_epoch: Epoch) -> bool {
+        let recovery = self.recoveries.get(&group);
+        recovery.is_some_and(|recovery| since_epoch < recovery.epoch && !recovery.sources.contains(&node))
     }
 
     /// Returns the index in `nodes` of the occupant of each seat.

@@ -35,7 +35,7 @@ impl MoveLimits {
 
 impl Default for MoveLimits {
     fn default() -> Self {
-        Self { max_moves: 1024, max_moves_per_node: 32 }
+        Self { max_moves: 1024, max_moves_per_node: 256 }
     }
 }
 

@@ -161,6 +161,7 @@ async fn serve_admin_route(call: &Call<'_>, route: AdminRoute<'_>) -> Result<Res
         AdminRoute::ReplaceNode(name) => cluster::replace_node(call, name).await,
         AdminRoute::ActivateNode(name) => cluster::activate_node(call, name).await,
         AdminRoute::RemoveNode(name) => cluster::remove_node(call, name).await,
+        AdminRoute::RecoverGroups => cluster::recover_groups(call).await,
         AdminRoute::CreateDedication(name) => cluster::create_dedication(call, name).await,
         AdminRoute::DeleteDedication(name) => cluster::delete_dedication(call, name).await,
     }

@@ -42,6 +42,7 @@ pub(crate) enum AdminRoute<'a> {
     ReplaceNode(&'a str),
     ActivateNode(&'a str),
     RemoveNode(&'a str),
+    RecoverGroups,
     CreateDedication(&'a str),
     DeleteDedication(&'a str),
 }
@@ -173,6 +174,7 @@ fn find_cluster_route<'a>(method: &str, path: &'a str) -> Option<AdminRoute<'a>>
         ("POST", "nodes", Some((node, "replace"))) => AdminRoute::ReplaceNode(node),
         ("POST", "nodes", Some((node, "activate"))) => AdminRoute::ActivateNode(node),
         ("DELETE", "nodes", None) => AdminRoute::RemoveNode(item),
+        ("POST", "recover", _) if item.is_empty() => AdminRoute::RecoverGroups,
         ("PUT", "dedications", Some(_)) => AdminRoute::CreateDedication(item),
         ("DELETE", "dedications", Some(_)) => AdminRoute::DeleteDedication(item),
         _ => return None,

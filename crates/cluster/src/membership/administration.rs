@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use refquorum_placement::{ClusterMap, MoveLimits, Node, NodeState};
+use refquorum_placement::{ClusterMap, Node, NodeState};
 use refquorum_types::{NodeId, RepositoryName, SEAT_COUNT};
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +57,8 @@ pub struct NodeReport {
     pub is_ready: bool,
     pub voting_seat_count: usize,
     pub joining_seat_count: usize,
+    /// Pending moves to this node.
+    pub incoming_seat_count: usize,
     /// Groups in which the node has no seat any more, and whose data it has not removed yet.
     pub retained_group_count: usize,
     /// Progress of the seat copies since the start of the process.
@@ -83,15 +85,13 @@ impl Rpc for DescribeNode {
     async fn execute(self, cluster: &Arc<Cluster>, _caller: NodeId) -> RpcResult<NodeReport> {
         let shared = &cluster.shared;
         let (view, storage) = (shared.membership.view.load_full(), shared.storage.get_statistics());
-        let groups = view.state.occupancies.keys();
         Ok(NodeReport {
             map_version: view.state.get_map_version(),
             is_ready: cluster.is_ready(),
             voting_seat_count: view.voting_groups.count_groups(),
             joining_seat_count: view.joining_groups.count_groups(),
-            retained_group_count: groups
-                .filter(|id| view.find_since_epoch(**id, shared.node_id).is_none())
-                .count(),
+            incoming_seat_count: view.preparing_groups.count_groups() + view.prepared_groups.count_groups(),
+            retained_group_count: view.iterate_retained_groups().count(),
             copied_repository_count: cluster.counters.copied_repositories.get(),
             copied_bytes: cluster.counters.copied_bytes.get(),
             stored_bytes: storage.log_bytes + storage.index_bytes + storage.data_bytes,
@@ -100,7 +100,7 @@ impl Rpc for DescribeNode {
     }
 }
 
-fn find_node(map: &ClusterMap, name: &str) -> Result<NodeId> {
+pub(super) fn find_node(map: &ClusterMap, name: &str) -> Result<NodeId> {
     let node = map.nodes.iter().find(|node| node.name == name).map(|node| node.id);
     node.ok_or_else(|| Error::InvalidRequest(format!("node {name:?} is not in the cluster map")))
 }
@@ -131,8 +131,7 @@ impl Cluster {
             cluster_id: format!("{:016x}", map.cluster_id),
             map_version: map.version,
             group_count: map.groups.len(),
-            is_settled: nodes.iter().all(is_node_settled)
-                && map.plan_moves(|_, _| true, MoveLimits::default()).is_empty(),
+            is_settled: nodes.iter().all(is_node_settled) && map.is_balanced(),
             nodes,
             dedicated_groups: dedicated_groups.collect(),
         })

@@ -8,6 +8,7 @@ mod data_directory;
 mod marks;
 mod peers;
 mod rebalancer;
+mod recovery;
 mod registration;
 mod revocation;
 mod seat_copy;
@@ -36,8 +37,11 @@ use marks::Marks;
 pub(crate) use marks::RunPosition;
 use peers::Peers;
 pub(crate) use peers::Report;
+pub(crate) use recovery::ListOccupancies;
+pub use recovery::{RecoveredGroup, RecoveryReport};
 pub(crate) use registration::RegisterNode;
 pub(crate) use seat_export::{ExportPacks, ExportSeat};
+use state::QueuedEdit;
 pub(crate) use synchronization::{FetchState, OfferState};
 use throttle::Throttle;
 use view::View;
@@ -49,6 +53,7 @@ pub(crate) struct Membership {
     view: ArcSwap<View>,
     /// Serializes the changes of `view`, each of which waits for the log.
     update_lock: tokio::sync::Mutex<()>,
+    queued_edits: parking_lot::Mutex<Vec<QueuedEdit>>,
     view_changes: watch::Sender<()>,
     /// The peer that last showed a newer map or revocation list.
     newer_peer: watch::Sender<Option<NodeId>>,
@@ -96,6 +101,12 @@ impl Membership {
     /// Returns the number of seats that this node holds and has not finished copying.
     pub fn count_joining_seats(&self) -> usize {
         self.view.load().joining_groups.count_groups()
+    }
+
+    /// Returns whether a pending move will take this node's seat in `group`. An update that the node coordinates
+    /// at that moment has to start again, so the other replicas should coordinate them.
+    pub fn is_leaving_seat(&self, group: GroupId) -> bool {
+        self.view.load().get_pending_move(group).is_some_and(|pending| pending.from == self.node_id)
     }
 
     /// Returns whether `epoch` is newer than the adopted epoch of `group`.
@@ -155,16 +166,19 @@ impl Cluster {
         map.nodes.iter().filter(|node| !self.is_node_responsive(node.id)).count()
     }
 
-    /// Returns the other responsive replicas of `group` that vote in it, nearest first.
+    /// Returns the other responsive replicas of `group` that vote in it, nearest first, except that one
+    /// which is about to lose its seat comes last.
     pub(crate) fn list_responsive_replicas(&self, group: GroupId) -> Vec<NodeId> {
         let membership = &self.shared.membership;
-        let seats = membership.view.load().get_group(group).map(|group| group.seats);
+        let view = membership.view.load();
+        let seats = view.get_group(group).map(|group| group.seats);
+        let leaving_node = view.get_pending_move(group).map(|pending| pending.from);
         let peers = seats.into_iter().flatten().map(|seat| seat.node);
         let voters =
             peers.filter(|node| membership.peers.test_report(*node, |report| report.is_voting(group)));
         let mut voters: Vec<_> =
             voters.filter_map(|node| Some((self.shared.transport.get_round_trip(node)?, node))).collect();
-        voters.sort_unstable();
+        voters.sort_unstable_by_key(|&(round_trip, node)| (Some(node) == leaving_node, round_trip));
         voters.into_iter().map(|(_, node)| node).collect()
     }
 }

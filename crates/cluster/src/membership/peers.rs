@@ -35,7 +35,8 @@ pub(crate) struct Report {
     revocation_version: u64,
     is_member: bool,
     can_vote: bool,
-    joining_groups: GroupSet,
+    nonvoting_groups: GroupSet,
+    pub(super) prepared_groups: GroupSet,
     pub(super) released_groups: GroupSet,
     /// Absent until the sender has checked `receiver_mark` of the opposite direction, which this replaces.
     pub(super) sender_mark: Option<Mark>,
@@ -45,7 +46,7 @@ pub(crate) struct Report {
 impl Report {
     /// Returns whether the sender votes in `group`, given that it has a seat there.
     pub(super) fn is_voting(&self, group: GroupId) -> bool {
-        self.can_vote && !self.joining_groups.contains_group(group)
+        self.can_vote && !self.nonvoting_groups.contains_group(group)
     }
 }
 
@@ -108,7 +109,8 @@ impl Membership {
             revocation_version: view.state.revocations.version,
             is_member: view.is_member,
             can_vote: view.can_vote(),
-            joining_groups: view.joining_groups.clone(),
+            nonvoting_groups: view.collect_nonvoting_groups(),
+            prepared_groups: view.prepared_groups.clone(),
             released_groups: view.released_groups.clone(),
             sender_mark: is_checked.then(|| self.marks.get_mark(view.state.identity.storage_id)),
             receiver_mark: self.peers.marks.lock().get(&receiver).copied(),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use refquorum_placement::{ClusterMap, Move, MoveLimits, Node, NodeState, PlacementError, ReplacementPolicy};
+use refquorum_placement::{ClusterMap, ClusterObserver, MoveLimits, Node, PlacementError, ReplacementPolicy};
 use refquorum_types::{GroupId, NodeId, RepositoryId};
 
 use super::view::View;
@@ -83,56 +83,34 @@ impl Cluster {
             tracing::warn!(node = node.name, "marking a node dead after replacement_timeout");
             return map.mark_node_dead(node.id).map(Some);
         }
-        let moves = plan_responsive_moves(
-            map,
-            |node| unresponsive_since.contains_key(&node),
-            |group, node| self.is_confirmed_voter(view, group, node),
-        );
-        if moves.is_empty() {
-            return Ok(None);
-        }
-        tracing::info!(seat_count = moves.len(), "moving seats");
-        map.apply_moves(&moves).map(Some)
+        map.advance_moves(&Observer { cluster: self, view, unresponsive_since }, MoveLimits::default())
     }
 }
 
-/// Plans moves in which no unresponsive node receives or gives up a seat.
-///
-/// `is_voter` may be evaluated later than `is_unresponsive`, and may then be true for such a node.
-fn plan_responsive_moves(
-    map: &ClusterMap,
-    is_unresponsive: impl Fn(NodeId) -> bool,
-    is_voter: impl Fn(GroupId, NodeId) -> bool,
-) -> Vec<Move> {
-    // A draining node receives no seat, and keeps the seats in which it does not vote.
-    let mut planning_map = map.clone();
-    for node in &mut planning_map.nodes {
-        if node.state == NodeState::Active && is_unresponsive(node.id) {
-            node.state = NodeState::Draining;
-        }
-    }
-    let is_seat_voting = |group: GroupId, seat_index: usize| {
-        let node = map.groups[group.0 as usize].seats[seat_index].node;
-        !is_unresponsive(node) && is_voter(group, node)
-    };
-    planning_map.plan_moves(is_seat_voting, MoveLimits::default())
+struct Observer<'a> {
+    cluster: &'a Cluster,
+    view: &'a View,
+    /// Fixed for one step, so that a node which recovers meanwhile is not taken for a draining voter.
+    unresponsive_since: &'a HashMap<NodeId, Instant>,
 }
 
-#[cfg(test)]
-mod tests {
-    use refquorum_placement::NodeDescription;
+impl ClusterObserver for Observer<'_> {
+    fn is_responsive(&self, node: NodeId) -> bool {
+        !self.unresponsive_since.contains_key(&node)
+    }
 
-    use super::*;
+    fn is_voting(&self, group: GroupId, node: NodeId) -> bool {
+        self.cluster.is_confirmed_voter(self.view, group, node)
+    }
 
-    #[test]
-    fn keeps_the_seats_of_a_node_that_recovers_during_planning() {
-        let describe_node = |index| NodeDescription {
-            name: format!("east-{index}"),
-            site: "east".into(),
-            peer_address: format!("east-{index}:7200"),
-            weight: 100,
-        };
-        let map = ClusterMap::create((0..10).map(describe_node).collect(), 64).unwrap();
-        assert_eq!(plan_responsive_moves(&map, |node| node == map.nodes[0].id, |_, _| true), []);
+    fn is_prepared(&self, group: GroupId, node: NodeId) -> bool {
+        let shared = &self.cluster.shared;
+        match node == shared.node_id {
+            true => self.view.prepared_groups.contains_group(group),
+            false => shared
+                .membership
+                .peers
+                .test_report(node, |report| report.prepared_groups.contains_group(group)),
+        }
     }
 }

@@ -32,7 +32,7 @@ fn matches_description(node: &Node, description: &NodeDescription) -> bool {
 
 impl RegisterNode {
     /// Returns the next version of `map`, or `None` if there is nothing to change.
-    fn edit_map(&self, map: &ClusterMap) -> Result<Option<ClusterMap>, PlacementError> {
+    pub(super) fn edit_map(&self, map: &ClusterMap) -> Result<Option<ClusterMap>, PlacementError> {
         let node = map.get_node(NodeId::from_name(&self.description.name));
         let is_same_storage = node.is_some_and(|node| node.storage_id == self.storage_id);
         if !is_same_storage && !self.is_new_storage {
@@ -77,7 +77,7 @@ impl Rpc for RegisterNode {
 
 impl Cluster {
     /// Returns the request that this node has to make under the adopted map, if any.
-    fn build_registration(&self) -> Option<RegisterNode> {
+    pub(super) fn build_registration(&self) -> Option<RegisterNode> {
         let (config, view) = (&self.shared.config, self.shared.membership.view.load());
         let description = NodeDescription {
             name: config.name.clone(),

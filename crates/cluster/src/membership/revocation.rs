@@ -44,7 +44,9 @@ impl Cluster {
     pub async fn revoke_token(self: &Arc<Self>, id: u128, expires_at: u64) -> Result<()> {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let add_token = |list: &Revocations| list.add_token(id, expires_at, now);
-        let revocations = self.update_system_register(REVOCATION_REGISTER, Arc::default(), add_token).await?;
+        let adopted = self.shared.membership.view.load().state.revocations.clone();
+        let revocations =
+            self.update_system_register(REVOCATION_REGISTER, adopted, |list| list.version, add_token).await?;
         self.spread_update(None, Some(revocations)).await
     }
 

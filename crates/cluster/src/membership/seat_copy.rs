@@ -1,4 +1,7 @@
 //! The new occupant of a seat copies a group, one page of repositories at a time, on a blocking thread.
+//!
+//! The destination of a pending move makes the same pass beforehand, from one source, so that the second
+//! pass finds few objects missing.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::Read;
@@ -38,7 +41,8 @@ const MAX_REFRESH_COUNT: usize = 4;
 const MAX_LAG: Duration = Duration::from_millis(200);
 
 pub(super) type Sources = Vec<(NodeId, SourceRole)>;
-type Copies = [SeatCopy; QUORUM_SIZE];
+/// One for each source.
+type Copies = Vec<SeatCopy>;
 
 /// A repository whose import lacks objects.
 struct PendingImport {
@@ -50,13 +54,14 @@ struct PendingImport {
 pub(super) struct SeatCopier {
     pub cluster: Arc<Cluster>,
     pub group: GroupId,
-    pub since_epoch: Epoch,
-    pub storage_id: u64,
+    /// What the node records when the copy is complete.
+    pub result: Occupancy,
 }
 
 impl Cluster {
-    /// Returns three other voters of `group`, nearest first, or else the previous occupant of this node's seat.
-    pub(super) fn select_sources(&self, group: GroupId) -> Option<Sources> {
+    /// Returns three other voters of `group`, nearest first, or else the sources of a recovery or the previous
+    /// occupant of this node's seat. One voter is enough for a pending move.
+    pub(super) fn select_sources(&self, group: GroupId, is_pending: bool) -> Option<Sources> {
         let membership = &self.shared.membership;
         let view = membership.view.load_full();
         let mut voters = self.list_responsive_replicas(group);
@@ -68,9 +73,16 @@ impl Cluster {
                 .map(|time| time.as_micros() / ROUND_TRIP_RESOLUTION.as_micros())
         });
         let describe_voter = |node| Some((node, SourceRole::Voter(view.find_since_epoch(group, node)?)));
-        let sources: Sources = voters.into_iter().filter_map(describe_voter).take(QUORUM_SIZE).collect();
-        if sources.len() == QUORUM_SIZE {
-            return Some(sources);
+        let source_count = if is_pending { 1 } else { QUORUM_SIZE };
+        let sources: Sources = voters.into_iter().filter_map(describe_voter).take(source_count).collect();
+        if sources.len() == source_count || is_pending {
+            return (!sources.is_empty()).then_some(sources);
+        }
+        if let Some(recovery) = view.find_recovery(group, self.shared.node_id) {
+            let nodes = recovery.sources.iter().filter(|node| **node != self.shared.node_id);
+            return nodes
+                .map(|node| self.is_node_responsive(*node).then_some((*node, SourceRole::Survivor)))
+                .collect();
         }
         let nodes = view.state.map.iter().flat_map(|map| &map.nodes).map(|node| node.id);
         let predecessors = nodes.filter(|node| {
@@ -83,16 +95,20 @@ impl Cluster {
 }
 
 impl SeatCopier {
-    /// Copies the repositories that an earlier call has not, and then lets the node vote.
+    pub fn is_pending(&self) -> bool {
+        self.result.phase == Phase::Prepared
+    }
+
+    /// Copies the repositories that an earlier call has not, and then records `result`.
     pub fn copy_group(&self) -> RpcResult<()> {
-        let storage = &self.cluster.shared.storage;
-        let cursor_key = [CURSOR_KEY_PREFIX, &encode_value(&self.group)].concat();
-        self.set_phase(Phase::Incomplete);
+        let (storage, since_epoch) = (&self.cluster.shared.storage, self.result.since_epoch);
+        let cursor_key = build_cursor_key(self.group);
         let cursor: Option<(Epoch, RepositoryId)> = read_metadata(storage, &cursor_key)?;
-        let mut start_after = cursor.filter(|(epoch, _)| *epoch == self.since_epoch).map(|(_, end)| end);
+        let mut start_after = cursor.filter(|(epoch, _)| *epoch == since_epoch).map(|(_, end)| end);
         let mut busy_repositories = Vec::new();
         loop {
-            let sources = self.cluster.select_sources(self.group).ok_or("too few sources are reachable")?;
+            let sources = self.cluster.select_sources(self.group, self.is_pending());
+            let sources = sources.ok_or("too few sources are reachable")?;
             let (repositories, end) = self.fetch_copies(&sources, Selection::Page { start_after })?;
             let started_at = Instant::now();
             let busy = repositories
@@ -100,15 +116,18 @@ impl SeatCopier {
                 .filter(|(_, copies)| is_busy(copies))
                 .map(|(id, _)| (id.clone(), started_at));
             busy_repositories.extend(busy.take(MAX_BUSY_REPOSITORY_COUNT - busy_repositories.len()));
-            self.import_page(&sources, repositories)?;
+            if !repositories.is_empty() {
+                self.record_occupancy(Occupancy { phase: Phase::Incomplete, ..self.result });
+                self.import_page(&sources, repositories)?;
+            }
             // The cursor follows the imports in the log, so it is never more durable than they are.
-            put_value(storage, &cursor_key, end.as_ref().map(|end| (self.since_epoch, end)).as_ref());
+            put_value(storage, &cursor_key, end.as_ref().map(|end| (since_epoch, end)).as_ref());
             start_after = end;
             if start_after.is_none() {
                 if let Err(error) = self.refresh_repositories(&sources, busy_repositories) {
                     tracing::debug!(%error, "leaving a busy repository to the catch-up");
                 }
-                self.set_phase(Phase::Complete);
+                self.record_occupancy(self.result);
                 return Ok(());
             }
         }
@@ -134,11 +153,13 @@ impl SeatCopier {
         Ok(())
     }
 
-    fn set_phase(&self, phase: Phase) {
-        let (group, occupancy) =
-            (self.group, Occupancy { storage_id: self.storage_id, since_epoch: self.since_epoch, phase });
-        let update = self.cluster.update_state(move |state| _ = state.occupancies.insert(group, occupancy));
-        self.cluster.runtime.block_on(update);
+    fn record_occupancy(&self, occupancy: Occupancy) {
+        let group = self.group;
+        if self.cluster.shared.membership.view.load().state.occupancies.get(&group) != Some(&occupancy) {
+            let update =
+                self.cluster.update_state(move |state| _ = state.occupancies.insert(group, occupancy));
+            self.cluster.runtime.block_on(update);
+        }
     }
 
     /// Returns the copies in the range that the pages of all sources cover, and the end of that range.
@@ -147,7 +168,7 @@ impl SeatCopier {
         sources: &Sources,
         selection: Selection,
     ) -> RpcResult<(BTreeMap<RepositoryId, Copies>, Option<RepositoryId>)> {
-        let Self { group, since_epoch, .. } = *self;
+        let (group, since_epoch) = (self.group, (!self.is_pending()).then_some(self.result.since_epoch));
         let requests = sources.iter().map(|&(node, role)| {
             self.cluster
                 .call_node(node, ExportSeat { group, since_epoch, role, selection: selection.clone() })
@@ -158,7 +179,9 @@ impl SeatCopier {
         for (index, page) in pages.into_iter().enumerate() {
             for (repository, copy) in page.copies {
                 if end.as_ref().is_none_or(|end| repository <= *end) {
-                    repositories.entry(repository).or_default()[index] = copy;
+                    repositories
+                        .entry(repository)
+                        .or_insert_with(|| vec![SeatCopy::default(); sources.len()])[index] = copy;
                 }
             }
         }
@@ -191,7 +214,10 @@ impl SeatCopier {
         separate_imports.into_iter().try_for_each(|import| self.import_repository(sources, import))
     }
 
-    fn try_import(&self, handle: Arc<ReplicaHandle>, copies: Copies) -> Option<PendingImport> {
+    fn try_import(&self, handle: Arc<ReplicaHandle>, mut copies: Copies) -> Option<PendingImport> {
+        if self.is_pending() {
+            copies.iter_mut().for_each(|copy| copy.votes.clear());
+        }
         let result = self.cluster.drive_replica(&handle, |replica| replica.import_seat_copies(&copies));
         self.cluster.counters.copied_repositories.inc_by(result.is_ok().into());
         result.err().map(|wants| PendingImport { handle, copies, wants })
@@ -268,7 +294,11 @@ impl SeatCopier {
     }
 }
 
-/// A restored disk, or an earlier occupancy, may have left a part of the repository.
+pub(super) fn build_cursor_key(group: GroupId) -> Vec<u8> {
+    [CURSOR_KEY_PREFIX, &encode_value(&group)].concat()
+}
+
+/// A restored disk, an earlier occupancy or a pending move may have left a part of the repository.
 fn list_local_oids(handle: &ReplicaHandle) -> Vec<ObjectId> {
     handle.get_registers().iterate_prefix("").filter_map(|(_, register)| register.get_oid()).collect()
 }

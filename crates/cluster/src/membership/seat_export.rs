@@ -33,6 +33,8 @@ pub(super) enum SourceRole {
     Voter(Epoch),
     /// As the previous occupant of the caller's seat.
     Predecessor,
+    /// As a source of the recovery with which the caller's occupancy began.
+    Survivor,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -41,11 +43,12 @@ pub(super) enum Selection {
     Repository(RepositoryId),
 }
 
-/// Asks for repositories of `group`, whose seat the caller has occupied since `since_epoch`.
+/// Asks for repositories of `group`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ExportSeat {
     pub(super) group: GroupId,
-    pub(super) since_epoch: Epoch,
+    /// The epoch since which the caller has occupied its seat, or `None` for the destination of a pending move.
+    pub(super) since_epoch: Option<Epoch>,
     pub(super) role: SourceRole,
     pub(super) selection: Selection,
 }
@@ -59,18 +62,35 @@ pub(crate) struct SeatPage {
 }
 
 impl ExportSeat {
-    fn check_role(&self, view: &View, caller: NodeId) -> RpcResult<()> {
+    fn check_role(&self, view: &View, caller: NodeId, own_id: NodeId) -> RpcResult<()> {
         let Self { group, since_epoch, role, .. } = *self;
-        if view.find_since_epoch(group, caller) != Some(since_epoch) {
-            return Err(format!("the caller has no seat in {group:?} since {since_epoch:?}").into());
+        let is_destination = view.get_pending_move(group).is_some_and(|pending| pending.to == caller);
+        if view.find_since_epoch(group, caller) != since_epoch || !(since_epoch.is_some() || is_destination) {
+            return Err(format!(
+                "the map does not give the caller a seat in {group:?} since {since_epoch:?}"
+            )
+            .into());
         }
-        let has_role = view.state.get_occupancy(group).is_some_and(|own| match role {
-            SourceRole::Voter(epoch) => view.voting_groups.contains_group(group) && own.since_epoch == epoch,
-            SourceRole::Predecessor => {
-                view.released_groups.contains_group(group)
-                    && own.phase == Phase::Released { successor_epoch: since_epoch }
+        let occupancy = view.state.get_occupancy(group);
+        let has_role = match role {
+            SourceRole::Voter(epoch) => {
+                view.voting_groups.contains_group(group)
+                    && occupancy.is_some_and(|own| own.since_epoch == epoch)
             }
-        });
+            SourceRole::Predecessor => {
+                let expected = since_epoch.map(|successor_epoch| Phase::Released { successor_epoch });
+                view.released_groups.contains_group(group) && occupancy.map(|own| own.phase) == expected
+            }
+            // A source that has lost its disk since the recovery has no data, or a later occupancy.
+            SourceRole::Survivor => {
+                view.is_member
+                    && view.state.occupancies.contains_key(&group)
+                    && view
+                        .find_recovery(group, caller)
+                        .is_some_and(|recovery| recovery.sources.contains(&own_id))
+                    && view.find_since_epoch(group, own_id).is_none_or(|epoch| Some(epoch) == since_epoch)
+            }
+        };
         if has_role { Ok(()) } else { Err(format!("the node does not have {role:?} in {group:?}").into()) }
     }
 }
@@ -84,11 +104,13 @@ impl Rpc for ExportSeat {
         let source = cluster.clone();
         let export = move || {
             let view = source.shared.membership.view.load_full();
-            self.check_role(&view, caller)?;
-            source.index_earlier_votes(view.state.get_map_version())?;
+            self.check_role(&view, caller, source.shared.node_id)?;
+            if self.since_epoch.is_some() {
+                source.index_earlier_votes(view.state.get_map_version())?;
+            }
             let page = source.export_page(self.group, &self.selection)?;
             // The data may have been partly removed, unless the node still has the role.
-            self.check_role(&source.shared.membership.view.load(), caller)?;
+            self.check_role(&source.shared.membership.view.load(), caller, source.shared.node_id)?;
             Ok(page)
         };
         cluster.run_blocking(export).await

@@ -6,17 +6,18 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use refquorum_types::{GroupId, QUORUM_SIZE};
+use refquorum_types::{Group, GroupId, QUORUM_SIZE};
 
 use super::data_directory::{list_quarantine_directories, measure_disk_space};
-use super::seat_copy::SeatCopier;
-use super::view::{Phase, View};
+use super::seat_copy::{SeatCopier, build_cursor_key};
+use super::view::{Occupancy, Phase, View};
 use crate::Cluster;
 use crate::rpc::RpcResult;
 
-const MAX_COPY_COUNT: usize = 8;
-/// Removals start only while fewer tasks than this run.
-const MAX_REMOVAL_COUNT: usize = 2;
+/// A small group spends most of its copy on round trips and syncs, and `copy_rate` limits the large ones.
+const MAX_TASK_COUNT: usize = 32;
+/// Copies for pending moves and removals start only while fewer tasks than this run, so they delay no voter.
+const MAX_BACKGROUND_TASK_COUNT: usize = 8;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Most failures only mean that a source has not adopted the map yet, so they are logged less often.
@@ -42,13 +43,18 @@ impl Cluster {
             let view = membership.view.load_full();
             blocked_groups.retain(|_, retry_at| retry_at.is_none_or(|time| time > Instant::now()));
             // The system group has the lowest id, so it is copied first.
-            let groups = view.joining_groups.iterate_groups().chain(view.state.occupancies.keys().copied());
-            for group in groups.take_while(|_| view.can_vote()) {
-                if tasks.len() >= MAX_COPY_COUNT {
+            let background_groups =
+                view.preparing_groups.iterate_groups().chain(view.iterate_retained_groups());
+            let groups = (view.joining_groups.iterate_groups().map(|group| (group, MAX_TASK_COUNT)))
+                .chain(background_groups.map(|group| (group, MAX_BACKGROUND_TASK_COUNT)));
+            let mut is_idle = true;
+            for (group, max_task_count) in groups {
+                is_idle = false;
+                if !view.can_vote() || tasks.len() >= max_task_count {
                     break;
                 }
                 if !blocked_groups.contains_key(&group)
-                    && let Some(task) = self.select_task(&view, group, tasks.len())
+                    && let Some(task) = self.select_task(&view, group)
                 {
                     blocked_groups.insert(group, None);
                     let cluster = self.clone();
@@ -75,24 +81,27 @@ impl Cluster {
                     }
                 },
                 _ = view_changes.changed() => {}
-                () = tokio::time::sleep(POLL_INTERVAL) => {}
+                () = tokio::time::sleep(POLL_INTERVAL), if !is_idle => {}
             }
         }
     }
 
-    fn select_task(self: &Arc<Self>, view: &View, group: GroupId, task_count: usize) -> Option<SeatTask> {
-        if view.voting_groups.contains_group(group) {
-            return None;
+    fn select_task(self: &Arc<Self>, view: &View, group: GroupId) -> Option<SeatTask> {
+        if view.has_obsolete_data(group) {
+            return Some(SeatTask::Removal);
         }
-        if let Some(since_epoch) = view.find_since_epoch(group, self.shared.node_id) {
-            let storage_id = view.state.identity.storage_id;
-            let copier = SeatCopier { cluster: self.clone(), group, since_epoch, storage_id };
-            return self.select_sources(group).map(|_| SeatTask::Copy(copier));
-        }
-        let seats = view.get_group(group)?.seats;
-        (task_count < MAX_REMOVAL_COUNT
-            && seats.iter().all(|seat| self.is_confirmed_voter(view, group, seat.node)))
-        .then_some(SeatTask::Removal)
+        let Group { epoch, seats } = *view.get_group(group)?;
+        let (since_epoch, phase) = match view.find_since_epoch(group, self.shared.node_id) {
+            Some(since_epoch) => (since_epoch, Phase::Complete),
+            None if view.preparing_groups.contains_group(group) => (epoch, Phase::Prepared),
+            None => {
+                let is_redundant = seats.iter().all(|seat| self.is_confirmed_voter(view, group, seat.node));
+                return is_redundant.then_some(SeatTask::Removal);
+            }
+        };
+        let result = Occupancy { storage_id: view.state.identity.storage_id, since_epoch, phase };
+        let copier = SeatCopier { cluster: self.clone(), group, result };
+        self.select_sources(group, copier.is_pending()).map(|_| SeatTask::Copy(copier))
     }
 
     /// Blocks. It fails before it removes anything while a request still uses a replica of the group.
@@ -101,6 +110,7 @@ impl Cluster {
             state.occupancies.entry(group).and_modify(|occupancy| occupancy.phase = Phase::Incomplete);
         }));
         self.unload_group(group).then_some(()).ok_or("a replica is still in use")?;
+        self.shared.storage.put_metadata(&build_cursor_key(group), None);
         let result = self.shared.storage.remove_group(group);
         // A replica that was loaded meanwhile has registers whose objects are gone. No copy may merge into it.
         while !self.unload_group(group) {

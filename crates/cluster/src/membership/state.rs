@@ -8,7 +8,7 @@ use refquorum_config::NodeConfig;
 use refquorum_storage::Storage;
 use refquorum_types::{GroupId, NodeId};
 use serde::Serialize;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 
 use super::Membership;
 use super::marks::Marks;
@@ -23,6 +23,9 @@ const IDENTITY_KEY: &[u8] = b"storage_identity";
 const MAP_KEY: &[u8] = b"cluster_map";
 const REVOCATIONS_KEY: &[u8] = b"revocations";
 const OCCUPANCY_KEY_PREFIX: &[u8] = b"occupancy/";
+
+/// A change of the state, and the channel that reports its completion.
+pub(super) type QueuedEdit = (Box<dyn FnOnce(&mut State) + Send>, oneshot::Sender<()>);
 
 pub(super) fn put_value(storage: &Storage, key: &[u8], value: Option<&impl Serialize>) {
     storage.put_metadata(key, value.map(encode_value).as_deref());
@@ -94,6 +97,7 @@ impl Membership {
             node_id,
             view: ArcSwap::from_pointee(View::new(node_id, 0, state)),
             update_lock: tokio::sync::Mutex::new(()),
+            queued_edits: Default::default(),
             view_changes: watch::Sender::new(()),
             newer_peer: watch::Sender::new(None),
             marks,
@@ -112,35 +116,44 @@ impl Membership {
 
 impl Cluster {
     /// Applies `edit`, and returns once the result and all earlier records are durable and in effect.
-    /// The change completes even if the future is dropped.
+    /// The change completes even if the future is dropped. Concurrent changes share one sync.
     pub(super) async fn update_state(self: &Arc<Self>, edit: impl FnOnce(&mut State) + Send + 'static) {
-        let cluster = self.clone();
-        let update = async move {
-            let (membership, storage) = (&cluster.shared.membership, &cluster.shared.storage);
-            let _guard = membership.update_lock.lock().await;
-            let old = membership.view.load_full();
-            let mut state = old.state.clone();
-            edit(&mut state);
-            if state.identity.storage_id != old.state.identity.storage_id {
-                membership.publish_state(State { is_verified: false, ..old.state.clone() });
-            }
-            state.append_changes(&old.state, storage);
-            let position = storage.get_last_position();
-            storage.wait_until_durable(position).await;
-            membership.marks.advance_position(position);
-            if state.identity != old.state.identity {
-                let (shared, identity) = (cluster.shared.clone(), state.identity);
-                cluster.run_blocking(move || shared.membership.marks.set_identity(identity)).await;
-            }
-            membership.publish_state(state);
-            cluster.update_peer_list();
-            cluster.shared.transport.request_heartbeats();
-            cluster.refresh_replicas(&old);
-        };
+        let (sender, receiver) = oneshot::channel();
+        self.shared.membership.queued_edits.lock().push((Box::new(edit), sender));
+        self.runtime.spawn(self.clone().apply_queued_edits());
         // The task is cancelled only when the runtime shuts down, which also ends the caller.
-        if self.runtime.spawn(update).await.is_err() {
+        if receiver.await.is_err() {
             std::future::pending().await
         }
+    }
+
+    async fn apply_queued_edits(self: Arc<Self>) {
+        let (membership, storage) = (&self.shared.membership, &self.shared.storage);
+        let _guard = membership.update_lock.lock().await;
+        let (edits, senders): (Vec<_>, Vec<_>) =
+            std::mem::take(&mut *membership.queued_edits.lock()).into_iter().unzip();
+        if edits.is_empty() {
+            return;
+        }
+        let old = membership.view.load_full();
+        let mut state = old.state.clone();
+        edits.into_iter().for_each(|edit| edit(&mut state));
+        if state.identity.storage_id != old.state.identity.storage_id {
+            membership.publish_state(State { is_verified: false, ..old.state.clone() });
+        }
+        state.append_changes(&old.state, storage);
+        let position = storage.get_last_position();
+        storage.wait_until_durable(position).await;
+        membership.marks.advance_position(position);
+        if state.identity != old.state.identity {
+            let (shared, identity) = (self.shared.clone(), state.identity);
+            self.run_blocking(move || shared.membership.marks.set_identity(identity)).await;
+        }
+        membership.publish_state(state);
+        self.update_peer_list();
+        self.shared.transport.request_heartbeats();
+        self.refresh_replicas(&old);
+        senders.into_iter().for_each(|sender| _ = sender.send(()));
     }
 
     /// Lets the replicas whose seats have changed restart their requests, without waiting for a timeout.

@@ -169,18 +169,22 @@ impl Cluster {
     }
 
     /// Replaces the value of a system register by the result of `edit`, unless that is `None`, and returns
-    /// the committed value. An absent register stands for `initial`.
+    /// the committed value. `adopted` is this node's copy from before the call. It replaces a register that is
+    /// absent, or that is older because a recovery has lost or bypassed a change.
     pub(super) async fn update_system_register<T: Serialize + DeserializeOwned>(
         self: &Arc<Self>,
         name: &str,
-        initial: Arc<T>,
+        adopted: Arc<T>,
+        get_version: fn(&T) -> u64,
         edit: impl Fn(&T) -> Result<Option<T>>,
     ) -> Result<Arc<T>> {
         let (repository, name) = (RepositoryId::SYSTEM, RefName::from_trusted(name));
         for _ in 0..MAX_ATTEMPT_COUNT {
             let request = ReadRegister { repository: repository.clone(), name: name.clone() };
             let expected = self.read_register(request).await?;
-            let current = expected.as_deref().map_or_else(|| Ok(initial.clone()), decode_value)?;
+            let stored: Option<Arc<T>> = expected.as_deref().map(decode_value).transpose()?;
+            let current = stored.filter(|stored| get_version(stored) >= get_version(&adopted));
+            let current = current.unwrap_or_else(|| adopted.clone());
             let Some(value) = edit(&current)? else { return Ok(current) };
             let new = Some(Bytes::from(encode_value(&value)));
             let (repository, name) = (repository.clone(), name.clone());
@@ -199,8 +203,8 @@ impl Cluster {
         self: &Arc<Self>,
         edit: impl Fn(&ClusterMap) -> Result<Option<ClusterMap>>,
     ) -> Result<u64> {
-        // The register is absent only if no later map than the first was committed before the read.
-        let map = self.update_system_register(MAP_REGISTER, self.require_map()?, edit).await?;
+        let map =
+            self.update_system_register(MAP_REGISTER, self.require_map()?, |map| map.version, edit).await?;
         self.spread_update(Some(map.clone()), None).await?;
         Ok(map.version)
     }

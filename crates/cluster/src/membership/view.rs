@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use refquorum_placement::ClusterMap;
+use refquorum_placement::{ClusterMap, Move, Recovery};
 use refquorum_types::{Epoch, Group, GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -34,12 +34,15 @@ pub(super) enum Phase {
     Released {
         successor_epoch: Epoch,
     },
+    /// The bulk of the data was copied for a pending move.
+    Prepared,
 }
 
 /// The latest occupancy of a group for which this node may hold data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Occupancy {
     pub storage_id: u64,
+    /// For a pending move, the epoch in which the copy began.
     pub since_epoch: Epoch,
     pub phase: Phase,
 }
@@ -125,11 +128,21 @@ impl GroupSet {
     }
 
     pub fn iterate_groups(&self) -> impl Iterator<Item = GroupId> {
-        (0..self.0.len() as u32 * 8).map(GroupId).filter(|group| self.contains_group(*group))
+        let bytes = (0..).step_by(8).zip(&self.0).filter(|(_, byte)| **byte != 0);
+        bytes.flat_map(|(first, _)| first..first + 8).map(GroupId).filter(|group| self.contains_group(*group))
+    }
+}
+
+impl FromIterator<GroupId> for GroupSet {
+    fn from_iter<I: IntoIterator<Item = GroupId>>(groups: I) -> Self {
+        let mut set = Self::default();
+        groups.into_iter().for_each(|group| set.insert_group(group));
+        set
     }
 }
 
 pub(super) struct View {
+    node_id: NodeId,
     pub revision: u64,
     pub state: State,
     /// Whether the map names this node with its current storage.
@@ -139,19 +152,34 @@ pub(super) struct View {
     pub joining_groups: GroupSet,
     /// The groups in which this node can supply its successor by itself.
     pub released_groups: GroupSet,
+    /// The groups in which this node is the destination of a pending move, before and after it has copied the bulk.
+    pub preparing_groups: GroupSet,
+    pub prepared_groups: GroupSet,
 }
 
 impl View {
     pub fn new(node_id: NodeId, revision: u64, state: State) -> Self {
         let node = state.map.as_ref().and_then(|map| map.get_node(node_id));
         let is_member = node.is_some_and(|node| node.storage_id == state.identity.storage_id);
-        let [mut voting_groups, mut joining_groups, mut released_groups] = <[GroupSet; 3]>::default();
+        let [
+            mut voting_groups,
+            mut joining_groups,
+            mut released_groups,
+            mut preparing_groups,
+            mut prepared_groups,
+        ] = <[GroupSet; 5]>::default();
+        let pending_moves = state.map.iter().flat_map(|map| map.pending_moves.values());
+        let incoming_groups: GroupSet =
+            pending_moves.filter(|pending| pending.to == node_id).map(|pending| pending.group).collect();
         for (id, group) in state.map.iter().flat_map(|map| map.iterate_groups()) {
             let since_epoch = group.find_seat(node_id).map(|index| group.seats[index].since_epoch);
             let occupancy = state.get_occupancy(id).filter(|_| is_member);
+            let is_incoming = incoming_groups.contains_group(id);
             let groups = match (since_epoch, occupancy.map(|own| (own.phase, own.since_epoch))) {
                 (Some(expected), Some((Phase::Complete, actual))) if expected == actual => &mut voting_groups,
                 (Some(_), _) => &mut joining_groups,
+                (None, Some((Phase::Prepared, _))) if is_incoming => &mut prepared_groups,
+                (None, _) if is_incoming => &mut preparing_groups,
                 (None, Some((Phase::Released { .. }, _))) => &mut released_groups,
                 (None, _) => continue,
             };
@@ -160,7 +188,47 @@ impl View {
         if !state.is_verified {
             (voting_groups, released_groups) = Default::default();
         }
-        Self { revision, state, is_member, voting_groups, joining_groups, released_groups }
+        Self {
+            node_id,
+            revision,
+            state,
+            is_member,
+            voting_groups,
+            joining_groups,
+            released_groups,
+            preparing_groups,
+            prepared_groups,
+        }
+    }
+
+    /// Returns the groups in which this node does not vote although it has a seat, or will under a later map.
+    pub fn collect_nonvoting_groups(&self) -> GroupSet {
+        let sets = [&self.joining_groups, &self.preparing_groups, &self.prepared_groups];
+        sets.into_iter().flat_map(GroupSet::iterate_groups).collect()
+    }
+
+    /// Iterates over the groups whose data this node holds without a seat or a pending move.
+    pub fn iterate_retained_groups(&self) -> impl Iterator<Item = GroupId> {
+        self.state.occupancies.keys().copied().filter(|group| {
+            self.find_since_epoch(*group, self.node_id).is_none()
+                && self.get_pending_move(*group).is_none_or(|pending| pending.to != self.node_id)
+        })
+    }
+
+    /// Returns whether a recovery of `group` has excluded the data that this node holds of it.
+    pub fn has_obsolete_data(&self, group: GroupId) -> bool {
+        let pair = self.state.map.as_ref().zip(self.state.occupancies.get(&group));
+        pair.is_some_and(|(map, own)| map.is_data_obsolete(group, self.node_id, own.since_epoch))
+    }
+
+    pub fn get_pending_move(&self, group: GroupId) -> Option<&Move> {
+        self.state.map.as_ref()?.pending_moves.get(&group)
+    }
+
+    /// Returns the recovery with which `node` began to occupy its seat in `group`.
+    pub fn find_recovery(&self, group: GroupId, node: NodeId) -> Option<&Recovery> {
+        let recovery = self.state.map.as_ref()?.recoveries.get(&group)?;
+        (self.find_since_epoch(group, node) == Some(recovery.epoch)).then_some(recovery)
     }
 
     pub fn can_vote(&self) -> bool {
@@ -184,7 +252,7 @@ impl View {
 
 #[cfg(test)]
 mod tests {
-    use refquorum_placement::{INITIAL_EPOCH, Move, NodeDescription};
+    use refquorum_placement::{INITIAL_EPOCH, NodeDescription};
 
     use super::*;
 

@@ -81,7 +81,7 @@ fn creates_a_fixed_map_from_nodes_in_any_order() {
         let group = map.get_group_for_name(&RepositoryName::parse_str("gimlet/monorepo").unwrap());
         assert_eq!(
             (xxhash_rust::xxh3::xxh3_64(&map.encode()), group),
-            (8699611710633808261, GroupId(14)),
+            (15_723_196_826_329_502_734, GroupId(14)),
             "seed={seed}"
         );
     }

@@ -4,3 +4,4 @@ mod creation;
 mod edits;
 mod fixture;
 mod properties;
+mod rebalancing;

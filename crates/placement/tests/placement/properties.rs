@@ -7,6 +7,7 @@ use refquorum_placement::{ClusterMap, MoveLimits, NodeState, PlacementError};
 use refquorum_types::GroupId;
 
 use crate::fixture::{complete_moves, count_seats, describe_node, describe_nodes};
+use crate::rebalancing::{Observer, PREPARED};
 
 const GROUP_COUNT: u32 = 64;
 
@@ -104,5 +105,24 @@ fn keeps_invariants_and_converges_under_random_edits() {
                 assert!(counts[&left.id] <= counts[&right.id] + 1, "seed={seed}, counts={counts:?}");
             }
         }
+    }
+}
+
+#[test]
+fn pending_moves_stay_valid_and_complete_under_random_edits() {
+    for seed in 0..200 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut map = ClusterMap::create(describe_nodes(&[5, 5, 3]), GROUP_COUNT).unwrap();
+        for _ in 0..30 {
+            map = apply_random_edit(&map, &mut random, 4).unwrap_or(map);
+            let unresponsive_node = map.nodes.choose(&mut random).map(|node| node.id);
+            let observer = Observer { unresponsive_node, is_prepared: random.random_bool(0.3) };
+            map = map.advance_moves(&observer, MoveLimits::default()).unwrap().unwrap_or(map);
+            assert_eq!(ClusterMap::decode(&map.encode()).as_ref(), Ok(&map), "seed={seed}");
+        }
+        let steps = std::iter::successors(Some(map), |map| {
+            map.advance_moves(&PREPARED, MoveLimits::default()).unwrap()
+        });
+        assert!(steps.take(100).last().unwrap().is_balanced(), "seed={seed}");
     }
 }

@@ -22,6 +22,17 @@ struct Dedication {
     nodes: Vec<String>,
 }
 
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct RecoveryRequest {
+    /// Unreachable nodes whose data is given up. They are marked dead.
+    #[serde(default)]
+    lost_nodes: Vec<String>,
+    /// Confirms that acknowledged updates may be lost. Without it, nothing changes.
+    #[serde(default)]
+    accept_data_loss: bool,
+}
+
 fn build_change_response(map_version: u64) -> Response {
     build_json_response(StatusCode::OK, &MapChange { map_version })
 }
@@ -64,6 +75,17 @@ pub(crate) async fn activate_node(call: &Call<'_>, node: &str) -> Result<Respons
 ))]
 pub(crate) async fn remove_node(call: &Call<'_>, node: &str) -> Result<Response> {
     Ok(build_change_response(call.server.cluster.change_node(node, NodeCommand::Remove).await?))
+}
+
+/// Restart the groups that have fewer than three intact replicas from the remaining data. Acknowledged updates
+/// may be lost. Needs an admin token.
+#[utoipa::path(post, path = "/cluster/recover", request_body = RecoveryRequest, responses(
+    (status = 200, description = "The affected `groups`, and the `map_version` if they were restarted", body = Object),
+))]
+pub(crate) async fn recover_groups(call: &Call<'_>) -> Result<Response> {
+    let request = call.parse_json::<RecoveryRequest>().await?;
+    let report = call.server.cluster.recover_groups(&request.lost_nodes, request.accept_data_loss).await?;
+    Ok(build_json_response(StatusCode::OK, &report))
 }
 
 /// Reserve five nodes for the placement group of a repository. Needs an admin token.

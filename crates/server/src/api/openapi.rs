@@ -37,6 +37,7 @@ repositories::list_all_repositories,
         cluster::replace_node,
         cluster::activate_node,
         cluster::remove_node,
+        cluster::recover_groups,
         cluster::create_dedication,
         cluster::delete_dedication,
     )

@@ -1,0 +1,65 @@
+//! The `cluster recover` command.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use ureq::http::Method;
+
+use crate::client::Client;
+use crate::cluster::parse_node_name;
+use crate::output::{Output, format_table};
+
+const WARNING: &str = "Acknowledged updates that none of the sources has are lost: refs can return to older values, \
+    and created, deleted or renamed repositories to their earlier state. A group without a source restarts empty.";
+
+#[derive(clap::Args)]
+pub struct RecoveryArguments {
+    /// Unreachable nodes whose data is given up. They are marked dead
+    #[arg(long = "lost", value_name = "NODE,NODE...", value_delimiter = ',', value_parser = parse_node_name)]
+    lost_nodes: Vec<String>,
+    /// Confirm that acknowledged updates may be lost. Without it, the command only lists the groups
+    #[arg(long)]
+    accept_data_loss: bool,
+}
+
+#[derive(Deserialize)]
+struct RecoveryReport {
+    map_version: Option<u64>,
+    groups: Vec<RecoveredGroup>,
+}
+
+#[derive(Deserialize)]
+struct RecoveredGroup {
+    intact_replica_count: usize,
+    sources: Vec<String>,
+}
+
+pub(crate) fn recover_groups(client: &Client, output: Output, arguments: &RecoveryArguments) -> Result<()> {
+    let request = json!({"lost_nodes": arguments.lost_nodes, "accept_data_loss": arguments.accept_data_loss});
+    let response: Value = client.call_api(Method::POST, "cluster/recover", &request)?;
+    let RecoveryReport { map_version, groups } = RecoveryReport::deserialize(&response)?;
+    if groups.is_empty() {
+        return output
+            .print_result(&response, "every group has at least three intact replicas; nothing was changed");
+    }
+    let mut group_counts = BTreeMap::<_, usize>::new();
+    for group in &groups {
+        *group_counts.entry((group.intact_replica_count, &group.sources)).or_default() += 1;
+    }
+    let rows = group_counts.iter().map(|((intact_count, sources), group_count)| {
+        let sources = if sources.is_empty() { "none".into() } else { sources.join(", ") };
+        [group_count.to_string(), intact_count.to_string(), sources]
+    });
+    let table = format_table(["GROUPS", "INTACT REPLICAS", "SOURCES"], rows);
+    output.print_result(&response, format_args!("{table}\n\n{WARNING}"))?;
+    let Some(map_version) = map_version else {
+        bail!(
+            "nothing was changed; to restart {} groups, repeat the command with --accept-data-loss",
+            groups.len()
+        );
+    };
+    eprintln!("committed map version {map_version}; `cluster wait` shows the progress of the copies");
+    Ok(())
+}

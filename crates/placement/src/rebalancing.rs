@@ -1,0 +1,84 @@
+//! Advances the moves of a map by one step.
+//!
+//! A repair takes effect at once. Any other move is first pending: its destination copies the bulk of the group
+//! while the group still has five voters, and only then does the epoch increase.
+
+use std::collections::BTreeMap;
+
+use refquorum_types::{GroupId, NodeId, QUORUM_SIZE, SEAT_COUNT};
+
+use crate::{ClusterMap, Move, MoveLimits, NodeState, PlacementError};
+
+/// What the planning node knows of the others.
+pub trait ClusterObserver {
+    fn is_responsive(&self, node: NodeId) -> bool;
+    /// Returns whether `node` votes in its seat of `group`.
+    fn is_voting(&self, group: GroupId, node: NodeId) -> bool;
+    /// Returns whether `node` has copied the bulk of `group` for a pending move.
+    fn is_prepared(&self, group: GroupId, node: NodeId) -> bool;
+}
+
+impl ClusterMap {
+    /// Returns the next version, or `None` if no move can begin, end or be cancelled.
+    ///
+    /// No unresponsive node receives or gives up a seat, unless it is dead.
+    pub fn advance_moves(
+        &self,
+        observer: &impl ClusterObserver,
+        limits: MoveLimits,
+    ) -> Result<Option<Self>, PlacementError> {
+        let is_dead = |node| self.get_node(node).is_some_and(|node| node.state == NodeState::Dead);
+        let is_voting = |group, node| observer.is_responsive(node) && observer.is_voting(group, node);
+        let (mut due_moves, mut pending_moves) = (Vec::new(), BTreeMap::new());
+        for &seat_move in self.pending_moves.values() {
+            let Move { group, from, to, .. } = seat_move;
+            let nodes = self.groups[group.0 as usize].seats.map(|seat| seat.node);
+            let voter_count =
+                nodes.iter().filter(|node| !is_dead(**node) && is_voting(group, **node)).count();
+            let is_due = observer.is_responsive(to)
+                && match is_dead(from) {
+                    true => voter_count >= QUORUM_SIZE,
+                    false => voter_count == SEAT_COUNT && observer.is_prepared(group, to),
+                };
+            if is_due {
+                due_moves.push(seat_move);
+            } else if !nodes.into_iter().any(is_dead) {
+                pending_moves.insert(group, seat_move);
+            }
+        }
+
+        // New moves are planned as if the earlier ones had taken effect.
+        let earlier_moves: Vec<Move> = due_moves.iter().chain(pending_moves.values()).copied().collect();
+        let mut projected = self.apply_moves(&earlier_moves)?;
+        // A draining node receives no seat, and keeps the seats in which it does not vote.
+        for node in &mut projected.nodes {
+            if node.state == NodeState::Active && !observer.is_responsive(node.id) {
+                node.state = NodeState::Draining;
+            }
+        }
+        let is_seat_voting = |group: GroupId, seat_index: usize| {
+            let [current, next] =
+                [self, &projected].map(|map| map.groups[group.0 as usize].seats[seat_index]);
+            current == next && is_voting(group, current.node)
+        };
+        for seat_move in projected.plan_moves(is_seat_voting, limits) {
+            let index = seat_move.group.0 as usize;
+            if projected.groups[index] != self.groups[index] {
+                // A step moves at most one seat of a group.
+            } else if is_dead(seat_move.from) {
+                due_moves.push(seat_move);
+            } else {
+                pending_moves.insert(seat_move.group, seat_move);
+            }
+        }
+        if due_moves.is_empty() && pending_moves == self.pending_moves {
+            return Ok(None);
+        }
+        Ok(Some(Self { pending_moves, ..self.apply_moves(&due_moves)? }))
+    }
+
+    /// Returns whether no move is pending, and none would be planned if every seat voted.
+    pub fn is_balanced(&self) -> bool {
+        self.pending_moves.is_empty() && self.plan_moves(|_, _| true, MoveLimits::default()).is_empty()
+    }
+}

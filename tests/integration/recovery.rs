@@ -1,0 +1,120 @@
+//! The operator's restart of groups that have lost three disks.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+fn erase_nodes(cluster: &TestCluster, node_names: &[&str]) {
+    cluster.kill_nodes(node_names);
+    for node_name in node_names {
+        fs::remove_dir_all(&cluster.get_node(node_name).data_directory).unwrap();
+    }
+}
+
+/// Starts the nodes, and waits until they have the map and `observer_name` reaches them.
+fn start_nodes(cluster: &TestCluster, node_names: &[&str], observer_name: &str) {
+    node_names.iter().for_each(|node_name| cluster.start_node(node_name).unwrap());
+    for node_name in node_names {
+        wait_until("the node has a map", || {
+            cluster.read_node_status(observer_name, node_name)["map_version"].as_u64() > Some(0)
+        });
+    }
+}
+
+/// Repeats the request while the nodes have different maps.
+fn post_recovery(cluster: &TestCluster, node_name: &str, request: &Value) -> Response {
+    let mut response = None;
+    wait_until("the recovery is not refused", || {
+        !response.insert(cluster.call_api(node_name, "POST", "cluster/recover", request)).is_refused()
+    });
+    response.unwrap()
+}
+
+#[test]
+fn recovers_from_two_disks_only_after_confirmation() {
+    let cluster = TestCluster::start_private(&["--set", "group_count=8"]);
+    let workload = Workload::create(&cluster, 3);
+    assert_contains(&cluster.run_admin("cluster recover --accept-data-loss"), "nothing was changed");
+    for remote in &workload.remotes {
+        remote.wait_until_converged(EAST_1);
+    }
+    // Of the two survivors, only east-1 has this push.
+    cluster.kill_node(FAR_1).unwrap();
+    wait_until("a push is acknowledged", || workload.push_commit(0, WEST_1).is_some());
+    workload.assert_complete(EAST_1);
+    erase_nodes(&cluster, &[EAST_2, WEST_1, WEST_2]);
+    start_nodes(&cluster, &[FAR_1], EAST_1);
+    assert_contains(
+        &post_recovery(&cluster, EAST_1, &json!({})).expect_status(422).text,
+        "needs 3 running nodes",
+    );
+    start_nodes(&cluster, &[EAST_2, WEST_1, WEST_2], EAST_1);
+
+    let output = expect_failure(&mut cluster.create_admin_command("cluster recover"));
+    for expected in ["east-1, far-1", "Acknowledged updates", "restart 8 groups", "--accept-data-loss"] {
+        assert_contains(&output, expected);
+    }
+    assert!(workload.remotes[0].send_get(EAST_1, "/refs").is_refused());
+    cluster.run_admin("cluster recover --accept-data-loss");
+    cluster.wait_until_settled(EAST_1);
+
+    // The register of the map works again, and the new replicas are complete by themselves.
+    erase_nodes(&cluster, &[EAST_1, FAR_1]);
+    workload.assert_complete(WEST_1);
+    cluster.restart_nodes(&[EAST_1, FAR_1]);
+    workload.run_under_load(&NODES, || workload.wait_for_pushes());
+    workload.assert_complete(FAR_1);
+}
+
+#[test]
+fn returning_node_discards_the_updates_that_a_recovery_gave_up() {
+    let cluster = TestCluster::start_private(&["--set", "group_count=1"]);
+    let workload = Workload::create(&cluster, 1);
+    let remote = &workload.remotes[0];
+    remote.wait_until_converged(EAST_1);
+    let expected_refs = remote.list_refs(FAR_1);
+    cluster.kill_nodes(&[WEST_2, FAR_1]);
+    wait_until("a push is acknowledged", || workload.push_commit(0, EAST_1).is_some());
+    cluster.kill_node(EAST_1).unwrap();
+    erase_nodes(&cluster, &[EAST_2, WEST_1]);
+    start_nodes(&cluster, &[FAR_1, WEST_2, EAST_2, WEST_1], FAR_1);
+
+    let request = json!({"accept_data_loss": true});
+    assert_contains(&post_recovery(&cluster, FAR_1, &request).expect_status(422).text, "list it as lost");
+    let request = json!({"accept_data_loss": true, "lost_nodes": [EAST_1]});
+    let report = post_recovery(&cluster, FAR_1, &request).expect_json(200);
+    assert_eq!(
+        report["groups"],
+        json!([{"group": 0, "intact_replica_count": 2, "sources": [FAR_1, WEST_2]}])
+    );
+    assert_eq!(remote.wait_for_refs(WEST_1), expected_refs);
+
+    cluster.restart_nodes(&[EAST_1]);
+    remote.wait_until_converged(FAR_1);
+    for node_name in NODES {
+        assert_eq!(remote.wait_for_refs(node_name), expected_refs, "node_name={node_name}");
+    }
+}
+
+#[test]
+fn recovers_only_the_blocked_groups_of_a_larger_cluster() {
+    let cluster = TestCluster::start_private(&["--sites=east=4,west=4,far=2", "--set", "group_count=8"]);
+    let find_replicas = |remote: &Remote<'_>| -> Vec<String> {
+        serde_json::from_value(remote.send_get(EAST_1, "").expect_json(200)["replicas"].take()).unwrap()
+    };
+    let workload = Workload::create(&cluster, 4);
+    for remote in &workload.remotes {
+        remote.wait_until_converged(EAST_1);
+    }
+    let replicas = find_replicas(&workload.remotes[0]);
+    let replicas: Vec<&str> = replicas.iter().map(String::as_str).collect();
+    let (lost_nodes, survivor) = (&replicas[..3], replicas[4]);
+    erase_nodes(&cluster, lost_nodes);
+    start_nodes(&cluster, lost_nodes, survivor);
+    let report = post_recovery(&cluster, survivor, &json!({"accept_data_loss": true})).expect_json(200);
+    assert!((1..8).contains(&report["groups"].as_array().unwrap().len()), "{report}");
+    cluster.wait_until_settled(survivor);
+    workload.assert_complete(lost_nodes[0]);
+}
