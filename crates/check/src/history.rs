@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 /// Nanoseconds since the start of the run, on the monotonic clock of the recording process.
 pub type Time = u64;
 pub const SECOND: Time = 1_000_000_000;
+pub const WATCH_TIMEOUT: Time = 3 * SECOND;
 /// Maps ref names to hexadecimal oids.
 pub type Refs = BTreeMap<String, String>;
 
@@ -58,7 +59,18 @@ pub struct Operation {
 pub enum Request {
     /// Reads the refs that match one of the patterns. See [`matches_pattern`].
     ReadRefs(Vec<String>),
+    /// A long poll, which waits at most `WATCH_TIMEOUT` for the ref to differ from `known_oid`.
+    WatchRef {
+        name: String,
+        known_oid: String,
+    },
     UpdateRefs(Transaction),
+    /// One of several attempts with the same content and idempotency key. No other client writes the ref.
+    CreateCommit {
+        ref_name: String,
+        old_oid: Option<String>,
+        key: String,
+    },
     /// Fetches the closure of `oid`, which was a value of `ref_name`.
     Fetch {
         ref_name: String,
@@ -73,6 +85,8 @@ pub enum Request {
         new_name: String,
     },
     DescribeRepository,
+    /// Looks for the repository in the listing of its owner. Its absence counts as a rejection.
+    ListRepository,
 }
 
 /// An atomic compare-and-swap of one or more refs.
@@ -99,6 +113,11 @@ pub enum Response {
     Success,
     Refs(Refs),
     DefaultBranch(String),
+    /// `is_new` is false if the answer is that an earlier attempt created the commit.
+    Commit {
+        oid: String,
+        is_new: bool,
+    },
     Rejected(Rejection, String),
     Refused(String),
     /// The connection could not be opened.
@@ -116,6 +135,7 @@ pub enum Rejection {
     MissingObject,
     RepositoryNotFound,
     RepositoryExists,
+    Forbidden,
     Other,
 }
 
@@ -160,13 +180,20 @@ pub fn has_name_conflict(first: &str, second: &str) -> bool {
 
 impl Request {
     pub fn is_read(&self) -> bool {
-        matches!(self, Self::ReadRefs(_) | Self::Fetch { .. } | Self::DescribeRepository)
+        matches!(
+            self,
+            Self::ReadRefs(_)
+                | Self::WatchRef { .. }
+                | Self::Fetch { .. }
+                | Self::DescribeRepository
+                | Self::ListRepository
+        )
     }
 }
 
 impl Response {
     pub fn is_success(&self) -> bool {
-        matches!(self, Self::Success | Self::Refs(_) | Self::DefaultBranch(_))
+        matches!(self, Self::Success | Self::Refs(_) | Self::DefaultBranch(_) | Self::Commit { .. })
     }
 
     pub fn is_indefinite(&self) -> bool {

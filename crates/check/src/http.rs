@@ -39,13 +39,13 @@ pub fn format_message(bytes: &[u8]) -> String {
     String::from_utf8_lossy(&bytes[..bytes.len().min(MAX_MESSAGE_LENGTH)]).trim().to_owned()
 }
 
-/// Returns the body of a successful answer, or the classification of any other result.
+/// Returns the status and body of a successful answer, or the classification of any other result.
 pub fn send_request(
     agent: &Agent,
     url: &str,
     token: &str,
     request: &HttpRequest<'_>,
-) -> Result<Vec<u8>, Response> {
+) -> Result<(u16, Vec<u8>), Response> {
     let classify_error = |error| match error {
         ureq::Error::Io(error) if error.kind() == ErrorKind::ConnectionRefused => Response::NotSent,
         error => Response::Unknown(error.to_string()),
@@ -64,7 +64,7 @@ pub fn send_request(
     let status = response.status().as_u16();
     let message = || format!("HTTP {status}: {}", format_message(&body));
     match status {
-        200 | 201 | 204 => Ok(body),
+        200 | 201 | 204 => Ok((status, body)),
         429 | 503 if request.path.starts_with("/api/") && !response.headers().contains_key("Retry-After") => {
             Err(Response::Invalid(format!("no Retry-After header in {}", message())))
         }
@@ -78,10 +78,12 @@ pub fn send_request(
 /// No ref or repository name of the workload contains one of the keywords.
 pub fn classify_rejection(message: String) -> Response {
     let keywords = [
+        ("HTTP 403", Rejection::Forbidden),
         ("stale", Rejection::Stale),
         ("already exists", Rejection::RepositoryExists),
         ("conflict", Rejection::NameConflict),
         ("missing object", Rejection::MissingObject),
+        ("not our ref", Rejection::MissingObject),
         ("repository_not_found", Rejection::RepositoryNotFound),
     ];
     let rejection = match keywords.into_iter().find(|(keyword, _)| message.contains(keyword)) {

@@ -55,7 +55,7 @@ pub struct CheckArguments {
     sites: String,
     #[arg(long, default_value_t = 4)]
     clients_per_node: usize,
-    /// Skip the two checks that an overloaded machine can fail: refusal time and availability
+    /// Skip the checks that an overloaded machine can fail: refusal time, availability and notification time
     #[arg(long)]
     ignore_timing: bool,
 }

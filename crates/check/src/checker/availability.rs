@@ -2,9 +2,9 @@
 
 use refquorum_types::{QUORUM_SIZE, SEAT_COUNT};
 
+use super::repository::RepositoryHistory;
 use super::{Guarantee, Violation};
-use crate::client::LONG_POLL_INTERFACE;
-use crate::history::{Fault, Operation, Request, Response, SECOND, Time};
+use crate::history::{Fault, Operation, Request, Response, SECOND, Time, Update, WATCH_TIMEOUT};
 
 /// The limit for a refusal, and for the detection of a failure or a recovery of several nodes.
 const DETECTION_TIMEOUT: Time = 2 * SECOND;
@@ -36,10 +36,11 @@ fn excuses_failure(fault: &Fault, operation: &Operation) -> bool {
 
 fn find_refusal_violation(fault: &Fault, operation: &Operation) -> Option<(Guarantee, &'static str)> {
     let is_timed = match &operation.request {
-        // Objects are immutable, and a collection is local.
-        Request::Fetch { .. } | Request::CollectGarbage => return None,
+        // A collection is local.
+        Request::CollectGarbage => return None,
         Request::UpdateRefs(transaction) => transaction.pack_size <= MAX_TIMED_PACK_SIZE,
-        _ => operation.interface != LONG_POLL_INTERFACE,
+        Request::WatchRef { .. } => false,
+        _ => true,
     };
     if operation.start < fault.effect_time || !lacks_majority(fault, &operation.node) {
         return None;
@@ -93,5 +94,27 @@ pub fn check_availability(operation: &Operation, faults: &[&Fault], violations: 
             last_fault.map_or("none", |fault| &fault.description)
         );
         violations.push(Violation::from_operation(Guarantee::Availability, message, operation));
+    }
+}
+
+/// A long poll returns its known value only after its timeout, and another value soon after the change.
+pub fn check_long_polls(history: &RepositoryHistory<'_>, faults: &[&Fault], violations: &mut Vec<Violation>) {
+    for read in &history.reads {
+        let operation = read.operation;
+        let Request::WatchRef { name, known_oid } = &operation.request else { continue };
+        if read.refs.get(name) == Some(known_oid) && operation.end < operation.start + WATCH_TIMEOUT {
+            let message = "returned the known value before its timeout";
+            violations.push(Violation::from_operation(Guarantee::LongPoll, message, operation));
+        }
+        let is_change = |update: &Update| update.name == *name && update.old_oid.as_ref() == Some(known_oid);
+        let changes = history.writes.iter().filter(|write| write.transaction.updates.iter().any(is_change));
+        let change_time = changes.filter_map(|write| write.end).min();
+        if change_time.is_some_and(|time| operation.end > time.max(operation.start) + DETECTION_TIMEOUT)
+            && !faults.is_empty()
+            && !faults.iter().any(|fault| excuses_failure(fault, operation))
+        {
+            let message = "no answer within 2 s of the change";
+            violations.push(Violation::from_operation(Guarantee::NotificationTime, message, operation));
+        }
     }
 }

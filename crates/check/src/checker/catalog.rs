@@ -47,6 +47,12 @@ impl<'a> Step for CatalogStep<'a> {
             (Request::DescribeRepository, Response::DefaultBranch(branch)) => {
                 current?.default_branch == branch
             }
+            (Request::ListRepository | Request::Fetch { .. }, Response::Success) => current.is_some(),
+            // The token belongs to an earlier repository.
+            (Request::Fetch { .. }, Response::Rejected(Rejection::Forbidden, _)) => current.is_some(),
+            (Request::Fetch { oid, .. }, Response::Rejected(Rejection::MissingObject, _)) => {
+                current.is_none_or(|repository| repository.ref_value != Some(oid))
+            }
             (Request::ReadRefs(_), Response::Refs(refs)) => {
                 refs.values().map(String::as_str).eq(current?.ref_value)
             }
@@ -64,7 +70,7 @@ impl<'a> Step for CatalogStep<'a> {
     }
 
     fn is_read(&self) -> bool {
-        self.response.is_some_and(|response| *response != Response::Success)
+        self.request.is_read() || self.response.is_some_and(|response| *response != Response::Success)
     }
 }
 

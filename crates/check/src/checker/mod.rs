@@ -3,6 +3,7 @@
 mod atomicity;
 mod availability;
 mod catalog;
+mod idempotency;
 mod refs;
 mod repository;
 mod search;
@@ -28,16 +29,19 @@ pub enum Guarantee {
     Outcomes,
     NameConflicts,
     Catalog,
+    Idempotency,
+    LongPoll,
     Convergence,
     Recovery,
     RefusalTime,
     Availability,
+    NotificationTime,
 }
 
 impl Guarantee {
     /// Returns true if an overloaded machine can violate the guarantee by itself.
     pub fn depends_on_speed(self) -> bool {
-        matches!(self, Self::RefusalTime | Self::Availability)
+        matches!(self, Self::RefusalTime | Self::Availability | Self::NotificationTime)
     }
 }
 
@@ -91,6 +95,7 @@ pub fn check_history(records: &[Record]) -> Vec<Violation> {
         add_violation(Guarantee::Recovery, "the history ends before the final reads".into());
     }
 
+    let keyed_writes = idempotency::check_attempts(&operations, &mut violations);
     let mut repositories: BTreeMap<&str, Vec<&Operation>> = BTreeMap::new();
     let mut catalog_sets: BTreeMap<&str, Vec<&Operation>> = BTreeMap::new();
     for operation in operations {
@@ -113,11 +118,15 @@ pub fn check_history(records: &[Record]) -> Vec<Violation> {
             availability::check_availability(operation, &faults, &mut violations);
         }
     }
+    for write in &keyed_writes {
+        repositories.entry(&write.repository).or_default().push(write);
+    }
     for operations in repositories.into_values() {
         let history = RepositoryHistory::new(operations);
         refs::check_read_values(&history, &mut violations);
         refs::check_registers(&history, healing_time, &mut violations);
         refs::check_fetches(&history, &mut violations);
+        availability::check_long_polls(&history, &faults, &mut violations);
         atomicity::check_atomicity(&history, &mut violations);
     }
     catalog_sets.values().for_each(|operations| catalog::check_catalog(operations, &mut violations));

@@ -65,7 +65,10 @@ fn list_rejection_causes<'a>(
                 .filter(|name| new_names().any(|update| has_name_conflict(name, &update.name)));
             Some(names.map(|name| (*name, RefStep::Differs(None))).collect())
         }
-        Rejection::RepositoryNotFound | Rejection::RepositoryExists | Rejection::Other => Some(Vec::new()),
+        Rejection::RepositoryNotFound
+        | Rejection::RepositoryExists
+        | Rejection::Forbidden
+        | Rejection::Other => Some(Vec::new()),
     }
 }
 
@@ -90,7 +93,7 @@ pub fn check_registers(history: &RepositoryHistory<'_>, healing_time: Time, viol
     for read in &history.reads {
         for name in history.names.iter().filter(|name| matches_pattern(read.patterns, name)) {
             let step = RefStep::Equals(read.refs.get(*name).map(String::as_str));
-            let interval = (read.operation.start, read.operation.end);
+            let interval = (read.start, read.operation.end);
             add_entry(name, read.operation_index, interval, step, Obligation::Required);
         }
     }
@@ -163,7 +166,9 @@ pub fn check_read_values(history: &RepositoryHistory<'_>, violations: &mut Vec<V
         }
     }
     for operation in &history.operations {
-        if let (Request::ReadRefs(_), Response::Rejected(..)) = (&operation.request, &operation.response) {
+        if let (Request::ReadRefs(_) | Request::WatchRef { .. }, Response::Rejected(..)) =
+            (&operation.request, &operation.response)
+        {
             violations.push(Violation::from_operation(
                 Guarantee::Linearizability,
                 "the repository exists",

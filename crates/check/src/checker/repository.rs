@@ -1,8 +1,9 @@
 //! The operations on one repository, indexed by the values that they wrote and observed.
 
 use std::collections::{BTreeSet, HashMap};
+use std::slice;
 
-use crate::history::{Operation, Refs, Request, Response, Time, Transaction, Update};
+use crate::history::{Operation, Refs, Request, Response, Time, Transaction, Update, WATCH_TIMEOUT};
 
 /// A ref name and an oid.
 pub type RefValue<'a> = (&'a str, &'a str);
@@ -19,6 +20,8 @@ pub struct Write<'a> {
 pub struct Read<'a> {
     pub operation_index: usize,
     pub operation: &'a Operation,
+    /// The earliest time at which the answer can have been read.
+    pub start: Time,
     pub patterns: &'a [String],
     pub refs: &'a Refs,
 }
@@ -45,7 +48,20 @@ impl<'a> RepositoryHistory<'a> {
                     history.add_write(operation_index, operation, transaction)
                 }
                 (Request::ReadRefs(patterns), Response::Refs(refs)) => {
-                    history.add_read(Read { operation_index, operation, patterns, refs });
+                    history.add_read(Read {
+                        operation_index,
+                        operation,
+                        start: operation.start,
+                        patterns,
+                        refs,
+                    });
+                }
+                (Request::WatchRef { name, known_oid }, Response::Refs(refs)) => {
+                    // The known value is an answer only if the ref has it after the timeout.
+                    let delay = if refs.get(name) == Some(known_oid) { WATCH_TIMEOUT } else { 0 };
+                    let (start, patterns) =
+                        ((operation.start + delay).min(operation.end), slice::from_ref(name));
+                    history.add_read(Read { operation_index, operation, start, patterns, refs });
                 }
                 _ => {}
             }
@@ -77,7 +93,7 @@ impl<'a> RepositoryHistory<'a> {
     }
 
     fn add_read(&mut self, read: Read<'a>) {
-        let Operation { start, end, .. } = *read.operation;
+        let (start, end) = (read.start, read.operation.end);
         for (name, oid) in read.refs {
             let times = self.read_times.entry((name, oid)).or_insert((end, start));
             *times = (times.0.min(end), times.1.max(start));

@@ -245,7 +245,17 @@ fn rejects_wrong_answers_about_repositories() {
         create_operation(first, (4, 5), Request::RenameRepository { new_name: second.into() }, OK),
     ];
     let deletion = create_operation(second, (6, 7), Request::DeleteRepository, OK);
-    let cases: [(&[Record], &[Guarantee]); 9] = [
+    let create_fetch = |name, response| {
+        create_operation(name, (6, 7), Request::Fetch { ref_name: "m".into(), oid: "1".into() }, response)
+    };
+    let list_repository = |name, response| create_operation(name, (6, 7), Request::ListRepository, response);
+    let cases: [(&[Record], &[Guarantee]); 15] = [
+        (&[create_fetch(second, OK), list_repository(second, OK), list_repository(first, NOT_FOUND)], &[]),
+        (&[create_fetch(second, MISSING), deletion.clone()], &[]),
+        (&[create_fetch(second, MISSING)], &[Catalog]),
+        (&[create_fetch(first, OK)], &[Catalog]),
+        (&[list_repository(first, OK)], &[Catalog]),
+        (&[list_repository(second, NOT_FOUND)], &[Catalog]),
         (
             &[
                 create_description(first, NOT_FOUND),
@@ -351,6 +361,51 @@ fn requires_answers_with_a_majority() {
             create_refusal("no quorum"),
         );
         assert_violations(&create_fault(stopped_count), &[read], expected);
+    }
+}
+
+#[test]
+fn rejects_a_second_effect_of_an_idempotency_key() {
+    let create_attempt = |interval, response| {
+        let request = Request::CreateCommit { ref_name: "a".into(), old_oid: None, key: "k".into() };
+        create_operation("o/r", interval, request, response)
+    };
+    let create_answer =
+        |interval, oid: &str, is_new| create_attempt(interval, Response::Commit { oid: oid.into(), is_new });
+    let prefix = [
+        create_attempt((0, 1), UNKNOWN),
+        create_answer((2, 3), "1", false),
+        create_write((4, 5), "a:1>", OK),
+    ];
+    assert_violations(&prefix, &[create_answer((6, 7), "1", false), create_listing((8, 9), "")], &[]);
+    assert_violations(&prefix, &[create_answer((6, 7), "1", true)], &[Idempotency]);
+    assert_violations(&prefix, &[create_answer((6, 7), "2", false)], &[Idempotency]);
+    assert_violations(&prefix, &[create_attempt((6, 7), STALE)], &[Idempotency]);
+    assert_violations(&prefix, &[create_listing((8, 9), "a=1")], &[Linearizability]);
+    assert_violations(
+        &[create_answer((0, 2), "1", true)],
+        &[create_answer((1, 3), "1", true)],
+        &[Idempotency],
+    );
+    let refusal = create_attempt((0, 1), create_refusal("no quorum"));
+    assert_violations(&[refusal], &[create_answer((2, 3), "1", false)], &[Idempotency]);
+}
+
+#[test]
+fn rejects_an_early_outdated_or_late_long_poll() {
+    let prefix =
+        [create_write((0, 1), "a:>1", OK), create_write((30, 31), "a:1>2", OK), create_fault(1)[0].clone()];
+    let cases: [(_, _, &[Guarantee]); 5] = [
+        ((20, 23), "1", &[]),
+        ((30, 33), "2", &[]),
+        ((20, 22), "1", &[LongPoll]),
+        ((29, 32), "1", &[Linearizability]),
+        ((31, 34), "2", &[NotificationTime]),
+    ];
+    for (interval, oid, expected) in cases {
+        let request = Request::WatchRef { name: "a".into(), known_oid: "1".into() };
+        let response = Response::Refs([("a".into(), oid.into())].into());
+        assert_violations(&prefix, &[create_operation("o/r", interval, request, response)], expected);
     }
 }
 

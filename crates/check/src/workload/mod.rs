@@ -1,6 +1,7 @@
 //! The clients. Each is a thread that sends one request at a time through one node.
 
 mod catalog;
+mod commits;
 mod refs;
 
 use std::collections::{HashSet, VecDeque};
@@ -13,25 +14,24 @@ use parking_lot::{Mutex, RwLock};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use refquorum_dev::{ClusterDescription, NodeDescription};
-use serde::Deserialize;
-use serde_json::json;
 use ureq::Agent;
 
+use self::catalog::CatalogClient;
 pub use self::catalog::get_catalog_set;
+use self::commits::CommitClient;
 pub use self::refs::CONTENDED_REFS;
 use self::refs::RefClient;
-use crate::client::{Remote, parse_json};
+use crate::client::Remote;
 use crate::commits::CommitStore;
-use crate::history::{Recorder, Response, Transaction, Update};
-use crate::http::{HttpRequest, create_agent};
+use crate::history::{Recorder, Transaction, Update};
+use crate::http::create_agent;
 
 /// Only moves forward, so every value that it has had stays reachable.
 pub const MAIN_BRANCH: &str = "refs/heads/main";
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const COLLECTION_INTERVAL: Duration = Duration::from_millis(400);
 const CATALOG_CLIENT_COUNT: usize = 3;
-/// Five years, so that the tokens stay valid on a node whose clock jumps ahead.
-const TOKEN_TTL_SECONDS: u64 = 5 * 365 * 86_400;
+const COMMIT_CLIENT_COUNT: usize = 2;
 
 pub struct Workload<'a> {
     pub recorder: &'a Recorder,
@@ -97,6 +97,10 @@ impl<'a> Workload<'a> {
         nodes[index % nodes.len()].clone()
     }
 
+    fn choose_node(&self, random: &mut StdRng) -> NodeDescription {
+        self.get_node(random.random_range(..usize::MAX))
+    }
+
     pub fn create_remote<'b>(
         &'b self,
         agent: &'b Agent,
@@ -126,8 +130,12 @@ impl<'a> Workload<'a> {
             scope.spawn(move || self.repeat_action(|| client.run_action()));
         }
         for index in 0..CATALOG_CLIENT_COUNT {
-            let (agent, mut random) = (create_agent(), self.create_random("catalog", index));
-            scope.spawn(move || self.repeat_action(|| self.run_catalog_action(&agent, &mut random)));
+            let mut client = CatalogClient::new(self, index);
+            scope.spawn(move || self.repeat_action(|| client.run_action()));
+        }
+        for index in 0..COMMIT_CLIENT_COUNT {
+            let mut client = CommitClient::new(self, index);
+            scope.spawn(move || self.repeat_action(|| client.run_action()));
         }
         // These requests are open loop, so they also queue in the sockets of a paused node.
         let mut probe_index = 0;
@@ -143,7 +151,7 @@ impl<'a> Workload<'a> {
         let mut random = self.create_random("collection", 0);
         scope.spawn(move || {
             self.repeat_action(|| {
-                let node = self.get_node(random.random_range(..usize::MAX));
+                let node = self.choose_node(&mut random);
                 scope.spawn(move || {
                     self.create_remote(&create_agent(), &node, &self.shared_repository).collect_garbage()
                 });
@@ -177,15 +185,8 @@ impl<'a> Workload<'a> {
     }
 
     fn create_token(&self, patterns: &[String]) -> Result<String> {
-        #[derive(Deserialize)]
-        struct IssuedToken {
-            token: String,
-        }
-        let body = json!({"repository": self.shared_repository, "write": patterns, "ttl_seconds": TOKEN_TTL_SECONDS});
         self.create_remote(&create_agent(), &self.get_node(0), &self.shared_repository)
-            .send_request(&HttpRequest::from_json("POST", "/api/v1/tokens".into(), &body))
-            .and_then(|body| parse_json::<IssuedToken>(&body))
-            .map(|issued| issued.token)
-            .map_err(|response: Response| anyhow!("cannot create a token: {response:?}"))
+            .issue_token(patterns)
+            .map_err(|response| anyhow!("cannot issue a token: {response:?}"))
     }
 }

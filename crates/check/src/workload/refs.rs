@@ -78,7 +78,7 @@ impl<'a> RefClient<'a> {
             49..55 => action.reuse_objects(),
             55..58 => action.advance_main(),
             58..62 => action.revert_ref(),
-            62..64 => action.watch_main(),
+            62..64 => action.watch_ref(),
             64..70 => action.fetch_any_ref(),
             70..85 => action.look_up_any_ref(),
             _ => action.list_any_refs().map(drop),
@@ -118,12 +118,14 @@ impl Action<'_> {
             1 => REVERTED_REF,
             _ => self.choose_contended_ref(),
         };
-        take_refs(self.remote.look_up_ref(name)).map(drop)
+        let is_lookup = self.random.random_ratio(3, 4);
+        take_refs(if is_lookup { self.remote.look_up_ref(name) } else { self.remote.read_commit(name) })
+            .map(drop)
     }
 
     /// Fetches through any node. The lookup after a failure can prove that the value was still current.
     fn fetch_value(&mut self, name: &str, oid: &str) {
-        let node = self.workload.get_node(self.random.random_range(..usize::MAX));
+        let node = self.workload.choose_node(self.random);
         if let Response::Rejected(..) = (Remote { node: &node, ..self.remote }).fetch_closure(name, oid) {
             self.remote.look_up_ref(name);
         }
@@ -136,10 +138,11 @@ impl Action<'_> {
         Some(())
     }
 
-    fn watch_main(&mut self) -> Option<()> {
-        let known_oid = self.remote.look_up_ref(MAIN_BRANCH).find_ref_value(MAIN_BRANCH)??;
-        let oid = self.remote.watch_ref(MAIN_BRANCH, &known_oid).find_ref_value(MAIN_BRANCH)??;
-        self.fetch_value(MAIN_BRANCH, &oid);
+    fn watch_ref(&mut self) -> Option<()> {
+        let name = if self.random.random() { MAIN_BRANCH } else { self.choose_contended_ref() };
+        let known_oid = self.remote.look_up_ref(name).find_ref_value(name)??;
+        let oid = self.remote.watch_ref(name, &known_oid).find_ref_value(name)??;
+        self.fetch_value(name, &oid);
         Some(())
     }
 

@@ -1,5 +1,7 @@
 //! The operations of the history, on each route that carries them.
 
+mod catalog;
+
 use refquorum_bench::protocol::{self, FetchRequest, RefUpdate};
 use refquorum_bench::{Failure, FetchedPack, Outcome};
 use refquorum_dev::NodeDescription;
@@ -9,10 +11,11 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 use ureq::Agent;
 
-use crate::history::{Operation, Record, Recorder, Refs, Request, Response, Transaction, matches_pattern};
+use crate::history::{
+    Operation, Record, Recorder, Refs, Request, Response, SECOND, Transaction, WATCH_TIMEOUT, matches_pattern,
+};
 use crate::http::{HttpRequest, classify_rejection, format_message, send_request};
 
-pub const LONG_POLL_INTERFACE: &str = "long poll";
 const UPLOAD_PACK_HEADERS: &[(&str, &str)] =
     &[("Content-Type", "application/x-git-upload-pack-request"), ("Git-Protocol", "version=2")];
 const RECEIVE_PACK_HEADERS: &[(&str, &str)] = &[("Content-Type", "application/x-git-receive-pack-request")];
@@ -30,6 +33,13 @@ pub struct Remote<'a> {
 #[derive(Deserialize)]
 struct JsonRef {
     name: String,
+    oid: String,
+}
+
+/// A ref, or a commit, which has no name.
+#[derive(Deserialize)]
+struct JsonObject {
+    name: Option<String>,
     oid: String,
 }
 
@@ -101,7 +111,7 @@ impl Remote<'_> {
 
     /// Sends a request that is not recorded by itself.
     pub fn send_request(&self, request: &HttpRequest<'_>) -> Result<Vec<u8>, Response> {
-        send_request(self.agent, &self.node.url, self.token, request)
+        send_request(self.agent, &self.node.url, self.token, request).map(|(_, body)| body)
     }
 
     pub fn get_api_path(&self, suffix: &str) -> String {
@@ -128,30 +138,34 @@ impl Remote<'_> {
         })
     }
 
-    fn read_json_ref(&self, interface: &str, name: &str, path: String) -> Response {
-        let patterns = vec![name.to_owned()];
-        self.record_operation(interface, Request::ReadRefs(patterns.clone()), || {
-            match self.send_request(&HttpRequest::from_path("GET", path)) {
+    /// Reads the ref `name` through a route whose answer has the field `oid`.
+    fn read_json_ref(&self, interface: &str, request: Request, name: &str, suffix: &str) -> Response {
+        self.record_operation(interface, request, || {
+            match self.send_request(&HttpRequest::from_path("GET", self.get_api_path(suffix))) {
                 Err(Response::Rejected(_, message)) if message.contains("\"ref_not_found\"") => {
                     Ok(Response::Refs(Refs::new()))
                 }
-                result => parse_json(&result?)
-                    .and_then(|JsonRef { name, oid }| collect_refs(&patterns, [(name, oid)])),
+                result => {
+                    let JsonObject { name: actual_name, oid } = parse_json(&result?)?;
+                    collect_refs(&[name.into()], [(actual_name.unwrap_or_else(|| name.into()), oid)])
+                }
             }
         })
     }
 
     pub fn look_up_ref(&self, name: &str) -> Response {
-        self.read_json_ref("lookup", name, self.get_api_path(&format!("/{name}")))
+        self.read_json_ref("lookup", Request::ReadRefs(vec![name.into()]), name, &format!("/{name}"))
     }
 
-    /// Waits at most a second for the ref to differ from `known_oid`.
+    pub fn read_commit(&self, name: &str) -> Response {
+        let request = Request::ReadRefs(vec![name.into()]);
+        self.read_json_ref("read commit", request, name, &format!("/commits/{name}"))
+    }
+
     pub fn watch_ref(&self, name: &str, known_oid: &str) -> Response {
-        self.read_json_ref(
-            LONG_POLL_INTERFACE,
-            name,
-            self.get_api_path(&format!("/{name}?known_oid={known_oid}&wait_seconds=1")),
-        )
+        let request = Request::WatchRef { name: name.into(), known_oid: known_oid.into() };
+        let suffix = format!("/{name}?known_oid={known_oid}&wait_seconds={}", WATCH_TIMEOUT / SECOND);
+        self.read_json_ref("long poll", request, name, &suffix)
     }
 
     pub fn list_json_refs(&self, prefix: &str) -> Response {
@@ -242,42 +256,21 @@ impl Remote<'_> {
         self.record_write("gc", Request::CollectGarbage, &http_request)
     }
 
-    pub fn create_repository(&self, default_branch: &str) -> Response {
-        let http_request =
-            HttpRequest::from_json("PUT", self.get_api_path(""), &json!({"default_branch": default_branch}));
-        self.record_write(
-            "create repository",
-            Request::CreateRepository { default_branch: default_branch.into() },
-            &http_request,
-        )
-    }
-
-    pub fn delete_repository(&self) -> Response {
-        self.record_write(
-            "delete repository",
-            Request::DeleteRepository,
-            &HttpRequest::from_path("DELETE", self.get_api_path("")),
-        )
-    }
-
-    pub fn rename_repository(&self, new_name: &str) -> Response {
-        let http_request =
-            HttpRequest::from_json("POST", self.get_api_path("/rename"), &json!({"name": new_name}));
-        self.record_write(
-            "rename repository",
-            Request::RenameRepository { new_name: new_name.into() },
-            &http_request,
-        )
-    }
-
-    pub fn describe_repository(&self) -> Response {
-        #[derive(Deserialize)]
-        struct Description {
-            default_branch: String,
-        }
-        self.record_operation("describe repository", Request::DescribeRepository, || {
-            let body = self.send_request(&HttpRequest::from_path("GET", self.get_api_path("")))?;
-            Ok(Response::DefaultBranch(parse_json::<Description>(&body)?.default_branch))
+    pub fn create_commit(&self, ref_name: &str, old_oid: Option<&str>, key: &str) -> Response {
+        let body = json!({
+            "ref": ref_name, "old_oid": old_oid, "idempotency_key": key, "message": "Change",
+            "author": {"name": "refquorum check", "email": "check@example.com"},
+            "changes": [{"path": "file", "content": key}],
+        });
+        let request = Request::CreateCommit {
+            ref_name: ref_name.into(),
+            old_oid: old_oid.map(Into::into),
+            key: key.into(),
+        };
+        self.record_operation("create commit", request, || {
+            let request = HttpRequest::from_json("POST", self.get_api_path("/commits"), &body);
+            let (status, body) = send_request(self.agent, &self.node.url, self.token, &request)?;
+            Ok(Response::Commit { oid: parse_json::<JsonObject>(&body)?.oid, is_new: status == 201 })
         })
     }
 }

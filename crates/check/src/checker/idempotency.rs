@@ -1,0 +1,62 @@
+//! Checks the attempts that share an idempotency key, and reduces them to one write.
+
+use std::collections::BTreeMap;
+
+use super::{Guarantee, Violation};
+use crate::history::{Operation, Request, Response};
+use crate::workload::create_transaction;
+
+/// Returns one acknowledged write for each key whose commit is known. The check of the registers then
+/// rejects a second effect.
+pub fn check_attempts(operations: &[&Operation], violations: &mut Vec<Violation>) -> Vec<Operation> {
+    let mut attempts_by_key: BTreeMap<&str, Vec<&Operation>> = BTreeMap::new();
+    for operation in operations {
+        if let Request::CreateCommit { key, .. } = &operation.request {
+            attempts_by_key.entry(key).or_default().push(operation);
+        }
+    }
+    attempts_by_key.values().filter_map(|attempts| check_key(attempts, violations)).collect()
+}
+
+fn is_creation(attempt: &Operation) -> bool {
+    matches!(attempt.response, Response::Commit { is_new: true, .. })
+}
+
+fn check_key(attempts: &[&Operation], violations: &mut Vec<Violation>) -> Option<Operation> {
+    let mut add_violation = |message: &str, attempt| {
+        violations.push(Violation::from_operation(Guarantee::Idempotency, message, attempt));
+    };
+    let successes = attempts.iter().filter(|attempt| attempt.response.is_success());
+    let first_success = successes.min_by_key(|attempt| attempt.end)?;
+    let (Request::CreateCommit { ref_name, old_oid, .. }, Response::Commit { oid, .. }) =
+        (&first_success.request, &first_success.response)
+    else {
+        return None;
+    };
+    let mut has_creation = false;
+    for attempt in attempts {
+        match &attempt.response {
+            Response::Rejected(..) => add_violation("an attempt with this key committed", attempt),
+            Response::Commit { oid: other, .. } if other != oid => {
+                add_violation(&format!("another attempt returned {oid}"), attempt);
+            }
+            _ if is_creation(attempt) && (has_creation || attempt.start > first_success.end) => {
+                add_violation("the commit was created twice", attempt);
+            }
+            _ => has_creation |= is_creation(attempt),
+        }
+    }
+    let possible_writers =
+        attempts.iter().filter(|attempt| is_creation(attempt) || attempt.response.is_indefinite());
+    let start =
+        possible_writers.map(|attempt| attempt.start).min().filter(|start| *start <= first_success.end);
+    if start.is_none() {
+        add_violation("no earlier attempt can have created the commit", first_success);
+    }
+    Some(Operation {
+        start: start.unwrap_or(first_success.start),
+        request: Request::UpdateRefs(create_transaction(ref_name, old_oid.clone(), Some(oid.clone()))),
+        response: Response::Success,
+        ..(*first_success).clone()
+    })
+}
