@@ -12,6 +12,39 @@ fn run_bench(cluster: &TestCluster, arguments: &str) -> Value {
 }
 
 #[test]
+fn main_job_recovers_from_a_far_pause_a_lost_site_and_an_erased_disk() {
+    let report = run_bench(
+        &TestCluster::start_private(&["--set=group_count=8"]),
+        "main --branches 40 --files 1 --read-rate 200 --push-rate 20 --warm-up 0s --duration 1s --fault-gap 200ms \
+         --fault pause:far-1@200ms+1500ms --fault partition:west@1s+500ms --fault erase:east-1@2s+200ms",
+    );
+    assert_eq!(report["values"]["recoveries"].as_array().unwrap().len(), 4, "{}", report["values"]);
+}
+
+#[test]
+fn race_on_main_has_one_winner_in_each_round() {
+    let report = run_bench(
+        &TestCluster::start_private(&[]),
+        "race --branches 40 --files 1 --read-rate 200 --push-rate 20 --warm-up 0s --baseline 0s --racers 50 \
+         --rounds 5 --round-interval 0s",
+    );
+    let win_counts = report["values"]["wins_by_site"].as_object().unwrap().values();
+    assert_eq!(win_counts.map(|count| count.as_u64().unwrap()).sum::<u64>(), 5);
+}
+
+#[test]
+fn churn_creates_and_deletes_every_branch() {
+    let report = run_bench(
+        &TestCluster::start_private(&[]),
+        "churn --branches 40 --files 1 --names 4000 --concurrency 5",
+    );
+    let rows =
+        report["phases"].as_array().unwrap().iter().flat_map(|phase| phase["rows"].as_array().unwrap());
+    let deletions = rows.filter(|row| row["operation"] == "branch_deletion" && row["site"] == "all");
+    assert_eq!(deletions.map(|row| row["request_count"].as_u64().unwrap()).sum::<u64>(), 400);
+}
+
+#[test]
 fn cleanup_race_loses_nothing_and_removes_garbage() {
     let report = run_bench(
         &TestCluster::start_private(&[]),

@@ -50,3 +50,24 @@ fn node_with_a_failing_sync_casts_no_vote_and_exits() {
     cluster.kill_nodes(&[EAST_1, WEST_1]);
     workload.assert_complete(EAST_2);
 }
+
+#[test]
+fn never_rejects_or_acknowledges_a_large_pack_that_it_cannot_sync() {
+    let cluster = TestCluster::start_private(&[]);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let node = PreloadedNode::replace_process(&cluster, EAST_1);
+    let oid =
+        local.commit_file("file", std::iter::repeat_with(rand::random).take(1 << 20).collect::<Vec<u8>>());
+    let pack = local.create_pack(&[&oid]);
+    node.fail_syncs();
+    // The node may exit first, because any write of its log fails too.
+    let report = remote.try_raw_push(EAST_1, "", &[(MAIN, None, Some(&oid))], &pack);
+    if let Some(report) = report.ok().filter(|report| report.text.contains(MAIN)) {
+        assert_contains(&report.text, "ng refs/heads/main overloaded");
+        assert_eq!(remote.read_ref(WEST_1, MAIN), None);
+    }
+    local.run_git(&["push", &remote.get_url(WEST_1), "main"]);
+    drop(node);
+    cluster.restart_nodes(&[EAST_1]);
+    local.assert_mirrored_at(&remote.get_url(EAST_1));
+}

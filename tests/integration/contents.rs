@@ -183,6 +183,29 @@ fn waits_for_a_change_and_lists_the_history() {
 }
 
 #[test]
+fn undoes_a_forced_update_and_a_deletion_after_a_collection() {
+    let cluster = TestCluster::get_shared();
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let (url, branch) = (remote.get_url(EAST_1), "refs/heads/work");
+    local.commit_file("file", "1");
+    local.run_git(&["push", &url, "main"]);
+    let oid = local.commit_file("file", "2");
+    local.run_git(&["push", &url, "main:work"]);
+    for refspec in ["+main~1:work", ":work"] {
+        remote.wait_until_converged(EAST_1);
+        local.run_git(&["push", &url, refspec]);
+        for node_name in NODES {
+            remote.call_api(node_name, "POST", "/gc", &Value::Null).expect_status(200);
+        }
+        let history = remote.send_get(WEST_1, &format!("/history/{branch}")).expect_json(200);
+        let [old_oid, new_oid] = ["old_oid", "new_oid"].map(|field| history["changes"][0][field].as_str());
+        remote.update_refs(FAR_1, &[(branch, new_oid, old_oid)]).expect_status(200);
+        let clone = GitRepository::clone_remote(&["--branch=work", &remote.get_url(WEST_2)]);
+        assert_eq!(clone.resolve_revision("HEAD"), oid, "refspec={refspec}");
+    }
+}
+
+#[test]
 fn renames_and_lists_repositories() {
     let cluster = TestCluster::get_shared();
     let (remote, local) = (cluster.open_remote("listed/a"), GitRepository::create_empty());

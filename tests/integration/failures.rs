@@ -161,6 +161,33 @@ fn killing_all_nodes_during_pushes_loses_nothing_acknowledged() {
 }
 
 #[test]
+fn status_routes_show_a_stopped_node_and_its_rebuild() {
+    // At this rate, the copy of the repository outlasts the test.
+    let cluster = TestCluster::start_private(&["--set=group_count=1", "--set=copy_rate=4KiB"]);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    local.commit_file("file", std::iter::repeat_with(rand::random).take(1 << 20).collect::<Vec<u8>>());
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    remote.wait_until_converged(EAST_1);
+    let wait_for_state = |expected: &str| {
+        wait_until(&format!("west-1 is {expected}"), || {
+            let listing = remote.send_get(EAST_1, "/replicas").expect_json(200);
+            let mut replicas = listing["replicas"].as_array().unwrap().iter();
+            replicas.all(|replica| {
+                replica["state"] == if replica["node"] == WEST_1 { expected } else { "voting" }
+            })
+        });
+    };
+    cluster.kill_nodes(&[WEST_1]);
+    wait_for_state("unreachable");
+    fs::remove_dir_all(&cluster.get_node(WEST_1).data_directory).unwrap();
+    cluster.start_node(WEST_1).unwrap();
+    wait_for_state("joining");
+    assert_eq!(remote.wait_for_refs(WEST_1), local.list_refs());
+    cluster.send_request(WEST_1, "GET", "/readyz", &[], &[]).unwrap().expect_status(503);
+    cluster.send_request(EAST_1, "GET", "/readyz", &[], &[]).unwrap().expect_status(200);
+}
+
+#[test]
 fn erased_and_restored_disks_are_repaired_before_they_vote() {
     let cluster = TestCluster::start_private(&[]);
     let (remote, local) = (cluster.create_remote(), GitRepository::create_with_history(60));

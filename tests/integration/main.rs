@@ -18,6 +18,7 @@ mod guarantees;
 mod harness;
 mod invalid_push;
 mod limits;
+mod logs;
 mod membership;
 mod node_process;
 mod other_clients;
