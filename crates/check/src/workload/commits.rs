@@ -16,6 +16,7 @@ const COMMITS_PER_BRANCH: usize = 32;
 
 pub struct CommitClient<'a> {
     workload: &'a Workload<'a>,
+    repository: &'a str,
     agent: Agent,
     random: StdRng,
     index: usize,
@@ -23,9 +24,10 @@ pub struct CommitClient<'a> {
 }
 
 impl<'a> CommitClient<'a> {
-    pub fn new(workload: &'a Workload<'a>, index: usize) -> Self {
+    pub fn new(workload: &'a Workload<'a>, index: usize, repository: &'a str) -> Self {
         Self {
             workload,
+            repository,
             agent: create_agent(),
             random: workload.create_random("commits", index),
             index,
@@ -41,12 +43,12 @@ impl<'a> CommitClient<'a> {
 
     /// Returns `None` if a request has no definite answer.
     fn create_commit(&mut self) -> Option<()> {
-        let Self { workload, agent, random, index, commit_count } = self;
+        let Self { workload, repository, agent, random, index, commit_count } = self;
         let (workload, agent) = (*workload, &*agent);
         let ref_name = format!("refs/heads/commits/{index}/{}", *commit_count / COMMITS_PER_BRANCH);
         let key = format!("{index}-{commit_count}");
         let node = workload.choose_node(random);
-        let remote = workload.create_remote(agent, &node, &workload.shared_repository);
+        let remote = workload.create_remote(agent, &node, repository);
         let old_oid = remote.look_up_ref(&ref_name).find_ref_value(&ref_name)?;
         *commit_count += 1;
         let send_attempt = |node| {

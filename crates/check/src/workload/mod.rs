@@ -31,7 +31,6 @@ pub const MAIN_BRANCH: &str = "refs/heads/main";
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const COLLECTION_INTERVAL: Duration = Duration::from_millis(400);
 const CATALOG_CLIENT_COUNT: usize = 3;
-const COMMIT_CLIENT_COUNT: usize = 2;
 
 pub struct Workload<'a> {
     pub recorder: &'a Recorder,
@@ -133,8 +132,9 @@ impl<'a> Workload<'a> {
             let mut client = CatalogClient::new(self, index);
             scope.spawn(move || self.repeat_action(|| client.run_action()));
         }
-        for index in 0..COMMIT_CLIENT_COUNT {
-            let mut client = CommitClient::new(self, index);
+        // One client per repository, because a commit through a node whose clock is ahead expires the keys of others.
+        for (index, repository) in [&self.shared_repository, &self.probe_repository].into_iter().enumerate() {
+            let mut client = CommitClient::new(self, index, repository);
             scope.spawn(move || self.repeat_action(|| client.run_action()));
         }
         // These requests are open loop, so they also queue in the sockets of a paused node.
