@@ -16,6 +16,7 @@ mod failures;
 mod fetch;
 mod guarantees;
 mod harness;
+mod history;
 mod invalid_push;
 mod limits;
 mod logs;

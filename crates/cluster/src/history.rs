@@ -4,11 +4,11 @@
 use std::io;
 use std::time::SystemTime;
 
-use refquorum_replication::Selector;
 use refquorum_storage::{StateBatch, Storage};
 use refquorum_types::{ObjectId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 
+use crate::replicas::ReplicaHandle;
 use crate::rpc::{decode_value, encode_value};
 use crate::{Repository, Result};
 
@@ -78,19 +78,26 @@ pub(crate) fn prune_history(
     }
 }
 
-impl Repository {
-    /// Returns up to `limit` changes of a ref, newest first, up to its current value.
-    pub async fn list_history(&self, name: &RefName, limit: usize) -> Result<Vec<HistoryEntry>> {
-        self.read_refs([Selector::Name(name.clone())]).await?;
-        self.list_local_history(name, limit).await
-    }
+/// Returns up to `limit` of this node's changes of a ref with their versions, newest first.
+pub(crate) async fn scan_history(
+    storage: &Storage,
+    handle: &ReplicaHandle,
+    name: &RefName,
+    limit: usize,
+) -> io::Result<Vec<(u64, HistoryEntry)>> {
+    let last_position = handle.lock_replica().get_last_position();
+    storage.wait_until_indexed(last_position).await;
+    let decode_entry = |(key, value): &(Vec<u8>, _)| {
+        let inverted_version = key.last_chunk().expect("a history key ends with a version");
+        Ok((!u64::from_be_bytes(*inverted_version), decode_value(AsRef::<[u8]>::as_ref(value))?))
+    };
+    storage.scan_state(&handle.id, &build_key_prefix(name), None, limit)?.iter().map(decode_entry).collect()
+}
 
-    /// Like [`Self::list_history`], without a barrier: it is as current as the last read of the ref.
+impl Repository {
+    /// Returns up to `limit` changes of a ref that this replica has applied, newest first, without a barrier.
     pub async fn list_local_history(&self, name: &RefName, limit: usize) -> Result<Vec<HistoryEntry>> {
-        let storage = &self.cluster.shared.storage;
-        let last_position = self.handle.lock_replica().get_last_position();
-        storage.wait_until_indexed(last_position).await;
-        let entries = storage.scan_state(&self.handle.id, &build_key_prefix(name), None, limit)?;
-        Ok(entries.iter().map(|(_, value)| decode_value(value)).collect::<io::Result<_>>()?)
+        let entries = scan_history(&self.cluster.shared.storage, &self.handle, name, limit).await?;
+        Ok(entries.into_iter().map(|(_, entry)| entry).collect())
     }
 }

@@ -18,6 +18,7 @@ mod membership;
 mod metrics;
 mod node;
 mod peer;
+mod peer_history;
 mod proxy;
 mod push;
 mod pushed_pack;

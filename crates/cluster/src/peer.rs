@@ -20,6 +20,7 @@ use crate::listing::ListNames;
 use crate::membership::{
     DescribeNode, ExportPacks, ExportSeat, FetchState, ListOccupancies, OfferState, RegisterNode, Report,
 };
+use crate::peer_history::ListRefChanges;
 use crate::proxy::HOP_COUNT_HEADER;
 use crate::register::{ReadRegister, SwapRegister};
 use crate::repair::ReadEntry;
@@ -158,6 +159,7 @@ impl Cluster {
             SwapRegister::PATH => serve_rpc::<SwapRegister>(self, caller, body).await,
             ClaimTransaction::PATH => serve_rpc::<ClaimTransaction>(self, caller, body).await,
             SettleTransaction::PATH => serve_rpc::<SettleTransaction>(self, caller, body).await,
+            ListRefChanges::PATH => serve_rpc::<ListRefChanges>(self, caller, body).await,
             InspectReplica::PATH => serve_rpc::<InspectReplica>(self, caller, body).await,
             FetchState::PATH => serve_rpc::<FetchState>(self, caller, body).await,
             OfferState::PATH => serve_rpc::<OfferState>(self, caller, body).await,

@@ -57,6 +57,8 @@ pub enum RefError {
     NotCommit { oid: ObjectId, kind: ObjectKind },
     #[error("deleting the default branch is not allowed")]
     DeletesDefaultBranch,
+    #[error("the repository's refs exceed the limit of {max_size} bytes; delete some before creating more")]
+    TooManyRefs { max_size: usize },
     #[error("the request updates this ref more than once")]
     Duplicate,
     #[error("atomic update failed for another ref")]
@@ -267,6 +269,7 @@ impl<'a> Push<'a> {
                 },
             )),
             Rejection::NameConflict { other } => Some((index, RefError::NameConflict { other })),
+            Rejection::SizeLimit { max_size } => Some((index, RefError::TooManyRefs { max_size })),
             // The next request checks the new root.
             Rejection::GuardFailed => None,
         });
@@ -389,6 +392,10 @@ impl<'a> Push<'a> {
         let mut pin = self.repository.pin_objects(oids.clone()).await?;
         if !pin.is_complete() && !self.has_full_barrier {
             self.run_barrier(true).await?;
+            self.pins.push(std::mem::replace(&mut pin, self.repository.pin_objects(oids.clone()).await?));
+        }
+        if !pin.is_complete() {
+            self.pins.extend(Box::pin(self.repository.restore_objects(pin.get_missing())).await);
             self.pins.push(std::mem::replace(&mut pin, self.repository.pin_objects(oids.clone()).await?));
         }
         let missing_oids: HashSet<ObjectId> = pin.get_missing().iter().copied().collect();

@@ -49,6 +49,10 @@ pub enum Rejection {
         other: RefName,
     },
     GuardFailed,
+    /// A new register would exceed [`Settings::max_registers_size`](crate::Settings::max_registers_size).
+    SizeLimit {
+        max_size: usize,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

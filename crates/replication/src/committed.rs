@@ -22,20 +22,29 @@ pub(crate) struct Statistics {
     /// Equal on two replicas if their registers are equal.
     pub digest: u128,
     pub tombstone_count: usize,
+    /// The sum of [`estimate_size`] over all registers.
+    pub size: usize,
 }
 
 impl Statistics {
     fn add_register(&mut self, name: &RefName, stored: &StoredRegister) {
         self.names_by_sequence.insert(stored.sequence, name.clone());
         self.digest = self.digest.wrapping_add(hash_register(name, &stored.register));
+        self.size += estimate_size(name);
         self.tombstone_count += usize::from(stored.register.value.is_none());
     }
 
     fn remove_register(&mut self, name: &RefName, stored: &StoredRegister) {
         self.names_by_sequence.remove(&stored.sequence);
         self.digest = self.digest.wrapping_sub(hash_register(name, &stored.register));
+        self.size -= estimate_size(name);
         self.tombstone_count -= usize::from(stored.register.value.is_none());
     }
+}
+
+/// Returns about the size of a register in a message.
+pub(crate) fn estimate_size(name: &RefName) -> usize {
+    name.as_str().len() + 64
 }
 
 /// The seed includes the random proposer id, so a client cannot choose refs whose hashes cancel out.

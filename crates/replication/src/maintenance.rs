@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use refquorum_types::{RefName, SEAT_COUNT};
 
+use crate::committed::estimate_size;
 use crate::name_index::{compute_minimal_cover, iterate_covering_names};
 use crate::proposal::Goal;
 use crate::transaction::Status;
-use crate::{Host, Priority, Replica, Transaction};
+use crate::{Host, Priority, Rejection, Replica, Transaction, UpdateRequest};
 
 /// Limits the settling proposals, which would otherwise multiply the load of an overloaded cluster.
 const MAX_SETTLE_COUNT: usize = 32;
@@ -79,10 +80,24 @@ impl<H: Host> Replica<H> {
         }
     }
 
+    /// Rejects the commands that create refs, if together they exceed the size limit.
+    pub(crate) fn find_size_rejections(&self, request: &UpdateRequest) -> Vec<(usize, Rejection)> {
+        let (size, max_size) = (self.committed.statistics.size, self.settings.max_registers_size);
+        let commands = request.commands.iter().enumerate();
+        let creations = commands.filter(|(_, command)| {
+            command.expected.is_none() && command.new.as_ref().is_some_and(|new| new.get_oid().is_some())
+        });
+        let added_size: usize = creations.clone().map(|(_, command)| estimate_size(&command.name)).sum();
+        let rejected = creations.filter(|_| size + added_size > max_size);
+        rejected.map(|(index, _)| (index, Rejection::SizeLimit { max_size })).collect()
+    }
+
     pub(crate) fn needs_purge(&self) -> bool {
         let tombstone_count = self.committed.statistics.tombstone_count;
         let live_count = self.committed.registers.count_registers() - tombstone_count;
-        tombstone_count > self.settings.min_purge_count.max(live_count)
+        let is_nearly_full = self.committed.statistics.size > self.settings.max_registers_size / 8 * 7;
+        tombstone_count
+            > self.settings.min_purge_count.max(if is_nearly_full { live_count / 16 } else { live_count })
     }
 
     /// Purges the deepest directory that holds most of the tombstones. Updates there wait for the purge,

@@ -27,6 +27,10 @@ impl<H: Host> Replica<H> {
     /// Starts an update. The caller keeps its new objects pinned until [`Host::complete_update`].
     pub fn start_update(&mut self, request: UpdateRequest, token: H::UpdateToken) {
         assert!(!request.commands.is_empty(), "an update has at least one command");
+        let rejections = self.find_size_rejections(&request);
+        if !rejections.is_empty() {
+            return self.host.complete_update(token, UpdateOutcome::Rejected(rejections));
+        }
         self.run_step(|replica| {
             let names = compute_minimal_cover(request.commands.iter().map(|command| command.name.clone()));
             let priority = if request.is_exclusive { Priority::Exclusive } else { Priority::Normal };

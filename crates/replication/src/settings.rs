@@ -1,4 +1,4 @@
-//! Timing parameters. They affect speed only, never an answer.
+//! Limits and timing parameters. The timing affects speed only, never an answer.
 
 use std::time::Duration;
 
@@ -34,6 +34,8 @@ pub struct Settings {
     pub maintenance_interval: Duration,
     /// Tombstones are purged when they outnumber both this count and the live refs. At least 1.
     pub min_purge_count: usize,
+    /// Limit on the estimated encoded size of all registers, which must fit in one message.
+    pub max_registers_size: usize,
 }
 
 impl Default for Settings {
@@ -54,6 +56,7 @@ impl Default for Settings {
             ballot_lifetime: Duration::from_secs(15),
             maintenance_interval: Duration::from_secs(1),
             min_purge_count: 4096,
+            max_registers_size: 192 << 20,
         }
     }
 }

@@ -214,6 +214,7 @@ impl Checker {
                 *actual != command.expected
                     && iterate_values(command.name.as_str()).any(|value| value == actual)
             }
+            Rejection::SizeLimit { max_size } => *max_size < 1024,
             Rejection::GuardFailed => request
                 .guard
                 .iter()

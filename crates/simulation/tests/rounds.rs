@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use refquorum_replication::{Command, Priority, Selector, UpdateOutcome, UpdateRequest};
+use refquorum_replication::{Command, Priority, Rejection, Selector, Settings, UpdateOutcome, UpdateRequest};
 use refquorum_simulation::{Operation, OperationId, Outcome, Scenario, Simulation};
 use refquorum_types::{RefName, SEAT_COUNT};
 
@@ -240,4 +240,18 @@ fn does_not_block_updates_after_an_exclusive_write_is_rejected() {
     assert!(is_rejected(simulation.await_operation(second_rename).unwrap()));
     simulation.advance_time(FAR_ROUND_TRIP).unwrap();
     assert_eq!(measure_push(simulation, 2, "refs/d"), 2 * NEAR_ROUND_TRIP + SYNC_LATENCY);
+}
+
+#[test]
+fn rejects_only_creations_at_the_size_limit() {
+    let (mut scenario, max_size) = (Scenario::build_realistic(), 100);
+    scenario.settings = Settings { max_registers_size: max_size, ..Settings::default() }.into();
+    let simulation = &mut Simulation::new(scenario, 0, false);
+    measure_push(simulation, 0, "refs/d");
+    let creation = simulation.start_push(0, &["refs/d", "refs/e"]);
+    let expected = UpdateOutcome::Rejected(vec![(1, Rejection::SizeLimit { max_size })]);
+    measure_operation(simulation, creation, Some(Outcome::Update(expected)));
+    measure_push(simulation, 0, "refs/d");
+    let deletion = simulation.start_rename(0, true);
+    measure_operation(simulation, deletion, COMMITTED);
 }

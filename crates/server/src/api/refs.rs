@@ -183,7 +183,7 @@ struct RefChange {
     unix_milliseconds: u64,
 }
 
-/// List the changes of a ref within the retention period. A replica that caught up reports several updates as one.
+/// List the changes of a ref within the retention period.
 #[utoipa::path(get, path = "/repos/{owner}/{name}/history/{ref}", params(
     ("limit" = Option<u32>, Query, description = "1 to 250; the default is 50"),
 ), responses((status = 200, description = "The changes", body = RefHistory)))]
