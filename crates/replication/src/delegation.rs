@@ -13,10 +13,6 @@ use crate::name_index::compute_minimal_cover;
 use crate::proposal::{Goal, Phase, Proposal};
 use crate::{Host, Message, Priority, Replica, Transaction};
 
-/// Selects a design for comparison: `prepare` never delegates, and `forward` always delegates to one holder.
-pub(crate) static VARIANT: std::sync::LazyLock<String> =
-    std::sync::LazyLock::new(|| std::env::var("REFQUORUM_VARIANT").unwrap_or_default());
-
 impl<H: Host> Replica<H> {
     /// Returns whether the nearest responsive majority is within `near_round_trip`.
     pub(crate) fn has_near_majority(&self) -> bool {
@@ -26,17 +22,6 @@ impl<H: Host> Replica<H> {
     /// Returns the seat that should propose the first attempt of an update. The same name gives the same seat,
     /// which then often holds a ballot.
     pub(crate) fn choose_delegate(&self, proposal: &Proposal<H::UpdateToken>) -> Option<usize> {
-        if *VARIANT == "prepare" {
-            return None;
-        } else if *VARIANT == "forward" {
-            let is_near = |seat: &usize| match Some(*seat) == self.own_seat {
-                true => self.has_near_majority(),
-                false => self.catch_up.peers[*seat].has_near_majority,
-            };
-            let seats: Vec<usize> = (0..SEAT_COUNT).filter(is_near).collect();
-            let hash = xxh3_64(proposal.names[0].as_str().as_bytes()) as usize;
-            return seats.get(hash % seats.len().max(1)).copied().filter(|seat| Some(*seat) != self.own_seat);
-        }
         let is_preparing = |other: &Proposal<_>| matches!(other.goal, Goal::Hold);
         if self.has_near_majority() || self.proposals.iterate_overlapping(&proposal.names).any(is_preparing) {
             return None;

@@ -52,8 +52,7 @@ impl<H: Host> Replica<H> {
         self.run_step(|replica| {
             let names = vec![name];
             let is_unnecessary = priority == Priority::Speculative
-                && (*crate::delegation::VARIANT == "forward"
-                    || replica.find_held_ballot(&names).is_some()
+                && (replica.find_held_ballot(&names).is_some()
                     || replica.proposals.iterate_overlapping(&names).next().is_some());
             if !is_unnecessary {
                 replica.start_proposal(Goal::Hold, names, priority);
