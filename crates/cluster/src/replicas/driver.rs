@@ -2,9 +2,10 @@
 //!
 //! No thread waits for the lock on a hot path. It queues its event, and runs the queue itself only if no
 //! other thread does. An idle replica thus answers on the calling thread, and a busy one works in batches
-//! that share their system calls.
+//! that share their system calls. A replica with thousands of writes per second gets a thread of its own.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use refquorum_replication::{
@@ -12,12 +13,13 @@ use refquorum_replication::{
 };
 use refquorum_storage::Pin;
 use refquorum_transport::Frame;
-use refquorum_types::{Epoch, NodeId, RefName, RepositoryId};
+use refquorum_types::{Epoch, LogPosition, NodeId, RefName, RepositoryId};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use super::ReplicaHandle;
 use super::host::{Effect, NodeHost, ReadSender};
+use super::pacing::Pacing;
 use crate::Cluster;
 use crate::membership::RunPosition;
 use crate::rpc::encode_value;
@@ -46,6 +48,18 @@ pub(super) struct EventQueue {
     events: Vec<Event>,
     /// Set while one thread or task is responsible for `events`.
     is_running: bool,
+    pacing: Pacing,
+}
+
+impl Event {
+    /// Each replica sees one such event per update of the repository.
+    fn is_write(&self) -> bool {
+        matches!(
+            self,
+            Self::Update(..)
+                | Self::Message { message: Message::Accept { .. } | Message::Delegate { .. }, .. }
+        )
+    }
 }
 
 /// What callers may know of a replica without its lock. It is current when a read or an update returns.
@@ -81,9 +95,11 @@ impl Cluster {
         if std::mem::replace(&mut queue.is_running, true) {
             return false;
         }
+        let inline_batch_count =
+            if queue.pacing.get_interval().is_some() { 0 } else { MAX_INLINE_BATCH_COUNT };
         drop(queue);
         let mut has_frames = false;
-        for _ in 0..MAX_INLINE_BATCH_COUNT {
+        for _ in 0..inline_batch_count {
             has_frames |= self.run_batch(handle);
             if release_queue(handle) {
                 return has_frames;
@@ -94,7 +110,7 @@ impl Cluster {
     }
 
     async fn run_busy_queue(self: Arc<Self>, handle: Arc<ReplicaHandle>) {
-        loop {
+        while !self.start_paced_thread(&handle) {
             if self.run_batch(&handle) {
                 self.shared.transport.flush();
             }
@@ -105,9 +121,36 @@ impl Cluster {
         }
     }
 
+    /// Passes the queue to a new thread if its batches are to be spaced, and returns whether it did.
+    fn start_paced_thread(self: &Arc<Self>, handle: &Arc<ReplicaHandle>) -> bool {
+        get_batch_interval(handle).is_some() && {
+            let (cluster, handle) = (self.clone(), handle.clone());
+            let builder = std::thread::Builder::new().name("replica".into());
+            builder.spawn(move || cluster.run_paced_queue(handle)).is_ok()
+        }
+    }
+
+    /// The replica's state stays in the caches of one core, and a new event needs no wakeup.
+    fn run_paced_queue(self: Arc<Self>, handle: Arc<ReplicaHandle>) {
+        while let Some(interval) = get_batch_interval(&handle) {
+            let started_at = Instant::now();
+            if self.run_batch(&handle) {
+                // Encryption and writes would take a third of this thread's time.
+                let cluster = self.clone();
+                self.frame_runtime.spawn(async move { cluster.shared.transport.flush() });
+            }
+            std::thread::sleep(interval.saturating_sub(started_at.elapsed()));
+        }
+        self.frame_runtime.spawn(self.clone().run_busy_queue(handle));
+    }
+
     /// Runs the queued events, and returns whether that queued frames.
     fn run_batch(self: &Arc<Self>, handle: &Arc<ReplicaHandle>) -> bool {
-        let events = std::mem::take(&mut handle.queue.lock().events);
+        let mut queue = handle.queue.lock();
+        let events = std::mem::take(&mut queue.events);
+        let write_count = events.iter().filter(|event| event.is_write()).count();
+        queue.pacing.record_batch(write_count, self.shared.started_at.elapsed());
+        drop(queue);
         let handle_events = |replica: &mut Replica<NodeHost>| {
             let mut has_synced = false;
             for event in events {
@@ -172,14 +215,26 @@ impl Cluster {
             self.timers.move_deadline(&handle.id, host.timer_deadline, deadline);
             host.timer_deadline = deadline;
         }
-        let effects = std::mem::take(&mut host.effects);
+        let (effects, sync_position) = (std::mem::take(&mut host.effects), host.sync_position.take());
         drop(replica);
+        if let Some(position) = sync_position {
+            self.request_sync(handle, position);
+        }
         let has_frames = effects.iter().any(|effect| matches!(effect, Effect::Send { .. }));
         for effect in effects {
             self.perform_effect(handle, effect);
         }
         drop(outdated_view);
         (result, has_frames)
+    }
+
+    fn request_sync(self: &Arc<Self>, handle: &Arc<ReplicaHandle>, position: LogPosition) {
+        let (cluster, handle) = (self.clone(), handle.clone());
+        let callback = move || {
+            cluster.shared.membership.advance_mark(cluster.shared.storage.get_durable_position());
+            cluster.submit_events(&handle, [Event::Sync]);
+        };
+        self.shared.storage.notify_when_durable(position, Box::new(callback));
     }
 
     fn perform_effect(self: &Arc<Self>, handle: &Arc<ReplicaHandle>, effect: Effect) {
@@ -192,14 +247,6 @@ impl Cluster {
                 for peer in peers {
                     self.shared.transport.enqueue(peer, frame.clone());
                 }
-            }
-            Effect::Sync(position) => {
-                let (cluster, handle) = (self.clone(), handle.clone());
-                let callback = move || {
-                    cluster.shared.membership.advance_mark(cluster.shared.storage.get_durable_position());
-                    cluster.submit_events(&handle, [Event::Sync]);
-                };
-                self.shared.storage.notify_when_durable(position, Box::new(callback));
             }
             Effect::Fetch(request) => {
                 let (cluster, handle) = (self.clone(), handle.clone());
@@ -242,6 +289,10 @@ impl Cluster {
         self.submit_events(handle, [Event::Update(request, sender)]);
         receiver.await.unwrap_or(UpdateOutcome::Unknown)
     }
+}
+
+fn get_batch_interval(handle: &ReplicaHandle) -> Option<Duration> {
+    handle.queue.lock().pacing.get_interval()
 }
 
 /// Gives up the responsibility for the queue if it is empty, and returns whether it is.

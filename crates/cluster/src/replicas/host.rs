@@ -23,7 +23,6 @@ pub(super) type ReadSender = oneshot::Sender<Result<Registers, ReadError>>;
 
 pub(super) enum Effect {
     Send { peers: SmallVec<[NodeId; SEAT_COUNT]>, epoch: Epoch, message: Message, attachment: Bytes },
-    Sync(LogPosition),
     Fetch(FetchRequest),
     CompleteRead(ReadSender, Result<Registers, ReadError>),
     CompleteUpdate(oneshot::Sender<UpdateOutcome>, UpdateOutcome),
@@ -38,6 +37,8 @@ pub(crate) struct NodeHost {
     cached_group: Option<(u64, Option<Group>)>,
     watchers: HashMap<RefName, Arc<Notify>>,
     pub(super) effects: Vec<Effect>,
+    /// One sync serves all steps of a batch.
+    pub(super) sync_position: Option<LogPosition>,
     pub(super) timer_deadline: Option<Timestamp>,
 }
 
@@ -50,6 +51,7 @@ impl NodeHost {
             cached_group: None,
             watchers: HashMap::default(),
             effects: Vec::new(),
+            sync_position: None,
             timer_deadline: None,
         }
     }
@@ -143,7 +145,7 @@ impl Host for NodeHost {
     }
 
     fn request_sync(&mut self, position: LogPosition) {
-        self.effects.push(Effect::Sync(position));
+        self.sync_position = self.sync_position.max(Some(position));
     }
 
     fn touch_objects(&mut self, oids: &[ObjectId]) -> bool {

@@ -2,6 +2,7 @@
 
 mod driver;
 mod host;
+mod pacing;
 mod records;
 mod table;
 mod timers;
