@@ -126,7 +126,10 @@ impl<'a> PushQueues<'a> {
     fn claim_agent(&self, random: &mut SmallRng) -> Option<usize> {
         let agents = &self.workload.agents;
         let mut candidates = std::iter::repeat_with(|| draw_zipf_rank(random, agents.len())).take(256);
-        candidates.find(|index| !agents[*index].is_busy.swap(true, Ordering::Acquire))
+        // Most candidates are busy, and a load leaves their cache lines shared.
+        let try_claim =
+            |flag: &AtomicBool| !flag.load(Ordering::Relaxed) && !flag.swap(true, Ordering::Acquire);
+        candidates.find(|index| try_claim(&agents[*index].is_busy))
     }
 
     fn build_push(&self, agent: &Branch, random: &mut SmallRng) -> PreparedPush {
