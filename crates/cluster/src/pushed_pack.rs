@@ -3,23 +3,19 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Weak};
 
 use foldhash::HashSet;
 use parking_lot::Mutex;
-use refquorum_git::{IndexedPack, PackData, PackManifest};
+use refquorum_git::{IndexedPack, PackData, PackManifest, copy_peer_pack};
 use refquorum_types::{ObjectId, RepositoryId};
-use serde::Serialize;
 
-use crate::rpc::encode_value;
 use crate::transfer::{Boundary, PackRequest};
 
 /// Generating a smaller pack needs little memory, and omits the objects that the replica already has.
 const MIN_OBJECT_COUNT: usize = 2048;
 /// The prerequisites travel as haves, so a pack with more is not shared.
 const MAX_PREREQUISITE_COUNT: usize = 4096;
-const CHUNK_SIZE: u64 = 256 << 10;
 
 pub(crate) struct PushedPack {
     repository: RepositoryId,
@@ -41,31 +37,10 @@ impl PushedPack {
             }
     }
 
-    /// Writes the input of [`refquorum_git::read_peer_pack`], which verifies each CRC. Blocks.
+    /// Writes the input of [`refquorum_git::read_peer_pack`]. Blocks.
     pub fn write_pack(&self, output: &mut dyn Write) -> io::Result<()> {
-        let PackManifest { entries, prerequisites } = &self.manifest;
-        output.write_all(
-            [prerequisites.len(), entries.len()].map(|count| (count as u32).to_be_bytes()).as_flattened(),
-        )?;
-        prerequisites.iter().try_for_each(|oid| write_record(output, oid))?;
-        let mut buffer = vec![0; CHUNK_SIZE as usize];
-        for entry in entries {
-            write_record(output, &(entry.oid, entry.header))?;
-            let end = entry.offset + entry.header.compressed_size;
-            for offset in (entry.offset..end).step_by(CHUNK_SIZE as usize) {
-                let chunk = &mut buffer[..CHUNK_SIZE.min(end - offset) as usize];
-                self.file.read_exact_at(chunk, offset)?;
-                output.write_all(chunk)?;
-            }
-        }
-        Ok(())
+        copy_peer_pack(&self.manifest, &self.file, output)
     }
-}
-
-fn write_record(output: &mut dyn Write, value: &impl Serialize) -> io::Result<()> {
-    let record = encode_value(value);
-    output.write_all(&[record.len() as u8])?;
-    output.write_all(&record)
 }
 
 #[derive(Default)]

@@ -18,6 +18,7 @@ const ITEM_OVERHEAD: usize = 96;
 const MAX_SHARD_COUNT: u64 = 64;
 const MIN_SHARD_SIZE: u64 = 4 << 20;
 const MAX_SHARED_PACK_SIZE: u64 = 32 << 20;
+const MIN_INVENTORY_OBJECT_COUNT: u64 = 8192;
 
 /// Separates the cached data of repositories.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -87,6 +88,8 @@ pub struct ObjectCache {
     pub(crate) packs: ByteCache<(CacheKey, ObjectId), Option<Bytes>>,
     pub(crate) max_shared_pack_size: usize,
     pub(crate) base_packs: Option<BasePackCache>,
+    /// A full clone of a smaller store is never generated from a scan.
+    pub min_inventory_object_count: u64,
 }
 
 impl ObjectCache {
@@ -99,6 +102,7 @@ impl ObjectCache {
             packs: create_cache(10 * percent, 1),
             max_shared_pack_size: (5 * percent).min(MAX_SHARED_PACK_SIZE) as usize,
             base_packs: None,
+            min_inventory_object_count: MIN_INVENTORY_OBJECT_COUNT,
         }
     }
 

@@ -44,7 +44,7 @@ impl EntryHeader {
     }
 }
 
-/// An entry in an [`EntrySource`]. Only the source interprets `file` and `offset`.
+/// An entry in an [`EntrySource`]. Only the source and its [`EntryScanner`] interpret `file` and `offset`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredEntry {
     pub oid: ObjectId,
@@ -66,6 +66,23 @@ pub trait EntrySource: Send + Sync {
 
     /// Reports that the stored bytes of `entry` failed their checksum.
     fn report_corruption(&self, entry: &StoredEntry);
+
+    /// Returns the bulk access that full clones use, if the source has it.
+    fn get_scanner(&self) -> Option<&dyn EntryScanner> {
+        None
+    }
+}
+
+/// Bulk access to an [`EntrySource`] whose `file` and `offset` locate a zlib stream.
+pub trait EntryScanner {
+    /// Returns about as many entries as a scan visits.
+    fn count_entries(&self) -> io::Result<u64>;
+
+    /// Visits each entry at most once. It may miss recent entries, and visit some that are being deleted.
+    fn scan_entries(&self, visit_entry: &mut dyn FnMut(StoredEntry)) -> io::Result<()>;
+
+    /// Reads a prefix of `buffer` and returns its length. The file may be deleted or not written yet.
+    fn read_file(&self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<usize>;
 }
 
 /// The bytes of a pack. A file is deleted on drop unless the object store takes it over.

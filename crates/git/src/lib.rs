@@ -24,12 +24,13 @@ mod zlib;
 pub use cache::{CacheKey, ObjectCache};
 pub use commit_builder::{BuiltCommit, CommitRequest, FileChange, build_commit};
 pub use entry::{
-    Delta, EntryHeader, EntrySource, IndexedPack, ObjectKind, PackData, PackEntry, PackManifest, StoredEntry,
+    Delta, EntryHeader, EntryScanner, EntrySource, IndexedPack, ObjectKind, PackData, PackEntry,
+    PackManifest, StoredEntry,
 };
 pub use error::{Error, Result, SyntaxError};
 pub use generate::{
-    BasePackOptions, Filter, HistoryNode, PackOptions, list_history, read_peer_pack, write_pack,
-    write_peer_pack,
+    BasePackOptions, Filter, HistoryNode, PackOptions, copy_peer_pack, list_history, read_peer_pack,
+    write_pack, write_peer_pack,
 };
 pub use ingest::{Limits, index_pack};
 pub use memory_source::MemorySource;

@@ -9,14 +9,16 @@ use refquorum_types::{ObjectFormat, ObjectId};
 
 use crate::zlib::deflate_bytes;
 use crate::{
-    EntryHeader, EntrySource, IndexedPack, ObjectKind, OidMap, PackData, Result, StoredEntry, hash_object,
+    EntryHeader, EntryScanner, EntrySource, IndexedPack, ObjectKind, OidMap, PackData, PackEntry, Result,
+    StoredEntry, hash_object,
 };
 
 /// An [`EntrySource`] that keeps the first entry of each oid. The caller keeps it closed under links.
 #[derive(Default)]
 pub struct MemorySource {
     format: ObjectFormat,
-    entries: RwLock<OidMap<(EntryHeader, Bytes)>>,
+    entries: RwLock<OidMap<StoredEntry>>,
+    files: RwLock<Vec<Bytes>>,
     corrupt_oids: Mutex<Vec<ObjectId>>,
 }
 
@@ -30,7 +32,7 @@ impl MemorySource {
         let oid = hash_object(self.format, kind, data)?;
         let stream = deflate_bytes(data, Compression::DEFAULT);
         let header = EntryHeader::describe_whole(kind, data.len(), &stream);
-        self.entries.write().entry(oid).or_insert((header, stream.into()));
+        self.insert_file(stream.into(), &[PackEntry { oid, header, offset: 0 }]);
         Ok(oid)
     }
 
@@ -39,13 +41,16 @@ impl MemorySource {
             PackData::Memory(data) => data.clone(),
             PackData::File(file) => std::fs::read(file)?.into(),
         };
-        let mut entries = self.entries.write();
-        for entry in &pack.manifest.entries {
-            let stream =
-                data.slice(entry.offset as usize..(entry.offset + entry.header.compressed_size) as usize);
-            entries.entry(entry.oid).or_insert((entry.header, stream));
-        }
+        self.insert_file(data, &pack.manifest.entries);
         Ok(())
+    }
+
+    fn insert_file(&self, data: Bytes, new_entries: &[PackEntry]) {
+        let (mut entries, mut files) = (self.entries.write(), self.files.write());
+        for PackEntry { oid, header, offset } in new_entries.iter().copied() {
+            entries.entry(oid).or_insert(StoredEntry { oid, header, file: files.len() as u64, offset });
+        }
+        files.push(data);
     }
 
     pub fn remove_object(&self, oid: &ObjectId) {
@@ -68,21 +73,38 @@ impl EntrySource for MemorySource {
     }
 
     fn find_entry(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
-        Ok(self.entries.read().get(oid).map(|(header, _)| StoredEntry {
-            oid: *oid,
-            header: *header,
-            file: 0,
-            offset: 0,
-        }))
+        Ok(self.entries.read().get(oid).copied())
     }
 
     fn read_entry(&self, entry: &StoredEntry, start: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let entries = self.entries.read();
-        let (_, stream) = entries.get(&entry.oid).ok_or(io::ErrorKind::NotFound)?;
-        io::Read::read_exact(&mut stream.get(start as usize..).unwrap_or_default(), buffer)
+        let entry = self.find_entry(&entry.oid)?.ok_or(io::ErrorKind::NotFound)?;
+        let length = self.read_file(entry.file, entry.offset + start, buffer)?;
+        if length == buffer.len() { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
     }
 
     fn report_corruption(&self, entry: &StoredEntry) {
         self.corrupt_oids.lock().push(entry.oid);
+    }
+
+    fn get_scanner(&self) -> Option<&dyn EntryScanner> {
+        Some(self)
+    }
+}
+
+impl EntryScanner for MemorySource {
+    fn count_entries(&self) -> io::Result<u64> {
+        Ok(self.entries.read().len() as u64)
+    }
+
+    fn scan_entries(&self, visit_entry: &mut dyn FnMut(StoredEntry)) -> io::Result<()> {
+        self.entries.read().values().copied().for_each(visit_entry);
+        Ok(())
+    }
+
+    fn read_file(&self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        io::Read::read(
+            &mut self.files.read()[file as usize].get(offset as usize..).unwrap_or_default(),
+            buffer,
+        )
     }
 }

@@ -14,8 +14,9 @@ use quick_cache::sync::Cache;
 use refquorum_types::ObjectId;
 
 use super::base_pack::BasePack;
-use super::writer::{KEEPALIVE_INTERVAL, PackOutput};
-use super::{Filter, PackSpecification, TypedOid, list_objects, peel_to_commits};
+use super::inventory::{Inventory, WorkBudget};
+use super::writer::{EntryFormat, KEEPALIVE_INTERVAL, PackOutput, write_entries};
+use super::{PackOptions, PackPrefix, PackSpecification, TypedOid, list_objects, peel_to_commits};
 use crate::{CacheKey, ObjectKind, ObjectReader, OidSet, Result};
 
 const MAX_PACK_COUNT: usize = 128;
@@ -120,7 +121,8 @@ impl BasePackCache {
         output: &mut PackOutput<'_>,
     ) -> Result<Option<(Arc<BasePack>, bool)>> {
         for pack in packs {
-            let specification = subtract_base(reader, &describe_closure(tip), pack, output)?;
+            let specification =
+                subtract_base(reader, &describe_closure(tip), pack, &mut || output.keep_alive())?;
             if specification.haves.iter().any(|(oid, _)| *oid == pack.tip) {
                 let added_count =
                     list_objects(reader, &specification, None, &mut || output.keep_alive())?.objects.len();
@@ -139,13 +141,15 @@ impl BasePackCache {
         &self,
         reader: &ObjectReader<'_>,
         specification: &PackSpecification,
+        budget: WorkBudget,
         client: &mut dyn Write,
     ) -> Result<Option<Arc<BasePack>>> {
-        let PackSpecification { wants, haves, shallow_commits, options, .. } = specification;
-        let is_full_clone = haves.is_empty() && shallow_commits.is_empty() && options.filter == Filter::NONE;
+        let PackSpecification { wants, options, .. } = specification;
         // Git lists the default branch first.
         let tip = wants.iter().find(|(_, kind)| *kind == ObjectKind::Commit).map(|(oid, _)| *oid);
-        let Some(tip) = tip.filter(|_| is_full_clone && options.use_offset_deltas) else { return Ok(None) };
+        let Some(tip) = tip.filter(|_| specification.is_full_clone() && options.use_offset_deltas) else {
+            return Ok(None);
+        };
         let key = reader.cache_key;
         loop {
             let packs = Self::list_packs(&self.state.lock(), key);
@@ -173,7 +177,7 @@ impl BasePackCache {
                 state.building_keys.push(key);
                 drop(state);
                 let _guard = BuildGuard(self, key);
-                let Some(pack) = self.build_pack(reader, tip, client)?.map(Arc::new) else {
+                let Some(pack) = self.build_pack(reader, tip, budget, client)?.map(Arc::new) else {
                     self.unsuitable_tips.insert((key, tip), ());
                     return Ok(outdated);
                 };
@@ -187,16 +191,34 @@ impl BasePackCache {
         &self,
         reader: &ObjectReader<'_>,
         tip: ObjectId,
+        budget: WorkBudget,
         client: &mut dyn Write,
     ) -> Result<Option<BasePack>> {
-        let mut output = PackOutput::new(None, client);
-        let list = list_objects(reader, &describe_closure(tip), None, &mut || output.keep_alive())?;
+        let (closure, mut output) = (describe_closure(tip), PackOutput::new(None, client));
+        let list =
+            budget.run_limited(&mut output, |count_work| list_objects(reader, &closure, None, count_work))?;
+        let inventory;
+        let (oids, write_content): (Vec<_>, &dyn Fn(&mut PackOutput<'_>) -> Result<()>) = match &list {
+            Some(list) => (list.objects.iter().map(|object| &object.oid).collect(), &|output| {
+                let options = PackOptions { use_offset_deltas: true, ..PackOptions::default() };
+                write_entries(reader, list, &options, EntryFormat::Git, output)
+            }),
+            None => {
+                inventory = Inventory::scan_store(reader, &closure.wants, true, &mut output)?;
+                (inventory.list_oids(), &|output| inventory.copy_entries(output))
+            }
+        };
         let BasePackOptions { directory, capacity_bytes, min_object_count } = &self.options;
-        if list.objects.len() < *min_object_count {
+        if oids.len() < *min_object_count {
             return Ok(None);
         }
-        BasePack::build_pack(reader, tip, &list, directory, *capacity_bytes, client)
+        BasePack::build_pack(tip, oids, write_content, directory, *capacity_bytes, client)
     }
+}
+
+/// Returns the work that listing an increment to `base` can take until `base` is replaced.
+pub(super) fn get_increment_allowance(base: &BasePack) -> usize {
+    2 * base.object_count / GROWTH_DIVISOR
 }
 
 fn describe_closure(tip: ObjectId) -> PackSpecification {
@@ -208,7 +230,7 @@ pub(super) fn subtract_base(
     reader: &ObjectReader<'_>,
     specification: &PackSpecification,
     base: &BasePack,
-    output: &mut PackOutput<'_>,
+    keep_alive: &mut dyn FnMut() -> Result<()>,
 ) -> Result<PackSpecification> {
     let mut haves: Vec<TypedOid> = Vec::new();
     let (mut pending, mut seen_oids) = (peel_to_commits(reader, &specification.wants)?, OidSet::default());
@@ -220,7 +242,7 @@ pub(super) fn subtract_base(
         } else {
             pending.extend(reader.load_commit(&oid, |commit| commit.parents)?);
         }
-        output.keep_alive()?;
+        keep_alive()?;
     }
     Ok(PackSpecification { haves, has_exact_boundary: true, ..specification.clone() })
 }

@@ -11,10 +11,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use refquorum_types::ObjectId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::PackOptions;
-use super::objects::ObjectList;
-use super::writer::{EntryFormat, PackOutput, write_entries};
-use crate::{ObjectReader, Result};
+use super::PackPrefix;
+use super::writer::PackOutput;
+use crate::Result;
 
 const ENTRY_BLOCK_SIZE: usize = 256 << 10;
 const OIDS_PER_BLOCK: usize = 128;
@@ -68,13 +67,13 @@ impl BlockWriter<'_> {
 
     fn write_content(
         &mut self,
-        reader: &ObjectReader<'_>,
-        list: &ObjectList<'_>,
+        mut oids: Vec<&ObjectId>,
+        write_entries: impl FnOnce(&mut PackOutput<'_>) -> Result<()>,
     ) -> Result<Vec<(ObjectId, Block)>> {
-        let options = PackOptions { use_offset_deltas: true, ..PackOptions::default() };
-        write_entries(reader, list, &options, EntryFormat::Git, PackOutput::new(None, self))?;
+        let mut output = PackOutput::new(None, self);
+        write_entries(&mut output)?;
+        output.finish_pack()?;
         self.finish_entry_block()?;
-        let mut oids: Vec<&ObjectId> = list.objects.iter().map(|object| &object.oid).collect();
         oids.sort_unstable();
         let write_oid_block = |oids: &[&ObjectId]| {
             oids.iter().for_each(|oid| self.buffer.extend_from_slice(oid.as_bytes()));
@@ -98,11 +97,11 @@ impl Write for BlockWriter<'_> {
 }
 
 impl BasePack {
-    /// Writes `list`, the closure of `tip`. Returns `None` if it exceeds `max_file_size` or cannot be written.
+    /// Writes `oids`, the closure of `tip`. Returns `None` if it exceeds `max_file_size` or cannot be written.
     pub(super) fn build_pack(
-        reader: &ObjectReader<'_>,
         tip: ObjectId,
-        list: &ObjectList<'_>,
+        oids: Vec<&ObjectId>,
+        write_entries: impl FnOnce(&mut PackOutput<'_>) -> Result<()>,
         directory: &Path,
         max_file_size: u64,
         client: &mut dyn Write,
@@ -118,12 +117,13 @@ impl BasePack {
             has_failed: false,
             client,
         };
-        let oid_blocks = match writer.write_content(reader, list) {
+        let object_count = oids.len();
+        let oid_blocks = match writer.write_content(oids, write_entries) {
             Err(_) if writer.has_failed => return Ok(None),
             result => result?,
         };
         let BlockWriter { file, file_size, entry_blocks, .. } = writer;
-        let (object_count, is_damaged) = (list.objects.len(), AtomicBool::new(false));
+        let is_damaged = AtomicBool::new(false);
         Ok(Some(Self { tip, object_count, file_size, file, entry_blocks, oid_blocks, is_damaged }))
     }
 
@@ -140,8 +140,14 @@ impl BasePack {
         });
         result.inspect_err(|_| self.is_damaged.store(true, Ordering::Relaxed))
     }
+}
 
-    pub(super) fn has_object(&self, oid: &ObjectId) -> Result<bool> {
+impl PackPrefix for BasePack {
+    fn count_objects(&self) -> usize {
+        self.object_count
+    }
+
+    fn has_object(&self, oid: &ObjectId) -> Result<bool> {
         let end_index = self.oid_blocks.partition_point(|(first_oid, _)| first_oid <= oid);
         let Some((_, block)) = self.oid_blocks[..end_index].last() else { return Ok(false) };
         let (mut buffer, oid) = (Vec::new(), oid.as_bytes());
@@ -149,7 +155,7 @@ impl BasePack {
         Ok(buffer.chunks_exact(oid.len()).any(|stored| stored[..4] == oid[..4] && stored == oid))
     }
 
-    pub(super) fn copy_entries(&self, output: &mut PackOutput<'_>) -> Result<()> {
+    fn copy_entries(&self, output: &mut PackOutput<'_>) -> Result<()> {
         let mut buffer = Vec::new();
         self.entry_blocks.iter().try_for_each(|block| {
             self.read_block(block, &mut buffer)?;
@@ -160,22 +166,22 @@ impl BasePack {
 
 #[cfg(test)]
 mod tests {
-    use refquorum_types::ObjectFormat;
-
     use super::*;
-    use crate::generate::{PackSpecification, list_objects};
-    use crate::{CacheKey, MemorySource, ObjectCache, ObjectKind};
 
     #[test]
     fn detects_each_damaged_byte() {
-        let (source, cache) = (MemorySource::new(ObjectFormat::Sha1), ObjectCache::new(1 << 20));
-        let oid = source.insert_object(ObjectKind::Blob, b"content").unwrap();
-        let reader = ObjectReader::new(&source, &cache, CacheKey(1));
-        let specification = PackSpecification { wants: vec![(oid, ObjectKind::Blob)], ..Default::default() };
-        let list = list_objects(&reader, &specification, None, &mut || Ok(())).unwrap();
+        let oid = ObjectId::from_bytes_or_panic(&[1; 20]);
         let build_pack = |max_file_size| {
-            BasePack::build_pack(&reader, oid, &list, &std::env::temp_dir(), max_file_size, &mut io::sink())
-                .unwrap()
+            let write_entries = |output: &mut PackOutput<'_>| output.write_bytes(b"entry");
+            BasePack::build_pack(
+                oid,
+                vec![&oid],
+                write_entries,
+                &std::env::temp_dir(),
+                max_file_size,
+                &mut io::sink(),
+            )
+            .unwrap()
         };
         let file_size = build_pack(u64::MAX).unwrap().file_size;
         assert!(build_pack(file_size - 1).is_none());

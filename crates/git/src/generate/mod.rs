@@ -4,7 +4,7 @@
 //! 2. `objects` lists their new trees and blobs, from the cached tree diffs of `changes`.
 //! 3. `writer` copies stored entries, and encodes an entry only if its base cannot be used.
 //!
-//! A full clone starts with a cached `base_pack`, and these steps produce only the rest.
+//! A full clone starts with a cached `base_pack` or an `inventory`, and these steps produce only the rest.
 
 mod base_cache;
 mod base_pack;
@@ -12,6 +12,7 @@ mod changes;
 mod commits;
 mod entries;
 mod filter;
+mod inventory;
 mod objects;
 mod peer;
 mod sharing;
@@ -25,10 +26,12 @@ pub(crate) use changes::CommitChanges;
 pub(crate) use commits::CommitGraph;
 pub(crate) use entries::{EntryVariant, LoadedEntry, cache_stored_entry};
 pub use filter::Filter;
-use objects::list_objects;
-pub use peer::{HistoryNode, list_history, read_peer_pack, write_peer_pack};
+use inventory::{Inventory, WorkBudget};
+use objects::{ObjectList, list_objects};
+pub use peer::{HistoryNode, copy_peer_pack, list_history, read_peer_pack, write_peer_pack};
 use refquorum_types::ObjectId;
 pub(crate) use sharing::write_shared_pack;
+use writer::{EntryFormat, PackOutput, write_entries};
 
 use crate::pack::encode_pack_header;
 use crate::{Error, ObjectKind, ObjectReader, OidSet, Result};
@@ -62,6 +65,21 @@ pub(crate) struct PackSpecification {
     pub(crate) options: PackOptions,
 }
 
+impl PackSpecification {
+    fn is_full_clone(&self) -> bool {
+        self.haves.is_empty() && self.shallow_commits.is_empty() && self.options.filter == Filter::NONE
+    }
+}
+
+/// Entries that start a pack. Their objects are closed under links and delta bases.
+trait PackPrefix {
+    fn count_objects(&self) -> usize;
+
+    fn has_object(&self, oid: &ObjectId) -> Result<bool>;
+
+    fn copy_entries(&self, output: &mut PackOutput<'_>) -> Result<()>;
+}
+
 /// Writes a pack of what `wants` reach and `haves` do not. Unknown haves are ignored; the caller pins both lists.
 /// Fails with [`Error::UnknownWant`] before any output. `output` is flushed every few seconds as a keepalive.
 pub fn write_pack(
@@ -86,20 +104,44 @@ fn generate_pack(
     output: &mut dyn Write,
 ) -> Result<()> {
     let reader = &ObjectReader { caches_entries: true, ..*reader };
-    let base = match &reader.cache.base_packs {
-        Some(base_packs) => base_packs.load_pack(reader, specification, output)?,
+    let budget =
+        if specification.is_full_clone() { WorkBudget::from_store(reader)? } else { WorkBudget::UNLIMITED };
+    let has_few_wants = budget.covers_count(specification.wants.len());
+    let base = match reader.cache.base_packs.as_ref().filter(|_| has_few_wants) {
+        Some(base_packs) => base_packs.load_pack(reader, specification, budget, output)?,
         None => None,
     };
-    let base = base.as_deref();
-    let mut output = writer::PackOutput::new(Some(reader.get_object_format()), output);
-    let increment =
-        base.map(|base| base_cache::subtract_base(reader, specification, base, &mut output)).transpose()?;
-    let list =
-        list_objects(reader, increment.as_ref().unwrap_or(specification), base, &mut || output.keep_alive())?;
-    let object_count = list.objects.len() + base.map_or(0, |base| base.object_count);
+    let mut output = PackOutput::new(Some(reader.get_object_format()), output);
+    let list_increment = |count_work: &mut dyn FnMut() -> Result<()>| match base.as_deref() {
+        Some(base) => {
+            let increment = base_cache::subtract_base(reader, specification, base, count_work)?;
+            list_objects(reader, &increment, Some(base), count_work)
+        }
+        None => list_objects(reader, specification, None, count_work),
+    };
+    let budget = budget.add_count(base.as_deref().map_or(0, base_cache::get_increment_allowance));
+    let options = &specification.options;
+    if has_few_wants && let Some(list) = budget.run_limited(&mut output, list_increment)? {
+        return write_listed_pack(reader, &list, options, output);
+    }
+    let inventory =
+        Inventory::scan_store(reader, &specification.wants, options.use_offset_deltas, &mut output)?;
+    let tags = PackSpecification { optional_tags: specification.optional_tags.clone(), ..Default::default() };
+    let list = list_objects(reader, &tags, Some(&inventory), &mut || output.keep_alive())?;
+    write_listed_pack(reader, &list, options, output)
+}
+
+fn write_listed_pack(
+    reader: &ObjectReader<'_>,
+    list: &ObjectList<'_>,
+    options: &PackOptions,
+    mut output: PackOutput<'_>,
+) -> Result<()> {
+    let object_count = list.objects.len() + list.base.map_or(0, PackPrefix::count_objects);
     output.write_bytes(&encode_pack_header(object_count as u32))?;
-    base.map_or(Ok(()), |base| base.copy_entries(&mut output))?;
-    writer::write_entries(reader, &list, &specification.options, writer::EntryFormat::Git, output)
+    list.base.map_or(Ok(()), |base| base.copy_entries(&mut output))?;
+    write_entries(reader, list, options, EntryFormat::Git, &mut output)?;
+    output.finish_pack()
 }
 
 /// Returns the distinct `wants` with their kinds. `find_known_kind` can vouch for a want instead of the store.

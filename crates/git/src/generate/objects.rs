@@ -6,10 +6,9 @@ use std::sync::Arc;
 
 use refquorum_types::ObjectId;
 
-use super::base_pack::BasePack;
 use super::changes::{Change, CommitChanges, compute_changes, load_changes};
 use super::entries::{LoadedEntry, load_object_size, load_whole_entry};
-use super::{CommitGraph, Filter, PackSpecification, TypedOid, peel_to_commits};
+use super::{CommitGraph, Filter, PackPrefix, PackSpecification, TypedOid, peel_to_commits};
 use crate::object::visit_links;
 use crate::{Error, ObjectKind, ObjectReader, OidMap, OidSet, Result};
 
@@ -25,7 +24,7 @@ pub(super) struct PackObject {
 #[derive(Default)]
 pub(super) struct ObjectList<'a> {
     /// Entries that precede `objects` in the pack.
-    pub(super) base: Option<&'a BasePack>,
+    pub(super) base: Option<&'a dyn PackPrefix>,
     pub(super) objects: Vec<PackObject>,
     pub(super) indexes: OidMap<u32>,
     /// Objects outside the pack that the receiver's commits reach.
@@ -46,7 +45,7 @@ impl ObjectList<'_> {
         self.base.map_or(Ok(false), |base| base.has_object(oid))
     }
 
-    /// Removes the objects that a commit has restored from the base pack, because Git rejects duplicates.
+    /// Removes the objects that a commit has restored from `base`, because Git rejects duplicates.
     fn remove_base_objects(&mut self) -> Result<()> {
         if self.base.is_some() {
             self.indexes.clear();
@@ -80,7 +79,7 @@ struct Lister<'a, 'b> {
 pub(super) fn list_objects<'b>(
     reader: &ObjectReader<'_>,
     specification: &PackSpecification,
-    base: Option<&'b BasePack>,
+    base: Option<&'b dyn PackPrefix>,
     keep_alive: &mut dyn FnMut() -> Result<()>,
 ) -> Result<ObjectList<'b>> {
     let filter = specification.options.filter;
@@ -253,6 +252,9 @@ impl Lister<'_, '_> {
             let mut chain = Vec::new();
             let entries =
                 self.reader.peel_tags(*tag, ObjectKind::Tag, |tag| chain.push(tag)).and_then(|_| {
+                    while chain.last().map_or(Ok(false), |tag| self.list.is_in_base(tag))? {
+                        chain.pop();
+                    }
                     chain.iter().map(|tag| load_whole_entry(self.reader, tag)).collect::<Result<Vec<_>>>()
                 });
             let entries = match entries {

@@ -10,7 +10,9 @@
 //!
 //! A record is a length byte and a postcard value.
 
-use std::io::{BufRead, BufWriter, Write};
+use std::fs::File;
+use std::io::{self, BufRead, BufWriter, Write};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use refquorum_types::ObjectId;
@@ -91,14 +93,42 @@ pub fn write_peer_pack(
     };
     let mut output = PackOutput::new(None, output);
     let list = list_objects(reader, &specification, None, &mut || output.keep_alive())?;
-    let mut header =
-        [specification.haves.len(), list.objects.len()].map(|count| (count as u32).to_be_bytes()).concat();
-    specification.haves.iter().for_each(|(oid, _)| encode_record(&mut header, oid));
-    output.write_bytes(&header)?;
-    write_entries(reader, &list, &specification.options, EntryFormat::Peer, output)
+    let prerequisites: Vec<_> = specification.haves.iter().map(|(oid, _)| *oid).collect();
+    output.write_bytes(&encode_header(&prerequisites, list.objects.len()))?;
+    write_entries(reader, &list, &specification.options, EntryFormat::Peer, &mut output)?;
+    output.finish_pack()
 }
 
-pub(super) fn encode_record(output: &mut Vec<u8>, value: &impl Serialize) {
+/// Writes a validated pack, whose data is in `file`, as a peer pack. The receiver verifies each CRC.
+pub fn copy_peer_pack(manifest: &PackManifest, file: &File, output: &mut dyn Write) -> io::Result<()> {
+    let mut buffer = encode_header(&manifest.prerequisites, manifest.entries.len());
+    for entry in &manifest.entries {
+        encode_entry_record(&mut buffer, &entry.oid, &entry.header);
+        let end = entry.offset + entry.header.compressed_size;
+        for offset in (entry.offset..end).step_by(FILE_BUFFER_SIZE) {
+            let start = buffer.len();
+            buffer.resize(start + FILE_BUFFER_SIZE.min((end - offset) as usize), 0);
+            file.read_exact_at(&mut buffer[start..], offset)?;
+            if buffer.len() >= FILE_BUFFER_SIZE {
+                output.write_all(&buffer)?;
+                buffer.clear();
+            }
+        }
+    }
+    output.write_all(&buffer)
+}
+
+fn encode_header(prerequisites: &[ObjectId], entry_count: usize) -> Vec<u8> {
+    let mut header = [prerequisites.len(), entry_count].map(|count| (count as u32).to_be_bytes()).concat();
+    prerequisites.iter().for_each(|oid| encode_record(&mut header, oid));
+    header
+}
+
+pub(super) fn encode_entry_record(output: &mut Vec<u8>, oid: &ObjectId, header: &EntryHeader) {
+    encode_record(output, &(oid, header));
+}
+
+fn encode_record(output: &mut Vec<u8>, value: &impl Serialize) {
     let mut buffer = [0; u8::MAX as usize];
     let record = postcard::to_slice(value, &mut buffer).expect("a record has less than 128 bytes");
     output.push(record.len() as u8);
@@ -152,7 +182,7 @@ pub fn read_peer_pack(
         return Err(Error::InvalidPack(format!("a peer pack continues after its {entry_count} entries")));
     }
     let data = match file {
-        Some(file) => PackData::File(file.into_inner().map_err(std::io::Error::from)?),
+        Some(file) => PackData::File(file.into_inner().map_err(io::Error::from)?),
         None => PackData::Memory(memory.into()),
     };
     Ok(IndexedPack { manifest: PackManifest { entries, prerequisites }, data })

@@ -9,7 +9,7 @@ use refquorum_types::{ObjectFormat, ObjectId};
 use super::PackOptions;
 use super::entries::{LoadedEntry, load_new_delta, load_stored_entry, load_whole_entry};
 use super::objects::ObjectList;
-use super::peer::encode_record;
+use super::peer::encode_entry_record;
 use crate::object::Hasher;
 use crate::pack::{EntryType, encode_entry_header};
 use crate::zlib::CHUNK_SIZE;
@@ -19,9 +19,9 @@ pub(super) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// The clock is read once per this many units of work.
 const CLOCK_CHECK_INTERVAL: u32 = 64;
 /// A new delta is not added to a chain of this depth, which is Git's default `pack.depth`.
-const MAX_NEW_DELTA_DEPTH: u16 = 50;
+pub(super) const MAX_NEW_DELTA_DEPTH: u16 = 50;
 /// A smaller whole entry gains too little from a new delta.
-const MIN_DELTA_CANDIDATE_SIZE: u64 = 128;
+pub(super) const MIN_DELTA_CANDIDATE_SIZE: u64 = 128;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum EntryFormat {
@@ -65,7 +65,7 @@ impl<'a> PackOutput<'a> {
         Ok(())
     }
 
-    fn get_offset(&self) -> u64 {
+    pub(super) fn get_offset(&self) -> u64 {
         self.written_size + self.buffer.len() as u64
     }
 
@@ -83,7 +83,19 @@ impl<'a> PackOutput<'a> {
         self.keep_alive()
     }
 
-    fn finish_pack(mut self) -> Result<()> {
+    pub(super) fn write_entry_header(&mut self, entry_type: EntryType, size: u64) {
+        encode_entry_header(&mut self.buffer, entry_type, size);
+    }
+
+    pub(super) fn copy_stream(&mut self, stream: &mut dyn Read) -> Result<()> {
+        let mut chunk = vec![0; CHUNK_SIZE];
+        while let length @ 1.. = stream.read(&mut chunk)? {
+            self.write_bytes(&chunk[..length])?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn finish_pack(mut self) -> Result<()> {
         if let Some(mut hasher) = self.hasher {
             hasher.update(&self.buffer);
             self.buffer.extend_from_slice(hasher.finish_hash()?.as_slice());
@@ -116,16 +128,15 @@ struct EntryWriter<'a, 'b> {
     format: EntryFormat,
     options: &'a PackOptions,
     states: Vec<WriteState>,
-    output: PackOutput<'b>,
+    output: &'a mut PackOutput<'b>,
 }
 
-/// Writes the entries of `list`, and ends the output.
 pub(super) fn write_entries(
     reader: &ObjectReader<'_>,
     list: &ObjectList<'_>,
     options: &PackOptions,
     format: EntryFormat,
-    output: PackOutput<'_>,
+    output: &mut PackOutput<'_>,
 ) -> Result<()> {
     let mut writer = EntryWriter {
         reader: *reader,
@@ -158,7 +169,7 @@ pub(super) fn write_entries(
             writer.write_object(index, entry, base_index, index != first_index)?;
         }
     }
-    writer.output.finish_pack()
+    Ok(())
 }
 
 impl EntryWriter<'_, '_> {
@@ -242,11 +253,7 @@ impl EntryWriter<'_, '_> {
         }
         let mut stream = self.reader.open_stream(&stored)?;
         self.write_entry_header(index, &stored.header, base);
-        let mut chunk = vec![0; CHUNK_SIZE];
-        while let length @ 1.. = stream.read(&mut chunk)? {
-            self.output.write_bytes(&chunk[..length])?;
-        }
-        Ok(())
+        self.output.copy_stream(&mut stream)
     }
 
     fn write_entry_header(&mut self, index: usize, header: &EntryHeader, base: Option<UsableBase>) {
@@ -262,11 +269,11 @@ impl EntryWriter<'_, '_> {
             }
         };
         match self.format {
-            EntryFormat::Git => encode_entry_header(&mut self.output.buffer, entry_type, size),
+            EntryFormat::Git => self.output.write_entry_header(entry_type, size),
             EntryFormat::Peer => {
                 let header =
                     EntryHeader { delta: header.delta.map(|delta| Delta { depth, ..delta }), ..*header };
-                encode_record(&mut self.output.buffer, &(self.list.objects[index].oid, header));
+                encode_entry_record(&mut self.output.buffer, &self.list.objects[index].oid, &header);
             }
         }
         self.states[index] = WriteState::Written { offset, depth };

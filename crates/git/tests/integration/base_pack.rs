@@ -22,11 +22,7 @@ fn import_history(origin: &GitDirectory, capacity_bytes: u64) -> Repository {
 fn check_clone(origin: &GitDirectory, repository: &Repository, names: &str) -> usize {
     let wants: Vec<ObjectId> = names.split(' ').map(|name| origin.resolve_name(name)).collect();
     repository.take_lookup_count();
-    let (pack, clone) = (repository.generate_pack(&wants, &[]), GitDirectory::init_repository(SHA1));
-    clone.pipe_git("index-pack --stdin --strict", &pack);
-    let expected = origin.run_git(&format!("rev-list --objects --no-object-names {names}"));
-    assert_eq!(clone.list_objects(), expected.lines().map(String::from).collect(), "names={names}");
-    assert_eq!(count_pack_objects(&pack) as usize, expected.lines().count(), "names={names}");
+    origin.check_full_pack(names, &repository.generate_pack(&wants, &[]));
     repository.take_lookup_count()
 }
 

@@ -4,6 +4,7 @@ mod base_pack;
 mod fetch;
 mod fuzz;
 mod ingest;
+mod inventory;
 mod peer;
 mod push;
 mod reader;

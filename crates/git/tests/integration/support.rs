@@ -41,16 +41,17 @@ impl EntrySource for Repository {
     fn report_corruption(&self, entry: &StoredEntry) {
         self.source.report_corruption(entry);
     }
+
+    fn get_scanner(&self) -> Option<&dyn EntryScanner> {
+        Some(&self.source)
+    }
 }
 
 impl Repository {
     pub fn new(format: ObjectFormat) -> Self {
-        Self {
-            source: MemorySource::new(format),
-            cache: ObjectCache::new(64 << 20),
-            refs: RwLock::default(),
-            lookup_count: 0.into(),
-        }
+        let mut cache = ObjectCache::new(64 << 20);
+        cache.min_inventory_object_count = 0;
+        Self { source: MemorySource::new(format), cache, refs: RwLock::default(), lookup_count: 0.into() }
     }
 
     pub fn get_reader(&self) -> ObjectReader<'_> {
@@ -191,6 +192,15 @@ impl GitDirectory {
             .lines()
             .map(String::from)
             .collect()
+    }
+
+    /// Checks that `pack` has exactly what the space-separated `names` reach here, once each.
+    pub fn check_full_pack(&self, names: &str, pack: &[u8]) {
+        let clone = Self::init_repository(SHA1);
+        clone.pipe_git("index-pack --stdin --strict", pack);
+        let expected = self.run_git(&format!("rev-list --objects --no-object-names {names}"));
+        assert_eq!(clone.list_objects(), expected.lines().map(String::from).collect(), "names={names}");
+        assert_eq!(count_pack_objects(pack) as usize, expected.lines().count(), "names={names}");
     }
 
     pub fn commit_file(&self, path: &str, content: &str) {

@@ -127,10 +127,12 @@ impl DataFiles {
         Ok(file)
     }
 
+    pub fn open_file(&self, file: u64) -> io::Result<Arc<File>> {
+        self.descriptors.get_or_insert_with(&file, || File::open(self.get_path(file)).map(Arc::new))
+    }
+
     pub fn read_data(&self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let descriptor =
-            self.descriptors.get_or_insert_with(&file, || File::open(self.get_path(file)).map(Arc::new))?;
-        descriptor.read_exact_at(buffer, offset)
+        self.open_file(file)?.read_exact_at(buffer, offset)
     }
 
     pub fn delete_file(&self, file: u64) -> io::Result<()> {

@@ -23,7 +23,7 @@ pub(crate) use data_files::{DataFiles, DataWriter};
 pub use insert::MAX_LOGGED_PACK_BYTES;
 use parking_lot::{Mutex, RwLock};
 pub use pin::Pin;
-use refquorum_git::{EntrySource, StoredEntry};
+use refquorum_git::{EntryScanner, EntrySource, StoredEntry};
 use refquorum_types::{ObjectFormat, ObjectId, RepositoryId};
 pub(crate) use registry::StoreRegistry;
 
@@ -187,6 +187,24 @@ impl EntrySource for ObjectStore {
     fn report_corruption(&self, entry: &StoredEntry) {
         let corruption = Corruption::Object { repository: self.repository.clone(), oid: entry.oid };
         self.engine.health.report_corruption(corruption);
+    }
+
+    fn get_scanner(&self) -> Option<&dyn EntryScanner> {
+        Some(self)
+    }
+}
+
+impl EntryScanner for ObjectStore {
+    fn count_entries(&self) -> io::Result<u64> {
+        Ok(self.engine.index.get_object_usage(&self.repository)?.object_count)
+    }
+
+    fn scan_entries(&self, visit_entry: &mut dyn FnMut(StoredEntry)) -> io::Result<()> {
+        ObjectStore::scan_entries(self, visit_entry)
+    }
+
+    fn read_file(&self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        std::os::unix::fs::FileExt::read_at(&*self.engine.data_files.open_file(file)?, buffer, offset)
     }
 }
 

@@ -1,0 +1,112 @@
+//! All entries of a repository, in the order of their locations.
+
+use std::hash::BuildHasher;
+
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
+use refquorum_types::ObjectId;
+
+use crate::generate::writer::PackOutput;
+use crate::{EntrySource, ObjectKind, ObjectReader, Result, StoredEntry};
+
+/// The index of no row. It is also the `base` of a delta whose base the scan did not see.
+pub(super) const NO_ROW: u32 = u32::MAX;
+
+/// A [`StoredEntry`] that refers to its base by row index.
+pub(super) struct Row {
+    pub(super) oid: ObjectId,
+    pub(super) kind: ObjectKind,
+    /// The recorded delta depth, which is 0 for a whole entry.
+    pub(super) depth: u16,
+    pub(super) base: u32,
+    /// The inflated size of the zlib stream.
+    pub(super) inflated_size: u64,
+    pub(super) compressed_size: u64,
+    pub(super) crc32: u32,
+    /// The size of the object, or `u32::MAX` if it is larger.
+    pub(super) size: u32,
+    pub(super) file: u64,
+    pub(super) offset: u64,
+}
+
+impl Row {
+    fn from_entry(entry: &StoredEntry, base: u32) -> Self {
+        let StoredEntry { oid, header, file, offset } = *entry;
+        Self {
+            oid,
+            kind: header.kind,
+            depth: header.delta.map_or(0, |delta| delta.depth.max(1)),
+            base,
+            inflated_size: header.delta.map_or(header.size, |delta| delta.size),
+            compressed_size: header.compressed_size,
+            crc32: header.crc32,
+            size: header.size.try_into().unwrap_or(u32::MAX),
+            file,
+            offset,
+        }
+    }
+
+    pub(super) fn is_whole(&self) -> bool {
+        self.depth == 0
+    }
+}
+
+pub(super) struct EntryTable {
+    /// The scanned entries by file and offset, then those that were stored too recently for the scan.
+    pub(super) rows: Vec<Row>,
+    indexes: HashTable<u32>,
+    hasher: RandomState,
+}
+
+impl EntryTable {
+    pub(super) fn scan_store(source: &dyn EntrySource, output: &mut PackOutput<'_>) -> Result<Self> {
+        let scanner = source.get_scanner().expect("only a store with a scanner has a limited budget");
+        // The slack is for objects that arrive meanwhile: a reallocation would double the peak memory.
+        let capacity = scanner.count_entries()? as usize * 9 / 8;
+        let (mut rows, mut base_oids) = (Vec::with_capacity(capacity), Vec::new());
+        let mut keepalive_result = Ok(());
+        scanner.scan_entries(&mut |entry| {
+            rows.push(Row::from_entry(&entry, entry.header.delta.map_or(NO_ROW, |_| base_oids.len() as u32)));
+            base_oids.extend(entry.header.delta.map(|delta| delta.base));
+            if keepalive_result.is_ok() {
+                keepalive_result = output.keep_alive();
+            }
+        })?;
+        keepalive_result?;
+        rows.sort_unstable_by_key(|row| (row.file, row.offset));
+        let mut table =
+            Self { rows, indexes: HashTable::with_capacity(capacity), hasher: RandomState::default() };
+        (0..table.rows.len() as u32).for_each(|row| table.index_row(row));
+        for index in 0..table.rows.len() {
+            if let Some(base_oid) = base_oids.get(table.rows[index].base as usize) {
+                table.rows[index].base = table.find_row(base_oid).unwrap_or(NO_ROW);
+            }
+        }
+        Ok(table)
+    }
+
+    fn index_row(&mut self, row: u32) {
+        let hash_row = |row: &u32| self.hasher.hash_one(self.rows[*row as usize].oid);
+        self.indexes.insert_unique(hash_row(&row), row, hash_row);
+    }
+
+    pub(super) fn get_row(&self, row: u32) -> &Row {
+        &self.rows[row as usize]
+    }
+
+    pub(super) fn find_row(&self, oid: &ObjectId) -> Option<u32> {
+        self.indexes.find(self.hasher.hash_one(oid), |row| self.get_row(*row).oid == *oid).copied()
+    }
+
+    /// Returns the row of a stored object, and adds one if the scan missed it.
+    pub(super) fn load_row(&mut self, reader: &ObjectReader<'_>, oid: &ObjectId) -> Result<u32> {
+        if let Some(row) = self.find_row(oid) {
+            return Ok(row);
+        }
+        let (entry, row) = (reader.get_entry(oid)?, self.rows.len() as u32);
+        let base = entry.header.delta.and_then(|delta| self.find_row(&delta.base));
+        self.rows.push(Row::from_entry(&entry, base.unwrap_or(NO_ROW)));
+        self.index_row(row);
+        Ok(row)
+    }
+}
