@@ -345,7 +345,7 @@ impl<'a> Push<'a> {
         if attachment.is_none() && !self.commands.is_empty() {
             let (wants, mut haves) =
                 (self.list_oids(|command| &command.new), self.list_oids(|command| &command.expected));
-            haves.extend(self.pushed_pack.iter().flat_map(|pack| &pack.manifest.prerequisites));
+            haves.extend(self.pushed_pack.iter().flat_map(|pack| &pack.prerequisites));
             repository.cluster.replicate_objects(&repository.handle, wants, haves).await?;
         }
         self.commit_commands(attachment.unwrap_or_default()).await

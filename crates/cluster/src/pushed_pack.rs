@@ -1,13 +1,11 @@
 //! The validated packs of large pushes in progress. The replicas share one, whereas generating a pack for
 //! each of them would hold four lists of all its objects in memory.
 
-use std::fs::File;
-use std::io::{self, Write};
 use std::sync::{Arc, Weak};
 
 use foldhash::HashSet;
 use parking_lot::Mutex;
-use refquorum_git::{IndexedPack, PackData, PackManifest, copy_peer_pack};
+use refquorum_git::{IndexedPack, PackData, Result, SpooledPeerPack};
 use refquorum_types::{ObjectId, RepositoryId};
 
 use crate::transfer::{Boundary, PackRequest};
@@ -19,8 +17,8 @@ const MAX_PREREQUISITE_COUNT: usize = 4096;
 
 pub(crate) struct PushedPack {
     repository: RepositoryId,
-    file: File,
-    pub manifest: PackManifest,
+    pub data: SpooledPeerPack,
+    pub prerequisites: Vec<ObjectId>,
     /// The new ref values that are in the pack.
     tips: HashSet<ObjectId>,
 }
@@ -33,13 +31,8 @@ impl PushedPack {
             && request.wants.iter().all(|oid| self.tips.contains(oid))
             && {
                 let haves: HashSet<_> = request.haves.iter().collect();
-                self.manifest.prerequisites.iter().all(|oid| haves.contains(oid))
+                self.prerequisites.iter().all(|oid| haves.contains(oid))
             }
-    }
-
-    /// Writes the input of [`refquorum_git::read_peer_pack`]. Blocks.
-    pub fn write_pack(&self, output: &mut dyn Write) -> io::Result<()> {
-        copy_peer_pack(&self.manifest, &self.file, output)
     }
 }
 
@@ -53,7 +46,7 @@ impl PushedPacks {
         repository: &RepositoryId,
         pack: &IndexedPack,
         new_oids: &[ObjectId],
-    ) -> io::Result<Option<Arc<PushedPack>>> {
+    ) -> Result<Option<Arc<PushedPack>>> {
         let IndexedPack { manifest, data: PackData::File(file) } = pack else { return Ok(None) };
         if manifest.entries.len() < MIN_OBJECT_COUNT || manifest.prerequisites.len() > MAX_PREREQUISITE_COUNT
         {
@@ -62,8 +55,8 @@ impl PushedPacks {
         let new_oids: HashSet<_> = new_oids.iter().collect();
         let pack = Arc::new(PushedPack {
             repository: repository.clone(),
-            file: file.as_file().try_clone()?,
-            manifest: manifest.clone(),
+            data: SpooledPeerPack::from_pack(pack, file.path().parent().expect("a file has a directory"))?,
+            prerequisites: manifest.prerequisites.clone(),
             tips: manifest
                 .entries
                 .iter()
@@ -85,8 +78,10 @@ impl PushedPacks {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+
     use refquorum_git::{CacheKey, Limits, MemorySource, ObjectCache, ObjectKind, ObjectReader, PackWriter};
-    use refquorum_git::{delta::create_delta, index_pack, read_peer_pack};
+    use refquorum_git::{PackManifest, delta::create_delta, index_pack, read_peer_pack};
     use refquorum_types::ObjectFormat;
 
     use super::*;
@@ -121,7 +116,7 @@ mod tests {
         assert!(!is_offered(&[tip, base], &[base], Boundary::Guessed));
 
         let mut output = Vec::new();
-        pack.write_pack(&mut output).unwrap();
+        pack.data.write_pack(&mut output).unwrap();
         let received = read_peer_pack(&output[..], usize::MAX, &std::env::temp_dir()).unwrap().manifest;
         assert_eq!(received.prerequisites, [base]);
         let list_headers = |manifest: &PackManifest| -> Vec<_> {

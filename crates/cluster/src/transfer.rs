@@ -290,7 +290,7 @@ impl Cluster {
         let (mut writer, body) = create_channel_body();
         let write_response = move || -> RpcResult<()> {
             match cluster.pushed_packs.find_pack(&request) {
-                Some(pack) => pack.write_pack(&mut writer)?,
+                Some(pack) => pack.data.write_pack(&mut writer)?,
                 None => {
                     request.write_response(&cluster.shared.storage, &cluster.object_cache, &mut writer)?
                 }

@@ -6,6 +6,7 @@
 mod advertisement;
 mod cache;
 mod commit_builder;
+mod content;
 pub mod delta;
 mod entry;
 mod error;
@@ -29,7 +30,7 @@ pub use entry::{
 };
 pub use error::{Error, Result, SyntaxError};
 pub use generate::{
-    BasePackOptions, Filter, HistoryNode, PackOptions, copy_peer_pack, list_history, read_peer_pack,
+    BasePackOptions, Filter, HistoryNode, PackOptions, SpooledPeerPack, list_history, read_peer_pack,
     write_pack, write_peer_pack,
 };
 pub use ingest::{Limits, index_pack};

@@ -10,9 +10,7 @@
 //!
 //! A record is a length byte and a postcard value.
 
-use std::fs::File;
 use std::io::{self, BufRead, BufWriter, Write};
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use refquorum_types::ObjectId;
@@ -23,6 +21,7 @@ use tempfile::NamedTempFile;
 
 use super::writer::{EntryFormat, PackOutput, write_entries};
 use super::{PackOptions, PackSpecification, list_objects, look_up_haves, look_up_wants};
+use crate::content::Content;
 use crate::object::visit_links;
 use crate::{
     EntryHeader, Error, IndexedPack, ObjectKind, ObjectReader, OidSet, PackData, PackEntry, PackManifest,
@@ -30,6 +29,8 @@ use crate::{
 };
 
 const FILE_BUFFER_SIZE: usize = 256 << 10;
+/// A declared entry count reserves address space up to this, because a reallocation doubles the peak memory.
+const MAX_RESERVED_ENTRY_COUNT: usize = 1 << 22;
 
 /// An object with the parents of a commit or the target of a tag. A tree or blob has no links here.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,23 +100,48 @@ pub fn write_peer_pack(
     output.finish_pack()
 }
 
-/// Writes a validated pack, whose data is in `file`, as a peer pack. The receiver verifies each CRC.
-pub fn copy_peer_pack(manifest: &PackManifest, file: &File, output: &mut dyn Write) -> io::Result<()> {
-    let mut buffer = encode_header(&manifest.prerequisites, manifest.entries.len());
-    for entry in &manifest.entries {
-        encode_entry_record(&mut buffer, &entry.oid, &entry.header);
-        let end = entry.offset + entry.header.compressed_size;
-        for offset in (entry.offset..end).step_by(FILE_BUFFER_SIZE) {
-            let start = buffer.len();
-            buffer.resize(start + FILE_BUFFER_SIZE.min((end - offset) as usize), 0);
-            file.read_exact_at(&mut buffer[start..], offset)?;
-            if buffer.len() >= FILE_BUFFER_SIZE {
-                output.write_all(&buffer)?;
-                buffer.clear();
-            }
-        }
+/// A validated pack that several replicas download. Its entries are in a file, so it needs no memory.
+pub struct SpooledPeerPack {
+    header: Vec<u8>,
+    entry_count: usize,
+    /// A record per [`PackEntry`].
+    entries: Content,
+    data: Content,
+}
+
+impl SpooledPeerPack {
+    pub fn from_pack(pack: &IndexedPack, temporary_directory: &Path) -> Result<Self> {
+        let PackManifest { entries, prerequisites } = &pack.manifest;
+        let write_entries = |output: &mut dyn Write| {
+            let mut record = Vec::new();
+            entries.iter().try_for_each(|entry| {
+                record.clear();
+                encode_record(&mut record, entry);
+                Ok(output.write_all(&record)?)
+            })
+        };
+        Ok(Self {
+            header: encode_header(prerequisites, entries.len()),
+            entry_count: entries.len(),
+            entries: Content::spool_to_file(temporary_directory, write_entries)?,
+            data: Content::open_pack(&pack.data)?,
+        })
     }
-    output.write_all(&buffer)
+
+    /// Writes the input of [`read_peer_pack`], which verifies each CRC.
+    pub fn write_pack(&self, output: &mut dyn Write) -> Result<()> {
+        let (mut entries, mut record) = (self.entries.open_range(0..self.entries.get_size()), Vec::new());
+        output.write_all(&self.header)?;
+        for _ in 0..self.entry_count {
+            let PackEntry { oid, header, offset } = read_record(&mut entries)?;
+            record.clear();
+            encode_entry_record(&mut record, &oid, &header);
+            output.write_all(&record)?;
+            self.data
+                .visit_chunks(offset..offset + header.compressed_size, |chunk| output.write_all(chunk))?;
+        }
+        Ok(())
+    }
 }
 
 fn encode_header(prerequisites: &[ObjectId], entry_count: usize) -> Vec<u8> {
@@ -130,7 +156,7 @@ pub(super) fn encode_entry_record(output: &mut Vec<u8>, oid: &ObjectId, header: 
 
 fn encode_record(output: &mut Vec<u8>, value: &impl Serialize) {
     let mut buffer = [0; u8::MAX as usize];
-    let record = postcard::to_slice(value, &mut buffer).expect("a record has less than 128 bytes");
+    let record = postcard::to_slice(value, &mut buffer).expect("a record has less than 256 bytes");
     output.push(record.len() as u8);
     output.extend_from_slice(record);
 }
@@ -159,7 +185,8 @@ pub fn read_peer_pack(
     let prerequisite_count = u32::from_be_bytes(read_bytes(input)?);
     let entry_count = u32::from_be_bytes(read_bytes(input)?);
     let prerequisites = (0..prerequisite_count).map(|_| read_record(input)).collect::<Result<_>>()?;
-    let (mut entries, mut offset) = (Vec::new(), 0u64);
+    let (mut entries, mut offset) =
+        (Vec::with_capacity(MAX_RESERVED_ENTRY_COUNT.min(entry_count as usize)), 0u64);
     let (mut memory, mut file) = (Vec::new(), None);
     for _ in 0..entry_count {
         let (oid, header): (ObjectId, EntryHeader) = read_record(input)?;

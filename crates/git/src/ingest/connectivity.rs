@@ -7,9 +7,9 @@ use std::io;
 
 use refquorum_types::{ObjectFormat, ObjectId};
 
-use super::content::Content;
 use super::gitmodules::{MAX_GITMODULES_SIZE, check_gitmodules};
 use super::table::{EntryList, MAX_IMPLIED_OBJECT_COUNT, PackTable};
+use crate::content::Content;
 use crate::error::{check_kind, check_limit};
 use crate::object::{Commit, TreeDiff, visit_links};
 use crate::{EntrySource, Error, ObjectKind, ObjectReader, OidMap, Result, StoredEntry};

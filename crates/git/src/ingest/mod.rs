@@ -5,7 +5,6 @@
 //! 3. `connectivity` checks the links that leave the pack, and chooses the prerequisites.
 
 mod connectivity;
-mod content;
 mod fsck;
 mod gitmodules;
 mod resolve;
@@ -14,9 +13,9 @@ mod table;
 
 use std::path::PathBuf;
 
-use content::Content;
 pub(crate) use fsck::check_entry_name;
 
+use crate::content::{Content, append_to_pack};
 use crate::error::check_limit;
 use crate::{Error, IndexedPack, ObjectReader, PackData, PackManifest, Result};
 
@@ -104,7 +103,7 @@ fn validate_pack(
     let (table, scanned) = scan::scan_pack(&pack, reader.get_object_format(), limits)?;
     let (mut table, appendix) =
         resolve::resolve_pack(&pack, scanned, table, reader, limits, uses_cached_bases)?;
-    let data = content::append_to_pack(data, appendix, &limits.temporary_directory)?;
+    let data = append_to_pack(data, appendix, &limits.temporary_directory)?;
     table.check_tree_depth(limits.max_tree_depth)?;
     let prerequisites = connectivity::check_connectivity(&Content::open_pack(&data)?, &mut table, reader)?;
     Ok(IndexedPack { manifest: PackManifest { entries: table.entries.into_entries(), prerequisites }, data })

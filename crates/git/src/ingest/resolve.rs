@@ -13,11 +13,11 @@ use smallvec::SmallVec;
 use tempfile::SpooledTempFile;
 
 use super::Limits;
-use super::content::Content;
 use super::fsck::check_object;
 use super::scan::{ScannedDelta, ScannedPack, check_object_size};
 use super::table::{MAX_IMPLIED_OBJECT_COUNT, PackTable};
 use crate::cache::CachedObject;
+use crate::content::Content;
 use crate::delta::{DeltaDecoder, Instruction, apply_delta};
 use crate::error::check_limit;
 use crate::object::Hasher;

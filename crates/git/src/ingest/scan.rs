@@ -8,8 +8,8 @@ use bytes::Bytes;
 use refquorum_types::{ObjectFormat, ObjectId};
 
 use super::Limits;
-use super::content::Content;
 use super::table::PackTable;
+use crate::content::Content;
 use crate::error::check_limit;
 use crate::object::Hasher;
 use crate::pack::{EntryType, read_entry_header, read_pack_header};
@@ -19,6 +19,8 @@ use crate::{EntryHeader, Error, MAX_BUFFERED_OBJECT_SIZE, ObjectKind, PackEntry,
 /// Inflated entries are kept up to this total, so that a small pack is inflated only once.
 const MAX_RETAINED_SIZE: u64 = 4 << 20;
 const RETAINED_ENTRY_OVERHEAD: u64 = 128;
+/// A header byte and an empty zlib stream.
+const MIN_ENTRY_SIZE: u64 = 9;
 const MAX_STREAM_OVERHEAD: u64 = 64 << 10;
 
 pub(super) struct ScannedDelta {
@@ -110,6 +112,8 @@ pub(super) fn scan_pack(
     check_limit("max_object_count", limits.max_object_count, object_count.into())?;
     let (mut table, mut scanned) = (PackTable::default(), ScannedPack::default());
     let mut retained_size = 0;
+    // A reallocation would double the peak memory.
+    table.entries.reserve_entries(u64::from(object_count).min(trailer_offset / MIN_ENTRY_SIZE) as usize);
     for _ in 0..object_count {
         let entry_offset = input.offset;
         let (entry_type, size) = read_entry_header(&mut input, format)?;
@@ -167,7 +171,6 @@ pub(super) fn scan_pack(
             "{extra_size} bytes follow the declared {object_count} objects"
         )));
     }
-    table.entries.reserve_entries(scanned.deltas.len());
     scanned.offset_deltas.sort_unstable();
     scanned.ref_deltas.sort_unstable();
     Ok((table, scanned))

@@ -46,6 +46,8 @@ impl EntryList {
 
     pub(super) fn reserve_entries(&mut self, additional_count: usize) {
         self.entries.reserve_exact(additional_count);
+        let hash_position = |position: &u32| self.hasher.hash_one(self.entries[*position as usize].oid);
+        self.positions.reserve(additional_count, hash_position);
     }
 
     pub(super) fn as_slice(&self) -> &[PackEntry] {

@@ -14,13 +14,13 @@ use crate::{PackData, Result};
 
 const MAX_READ_BUFFER_SIZE: u64 = 1 << 20;
 
-pub(super) enum Content {
+pub(crate) enum Content {
     Memory(Bytes),
     File { file: File, size: u64 },
 }
 
 impl Content {
-    pub(super) fn open_pack(data: &PackData) -> io::Result<Self> {
+    pub(crate) fn open_pack(data: &PackData) -> io::Result<Self> {
         match data {
             PackData::Memory(bytes) => Ok(Self::Memory(bytes.clone())),
             PackData::File(file) => Self::from_file(file.as_file().try_clone()?),
@@ -32,7 +32,7 @@ impl Content {
     }
 
     /// Collects the output of `write_content` in an unnamed file in `directory`.
-    pub(super) fn spool_to_file(
+    pub(crate) fn spool_to_file(
         directory: &Path,
         write_content: impl FnOnce(&mut dyn Write) -> Result<()>,
     ) -> Result<Self> {
@@ -41,18 +41,18 @@ impl Content {
         Ok(Self::from_file(output.into_inner().map_err(io::Error::from)?)?)
     }
 
-    pub(super) fn get_size(&self) -> u64 {
+    pub(crate) fn get_size(&self) -> u64 {
         match self {
             Self::Memory(bytes) => bytes.len() as u64,
             Self::File { size, .. } => *size,
         }
     }
 
-    pub(super) fn get_memory_size(&self) -> usize {
+    pub(crate) fn get_memory_size(&self) -> usize {
         if let Self::Memory(bytes) = self { bytes.len() } else { 0 }
     }
 
-    pub(super) fn read_range(&self, range: Range<u64>) -> io::Result<Bytes> {
+    pub(crate) fn read_range(&self, range: Range<u64>) -> io::Result<Bytes> {
         match self {
             Self::Memory(bytes) => Ok(bytes.slice(range.start as usize..range.end as usize)),
             Self::File { file, .. } => {
@@ -63,11 +63,11 @@ impl Content {
         }
     }
 
-    pub(super) fn read_all(&self) -> io::Result<Bytes> {
+    pub(crate) fn read_all(&self) -> io::Result<Bytes> {
         self.read_range(0..self.get_size())
     }
 
-    pub(super) fn open_range(&self, range: Range<u64>) -> Box<dyn BufRead + '_> {
+    pub(crate) fn open_range(&self, range: Range<u64>) -> Box<dyn BufRead + '_> {
         match self {
             Self::Memory(bytes) => Box::new(&bytes[range.start as usize..range.end as usize]),
             Self::File { file, .. } => {
@@ -77,7 +77,7 @@ impl Content {
         }
     }
 
-    pub(super) fn visit_chunks(
+    pub(crate) fn visit_chunks(
         &self,
         range: Range<u64>,
         mut visit_chunk: impl FnMut(&[u8]) -> io::Result<()>,
@@ -107,7 +107,7 @@ impl Read for FileRange<'_> {
 }
 
 /// Returns `data` followed by `appendix`. A memory pack becomes a file if `appendix` is on disk.
-pub(super) fn append_to_pack(
+pub(crate) fn append_to_pack(
     data: PackData,
     mut appendix: SpooledTempFile,
     directory: &Path,
