@@ -100,19 +100,15 @@ pub fn write_peer_pack(
     output.finish_pack()
 }
 
-/// A validated pack that several replicas download. Its entries are in a file, so it needs no memory.
-pub struct SpooledPeerPack {
-    header: Vec<u8>,
+/// The entries of a large manifest in a temporary file, where they need no memory.
+pub struct SpooledEntries {
     entry_count: usize,
-    /// A record per [`PackEntry`].
-    entries: Content,
-    data: Content,
+    records: Content,
 }
 
-impl SpooledPeerPack {
-    pub fn from_pack(pack: &IndexedPack, temporary_directory: &Path) -> Result<Self> {
-        let PackManifest { entries, prerequisites } = &pack.manifest;
-        let write_entries = |output: &mut dyn Write| {
+impl SpooledEntries {
+    pub fn from_entries(entries: &[PackEntry], temporary_directory: &Path) -> Result<Self> {
+        let write_records = |output: &mut dyn Write| {
             let mut record = Vec::new();
             entries.iter().try_for_each(|entry| {
                 record.clear();
@@ -121,19 +117,40 @@ impl SpooledPeerPack {
             })
         };
         Ok(Self {
-            header: encode_header(prerequisites, entries.len()),
             entry_count: entries.len(),
-            entries: Content::spool_to_file(temporary_directory, write_entries)?,
+            records: Content::spool_to_file(temporary_directory, write_records)?,
+        })
+    }
+
+    pub fn iterate_entries(&self) -> impl Iterator<Item = Result<PackEntry>> {
+        let mut input = self.records.open_range(0..self.records.get_size());
+        (0..self.entry_count).map(move |_| read_record(&mut input))
+    }
+}
+
+/// A validated pack that several replicas download.
+pub struct SpooledPeerPack {
+    header: Vec<u8>,
+    entries: SpooledEntries,
+    data: Content,
+}
+
+impl SpooledPeerPack {
+    pub fn from_pack(pack: &IndexedPack, temporary_directory: &Path) -> Result<Self> {
+        let PackManifest { entries, prerequisites } = &pack.manifest;
+        Ok(Self {
+            header: encode_header(prerequisites, entries.len()),
+            entries: SpooledEntries::from_entries(entries, temporary_directory)?,
             data: Content::open_pack(&pack.data)?,
         })
     }
 
     /// Writes the input of [`read_peer_pack`], which verifies each CRC.
     pub fn write_pack(&self, output: &mut dyn Write) -> Result<()> {
-        let (mut entries, mut record) = (self.entries.open_range(0..self.entries.get_size()), Vec::new());
         output.write_all(&self.header)?;
-        for _ in 0..self.entry_count {
-            let PackEntry { oid, header, offset } = read_record(&mut entries)?;
+        let mut record = Vec::new();
+        for entry in self.entries.iterate_entries() {
+            let PackEntry { oid, header, offset } = entry?;
             record.clear();
             encode_entry_record(&mut record, &oid, &header);
             output.write_all(&record)?;

@@ -9,7 +9,7 @@ use std::time::SystemTime;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use http::StatusCode;
-use refquorum_cluster::{Receipt, RefError, RefUpdate, Repository, RequestDigest};
+use refquorum_cluster::{Error as ClusterError, Receipt, RefError, RefUpdate, Repository, RequestDigest};
 use refquorum_git::object::{Commit, FileMode, Signature};
 use refquorum_git::{
     BuiltCommit, CommitRequest, FileChange, ObjectKind, ObjectReader, PackData, build_commit,
@@ -153,6 +153,7 @@ pub(crate) async fn create_commit(call: &Call<'_>, repository: &Repository) -> R
     let digest = request.idempotency_key.is_some().then(|| RequestDigest::from_bytes(&serialize_request()));
     let (status, oid, tree) = match apply_request(call, repository, &name, request, digest).await {
         Ok(answer) => answer,
+        Err(error @ Error::Cluster(ClusterError::OutcomeUnknown(_))) => return Err(error),
         // After the first attempt, the ref may have moved and the parent may have been collected.
         Err(error) => match digest.map(|digest| repository.find_local_receipt(&name, digest)).transpose()? {
             Some(Some(receipt)) => {

@@ -7,7 +7,7 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use refquorum_git::{IndexedPack, PackData, PackEntry, StoredEntry};
+use refquorum_git::{IndexedPack, PackData, PackEntry, SpooledEntries, StoredEntry};
 use refquorum_types::{LogPosition, ObjectId};
 use tempfile::NamedTempFile;
 
@@ -60,7 +60,7 @@ impl ObjectStore {
         self.schedule_collection();
         match self.prepare_payload(data)? {
             Payload::File { file, .. } if manifest.entries.len() > MAX_RECORD_ENTRY_COUNT => self
-                .insert_bulk(file, &manifest.entries)
+                .insert_bulk(file, manifest.entries)
                 .inspect_err(|_| self.engine.data_files.abandon_file(file))?,
             payload => _ = self.store_entries(&manifest.entries, payload, |_, current| current.is_none())?,
         }
@@ -90,12 +90,19 @@ impl ObjectStore {
 
     /// A hidden entry counts as absent, so another insertion overwrites it. That is harmless for a visible
     /// entry, but a second hidden one would leave a hole in this pack: hence the lock.
-    fn insert_bulk(&self, file: u64, entries: &[PackEntry]) -> io::Result<()> {
+    fn insert_bulk(&self, file: u64, entries: Vec<PackEntry>) -> io::Result<()> {
+        // The entries leave memory before the memtables fill.
+        let spooled = SpooledEntries::from_entries(&entries, &self.engine.directory.spool);
+        let (spooled, chunk_count) =
+            (spooled.map_err(io::Error::other)?, entries.len().div_ceil(MAX_RECORD_ENTRY_COUNT));
+        drop(entries);
         let _guard = self.bulk_insert_lock.lock();
         let hidden_files = &self.engine.data_files.hidden_files;
         hidden_files.write().insert(file, HiddenState::Inserting);
-        let mut positions = Vec::new();
-        for chunk in entries.chunks(MAX_RECORD_ENTRY_COUNT) {
+        let (mut entries, mut positions) = (spooled.iterate_entries(), Vec::new());
+        for _ in 0..chunk_count {
+            let chunk: Result<Vec<_>, _> = entries.by_ref().take(MAX_RECORD_ENTRY_COUNT).collect();
+            let chunk = &chunk.map_err(io::Error::other)?;
             if let Some(index) = positions.len().checked_sub(MAX_UNINDEXED_RECORD_COUNT) {
                 self.engine.block_until_indexed(positions[index])?;
             }

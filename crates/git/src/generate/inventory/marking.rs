@@ -6,6 +6,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::ops::Range;
 
 use refquorum_types::ObjectId;
 
@@ -28,24 +29,17 @@ pub(super) struct Reachability {
     pub(super) similar_rows: foldhash::HashMap<u32, u32>,
 }
 
-#[derive(Clone, Copy)]
-enum Links {
-    Unresolved,
-    /// The family has been resolved without this row.
-    Unavailable,
-    /// A range of `Marker::link_targets`.
-    Recorded {
-        start: u32,
-        count: u32,
-    },
-}
+const UNRESOLVED: u32 = u32::MAX;
+/// The family has been resolved without this row.
+const UNAVAILABLE: u32 = u32::MAX - 1;
 
 /// The position of a row in its delta family.
 #[derive(Clone, Copy)]
 struct Node {
     first_delta: u32,
     next_sibling: u32,
-    links: Links,
+    /// One of the two states, or the index in `link_targets` of the link count, which the targets follow.
+    links: u32,
 }
 
 pub(super) struct Marker<'a, 'b> {
@@ -67,7 +61,7 @@ impl<'a, 'b> Marker<'a, 'b> {
         table: &'a mut EntryTable,
         output: &'a mut PackOutput<'b>,
     ) -> Self {
-        let node = Node { first_delta: NO_ROW, next_sibling: NO_ROW, links: Links::Unresolved };
+        let node = Node { first_delta: NO_ROW, next_sibling: NO_ROW, links: UNRESOLVED };
         let mut nodes = vec![node; table.rows.len()];
         let row_count = nodes.len();
         for (index, row) in table.rows.iter().enumerate().rev() {
@@ -111,8 +105,8 @@ impl<'a, 'b> Marker<'a, 'b> {
         }
         for start in commits {
             let (tree, parent) = (self.link_targets[start], self.link_targets[start + 1]);
-            if let Links::Recorded { start, .. } = self.nodes[parent as usize].links {
-                self.record_similar_row(tree, self.link_targets[start as usize]);
+            if let Some(links) = self.get_links(parent) {
+                self.record_similar_row(tree, self.link_targets[links.start]);
             }
         }
         Ok(self.result)
@@ -148,22 +142,24 @@ impl<'a, 'b> Marker<'a, 'b> {
     }
 
     /// Returns the recorded links of `row` as a range of `link_targets`.
-    fn load_links(&mut self, row: u32) -> Result<Option<std::ops::Range<usize>>> {
-        if matches!(self.nodes.get(row as usize), Some(Node { links: Links::Unresolved, .. })) {
+    fn load_links(&mut self, row: u32) -> Result<Option<Range<usize>>> {
+        if matches!(self.nodes.get(row as usize), Some(Node { links: UNRESOLVED, .. })) {
             // The walk ends even if entries that were scanned at different times form a cycle.
             let mut root = row;
-            while let Some(node @ Node { links: Links::Unresolved, .. }) = self.nodes.get_mut(root as usize) {
-                node.links = Links::Unavailable;
+            while let Some(node @ Node { links: UNRESOLVED, .. }) = self.nodes.get_mut(root as usize) {
+                node.links = UNAVAILABLE;
                 if self.table.get_row(root).is_whole() {
                     self.resolve_family(root)?;
                 }
                 root = self.table.get_row(root).base;
             }
         }
-        Ok(match self.nodes.get(row as usize).map(|node| node.links) {
-            Some(Links::Recorded { start, count }) => Some(start as usize..(start + count) as usize),
-            _ => None,
-        })
+        Ok(self.get_links(row))
+    }
+
+    fn get_links(&self, row: u32) -> Option<Range<usize>> {
+        let index = self.nodes.get(row as usize)?.links as usize;
+        self.link_targets.get(index).map(|count| index + 1..index + 1 + *count as usize)
     }
 
     /// Skips what it cannot read, because the collector may be removing the unreachable members.
@@ -195,14 +191,15 @@ impl<'a, 'b> Marker<'a, 'b> {
     fn resolve_row(&mut self, row: u32, base: Option<&[u8]>) -> Option<Vec<u8>> {
         let stored = self.table.get_row(row);
         let (kind, start) = (stored.kind, self.link_targets.len());
-        let (mut data, _) = inflate_bytes(self.window.read_stream(stored)?, stored.inflated_size)?;
+        let (mut data, _) = inflate_bytes(self.window.read_stream(stored)?, stored.inflated_size.into())?;
         if let Some(base) = base {
             data = apply_delta(base, &data).ok()?;
         }
         let is_within_limit = start < (MAX_LINKS_PER_ROW * self.nodes.len()).min(i32::MAX as usize);
+        self.link_targets.push(0);
         if is_within_limit && self.record_links(kind, &data, base.unwrap_or_default()).is_some() {
-            let count = (self.link_targets.len() - start) as u32;
-            self.nodes[row as usize].links = Links::Recorded { start: start as u32, count };
+            self.link_targets[start] = (self.link_targets.len() - start - 1) as u32;
+            self.nodes[row as usize].links = start as u32;
         } else {
             self.link_targets.truncate(start);
         }

@@ -12,7 +12,7 @@ use crate::{EntrySource, ObjectKind, ObjectReader, Result, StoredEntry};
 /// The index of no row. It is also the `base` of a delta whose base the scan did not see.
 pub(super) const NO_ROW: u32 = u32::MAX;
 
-/// A [`StoredEntry`] that refers to its base by row index.
+/// A [`StoredEntry`] that refers to its base by row index. Its sizes saturate.
 pub(super) struct Row {
     pub(super) oid: ObjectId,
     pub(super) kind: ObjectKind,
@@ -20,10 +20,9 @@ pub(super) struct Row {
     pub(super) depth: u16,
     pub(super) base: u32,
     /// The inflated size of the zlib stream.
-    pub(super) inflated_size: u64,
-    pub(super) compressed_size: u64,
+    pub(super) inflated_size: u32,
+    pub(super) compressed_size: u32,
     pub(super) crc32: u32,
-    /// The size of the object, or `u32::MAX` if it is larger.
     pub(super) size: u32,
     pub(super) file: u64,
     pub(super) offset: u64,
@@ -32,15 +31,16 @@ pub(super) struct Row {
 impl Row {
     fn from_entry(entry: &StoredEntry, base: u32) -> Self {
         let StoredEntry { oid, header, file, offset } = *entry;
+        let saturate_size = |size: u64| size.try_into().unwrap_or(u32::MAX);
         Self {
             oid,
             kind: header.kind,
             depth: header.delta.map_or(0, |delta| delta.depth.max(1)),
             base,
-            inflated_size: header.delta.map_or(header.size, |delta| delta.size),
-            compressed_size: header.compressed_size,
+            inflated_size: saturate_size(header.delta.map_or(header.size, |delta| delta.size)),
+            compressed_size: saturate_size(header.compressed_size),
             crc32: header.crc32,
-            size: header.size.try_into().unwrap_or(u32::MAX),
+            size: saturate_size(header.size),
             file,
             offset,
         }

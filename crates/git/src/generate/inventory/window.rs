@@ -25,10 +25,10 @@ impl<'a> ReadWindow<'a> {
     /// Returns the verified zlib stream of `row`, or `None` if it is large or is not at its location.
     /// The caller then uses an [`crate::ObjectReader`], which follows a moved entry and reports damage.
     pub(super) fn read_stream(&mut self, row: &Row) -> Option<&[u8]> {
-        let size = usize::try_from(row.compressed_size).ok().filter(|size| *size <= MAX_READ_SIZE)?;
+        let size = Some(row.compressed_size as usize).filter(|size| *size <= MAX_READ_SIZE)?;
         let (is_ahead, end) =
             (row.file == self.file && row.offset >= self.offset, self.offset + self.length as u64);
-        if !is_ahead || row.offset + row.compressed_size > end {
+        if !is_ahead || row.offset + size as u64 > end {
             let is_sequential = is_ahead && row.offset <= end + MAX_GAP_SIZE;
             let read_size = if is_sequential { 2 * self.length } else { 0 };
             let buffer = &mut self.buffer[..read_size.clamp(MIN_READ_SIZE, MAX_READ_SIZE).max(size)];

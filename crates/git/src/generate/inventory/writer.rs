@@ -80,7 +80,7 @@ impl<'a> RowWriter<'a, '_> {
         if stored.is_whole() || self.is_written(stored.base) {
             let entry_type = self.start_entry(row, stored.base);
             if let Some(stream) = self.window.read_stream(stored) {
-                self.output.write_entry_header(entry_type, stored.inflated_size);
+                self.output.write_entry_header(entry_type, stored.inflated_size.into());
                 return self.output.write_bytes(stream);
             }
         }
@@ -105,7 +105,7 @@ impl<'a> RowWriter<'a, '_> {
         if stored.kind == ObjectKind::Tree {
             self.compare_trees(similar, stored)?;
         }
-        let is_candidate = stored.compressed_size >= MIN_DELTA_CANDIDATE_SIZE
+        let is_candidate = u64::from(stored.compressed_size) >= MIN_DELTA_CANDIDATE_SIZE
             && u64::from(stored.size) <= MAX_BUFFERED_OBJECT_SIZE
             && stored.size.abs_diff(similar.size) <= stored.size / SIZE_DIFFERENCE_DIVISOR;
         Ok(is_candidate.then_some(similar_row))
