@@ -30,3 +30,4 @@ mod smart_http;
 mod stored_formats;
 mod tokens;
 mod transfer;
+mod wire_protocol;

@@ -174,3 +174,31 @@ fn scoped_push_far_behind_main_sends_only_new_objects() {
         assert!(size < 5000, "the advertisement for {scope} has {size} bytes");
     }
 }
+
+#[test]
+fn scoped_push_after_an_incremental_fetch_sends_only_new_objects() {
+    let cluster = TestCluster::get_shared();
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_with_history(3000));
+    local.run_git(&["push", &remote.get_url(EAST_1), "main~2010:refs/heads/main"]);
+    let agents = ["--single-branch", "--depth=1"].map(|option| {
+        let scope = format!("refs/heads/agents/{}", option.trim_start_matches('-'));
+        let agent = remote.issue_token(&[&format!("{scope}/*")], 3600);
+        let clone = GitRepository::clone_remote(&[option, &agent.get_url(WEST_1)]);
+        measure_push(&agent, &clone, EAST_2, &format!("{scope}/first"));
+        (agent, scope, clone)
+    });
+    local.run_git(&["push", &remote.get_url(EAST_1), "main~2000:refs/heads/main"]);
+    for (_, _, clone) in &agents {
+        clone.run_git(&["fetch"]);
+        clone.run_git(&["reset", "--hard", "origin/main"]);
+    }
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    for (agent, scope, clone) in &agents {
+        let base_oid = clone.resolve_revision("HEAD");
+        wait_until("the fetched commit is advertised", || {
+            agent.read_push_advertisement(EAST_2).contains(&base_oid)
+        });
+        let size = measure_push(agent, clone, EAST_2, &format!("{scope}/second"));
+        assert!(size < 1000, "the push of {scope}/second has {size} bytes");
+    }
+}

@@ -1,10 +1,14 @@
-//! Remembers the commits that writers have cloned, for push advertisements. See `journal/push-haves.md`.
+//! Remembers the commits that writers have cloned or fetched, for push advertisements. See `journal/push-haves.md`.
 //!
 //! A depth-1 clone uploads its whole tree unless exactly its commit is advertised, and a full clone uploads
 //! the commits since the nearest advertised one. The records stay in memory, and a lost one costs only bytes.
 
+use std::mem::discriminant;
 use std::sync::Arc;
+use std::time::Duration;
 
+use foldhash::HashMap;
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use refquorum_git::ObjectKind;
 use refquorum_types::{NodeId, ObjectId, RepositoryId};
@@ -14,63 +18,104 @@ use crate::rpc::{Rpc, RpcResult};
 use crate::{Cluster, Repository};
 
 const MAX_WRITER_COUNT: usize = 1 << 16;
+/// Of each kind, so that frequent fetches do not evict the commit on which the writer's work is based.
 const MAX_TIPS_PER_WRITER: usize = 8;
+/// The records of this interval share one call to each peer.
+const BATCH_INTERVAL: Duration = Duration::from_millis(50);
 
-/// The tips of each repository and writer, newest first.
-pub(crate) struct CloneTips(Cache<(RepositoryId, u64), Arc<[ObjectId]>>);
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReceivedTip {
+    Clone(ObjectId),
+    /// The default branch in an incremental fetch.
+    Fetch(ObjectId),
+}
 
-impl Default for CloneTips {
-    fn default() -> Self {
-        Self(Cache::new(MAX_WRITER_COUNT))
+impl ReceivedTip {
+    pub fn get_oid(self) -> ObjectId {
+        let (Self::Clone(oid) | Self::Fetch(oid)) = self;
+        oid
     }
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct RecordCloneTip {
-    repository: RepositoryId,
-    writer_hash: u64,
-    tip: ObjectId,
+pub(crate) struct CloneTips {
+    /// The tips of each repository and writer, newest first.
+    tips: Cache<(RepositoryId, u64), Arc<[ReceivedTip]>>,
+    unsent_records: Mutex<HashMap<NodeId, Vec<TipRecord>>>,
 }
 
-impl RecordCloneTip {
+impl Default for CloneTips {
+    fn default() -> Self {
+        Self { tips: Cache::new(MAX_WRITER_COUNT), unsent_records: Mutex::default() }
+    }
+}
+
+impl CloneTips {
     /// Returns whether the tip is new.
-    fn insert_tip(&self, CloneTips(cache): &CloneTips) -> bool {
-        let key = (self.repository.clone(), self.writer_hash);
-        let tips = cache.get(&key).unwrap_or_default();
-        let is_new = !tips.contains(&self.tip);
+    fn insert_tip(&self, TipRecord { repository, writer_hash, tip }: &TipRecord) -> bool {
+        let key = (repository.clone(), *writer_hash);
+        let tips = self.tips.get(&key).unwrap_or_default();
+        let is_new = !tips.contains(tip);
         if is_new {
-            cache.insert(key, [self.tip].iter().chain(&*tips).copied().take(MAX_TIPS_PER_WRITER).collect());
+            let is_same_kind = |other: &&ReceivedTip| discriminant(*other) == discriminant(tip);
+            let same_kind =
+                [tip].into_iter().chain(tips.iter().filter(is_same_kind)).take(MAX_TIPS_PER_WRITER);
+            let other_kind = tips.iter().filter(|other| !is_same_kind(other));
+            self.tips.insert(key, same_kind.chain(other_kind).copied().collect());
         }
         is_new
     }
 }
 
+#[derive(Clone, Serialize, Deserialize)]
+struct TipRecord {
+    repository: RepositoryId,
+    writer_hash: u64,
+    tip: ReceivedTip,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct RecordCloneTip(Vec<TipRecord>);
+
 impl Rpc for RecordCloneTip {
     const PATH: &'static str = "/clone-tip";
-    type Response = bool;
+    type Response = ();
 
-    async fn execute(self, cluster: &Arc<Cluster>, _caller: NodeId) -> RpcResult<bool> {
-        Ok(self.insert_tip(&cluster.clone_tips))
+    async fn execute(self, cluster: &Arc<Cluster>, _caller: NodeId) -> RpcResult<()> {
+        self.0.iter().for_each(|record| _ = cluster.clone_tips.insert_tip(record));
+        Ok(())
+    }
+}
+
+impl Cluster {
+    async fn send_tip_records(self: Arc<Self>, peer: NodeId) {
+        tokio::time::sleep(BATCH_INTERVAL).await;
+        let records = self.clone_tips.unsent_records.lock().remove(&peer).unwrap_or_default();
+        _ = self.call_node(peer, RecordCloneTip(records)).await;
     }
 }
 
 impl Repository {
-    /// Tells the responsive replicas, without waiting, that a writer has cloned `tip`.
-    pub fn record_clone_tip(&self, writer_hash: u64, tip: ObjectId) {
-        let record = RecordCloneTip { repository: self.handle.id.clone(), writer_hash, tip };
+    /// Tells the responsive replicas, without waiting, that a writer has received `tip`.
+    pub fn record_clone_tip(&self, writer_hash: u64, tip: ReceivedTip) {
+        let (cluster, record) =
+            (&self.cluster, TipRecord { repository: self.handle.id.clone(), writer_hash, tip });
         // A partial clone fetches its blobs without haves too.
-        let header = self.get_reader().find_header(&tip).ok().flatten();
+        let header = self.get_reader().find_header(&tip.get_oid()).ok().flatten();
         if header.is_some_and(|header| header.kind == ObjectKind::Commit)
-            && record.insert_tip(&self.cluster.clone_tips)
+            && cluster.clone_tips.insert_tip(&record)
         {
-            for peer in self.cluster.list_responsive_replicas(self.handle.id.group) {
-                let (cluster, record) = (self.cluster.clone(), record.clone());
-                self.cluster.runtime.spawn(async move { cluster.call_node(peer, record).await });
+            for peer in cluster.list_responsive_replicas(self.handle.id.group) {
+                let mut unsent_records = cluster.clone_tips.unsent_records.lock();
+                let records = unsent_records.entry(peer).or_default();
+                records.push(record.clone());
+                if records.len() == 1 {
+                    cluster.runtime.spawn(cluster.clone().send_tip_records(peer));
+                }
             }
         }
     }
 
-    pub fn find_clone_tips(&self, writer_hash: u64) -> Option<Arc<[ObjectId]>> {
-        self.cluster.clone_tips.0.get(&(self.handle.id.clone(), writer_hash))
+    pub fn find_clone_tips(&self, writer_hash: u64) -> Option<Arc<[ReceivedTip]>> {
+        self.cluster.clone_tips.tips.get(&(self.handle.id.clone(), writer_hash))
     }
 }

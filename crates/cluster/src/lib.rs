@@ -36,6 +36,7 @@ mod validation;
 
 pub use catalog::RepositorySettings;
 pub use claims::ProxiedWrite;
+pub use clone_tips::ReceivedTip;
 pub use error::{Error, Result, StartError};
 pub use history::HistoryEntry;
 pub use inspection::{ReplicaDescription, ReplicaState};

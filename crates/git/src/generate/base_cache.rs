@@ -197,17 +197,24 @@ impl BasePackCache {
         let (closure, mut output) = (describe_closure(tip), PackOutput::new(None, client));
         let list =
             budget.run_limited(&mut output, |count_work| list_objects(reader, &closure, None, count_work))?;
-        let inventory;
-        let (oids, write_content): (Vec<_>, &dyn Fn(&mut PackOutput<'_>) -> Result<()>) = match &list {
-            Some(list) => (list.objects.iter().map(|object| &object.oid).collect(), &|output| {
-                let options = PackOptions { use_offset_deltas: true, ..PackOptions::default() };
-                write_entries(reader, list, &options, EntryFormat::Git, output)
-            }),
-            None => {
-                inventory = Inventory::scan_store(reader, &closure.wants, true, &mut output)?;
-                (inventory.list_oids(), &|output| inventory.copy_entries(output))
-            }
-        };
+        if let Some(list) = &list {
+            let options = PackOptions { use_offset_deltas: true, ..PackOptions::default() };
+            let oids = list.objects.iter().map(|object| &object.oid).collect();
+            let write_content =
+                |output: &mut PackOutput<'_>| write_entries(reader, list, &options, EntryFormat::Git, output);
+            return self.write_pack(tip, oids, write_content, client);
+        }
+        let inventory = Inventory::scan_store(reader, &closure.wants, true, &mut output)?;
+        self.write_pack(tip, inventory.list_oids(), |output| inventory.copy_entries(output), client)
+    }
+
+    fn write_pack(
+        &self,
+        tip: ObjectId,
+        oids: Vec<&ObjectId>,
+        write_content: impl FnOnce(&mut PackOutput<'_>) -> Result<()>,
+        client: &mut dyn Write,
+    ) -> Result<Option<BasePack>> {
         let BasePackOptions { directory, capacity_bytes, min_object_count } = &self.options;
         if oids.len() < *min_object_count {
             return Ok(None);

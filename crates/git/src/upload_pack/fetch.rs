@@ -111,6 +111,14 @@ impl FetchRequest {
         is_clone.then(|| self.wants.iter().copied().chain(ref_oids).next()).flatten()
     }
 
+    /// Returns the value of the default branch, if the request can end with a pack that adds it.
+    pub fn find_fetched_head(&self, refs: &dyn RefSnapshot) -> Option<ObjectId> {
+        let head = find_ref(refs, HEAD)?.oid;
+        let is_wanted = self.wants.contains(&head)
+            || self.want_refs.iter().any(|name| name == HEAD || name == refs.get_head_name());
+        (is_wanted && self.can_send_pack() && !self.haves.contains(&head)).then_some(head)
+    }
+
     /// Returns whether the whole response costs only a few object lookups and is small.
     pub fn is_cheap(&self, refs: &dyn RefSnapshot) -> bool {
         let oid_count = self.wants.len() + self.want_refs.len() + self.haves.len() + self.shallow_oids.len();

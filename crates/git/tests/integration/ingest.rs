@@ -50,6 +50,19 @@ fn accepts_packs_from_git() {
 }
 
 #[test]
+fn reads_a_copy_size_of_zero_as_65536() {
+    let (repository, base) = (Repository::new(SHA1), [b'a'; 0x10001]);
+    let base_oid = repository.source.insert_object(Blob, &base).unwrap();
+    let mut writer = PackWriter::new(SHA1);
+    writer.add_ref_delta(
+        &base_oid,
+        &[DeltaEncoder::new(base.len(), 0x10000).into_bytes(), vec![0x80]].concat(),
+    );
+    let manifest = repository.store_pack(writer.finish_pack().unwrap()).unwrap();
+    assert_eq!(manifest.entries[0].oid, compute_oid(Blob, &base[1..]));
+}
+
+#[test]
 fn resolves_many_deltas_on_several_threads() {
     let mut writer = PackWriter::new(SHA1);
     for index in 0..6000 {

@@ -84,7 +84,7 @@ pub(crate) async fn advertise_push(call: &Call<'_>, repository: &Repository) -> 
         if let Some(haves) = cache.get_list(call.server, repository, tip.oid).await? {
             let lines = if has_writable_ref { haves.get_sparse_lines() } else { haves.get_dense_lines() };
             if has_writable_ref && let Some(tips) = repository.find_clone_tips(write_scope.compute_hash()) {
-                tips.iter().for_each(|tip| haves.append_recent_line(&mut writer.buffer, tip));
+                tips.iter().for_each(|tip| haves.append_recent_line(&mut writer.buffer, &tip.get_oid()));
             }
             writer.buffer.reserve(lines.len() + 4);
             writer.buffer.extend_from_slice(&lines);

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::sync::Arc;
 
 use http::{HeaderValue, StatusCode};
-use refquorum_cluster::{Error as ClusterError, RefSnapshot, Repository, Selector};
+use refquorum_cluster::{Error as ClusterError, ReceivedTip, RefSnapshot, Repository, Selector};
 use refquorum_git::Error as GitError;
 use refquorum_git::pkt_line::{encode_error, encode_flush};
 use refquorum_git::upload_pack::{FetchRequest, ListRefsRequest, RefSelection, Request, parse_request};
@@ -104,7 +104,9 @@ async fn generate_body(
     let (pin_oids, is_cheap) = {
         let refs = FetchRefs { repository, snapshot: &snapshot };
         let write_scope = call.claims.get_write_scope();
-        if let Some(tip) = request.find_clone_tip(&refs).filter(|_| !write_scope.get_patterns().is_empty()) {
+        let clone_tip = request.find_clone_tip(&refs).map(ReceivedTip::Clone);
+        let tip = clone_tip.or_else(|| request.find_fetched_head(&refs).map(ReceivedTip::Fetch));
+        if let Some(tip) = tip.filter(|_| !write_scope.get_patterns().is_empty()) {
             repository.record_clone_tip(write_scope.compute_hash(), tip);
         }
         (request.list_pin_oids(&refs), request.is_cheap(&refs))
