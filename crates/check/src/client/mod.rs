@@ -12,7 +12,8 @@ use serde_json::json;
 use ureq::Agent;
 
 use crate::history::{
-    Operation, Record, Recorder, Refs, Request, Response, SECOND, Transaction, WATCH_TIMEOUT, matches_pattern,
+    Operation, Record, Recorder, Refs, Request, Response, SECOND, Transaction, Update, WATCH_TIMEOUT,
+    matches_pattern,
 };
 use crate::http::{HttpRequest, classify_rejection, format_message, send_request};
 
@@ -237,17 +238,36 @@ impl Remote<'_> {
         self.record_write("ref transaction", Request::UpdateRefs(transaction), &http_request)
     }
 
-    pub fn fetch_closure(&self, ref_name: &str, oid: &str) -> Response {
-        let tip = parse_oid(oid);
-        self.record_operation("fetch", Request::Fetch { ref_name: ref_name.into(), oid: oid.into() }, || {
-            let request = protocol::encode_fetch(&FetchRequest { wants: &[tip], ..FetchRequest::default() });
-            let body = self.post_service("git-upload-pack", UPLOAD_PACK_HEADERS, request)?;
-            let pack = protocol::parse_fetch_response(&body).map_err(classify_failure)?;
-            FetchedPack::decode_pack(&pack)
-                .and_then(|pack| pack.check_closure(tip, false))
-                .map_err(classify_failure)?;
-            Ok(Response::Success)
-        })
+    pub fn fetch_closure(&self, ref_name: &str, oid: &str, is_shallow: bool) -> Response {
+        let (tip, interface) = (parse_oid(oid), if is_shallow { "shallow fetch" } else { "fetch" });
+        self.record_operation(
+            interface,
+            Request::Fetch { ref_name: ref_name.into(), oid: oid.into() },
+            || {
+                let request = protocol::encode_fetch(&FetchRequest {
+                    wants: &[tip],
+                    depth: is_shallow.then_some(1),
+                    ..FetchRequest::default()
+                });
+                let body = self.post_service("git-upload-pack", UPLOAD_PACK_HEADERS, request)?;
+                let pack = protocol::parse_fetch_response(&body).map_err(classify_failure)?;
+                FetchedPack::decode_pack(&pack)
+                    .and_then(|pack| pack.check_closure(tip, is_shallow))
+                    .map_err(classify_failure)?;
+                Ok(Response::Success)
+            },
+        )
+    }
+
+    /// Deletes refs that never exist. That changes no value, so the request is not recorded.
+    pub fn create_tombstones(&self, names: impl Iterator<Item = String>) {
+        let updates: Vec<_> = names.map(|name| Update { name, old_oid: None, new_oid: None }).collect();
+        let request = HttpRequest::from_json(
+            "POST",
+            self.get_api_path("/ref-transactions"),
+            &json!({"updates": updates}),
+        );
+        self.send_request(&request).ok();
     }
 
     pub fn collect_garbage(&self) -> Response {

@@ -74,7 +74,7 @@ impl<'a> CatalogClient<'a> {
             (7, _) => remote.list_git_refs(MARKER_REF),
             (8, _) => remote.list_repository(get_catalog_set(&names[0]).expect("the name is in a set")),
             (9..11, Some(KnownValue { repository, token, oid })) => {
-                Remote { repository, token, ..remote }.fetch_closure(MARKER_REF, oid)
+                Remote { repository, token, ..remote }.fetch_closure(MARKER_REF, oid, false)
             }
             _ => {
                 let Some(old_oid) = remote.look_up_ref(MARKER_REF).find_ref_value(MARKER_REF) else {

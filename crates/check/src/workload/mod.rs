@@ -30,6 +30,9 @@ use crate::http::create_agent;
 pub const MAIN_BRANCH: &str = "refs/heads/main";
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const COLLECTION_INTERVAL: Duration = Duration::from_millis(400);
+/// At this rate, a purge is due every few seconds.
+const TOMBSTONE_INTERVAL: Duration = Duration::from_millis(200);
+const TOMBSTONE_BATCH_SIZE: usize = 250;
 const CATALOG_CLIENT_COUNT: usize = 3;
 
 pub struct Workload<'a> {
@@ -148,6 +151,8 @@ impl<'a> Workload<'a> {
                 PROBE_INTERVAL / node_count as u32
             });
         });
+        let mut random = self.create_random("tombstones", 0);
+        scope.spawn(move || self.repeat_action(|| self.create_tombstones(&mut random)));
         let mut random = self.create_random("collection", 0);
         scope.spawn(move || {
             self.repeat_action(|| {
@@ -182,6 +187,14 @@ impl<'a> Workload<'a> {
     fn send_read_probe(&self, index: usize) {
         self.create_remote(&create_agent(), &self.get_node(index), &self.shared_repository)
             .list_json_refs("refs/");
+    }
+
+    /// The purge of these tombstones writes `refs/heads`, and so conflicts with every update of the other clients.
+    fn create_tombstones(&self, random: &mut StdRng) -> Duration {
+        let node = self.choose_node(random);
+        let names = (0..TOMBSTONE_BATCH_SIZE).map(|_| format!("refs/heads/{:016x}", random.random::<u64>()));
+        self.create_remote(&create_agent(), &node, &self.shared_repository).create_tombstones(names);
+        TOMBSTONE_INTERVAL
     }
 
     fn create_token(&self, patterns: &[String]) -> Result<String> {

@@ -126,7 +126,9 @@ impl Action<'_> {
     /// Fetches through any node. The lookup after a failure can prove that the value was still current.
     fn fetch_value(&mut self, name: &str, oid: &str) {
         let node = self.workload.choose_node(self.random);
-        if let Response::Rejected(..) = (Remote { node: &node, ..self.remote }).fetch_closure(name, oid) {
+        if let Response::Rejected(..) =
+            (Remote { node: &node, ..self.remote }).fetch_closure(name, oid, self.random.random_ratio(1, 4))
+        {
             self.remote.look_up_ref(name);
         }
     }
