@@ -33,7 +33,7 @@ fn keeps_the_guarantees_while_clocks_jump() {
 #[test]
 fn node_with_a_failing_sync_casts_no_vote_and_exits() {
     let cluster = TestCluster::start_private(&[]);
-    let workload = Workload::create(&cluster, 1);
+    let workload = Workload::create_repositories(&cluster, 1);
     let mut node = PreloadedNode::replace_process(&cluster, EAST_2);
     cluster.kill_nodes(&[WEST_2, FAR_1]);
     wait_until("a push is acknowledged", || workload.push_commit(0, EAST_1).is_some());

@@ -57,7 +57,7 @@ fn count_quarantine_directories(cluster: &TestCluster, node_name: &str) -> usize
 #[test]
 fn rebuilds_two_erased_disks_under_load_until_no_original_disk_remains() {
     let cluster = TestCluster::start_private(&ARGUMENTS);
-    let workload = Workload::create(&cluster, 4);
+    let workload = Workload::create_repositories(&cluster, 4);
     workload.run_under_load(&NODES, || {
         for node_names in [&[EAST_1, WEST_1][..], &[EAST_2, FAR_1], &[WEST_2]] {
             cluster.kill_nodes(node_names);
@@ -77,7 +77,7 @@ fn rebuilds_two_erased_disks_under_load_until_no_original_disk_remains() {
 #[test]
 fn restarts_from_three_nodes_without_mark_files_and_reports_no_loss() {
     let cluster = TestCluster::start_private(&ARGUMENTS);
-    let workload = Workload::create(&cluster, 1);
+    let workload = Workload::create_repositories(&cluster, 1);
     workload.run_under_load(&NODES, || cluster.kill_nodes(&NODES));
     fs::remove_file(get_mark_file(&cluster, EAST_1)).unwrap();
     fs::write(get_mark_file(&cluster, FAR_1), "torn").unwrap();
@@ -90,7 +90,7 @@ fn restarts_from_three_nodes_without_mark_files_and_reports_no_loss() {
 #[test]
 fn mark_file_detects_a_restored_disk_that_no_reachable_peer_can() {
     let cluster = TestCluster::start_private(&ARGUMENTS);
-    let workload = Workload::create(&cluster, 1);
+    let workload = Workload::create_repositories(&cluster, 1);
     // The cut-off nodes keep running, because a restarted node votes only with two other members. The others
     // restart, so that the partition holds back no message about the push.
     let connected_nodes = [EAST_1, EAST_2, WEST_1];
@@ -123,7 +123,7 @@ fn mark_file_detects_a_restored_disk_that_no_reachable_peer_can() {
 #[test]
 fn peers_detect_a_restored_disk_without_its_mark_file_after_repeated_starts() {
     let cluster = TestCluster::start_private(&ARGUMENTS);
-    let workload = Workload::create(&cluster, 1);
+    let workload = Workload::create_repositories(&cluster, 1);
     let backup = create_backup(&cluster, EAST_1);
     workload.run_under_load(&NODES, || workload.wait_for_pushes());
     cluster.kill_node(EAST_1).unwrap();
@@ -176,7 +176,7 @@ fn rebuilds_a_damaged_log_and_a_damaged_index() {
 #[test]
 fn loses_nothing_with_sparse_damage_to_a_log() {
     let cluster = TestCluster::start_private(&ARGUMENTS);
-    let workload = Workload::create(&cluster, 1);
+    let workload = Workload::create_repositories(&cluster, 1);
     // The clean stop indexes every record of east-1. The log of west-1 is replayed.
     send_signal(cluster.get_node(EAST_1).pid.unwrap(), "TERM");
     cluster.wait_until_stopped(EAST_1);

@@ -23,7 +23,7 @@ fn adds_drains_and_removes_a_node_under_load() {
     let node = cluster.add_node("east").unwrap();
     cluster.description.nodes.push(node);
     cluster.wait_until_ready(EAST_3, TIMEOUT).unwrap();
-    let workload = Workload::create(&cluster, 6);
+    let workload = Workload::create_repositories(&cluster, 6);
     workload.run_under_load(&[EAST_1, EAST_3, WEST_1, FAR_1], || {
         cluster.wait_until_settled(WEST_1);
         assert!(cluster.read_node_status(WEST_1, EAST_3)["seat_count"].as_u64() >= Some(10));
@@ -59,7 +59,7 @@ fn replaces_a_node_that_stays_down_but_not_a_site() {
     let arguments =
         ["--sites=east=3,west=3,far=1", "--set", "group_count=8", "--set", "replacement_timeout=6s"];
     let cluster = TestCluster::start_private(&arguments);
-    let workload = Workload::create(&cluster, 3);
+    let workload = Workload::create_repositories(&cluster, 3);
     workload.run_under_load(&[EAST_2, FAR_1], || {
         cluster.kill_nodes(&[WEST_1, WEST_2, "west-3"]);
         std::thread::sleep(std::time::Duration::from_secs(7));
@@ -80,7 +80,7 @@ fn replaces_a_node_that_stays_down_but_not_a_site() {
 fn move_resumes_after_a_crash_and_survives_two_lost_disks() {
     let arguments = ["--sites=east=3,west=2,far=1", "--set", "group_count=1", "--set", "copy_rate=32KiB"];
     let cluster = TestCluster::start_private(&arguments);
-    let workload = Workload::create(&cluster, 2);
+    let workload = Workload::create_repositories(&cluster, 2);
     // Each name prolongs both passes of the copy, so that the test observes them.
     let _remotes = [(); 12].map(|()| cluster.create_remote());
     let has_seat = |node_name: &&str| cluster.read_node_status(WEST_1, node_name)["seat_count"] == 1;
@@ -114,7 +114,7 @@ fn move_resumes_after_a_crash_and_survives_two_lost_disks() {
 #[test]
 fn dedicates_nodes_to_a_repository() {
     let cluster = TestCluster::start_private(&["--sites=east=4,west=4,far=2", "--set", "group_count=8"]);
-    let workload = Workload::create(&cluster, 1);
+    let workload = Workload::create_repositories(&cluster, 1);
     let (remote, nodes) = (&workload.remotes[0], [EAST_3, "east-4", "far-2", "west-3", "west-4"]);
     let path = format!("cluster/dedications/{}", remote.name);
     cluster.call_api(EAST_1, "PUT", &path, &json!({"nodes": nodes[..4]})).expect_error(422);

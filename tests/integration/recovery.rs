@@ -35,7 +35,7 @@ fn post_recovery(cluster: &TestCluster, node_name: &str, request: &Value) -> Res
 #[test]
 fn recovers_from_two_disks_only_after_confirmation() {
     let cluster = TestCluster::start_private(&["--set", "group_count=8"]);
-    let workload = Workload::create(&cluster, 3);
+    let workload = Workload::create_repositories(&cluster, 3);
     assert_contains(&cluster.run_admin("cluster recover --accept-data-loss"), "nothing was changed");
     for remote in &workload.remotes {
         remote.wait_until_converged(EAST_1);
@@ -71,7 +71,7 @@ fn recovers_from_two_disks_only_after_confirmation() {
 #[test]
 fn returning_node_discards_the_updates_that_a_recovery_gave_up() {
     let cluster = TestCluster::start_private(&["--set", "group_count=1"]);
-    let workload = Workload::create(&cluster, 1);
+    let workload = Workload::create_repositories(&cluster, 1);
     let remote = &workload.remotes[0];
     remote.wait_until_converged(EAST_1);
     let expected_refs = remote.list_refs(FAR_1);
@@ -104,7 +104,7 @@ fn recovers_only_the_blocked_groups_of_a_larger_cluster() {
     let find_replicas = |remote: &Remote<'_>| -> Vec<String> {
         serde_json::from_value(remote.send_get(EAST_1, "").expect_json(200)["replicas"].take()).unwrap()
     };
-    let workload = Workload::create(&cluster, 4);
+    let workload = Workload::create_repositories(&cluster, 4);
     for remote in &workload.remotes {
         remote.wait_until_converged(EAST_1);
     }

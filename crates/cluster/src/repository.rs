@@ -132,7 +132,7 @@ impl Repository {
     ) -> Result<RefSnapshot> {
         // Each remaining selector covers the root register.
         selectors.retain(|selector| match selector {
-            Selector::Name(name) => ROOT_NAME.covers(name.as_str()),
+            Selector::Name(name) => ROOT_NAME.covers_name(name.as_str()),
             Selector::Prefix(prefix) => prefix.starts_with("refs/") || "refs".starts_with(&**prefix),
         });
         if selectors.is_empty() {
@@ -158,7 +158,7 @@ impl Repository {
     fn is_private_scope(&self, scope: &RefName) -> bool {
         let (default_branch, registers) = (self.get_default_branch(), self.handle.get_registers());
         scope == default_branch
-            || (!scope.covers(default_branch.as_str())
+            || (!scope.covers_name(default_branch.as_str())
                 && registers.iterate_prefix(&format!("{scope}/")).nth(MAX_PREPARED_REGISTER_COUNT).is_none())
     }
 

@@ -112,7 +112,8 @@ impl<H: Host> Replica<H> {
         let names: Vec<&RefName> = tombstones.map(|(name, _)| name).collect();
         let (first, last) = (names[names.len() / 8], names[names.len() - 1 - names.len() / 8]);
         let directories = iterate_covering_names(first.as_str()).map(RefName::from_trusted);
-        let Some(directory) = directories.filter(|directory| directory.covers(last.as_str())).last() else {
+        let Some(directory) = directories.filter(|directory| directory.covers_name(last.as_str())).last()
+        else {
             return;
         };
         let names = vec![directory.clone()];

@@ -99,10 +99,9 @@ impl<V> NameMap<V> {
         &'a self,
         name: &'a RefName,
     ) -> impl Iterator<Item = (&'a RefName, &'a V)> {
-        let descendants = self
-            .filter
-            .find_descendant_prefix(name.as_str())
-            .map(|prefix| self.iterate_from(&prefix).take_while(|(other, _)| name.covers(other.as_str())));
+        let descendants = self.filter.find_descendant_prefix(name.as_str()).map(|prefix| {
+            self.iterate_from(&prefix).take_while(|(other, _)| name.covers_name(other.as_str()))
+        });
         iterate_covering_names(name.as_str())
             .filter_map(|other| self.get_key_value(other))
             .chain(descendants.into_iter().flatten())
@@ -198,7 +197,8 @@ mod tests {
             for name in &names {
                 let mut actual: Vec<_> = map.iterate_overlapping(name).map(|(_, index)| *index).collect();
                 actual.sort_unstable();
-                let expected = members().filter(|(_, other)| other.overlaps(name)).map(|(index, _)| index);
+                let expected =
+                    members().filter(|(_, other)| other.overlaps_name(name)).map(|(index, _)| index);
                 assert_eq!(actual, expected.collect::<Vec<_>>(), "subset={subset:b}, name={name}");
             }
         }

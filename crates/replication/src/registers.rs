@@ -135,7 +135,7 @@ impl Registers {
         name: &'a RefName,
     ) -> impl Iterator<Item = (&'a RefName, &'a Register)> {
         let later = self.1.find_descendant_prefix(name.as_str()).map(|prefix| self.iterate_from(&prefix));
-        later.into_iter().flatten().take_while(|(other, _)| name.covers(other.as_str()))
+        later.into_iter().flatten().take_while(|(other, _)| name.covers_name(other.as_str()))
     }
 
     pub(crate) fn iterate_overlapping<'a>(

@@ -67,13 +67,13 @@ impl RefName {
     }
 
     /// Returns whether `other` is this name or lies in the directory of this name.
-    pub fn covers(&self, other: &str) -> bool {
+    pub fn covers_name(&self, other: &str) -> bool {
         other.strip_prefix(self.as_str()).is_some_and(|suffix| suffix.is_empty() || suffix.starts_with('/'))
     }
 
     /// Returns whether the names are equal or one is a directory prefix of the other.
-    pub fn overlaps(&self, other: &RefName) -> bool {
-        self.covers(other.as_str()) || other.covers(self.as_str())
+    pub fn overlaps_name(&self, other: &RefName) -> bool {
+        self.covers_name(other.as_str()) || other.covers_name(self.as_str())
     }
 }
 
@@ -176,7 +176,7 @@ mod tests {
             ("a/b", "a/c", false),
         ];
         for (left, right, expected) in cases {
-            let actual = RefName::from_trusted(left).overlaps(&RefName::from_trusted(right));
+            let actual = RefName::from_trusted(left).overlaps_name(&RefName::from_trusted(right));
             assert_eq!(actual, expected, "left={left}, right={right}");
         }
     }

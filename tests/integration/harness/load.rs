@@ -24,7 +24,7 @@ impl Drop for StopGuard<'_> {
 }
 
 impl<'a> Workload<'a> {
-    pub fn create(cluster: &'a TestCluster, repository_count: usize) -> Self {
+    pub fn create_repositories(cluster: &'a TestCluster, repository_count: usize) -> Self {
         let local = GitRepository::create_with_history(30);
         let remotes: Vec<_> = (0..repository_count).map(|_| cluster.create_remote()).collect();
         for remote in &remotes {

@@ -45,7 +45,7 @@ pub enum FaultKind {
     FlipBytes,
     /// Adds a node, and drains and removes another, while other nodes restart, pause and are cut off.
     Drain,
-    /// Kills a node for good, and replaces it by a new one.
+    /// Kills a node permanently, and replaces it with a new one.
     Replace,
 }
 

@@ -19,7 +19,7 @@ pub(super) const MUTATIONS: &[Mutation] = &[
         substitutions: &[[
             "replication/proposer",
             "is_covered(&proposal.names, name))",
-            "proposal.names.iter().any(|other| other.overlaps(name)))",
+            "proposal.names.iter().any(|other| other.overlaps_name(name)))",
         ]],
     },
     Mutation {

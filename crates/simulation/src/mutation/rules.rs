@@ -73,7 +73,7 @@ pub(super) const MUTATIONS: &[Mutation] = &[
         substitutions: &[[
             "replication/promises",
             ".all(|(_, promise)| predicate(promise))",
-            ".all(|(other, promise)| !name.covers(other.as_str()) || predicate(promise))",
+            ".all(|(other, promise)| !name.covers_name(other.as_str()) || predicate(promise))",
         ]],
     },
     Mutation {
@@ -82,7 +82,7 @@ pub(super) const MUTATIONS: &[Mutation] = &[
         substitutions: &[[
             "replication/promises",
             ".all(|(_, promise)| predicate(promise))",
-            ".all(|(other, promise)| !other.covers(name.as_str()) || predicate(promise))",
+            ".all(|(other, promise)| !other.covers_name(name.as_str()) || predicate(promise))",
         ]],
     },
     Mutation {
