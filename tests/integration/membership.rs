@@ -130,6 +130,30 @@ fn dedicates_nodes_to_a_repository() {
 }
 
 #[test]
+fn deletion_can_be_undone_after_every_replica_was_copied() {
+    let cluster = TestCluster::start_private(&["--set", "group_count=1"]);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_with_history(2));
+    let (url, ref_name) = (remote.get_url(EAST_1), "refs/heads/work");
+    local.run_git(&["push", &url, "main"]);
+    let oid = local.commit_file("work", "1");
+    for refspec in [format!("{oid}:{ref_name}"), format!(":{ref_name}")] {
+        local.run_git(&["push", &url, &refspec]);
+        remote.wait_until_converged(EAST_1);
+    }
+    for node_names in [&[EAST_1, WEST_1][..], &[EAST_2, FAR_1], &[WEST_2]] {
+        cluster.kill_nodes(node_names);
+        for node_name in node_names {
+            fs::remove_dir_all(&cluster.get_node(node_name).data_directory).unwrap();
+        }
+        cluster.restart_nodes(node_names);
+    }
+    remote.call_api(WEST_2, "POST", "/gc", &json!({})).expect_status(200);
+    assert_contains(&remote.send_get(WEST_2, &format!("/history/{ref_name}")).expect_status(200).text, &oid);
+    let request = json!({"updates": [{"name": ref_name, "old_oid": null, "new_oid": oid}]});
+    remote.call_api(WEST_2, "POST", "/ref-transactions", &request).expect_status(200);
+}
+
+#[test]
 fn revoked_token_is_refused_by_every_node_also_after_a_restart() {
     let cluster = TestCluster::start_private(&["--set", "group_count=8"]);
     let remote = cluster.create_remote();

@@ -62,7 +62,8 @@ pub(crate) struct ListChanges {
 pub(crate) struct ChangePage {
     digests: Vec<(RepositoryId, u128)>,
     next_cursor: ChangeCursor,
-    has_more: bool,
+    /// Includes the changes of groups that the caller does not share.
+    scanned_count: usize,
 }
 
 impl Rpc for ListChanges {
@@ -82,9 +83,10 @@ impl Rpc for ListChanges {
             .get_map()
             .filter(|map| map.version >= self.map_version && membership.can_vote())
             .ok_or("the cluster map is outdated, or the node does not vote")?;
-        let has_more = changes.len() == PAGE_SIZE;
+        let scanned_count = changes.len();
         let last_position = changes.last().map_or(start, |change| change.position);
-        let position = if has_more { last_position } else { last_position.max(indexed_position) };
+        let position =
+            if scanned_count == PAGE_SIZE { last_position } else { last_position.max(indexed_position) };
         // The changes of a seat that is being copied come from its sources, which list them as well.
         let is_shared = |id: &RepositoryId| {
             membership.get_voting_group(id.group).is_some()
@@ -97,7 +99,7 @@ impl Rpc for ListChanges {
         Ok(ChangePage {
             digests: digests.collect(),
             next_cursor: ChangeCursor { storage_id, position },
-            has_more,
+            scanned_count,
         })
     }
 }
@@ -164,7 +166,6 @@ impl Cluster {
                 skipped.get_or_insert((cursor, Instant::now()));
             }
             cursor = page.next_cursor;
-            // An empty page is not logged: that would change the log position, and the peer would poll again.
             if !page.digests.is_empty() {
                 let cluster = self.clone();
                 let different =
@@ -174,11 +175,12 @@ impl Cluster {
                 let results: Vec<RpcResult<()>> =
                     merges.buffer_unordered(CONCURRENT_REPOSITORY_COUNT).collect().await;
                 results.into_iter().collect::<RpcResult<()>>()?;
-                if skipped.is_none() {
-                    self.shared.storage.put_metadata(&key, Some(&encode_value(&cursor)));
-                }
             }
-            if !page.has_more {
+            // Each record makes the peers poll again, so an idle cluster would never stop if every poll were logged.
+            if page.scanned_count > 0 && skipped.is_none() {
+                self.shared.storage.put_metadata(&key, Some(&encode_value(&cursor)));
+            }
+            if page.scanned_count < PAGE_SIZE {
                 return Ok(PollState { cursor, skipped });
             }
         }

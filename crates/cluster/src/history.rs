@@ -12,7 +12,7 @@ use crate::replicas::ReplicaHandle;
 use crate::rpc::{decode_value, encode_value};
 use crate::{Repository, Result};
 
-const HISTORY_PREFIX: &[u8] = b"h";
+pub(crate) const HISTORY_PREFIX: &[u8] = b"h";
 const PAGE_SIZE: usize = 4096;
 
 /// One change of a ref. A replica that caught up records several updates as one change.

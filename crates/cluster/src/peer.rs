@@ -18,7 +18,8 @@ use crate::clone_tips::RecordCloneTip;
 use crate::inspection::InspectReplica;
 use crate::listing::ListNames;
 use crate::membership::{
-    DescribeNode, ExportPacks, ExportSeat, FetchState, ListOccupancies, OfferState, RegisterNode, Report,
+    DescribeNode, ExportHistory, ExportPacks, ExportSeat, FetchState, ListOccupancies, OfferState,
+    RegisterNode, Report,
 };
 use crate::peer_history::ListRefChanges;
 use crate::proxy::HOP_COUNT_HEADER;
@@ -166,6 +167,7 @@ impl Cluster {
             RegisterNode::PATH => serve_rpc::<RegisterNode>(self, caller, body).await,
             DescribeNode::PATH => serve_rpc::<DescribeNode>(self, caller, body).await,
             ListOccupancies::PATH => serve_rpc::<ListOccupancies>(self, caller, body).await,
+            ExportHistory::PATH => serve_rpc::<ExportHistory>(self, caller, body).await,
             ExportSeat::PATH => serve_rpc::<ExportSeat>(self, caller, body).await,
             ExportPacks::PATH => serve_rpc::<ExportPacks>(self, caller, body).await,
             ReadEntry::PATH => serve_rpc::<ReadEntry>(self, caller, body).await,

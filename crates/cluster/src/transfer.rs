@@ -307,7 +307,7 @@ impl Cluster {
 }
 
 /// Returns the local tips from which a new branch most likely starts.
-fn list_common_tips(handle: &ReplicaHandle) -> Vec<ObjectId> {
+pub(crate) fn list_common_tips(handle: &ReplicaHandle) -> Vec<ObjectId> {
     let registers = handle.get_registers();
     let usual_names = ["refs/heads/main", "refs/heads/master"].into_iter();
     let names = usual_names.chain(handle.default_branch.get().map(|name| name.as_str()));

@@ -5,6 +5,7 @@
 
 mod administration;
 mod data_directory;
+mod history_copy;
 mod marks;
 mod peers;
 mod rebalancer;
@@ -33,6 +34,7 @@ pub(crate) use administration::DescribeNode;
 pub use administration::{ClusterStatus, DedicatedGroup, NodeCommand, NodeReport, NodeStatus};
 pub use data_directory::initialize_node;
 pub(crate) use data_directory::{measure_disk_space, open_storage};
+pub(crate) use history_copy::ExportHistory;
 use marks::Marks;
 pub(crate) use marks::RunPosition;
 use peers::Peers;

@@ -13,7 +13,7 @@ use rand::seq::SliceRandom;
 use refquorum_replication::SeatCopy;
 use refquorum_storage::Pin;
 use refquorum_transport::body::BodyReader;
-use refquorum_types::{Epoch, GroupId, NodeId, ObjectId, QUORUM_SIZE, RepositoryId};
+use refquorum_types::{Epoch, GroupId, NodeId, ObjectId, QUORUM_SIZE, RepositoryId, RepositoryKey};
 
 use super::seat_export::{ExportPacks, ExportSeat, Selection, SourceRole};
 use super::state::put_value;
@@ -23,7 +23,7 @@ use crate::Cluster;
 use crate::node::read_metadata;
 use crate::replicas::ReplicaHandle;
 use crate::rpc::{RpcResult, encode_value};
-use crate::transfer::{Boundary, PACK_PATH, PackRequest};
+use crate::transfer::{Boundary, PACK_PATH, PackRequest, list_common_tips};
 
 const CURSOR_KEY_PREFIX: &[u8] = b"seat_cursor/";
 /// Sources whose round trips differ by less than this share the load evenly.
@@ -39,6 +39,8 @@ const MAX_SNAPSHOT_COUNT: usize = 16;
 const MAX_BUSY_REPOSITORY_COUNT: usize = 64;
 const MAX_REFRESH_COUNT: usize = 4;
 const MAX_LAG: Duration = Duration::from_millis(200);
+/// The source reads the commit of each have, so a request lists only this many beside those of the changed refs.
+const UNRELATED_HAVE_COUNT: usize = 256;
 
 pub(super) type Sources = Vec<(NodeId, SourceRole)>;
 /// One for each source.
@@ -118,7 +120,10 @@ impl SeatCopier {
             busy_repositories.extend(busy.take(MAX_BUSY_REPOSITORY_COUNT - busy_repositories.len()));
             if !repositories.is_empty() {
                 self.record_occupancy(Occupancy { phase: Phase::Incomplete, ..self.result });
+                let rewritten = repositories.iter().filter(|(id, copies)| has_earlier_values(id, copies));
+                let rewritten: Vec<_> = rewritten.map(|(id, _)| id.clone()).collect();
                 self.import_page(&sources, repositories)?;
+                self.copy_histories(sources[0].0, &rewritten)?;
             }
             // The cursor follows the imports in the log, so it is never more durable than they are.
             put_value(storage, &cursor_key, end.as_ref().map(|end| (since_epoch, end)).as_ref());
@@ -199,7 +204,7 @@ impl SeatCopier {
             let build_request = |import: &PendingImport| PackRequest {
                 repository: import.handle.id.clone(),
                 wants: import.wants.clone(),
-                haves: list_local_oids(&import.handle),
+                haves: list_haves(&import.handle, &import.copies),
                 boundary: Boundary::Unknown,
             };
             let request = ExportPacks(pending_imports.iter().map(build_request).collect());
@@ -227,7 +232,7 @@ impl SeatCopier {
     /// new snapshot, for which it fetches only the difference.
     fn import_repository(&self, sources: &Sources, mut import: PendingImport) -> RpcResult<()> {
         let handle = import.handle.clone();
-        let (mut pins, mut known_oids) = (Vec::new(), list_local_oids(&handle));
+        let (mut pins, mut known_oids) = (Vec::new(), list_haves(&handle, &import.copies));
         for _ in 0..MAX_SNAPSHOT_COUNT {
             let mut failure_count = 0;
             known_oids.extend(&import.wants);
@@ -264,7 +269,7 @@ impl SeatCopier {
         Err(format!("the sources lacked objects of {MAX_SNAPSHOT_COUNT} snapshots of {:?}", handle.id).into())
     }
 
-    fn fetch_pack(
+    pub(super) fn fetch_pack(
         &self,
         handle: &ReplicaHandle,
         source: NodeId,
@@ -285,7 +290,7 @@ impl SeatCopier {
         self.cluster.store_peer_pack(handle, MeteredReader { reader, record_bytes })
     }
 
-    fn wait_for_capacity(&self, byte_count: usize) {
+    pub(super) fn wait_for_capacity(&self, byte_count: usize) {
         let (storage, membership) = (&self.cluster.shared.storage, &self.cluster.shared.membership);
         membership.copy_throttle.consume_bytes(byte_count);
         if storage.get_backlog_bytes() > MAX_BACKLOG_BYTES {
@@ -298,12 +303,30 @@ pub(super) fn build_cursor_key(group: GroupId) -> Vec<u8> {
     [CURSOR_KEY_PREFIX, &encode_value(&group)].concat()
 }
 
-/// A restored disk, an earlier occupancy or a pending move may have left a part of the repository.
-fn list_local_oids(handle: &ReplicaHandle) -> Vec<ObjectId> {
-    handle.get_registers().iterate_prefix("").filter_map(|(_, register)| register.get_oid()).collect()
+/// Returns local values that the objects of `copies` probably build on. A restored disk, an earlier occupancy or a
+/// pending move may have left a part of the repository.
+pub(super) fn list_haves(handle: &ReplicaHandle, copies: &[SeatCopy]) -> Vec<ObjectId> {
+    let registers = handle.get_registers();
+    let mut haves = list_common_tips(handle);
+    haves.extend(
+        registers.iterate_prefix("").filter_map(|(_, local)| local.get_oid()).take(UNRELATED_HAVE_COUNT),
+    );
+    for (name, register) in copies.iter().flat_map(|copy| &copy.registers) {
+        let local = registers.get_register(name.as_str()).filter(|local| local.version < register.version);
+        haves.extend(local.and_then(|local| local.get_oid()));
+    }
+    haves.sort_unstable();
+    haves.dedup();
+    haves
 }
 
 /// Returns whether an update was in flight during the snapshots.
 fn is_busy(copies: &Copies) -> bool {
     copies.iter().any(|copy| !copy.votes.is_empty() || copy.registers != copies[0].registers)
+}
+
+/// Returns whether the repository may have a history with an old value, which a first write does not create.
+fn has_earlier_values(repository: &RepositoryId, copies: &Copies) -> bool {
+    matches!(repository.key, RepositoryKey::Git { .. })
+        && copies[0].registers.iter().any(|(_, register)| register.version > 1)
 }
