@@ -18,7 +18,7 @@ pub(crate) struct Committed {
 /// State that is derived from the registers.
 #[derive(Debug, Default)]
 pub(crate) struct Statistics {
-    names_by_sequence: BTreeMap<Sequence, RefName>,
+    registers_by_sequence: BTreeMap<Sequence, (RefName, Arc<StoredRegister>)>,
     /// Equal on two replicas if their registers are equal.
     pub digest: u128,
     pub tombstone_count: usize,
@@ -27,15 +27,15 @@ pub(crate) struct Statistics {
 }
 
 impl Statistics {
-    fn add_register(&mut self, name: &RefName, stored: &StoredRegister) {
-        self.names_by_sequence.insert(stored.sequence, name.clone());
+    fn add_register(&mut self, name: &RefName, stored: &Arc<StoredRegister>) {
+        self.registers_by_sequence.insert(stored.sequence, (name.clone(), stored.clone()));
         self.digest = self.digest.wrapping_add(hash_register(name, &stored.register));
         self.size += estimate_size(name);
         self.tombstone_count += usize::from(stored.register.value.is_none());
     }
 
     fn remove_register(&mut self, name: &RefName, stored: &StoredRegister) {
-        self.names_by_sequence.remove(&stored.sequence);
+        self.registers_by_sequence.remove(&stored.sequence);
         self.digest = self.digest.wrapping_sub(hash_register(name, &stored.register));
         self.size -= estimate_size(name);
         self.tombstone_count -= usize::from(stored.register.value.is_none());
@@ -62,8 +62,9 @@ impl Committed {
     pub fn new(stored_registers: Vec<(RefName, StoredRegister)>) -> Self {
         let mut committed = Self::default();
         for (name, stored) in stored_registers {
+            let stored = Arc::new(stored);
             committed.statistics.add_register(&name, &stored);
-            committed.registers.insert_stored(name, Arc::new(stored));
+            committed.registers.insert_stored(name, stored);
         }
         committed
     }
@@ -88,8 +89,8 @@ impl Committed {
 
     /// Returns the registers that changed after `cursor`.
     pub fn collect_changes(&self, cursor: Sequence) -> Vec<(RefName, Register)> {
-        let names = self.statistics.names_by_sequence.range((Bound::Excluded(cursor), Bound::Unbounded));
-        let registers = self.registers.find_registers(names.map(|(_, name)| name.as_str()));
-        registers.map(|(name, register)| (name.clone(), register.clone())).collect()
+        let changes =
+            self.statistics.registers_by_sequence.range((Bound::Excluded(cursor), Bound::Unbounded));
+        changes.map(|(_, (name, stored))| (name.clone(), stored.register.clone())).collect()
     }
 }

@@ -97,15 +97,18 @@ impl Transaction {
     }
 
     pub(crate) fn get_status(&self, registers: &Registers) -> Status {
-        let mut overlapping = self.iterate_names().flat_map(|name| registers.iterate_overlapping(name));
-        if overlapping.any(|(name, register)| register.version > self.get_read_version(name)) {
-            Status::Superseded
-        } else if self.read_set.iter().any(|(name, version)| registers.get_version(name.as_str()) < *version)
-        {
-            Status::Ahead
-        } else {
-            Status::Ready
+        // The entries of the read set before this index equal their registers, and need no second search.
+        let mut equal_count = 0;
+        for (name, register) in self.iterate_names().flat_map(|name| registers.iterate_overlapping(name)) {
+            let next_entry = self.read_set.get(equal_count);
+            if next_entry.is_some_and(|(other, version)| *version == register.version && other == name) {
+                equal_count += 1;
+            } else if register.version > self.get_read_version(name) {
+                return Status::Superseded;
+            }
         }
+        let is_newer = |(name, version): &(RefName, u64)| *version > registers.get_version(name.as_str());
+        if self.read_set[equal_count..].iter().any(is_newer) { Status::Ahead } else { Status::Ready }
     }
 
     /// Returns whether a written register carries this transaction's id, which proves that it committed.

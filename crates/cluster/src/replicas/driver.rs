@@ -15,7 +15,7 @@ use refquorum_storage::Pin;
 use refquorum_transport::Frame;
 use refquorum_types::{Epoch, LogPosition, NodeId, RefName, RepositoryId};
 use smallvec::SmallVec;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
 use super::ReplicaHandle;
 use super::host::{Effect, NodeHost, ReadSender};
@@ -26,6 +26,8 @@ use crate::rpc::encode_value;
 
 /// Batches that a thread runs before it leaves the queue to a task and returns to its own work.
 const MAX_INLINE_BATCH_COUNT: usize = 2;
+/// Batches by which the thread of a replica may be ahead of their effects.
+const MAX_QUEUED_OUTPUT_COUNT: usize = 16;
 /// Messages from peers are dropped while this many events are queued.
 const MAX_QUEUE_LENGTH: usize = 32_768;
 
@@ -69,6 +71,13 @@ pub(super) struct ReplicaView {
     pub is_far_behind: bool,
 }
 
+/// What remains to do for a batch once the replica's lock is released.
+struct Output {
+    effects: Vec<Effect>,
+    /// Freeing the registers that no snapshot shares takes time.
+    _outdated_view: Option<ReplicaView>,
+}
+
 impl Cluster {
     /// Queues `events`, and sends the frames that they cause.
     pub(crate) fn submit_events(
@@ -100,7 +109,7 @@ impl Cluster {
         drop(queue);
         let mut has_frames = false;
         for _ in 0..inline_batch_count {
-            has_frames |= self.run_batch(handle);
+            has_frames |= self.perform_output(handle, self.run_batch(handle));
             if release_queue(handle) {
                 return has_frames;
             }
@@ -111,7 +120,7 @@ impl Cluster {
 
     async fn run_busy_queue(self: Arc<Self>, handle: Arc<ReplicaHandle>) {
         while !self.start_paced_thread(&handle) {
-            if self.run_batch(&handle) {
+            if self.perform_output(&handle, self.run_batch(&handle)) {
                 self.shared.transport.flush();
             }
             tokio::task::yield_now().await;
@@ -131,28 +140,45 @@ impl Cluster {
     }
 
     /// The replica's state stays in the caches of one core, and a new event needs no wakeup.
+    /// Encoding, encryption and writes would take a third of this thread's time, so a task does them.
     fn run_paced_queue(self: Arc<Self>, handle: Arc<ReplicaHandle>) {
+        let (sender, receiver) = mpsc::channel(MAX_QUEUED_OUTPUT_COUNT);
+        self.frame_runtime.spawn(self.clone().run_output_queue(handle.clone(), receiver));
         while let Some(interval) = get_batch_interval(&handle) {
             let started_at = Instant::now();
-            if self.run_batch(&handle) {
-                // Encryption and writes would take a third of this thread's time.
-                let cluster = self.clone();
-                self.frame_runtime.spawn(async move { cluster.shared.transport.flush() });
+            if sender.blocking_send(self.run_batch(&handle)).is_err() {
+                return;
             }
             std::thread::sleep(interval.saturating_sub(started_at.elapsed()));
         }
-        self.frame_runtime.spawn(self.clone().run_busy_queue(handle));
     }
 
-    /// Runs the queued events, and returns whether that queued frames.
-    fn run_batch(self: &Arc<Self>, handle: &Arc<ReplicaHandle>) -> bool {
+    /// Performs the outputs of the replica's thread in order, and takes over the queue when that ends.
+    async fn run_output_queue(
+        self: Arc<Self>,
+        handle: Arc<ReplicaHandle>,
+        mut receiver: mpsc::Receiver<Output>,
+    ) {
+        while let Some(output) = receiver.recv().await {
+            self.perform_output(&handle, output);
+            if receiver.is_empty() {
+                self.shared.transport.flush();
+            }
+        }
+        self.run_busy_queue(handle).await;
+    }
+
+    fn run_batch(self: &Arc<Self>, handle: &Arc<ReplicaHandle>) -> Output {
         let mut queue = handle.queue.lock();
-        let events = std::mem::take(&mut queue.events);
+        // A busy replica's next batch is about as long.
+        let capacity = if queue.pacing.get_interval().is_some() { queue.events.len() * 2 } else { 0 };
+        let events = std::mem::replace(&mut queue.events, Vec::with_capacity(capacity));
         let write_count = events.iter().filter(|event| event.is_write()).count();
         queue.pacing.record_batch(write_count, self.shared.started_at.elapsed());
         drop(queue);
         let handle_events = |replica: &mut Replica<NodeHost>| {
             let mut has_synced = false;
+            replica.get_host_mut().effects.reserve(events.len());
             for event in events {
                 match event {
                     Event::Message { sender, epoch, message, _pin } => {
@@ -187,8 +213,8 @@ impl Cluster {
         handle: &Arc<ReplicaHandle>,
         action: impl FnOnce(&mut Replica<NodeHost>) -> T,
     ) -> T {
-        let (result, has_frames) = self.run_locked(handle, action);
-        if has_frames {
+        let (result, output) = self.run_locked(handle, action);
+        if self.perform_output(handle, output) {
             self.shared.transport.flush();
         }
         result
@@ -198,7 +224,7 @@ impl Cluster {
         self: &Arc<Self>,
         handle: &Arc<ReplicaHandle>,
         action: impl FnOnce(&mut Replica<NodeHost>) -> T,
-    ) -> (T, bool) {
+    ) -> (T, Output) {
         let mut replica = handle.lock_replica();
         let previous_state = (replica.get_digest(), replica.is_far_behind());
         let result = action(&mut replica);
@@ -220,12 +246,16 @@ impl Cluster {
         if let Some(position) = sync_position {
             self.request_sync(handle, position);
         }
-        let has_frames = effects.iter().any(|effect| matches!(effect, Effect::Send { .. }));
-        for effect in effects {
+        (result, Output { effects, _outdated_view: outdated_view })
+    }
+
+    /// Returns whether it queued frames.
+    fn perform_output(self: &Arc<Self>, handle: &Arc<ReplicaHandle>, output: Output) -> bool {
+        let has_frames = output.effects.iter().any(|effect| matches!(effect, Effect::Send { .. }));
+        for effect in output.effects {
             self.perform_effect(handle, effect);
         }
-        drop(outdated_view);
-        (result, has_frames)
+        has_frames
     }
 
     fn request_sync(self: &Arc<Self>, handle: &Arc<ReplicaHandle>, position: LogPosition) {

@@ -6,10 +6,12 @@ use std::time::{Duration, SystemTime};
 use refquorum_replication::{Record, SeatCopy, StoredRegister, StoredState, Value};
 use refquorum_storage::{StateBatch, Storage};
 use refquorum_types::{RefName, RepositoryId};
+use serde::Serialize;
+use smallvec::SmallVec;
 
 use crate::catalog::is_deletion_marker;
 use crate::history::put_history_entry;
-use crate::rpc::{decode_value, encode_value};
+use crate::rpc::decode_value;
 
 /// Starts every key that a load reads. The second byte is one of the tags below.
 const STATE_PREFIX: u8 = b's';
@@ -17,27 +19,41 @@ const REGISTER_TAG: u8 = b'r';
 const VOTE_TAG: u8 = b'v';
 const CURSOR_TAG: u8 = b'c';
 
-fn build_key(tag: u8, suffix: &[u8]) -> Vec<u8> {
-    [&[STATE_PREFIX, tag], suffix].concat()
+/// Holds a usual key or value without an allocation.
+type Buffer = SmallVec<[u8; 256]>;
+
+fn build_key(tag: u8, suffix: &[u8]) -> Buffer {
+    let mut key = Buffer::from_slice(&[STATE_PREFIX, tag]);
+    key.extend_from_slice(suffix);
+    key
+}
+
+fn append_value(mut buffer: Buffer, value: &impl Serialize) -> Buffer {
+    postcard::to_extend(value, &mut buffer).expect("encoding into memory cannot fail");
+    buffer
+}
+
+/// Deletes `key` if `value` is `None`.
+fn write_entry(batch: &mut StateBatch, key: Buffer, value: Option<&impl Serialize>) {
+    match value {
+        Some(value) => batch.put(&key, &append_value(Buffer::new(), value)),
+        None => batch.delete(&key),
+    }
 }
 
 pub(super) fn encode_records(records: &[Record], digest: Option<u128>, retention: Duration) -> StateBatch {
     let mut batch = StateBatch::new();
     for record in records {
-        let (key, value) = match record {
+        match record {
             Record::Register { name, new, .. } => {
-                (build_key(REGISTER_TAG, name.as_str().as_bytes()), new.as_ref().map(encode_value))
+                write_entry(&mut batch, build_key(REGISTER_TAG, name.as_str().as_bytes()), new.as_ref());
             }
             Record::Vote { transaction, vote } => {
-                (build_key(VOTE_TAG, &encode_value(transaction)), vote.as_ref().map(encode_value))
+                write_entry(&mut batch, append_value(build_key(VOTE_TAG, &[]), transaction), vote.as_ref());
             }
             Record::Cursor { seat, cursor } => {
-                (build_key(CURSOR_TAG, &[*seat as u8]), Some(encode_value(cursor)))
+                write_entry(&mut batch, build_key(CURSOR_TAG, &[*seat as u8]), Some(cursor));
             }
-        };
-        match value {
-            Some(value) => batch.put(&key, &value),
-            None => batch.delete(&key),
         }
         if let Record::Register { name, old, new } = record {
             let now = SystemTime::now();
