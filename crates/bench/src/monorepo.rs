@@ -20,6 +20,8 @@ const COMMIT_OVERHEAD_SIZE: usize = 550;
 const TEXT_COMPRESSION_RATIO: usize = 3;
 /// A larger change is incompressible binary data.
 const MAX_TEXT_CHANGE_SIZE: usize = 64 << 10;
+/// At Git's default level, compression takes over half of the generator's CPU time for a push.
+const COMPRESSION_LEVEL: u8 = 1;
 pub const SMALL_CHANGE_SIZE: usize = 700;
 /// The date of a root commit. Dates are fixed, so that oids follow from the seed alone.
 pub const ROOT_UNIX_SECONDS: u64 = 1_750_000_000;
@@ -30,8 +32,7 @@ pub fn compute_oid(kind: ObjectKind, data: &[u8]) -> ObjectId {
 
 pub fn create_pack_writer() -> PackWriter {
     let mut writer = PackWriter::new(ObjectFormat::Sha1);
-    // At Git's default level, compression takes over half of the generator's CPU time for a push.
-    writer.set_compression_level(1);
+    writer.set_compression_level(COMPRESSION_LEVEL);
     writer
 }
 
@@ -109,6 +110,7 @@ struct NewObject {
     oid: ObjectId,
     base: Option<ObjectId>,
     entry: Vec<u8>,
+    is_binary: bool,
 }
 
 pub struct Monorepo {
@@ -196,6 +198,8 @@ impl Monorepo {
         let commit = encode_commit(root.oid, Some(parent.oid), ROOT_UNIX_SECONDS + generation, random);
         let oid = add_whole_object(writer, ObjectKind::Commit, &commit);
         for object in objects.iter().rev() {
+            // Every level stores binary data uncompressed, and level 0 does not search it first.
+            writer.set_compression_level(if object.is_binary { 0 } else { COMPRESSION_LEVEL });
             match &object.base {
                 Some(base) => writer.add_ref_delta(base, &object.entry),
                 None => writer.add_object(ObjectKind::Blob, &object.entry),
@@ -256,7 +260,12 @@ impl Monorepo {
         }
         delta.copy_range(copied_length, old.data.len() - copied_length);
         new.oid = compute_oid(ObjectKind::Tree, &new.data);
-        objects.push(NewObject { oid: new.oid, base: Some(old.oid), entry: delta.into_bytes() });
+        objects.push(NewObject {
+            oid: new.oid,
+            base: Some(old.oid),
+            entry: delta.into_bytes(),
+            is_binary: false,
+        });
         Arc::new(new)
     }
 
@@ -268,9 +277,14 @@ impl Monorepo {
         random: &mut SmallRng,
     ) -> NewObject {
         let old_size = file.text_size.take().map(|size| size as usize);
-        let describe_whole =
-            |data: Vec<u8>| NewObject { oid: compute_oid(ObjectKind::Blob, &data), base: None, entry: data };
-        if compressed_size > MAX_TEXT_CHANGE_SIZE {
+        let is_binary = compressed_size > MAX_TEXT_CHANGE_SIZE;
+        let describe_whole = |data: Vec<u8>| NewObject {
+            oid: compute_oid(ObjectKind::Blob, &data),
+            base: None,
+            entry: data,
+            is_binary,
+        };
+        if is_binary {
             let mut data = vec![0; compressed_size];
             random.fill_bytes(&mut data);
             return describe_whole(data);
@@ -295,6 +309,7 @@ impl Monorepo {
             oid: compute_oid(ObjectKind::Blob, &text),
             base: Some(old_oid),
             entry: delta.into_bytes(),
+            is_binary,
         }
     }
 }
