@@ -1,5 +1,7 @@
-//! Admission of pushes to one ref. A node validates one candidate at a time, so that the losers of a race
-//! are rejected without their packs being indexed, stored or replicated.
+//! Admission of the pushes to one repository. Every limit is per repository, so a busy one refuses only its own.
+//!
+//! A node validates one candidate per ref at a time, so that the losers of a race are rejected without their
+//! packs being indexed, stored or replicated.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,11 +11,12 @@ use parking_lot::Mutex;
 use refquorum_types::RefName;
 use tokio::sync::{OwnedMutexGuard, Semaphore, SemaphorePermit};
 
+use crate::validation::ValidationQuota;
 use crate::{Error, Result};
 
 /// Small pushes of one repository that a node coordinates at a time. More would only lengthen the replicas'
 /// queues until attempts time out and are repeated.
-const MAX_ACTIVE_COUNT: usize = 256;
+const MAX_ACTIVE_COUNT: usize = 384;
 const CAPACITY_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_QUEUE_LENGTH: usize = 2048;
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -24,6 +27,7 @@ const MAX_TRACKED_REF_COUNT: usize = 256;
 
 pub(crate) struct Admission {
     capacity: Semaphore,
+    pub validation_quota: ValidationQuota,
     /// The strong count of each lock is one more than the number of its holders and waiters.
     queues: Mutex<HashMap<RefName, Arc<tokio::sync::Mutex<()>>>>,
     /// The time of the first loss and the number of losses since this node last won or reserved the ref.
@@ -51,6 +55,7 @@ impl Default for Admission {
     fn default() -> Self {
         Self {
             capacity: Semaphore::new(MAX_ACTIVE_COUNT),
+            validation_quota: ValidationQuota::default(),
             queues: Mutex::default(),
             losses: Mutex::default(),
         }

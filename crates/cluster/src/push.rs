@@ -374,7 +374,9 @@ impl<'a> Push<'a> {
             None => {
                 self.run_barrier(true).await?;
                 let repository = self.repository.clone();
-                let permit = repository.cluster.validation_queue.acquire_permit(&data).await?;
+                let quota = &self.repository.handle.admission.validation_quota;
+                let (permit, _quota_permit) =
+                    repository.cluster.validation_queue.acquire_permit(&data, quota).await?;
                 let new_oids = self.list_oids(|command| &command.new);
                 let store_pack = move || (repository.store_pack(data, u64::MAX, &new_oids), permit).0;
                 self.repository.cluster.run_blocking(store_pack).await?
