@@ -58,6 +58,10 @@ impl Schedule {
         Self { start, elapsed_seconds: 0.0, rate, random }
     }
 
+    pub fn get_rate(&self) -> f64 {
+        self.rate
+    }
+
     pub fn draw_next_time(&mut self) -> Instant {
         let interval = self.random.as_mut().map_or(1.0, |random| -(1.0 - random.random::<f64>()).ln());
         self.elapsed_seconds += interval / self.rate;

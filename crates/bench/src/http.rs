@@ -1,13 +1,15 @@
 //! A minimal HTTP/1.1 client connection that reuses one buffer for all responses.
 
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 
+use sirocco::Format;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 const MIN_READ_SIZE: usize = 2048;
+const MAX_INFLATED_SIZE: usize = 1 << 30;
 /// An idle connection keeps a buffer of at most this size.
 const MAX_IDLE_BUFFER_SIZE: usize = 4 << 20;
 
@@ -137,10 +139,9 @@ impl Connection {
         self.is_reusable = !head.closes_connection && (head.is_chunked || head.content_length.is_some());
         let mut body_range = head.length..end;
         if head.is_gzip {
-            let mut inflated = Vec::with_capacity(body_range.len() * 4);
-            flate2::bufread::MultiGzDecoder::new(&self.buffer[body_range]).read_to_end(&mut inflated)?;
-            body_range = 0..inflated.len();
-            self.buffer = inflated;
+            self.buffer = sirocco::decompress(Format::Gzip, &self.buffer[body_range], MAX_INFLATED_SIZE)
+                .map_err(io::Error::other)?;
+            body_range = 0..self.buffer.len();
         }
         Ok(Response { status: head.status, body: &self.buffer[body_range] })
     }

@@ -23,6 +23,10 @@ use crate::run::{PhaseId, Run};
 
 /// How often a worker publishes its request count and checks whether to stop.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// From this many requests a second on, a worker sends and receives once per `BATCH_INTERVAL` and sleeps in
+/// between, so that no response has to wake it. Both delays count toward the measured latency.
+const MIN_BATCHED_RATE: f64 = 25_000.0;
+const BATCH_INTERVAL: Duration = Duration::from_micros(200);
 /// A request holds its connection longest at the site `far`, so its nodes get more of them.
 const FAR_CONNECTION_WEIGHT: usize = 3;
 
@@ -306,6 +310,11 @@ impl<'a> Worker<'a> {
                 next_time = schedule.draw_next_time();
             }
             let mut wait = pin!(async {
+                if schedule.get_rate() >= MIN_BATCHED_RATE {
+                    std::thread::sleep(BATCH_INTERVAL.saturating_sub(now.elapsed()));
+                    tokio::task::yield_now().await;
+                    return Ok(());
+                }
                 // A worker that is behind its schedule must still poll its sockets.
                 if next_time <= Instant::now() {
                     tokio::task::yield_now().await;

@@ -152,7 +152,7 @@ impl Workload<'_> {
                 )
             }),
             Box::new(|stop| {
-                let group = create_group("read", count_threads(ref_read_rate, 20_000.0), 67);
+                let group = create_group("read", count_threads(ref_read_rate, 45_000.0), 67);
                 self.send_ref_reads(group, ref_read_rate, options.read_mix, stop)
             }),
             Box::new(|stop| {

@@ -15,9 +15,7 @@ use crate::failure::Failure;
 use crate::history::{Outcome, RefValue, UpdateTicket};
 use crate::http::Connection;
 use crate::monorepo::{Change, draw_push_size};
-use crate::protocol::{
-    RefUpdate, encode_push, find_listed_ref, iterate_advertised_refs, parse_push_response,
-};
+use crate::protocol::{RefUpdate, encode_push, iterate_advertised_refs, parse_push_response};
 use crate::random::{create_random, draw_zipf_rank};
 use crate::recorder::Operation;
 use crate::remote::{Remote, get_body, resolve_outcome};
@@ -46,14 +44,8 @@ impl PreparedPush {
     }
 }
 
-/// What a push has done so far. It outlives a timeout of the push.
-#[derive(Default)]
-struct PushProgress {
-    /// The advertisement and the time at which it was requested.
-    advertisement: Option<(Vec<u8>, Instant)>,
-    /// The registered update and the time at which its POST was sent.
-    post: Option<(UpdateTicket, Instant)>,
-}
+/// The registered update and the time at which its POST was sent. It outlives a timeout of the push.
+type SentPost = Option<(UpdateTicket, Instant)>;
 
 /// Maps the outcome of a valid update with a current old value to a result.
 /// Only a cluster is known to have no other reason for a rejection.
@@ -199,22 +191,19 @@ impl Workload<'_> {
         operation: Operation,
     ) -> bool {
         let (remote, tracked) = (self.get_remote(worker, attempt.node_index, branch), self.get_ref(branch));
-        let mut progress = PushProgress::default();
-        let exchange = self.exchange_push(remote, options, branch, push, &mut progress);
+        let mut post = None;
+        let exchange = self.exchange_push(remote, options, branch, push, &mut post);
         let exchange_result = limit_duration(self.run.timeout, exchange).await;
         let end = Instant::now();
 
-        let post_start = progress.post.as_ref().map(|(_, sent_at)| *sent_at);
-        let mut outcome = match progress.post {
+        let post_start = post.as_ref().map(|(_, sent_at)| *sent_at);
+        let outcome = match post {
             Some((ticket, _)) => {
                 let (outcome, protocol_result) = resolve_outcome(exchange_result);
                 tracked.finish_update(ticket, &outcome).and(protocol_result).map(|()| outcome)
             }
             None => exchange_result,
         };
-        if let Some((advertisement, sent_at)) = &progress.advertisement {
-            outcome = self.check_advertisement(options, branch, advertisement, *sent_at).and(outcome);
-        }
         // A push with an unknown outcome, or a concurrent one on main, can supersede the old value.
         let is_superseded = match &outcome {
             Ok(Outcome::Stale) => true,
@@ -246,46 +235,50 @@ impl Workload<'_> {
         options: &LoadOptions,
         branch: &Branch,
         push: &PreparedPush,
-        progress: &mut PushProgress,
+        post: &mut SentPost,
     ) -> Result<Outcome, Failure> {
         let (tracked, endpoint) = (self.get_ref(branch), &remote.pool.endpoint);
         let begin_post = || Some((tracked.get_history().begin_update(push.old, push.new), Instant::now()));
         if options.is_post_only {
-            progress.post = begin_post();
+            *post = begin_post();
             return remote.post_push(&push.body, 1).await;
         }
         let (mut connection, _permit) = remote.pool.open_connection().await?;
         let sent_at = Instant::now();
         let advertisement =
             get_body(connection.exchange(&endpoint.host, &remote.build_advertisement_request()).await?, 200)?;
-        let advertised_value = find_listed_ref(iterate_advertised_refs(advertisement)?, &tracked.name)?;
-        // The other refs are checked after the push, outside its latency.
-        progress.advertisement = Some((advertisement.to_vec(), sent_at));
-        if advertised_value != push.old {
+        if self.check_advertisement(options, branch, advertisement, sent_at)? != push.old {
             return Ok(Outcome::Stale);
         }
         let mut connection = match connection.into_idle() {
             Some(connection) => connection,
             None => Connection::open(endpoint.address).await?,
         };
-        progress.post = begin_post();
+        *post = begin_post();
         let response = connection.exchange(&endpoint.host, &remote.build_push_request(&push.body)).await?;
         parse_push_response(response.status, response.body, 1)
     }
 
+    /// Checks every advertised ref, and returns the value of `branch`.
     fn check_advertisement(
         &self,
         options: &LoadOptions,
         branch: &Branch,
         body: &[u8],
         sent_at: Instant,
-    ) -> Result<(), Failure> {
-        let refs = iterate_advertised_refs(body)?;
+    ) -> Result<RefValue, Failure> {
+        let (own_name, mut own_value) = (self.get_ref(branch).name.as_bytes(), None);
+        let refs = iterate_advertised_refs(body)?.inspect(|listed| match listed {
+            Ok((name, oid)) if *name == own_name => own_value = Some(*oid),
+            _ => {}
+        });
         if options.is_unscoped || !self.run.target.is_cluster() {
-            return self.table.check_listing(self.table.find_range("refs/"), refs, sent_at);
+            self.table.check_listing(self.table.find_range("refs/"), refs, sent_at)?;
+        } else {
+            // Every agent's ref sorts before main.
+            let own_index = Some(branch.ref_index).filter(|index| *index != self.main.ref_index);
+            self.table.check_listing(own_index.into_iter().chain([self.main.ref_index]), refs, sent_at)?;
         }
-        // Every agent's ref sorts before main.
-        let own_index = Some(branch.ref_index).filter(|index| *index != self.main.ref_index);
-        self.table.check_listing(own_index.into_iter().chain([self.main.ref_index]), refs, sent_at)
+        Ok(own_value)
     }
 }
