@@ -41,6 +41,9 @@ fn reads_commits_trees_and_files() {
         ("/files/a%20b", 422, "invalid_request"),
         ("/trees/a%20b/file", 422, "invalid_request"),
         ("/trees?revision=refs/heads/absent", 404, "ref_not_found"),
+        ("/refs?prefx=refs/tags/", 422, "invalid_request"),
+        ("/refs?prefix", 422, "invalid_request"),
+        (&format!("/{MAIN}?known_oid={first_oid}"), 422, "invalid_request"),
         ("/commits/main", 422, "invalid_request"),
         (&format!("/commits/{}", "1".repeat(40)), 404, "object_not_found"),
     ];

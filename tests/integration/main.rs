@@ -7,6 +7,7 @@ mod clocks_and_syncs;
 mod collection;
 mod command_line;
 mod compatibility;
+mod connections;
 mod contents;
 mod coordinator;
 mod deployment;

@@ -86,3 +86,13 @@ fn token_expires() {
     wait_until("the token expires", || scoped_remote.send_get(WEST_1, "/refs").status != 200);
     scoped_remote.send_get(WEST_1, "/refs").expect_error(401);
 }
+
+#[test]
+fn does_not_repeat_a_token_in_an_error() {
+    let cluster = TestCluster::get_shared();
+    let token = &cluster.description.admin_token;
+    for body in [json!(token), json!({"expires_at": token}), json!({token: 1})] {
+        let response = cluster.call_api(EAST_1, "POST", "tokens/revoke", &body).expect_status(422);
+        assert!(response.text.contains("[token]") && !response.text.contains(&token[token.len() - 20..]));
+    }
+}

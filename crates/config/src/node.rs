@@ -152,6 +152,8 @@ pub struct Limits {
     /// Decompressed size of a request body, not counting a pack.
     #[serde(deserialize_with = "deserialize_size")]
     pub max_request_size: u64,
+    /// Open client connections. Half of the descriptor limit applies if that is less.
+    pub max_connection_count: u32,
     /// How long a client may send or receive nothing during a request.
     #[serde(deserialize_with = "deserialize_duration")]
     pub slow_client_timeout: Duration,
@@ -165,6 +167,7 @@ impl Default for Limits {
             max_object_count: 20_000_000,
             max_refs_per_push: 100_000,
             max_request_size: 32 * MIB,
+            max_connection_count: 100_000,
             slow_client_timeout: Duration::from_secs(60),
         }
     }

@@ -107,6 +107,7 @@ fn check_ranges(config: &NodeConfig) -> Result<(), Violation> {
         ("limits.max_pack_size", limits.max_pack_size, u64::MAX),
         ("limits.max_object_size", limits.max_object_size, u64::MAX),
         ("limits.max_object_count", limits.max_object_count.into(), u64::MAX),
+        ("limits.max_connection_count", limits.max_connection_count.into(), u64::MAX),
         ("limits.max_refs_per_push", limits.max_refs_per_push as u64, u64::MAX),
         ("limits.max_request_size", limits.max_request_size, u64::MAX),
     ];

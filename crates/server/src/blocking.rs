@@ -1,6 +1,7 @@
 //! Runs the expensive parts of requests on the low-priority threads, with bounded concurrency.
 
 use std::io::{self, Write};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,11 +9,15 @@ use refquorum_cluster::Cluster;
 use refquorum_transport::Body;
 use refquorum_transport::body::{BodyWriter, create_channel_body, create_full_body};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::timeout;
 
 use crate::error::{Error, Result};
 
 const TASKS_PER_WORKER_THREAD: usize = 4;
 const MIN_TASK_COUNT: usize = 16;
+/// While a task has waited this long, new ones are refused at once. A burst thus completes, and a standing
+/// queue does not form.
+const MAX_ADMISSION_DELAY: Duration = Duration::from_secs(1);
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Each streamed response occupies a thread for as long as its client takes.
 const MAX_STREAM_COUNT: usize = 512;
@@ -21,9 +26,41 @@ const MAX_BUFFERED_RESPONSE_SIZE: usize = 256 << 10;
 /// Input up to this size is parsed on the calling thread.
 const MAX_INLINE_INPUT_SIZE: usize = 32 << 10;
 
+/// Bounds the tasks that run at once. The others wait in order of arrival.
+struct TaskQueue {
+    permits: Arc<Semaphore>,
+    /// Each task that has waited for `MAX_ADMISSION_DELAY` holds a clone.
+    late_tasks: Arc<()>,
+}
+
+impl TaskQueue {
+    fn new(task_count: usize) -> Self {
+        Self { permits: Arc::new(Semaphore::new(task_count)), late_tasks: Arc::default() }
+    }
+
+    async fn acquire_permit(&self) -> Result<OwnedSemaphorePermit> {
+        let build_error =
+            |delay| Error::from_overload(format_args!("a request waited {delay:?} for a thread"));
+        if Arc::strong_count(&self.late_tasks) > 1 {
+            return Err(build_error(MAX_ADMISSION_DELAY));
+        }
+        let mut acquisition = pin!(self.permits.clone().acquire_owned());
+        let result = match timeout(MAX_ADMISSION_DELAY, &mut acquisition).await {
+            Err(_) => {
+                let _late_task = self.late_tasks.clone();
+                timeout(QUEUE_TIMEOUT - MAX_ADMISSION_DELAY, acquisition).await
+            }
+            result => result,
+        };
+        result.ok().and_then(Result::ok).ok_or_else(|| build_error(QUEUE_TIMEOUT))
+    }
+}
+
 pub(crate) struct BlockingTasks {
     cluster: Arc<Cluster>,
-    task_permits: Arc<Semaphore>,
+    /// Fetches and reads of objects have their own queue, so that they delay no write.
+    read_queue: TaskQueue,
+    task_queue: TaskQueue,
     stream_permits: Arc<Semaphore>,
 }
 
@@ -32,23 +69,34 @@ impl BlockingTasks {
         let task_count = MIN_TASK_COUNT.max(cluster.get_config().worker_threads * TASKS_PER_WORKER_THREAD);
         Self {
             cluster,
-            task_permits: Arc::new(Semaphore::new(task_count)),
+            read_queue: TaskQueue::new(task_count),
+            task_queue: TaskQueue::new(task_count),
             stream_permits: Arc::new(Semaphore::new(MAX_STREAM_COUNT)),
         }
     }
 
-    async fn acquire_permit(&self) -> Result<OwnedSemaphorePermit> {
-        let permit = tokio::time::timeout(QUEUE_TIMEOUT, self.task_permits.clone().acquire_owned()).await;
-        let build_error = || Error::from_overload(format_args!("no thread was free for {QUEUE_TIMEOUT:?}"));
-        permit.ok().and_then(Result::ok).ok_or_else(build_error)
+    async fn run_in_queue<T: Send + 'static>(
+        &self,
+        queue: &TaskQueue,
+        task: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let permit = queue.acquire_permit().await?;
+        self.cluster.run_blocking(move || (task(), permit).0).await
     }
 
     pub async fn run_task<T: Send + 'static>(
         &self,
         task: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let permit = self.acquire_permit().await?;
-        self.cluster.run_blocking(move || (task(), permit).0).await
+        self.run_in_queue(&self.task_queue, task).await
+    }
+
+    /// Like [`Self::run_task`], for a task that no write depends on.
+    pub async fn run_read_task<T: Send + 'static>(
+        &self,
+        task: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.run_in_queue(&self.read_queue, task).await
     }
 
     /// Runs `task`, whose cost is proportional to `input_size`, on the calling thread if that is small.
@@ -69,7 +117,7 @@ impl BlockingTasks {
     ) -> Result<Body> {
         let (sender, receiver) = oneshot::channel();
         let mut output = ResponseOutput {
-            permit: self.acquire_permit().await?,
+            permit: self.read_queue.acquire_permit().await?,
             stream_permits: self.stream_permits.clone(),
             sender: Some(sender),
             buffer: Vec::new(),
@@ -136,5 +184,26 @@ impl Write for ResponseOutput {
 
     fn flush(&mut self) -> io::Result<()> {
         self.start_stream()?.flush()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn refuses_at_once_while_a_task_is_late() {
+        let queue = TaskQueue::new(1);
+        let permit = queue.acquire_permit().await.unwrap();
+        let mut late_task = pin!(queue.acquire_permit());
+        assert!((&mut late_task).now_or_never().is_none() && queue.acquire_permit().now_or_never().is_none());
+        timeout(MAX_ADMISSION_DELAY, &mut late_task).await.unwrap_err();
+        let error = queue.acquire_permit().now_or_never().unwrap().unwrap_err();
+        assert_eq!(error.to_string(), "overloaded: a request waited 1s for a thread");
+        drop(permit);
+        drop(late_task.await.unwrap());
+        drop(queue.acquire_permit().await.unwrap());
     }
 }

@@ -17,6 +17,8 @@ use crate::error::{Error, Result};
 
 /// A decompression step ends once it has this much output, so that other tasks can run.
 const DECODED_CHUNK_SIZE: usize = 32 << 10;
+/// A body up to this size that arrives in one piece stays in the buffer of its connection.
+const MAX_UNBUDGETED_SIZE: usize = 4096;
 
 pub(crate) struct RequestBody {
     body: Body,
@@ -115,12 +117,15 @@ impl RequestBody {
             false => Ok(()),
         };
         check_size(self.body.size_hint().lower())?;
-        let mut buffer = Buffer::new(budget);
+        let mut buffer = None::<Buffer>;
         while let Some(chunk) = self.read_chunk().await? {
-            check_size((buffer.as_ref().len() + chunk.len()) as u64)?;
-            buffer.append_bytes(&chunk)?;
+            check_size((buffer.as_ref().map_or(0, |buffer| buffer.as_ref().len()) + chunk.len()) as u64)?;
+            if buffer.is_none() && self.is_finished() && chunk.len() <= MAX_UNBUDGETED_SIZE {
+                return Ok(chunk);
+            }
+            buffer.get_or_insert_with(|| Buffer::new(budget)).append_bytes(&chunk)?;
         }
-        Ok(Bytes::from_owner(buffer))
+        Ok(buffer.map(Bytes::from_owner).unwrap_or_default())
     }
 
     /// Discards the rest for at most `duration`, and returns whether the body ended. A client that is still

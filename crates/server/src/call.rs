@@ -12,20 +12,17 @@ use percent_encoding::percent_decode_str;
 use refquorum_cluster::Repository;
 use refquorum_types::RepositoryName;
 use serde::de::DeserializeOwned;
-use tokio::sync::Notify;
 
+use crate::connection::ConnectionState;
 use crate::error::{Error, Result};
 use crate::node::Server;
 use crate::route::find_parameter;
-use crate::token::Claims;
+use crate::token::{Claims, redact_tokens};
 
 #[derive(Clone, Copy)]
 pub(crate) enum Origin<'a> {
-    /// The signal follows each flush of the client's connection.
-    Client(&'a Arc<Notify>),
-    Peer {
-        hop_count: u8,
-    },
+    Client(&'a ConnectionState),
+    Peer { hop_count: u8 },
 }
 
 /// Identifies a request in the response headers and in the logs of every node that it passes.
@@ -110,7 +107,7 @@ impl Call<'_> {
         let parse_body = move || {
             let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body).trim_ascii_end();
             serde_json::from_slice(if json.is_empty() { b"{}" } else { json }).map_err(|error| {
-                let message = format!("invalid JSON body: {error}");
+                let message = redact_tokens(&format!("invalid JSON body: {error}"));
                 if error.is_data() { Error::from_invalid(message) } else { Error::from_malformed(message) }
             })
         };

@@ -14,6 +14,7 @@ use refquorum_types::RepositoryName;
 use crate::api::{cluster, commits, contents, openapi, refs, repositories, tokens};
 use crate::body::RequestBody;
 use crate::call::{Call, Origin, RequestId, parse_repository_name};
+use crate::connection::WORKERS_INDEX;
 use crate::error::{Error, Result};
 use crate::metrics::RouteClass;
 use crate::node::Server;
@@ -45,7 +46,11 @@ pub(crate) async fn handle_request(
         .and_then(|id| RequestId::parse_bytes(id.as_bytes()))
         .unwrap_or_else(RequestId::generate_new);
 
-    let (class, result) = match Route::parse_request(&head.method, head.uri.path(), head.uri.query()) {
+    let route = Route::parse_request(&head.method, head.uri.path(), head.uri.query());
+    if let Origin::Client(connection) = origin {
+        connection.begin_request(route.as_ref().is_ok_and(|route| route.is_read()));
+    }
+    let (class, result) = match route {
         Ok(route) => {
             (route.get_class(), serve_route(server, route, &head, &mut body, origin, request_id).await)
         }
@@ -58,7 +63,8 @@ pub(crate) async fn handle_request(
     if !body.is_finished() && !Box::pin(body.discard_rest(DISCARD_TIMEOUT)).await {
         response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }
-    if let Origin::Client(_) = origin {
+    if let Origin::Client(connection) = origin {
+        connection.finish_request();
         response.headers_mut().insert(REQUEST_ID_HEADER, request_id.to_header_value());
         server.metrics.record_request(class, response.status(), started_at.elapsed());
     }
@@ -74,7 +80,7 @@ async fn serve_route(
     request_id: RequestId,
 ) -> Result<Response> {
     let authenticate = || {
-        check_running(server)?;
+        admit_request(server, route, origin)?;
         let claims = server.tokens.verify_header(head.headers.get(AUTHORIZATION))?;
         match server.cluster.is_token_revoked(u128::from_be_bytes(claims.id)) {
             true => Err(build_unauthorized_error("the token has been revoked")),
@@ -89,6 +95,7 @@ async fn serve_route(
         }
     };
     name.as_ref().map_or_else(|| claims.check_admin(), |name| claims.check_repository(name))?;
+    route.check_parameters(head.uri.query())?;
     body.select_encoding(&head.headers)?;
     let hop_count = match origin {
         Origin::Client(_) => 0,
@@ -125,6 +132,22 @@ async fn serve_route(
     Err(ClusterError::Moved.into())
 }
 
+/// Refuses a request before any work is spent on it.
+fn admit_request(server: &Server, route: Route<'_>, origin: Origin<'_>) -> Result<()> {
+    check_running(server)?;
+    let executor_index = match origin {
+        Origin::Client(connection) if connection.exceeds_limit => {
+            let max_count = server.connections.get_max_count();
+            return Err(Error::from_overload(format_args!(
+                "this node has its limit of {max_count} connections"
+            )));
+        }
+        Origin::Client(connection) => connection.get_executor_index(),
+        Origin::Peer { .. } => WORKERS_INDEX,
+    };
+    if route.is_read() { server.executors.get_queue_delay(executor_index).admit_read() } else { Ok(()) }
+}
+
 fn check_running(server: &Server) -> Result<()> {
     if server.shutdown.has_started() {
         Err(Error::from_overload("the node is shutting down"))
@@ -141,7 +164,9 @@ fn serve_public_route(server: &Server, route: PublicRoute) -> Result<Response> {
                 .into())
         }
         PublicRoute::Readiness => check_running(server).map(|()| build_ok_response(TEXT_TYPE, "ready\n")),
-        PublicRoute::Metrics => Ok(server.metrics.build_response(&server.budgets)),
+        PublicRoute::Metrics => {
+            Ok(server.metrics.build_response(&server.budgets, server.connections.count_connections()))
+        }
         PublicRoute::OpenApi => Ok(openapi::serve_document()),
     }
 }

@@ -22,6 +22,8 @@ pub enum NodeError {
     Tls { path: PathBuf, reason: String },
     #[error("cannot install a signal handler: {0}")]
     Signal(io::Error),
+    #[error("cannot start a reader thread: {0}")]
+    Thread(io::Error),
 }
 
 pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;

@@ -52,7 +52,7 @@ pub(crate) struct Metrics {
     push_durations: [Histogram; OUTCOME_LABELS.len()],
     /// In the order of the fields of [`Budgets`].
     reserved_sizes: [Gauge; 3],
-    pub open_connections: Gauge,
+    open_connections: Gauge,
 }
 
 type Labels<const COUNT: usize> = [(&'static str, &'static str); COUNT];
@@ -122,7 +122,8 @@ impl Metrics {
         self.push_durations[outcome as usize].observe(duration.as_secs_f64());
     }
 
-    pub fn build_response(&self, budgets: &Budgets) -> Response {
+    pub fn build_response(&self, budgets: &Budgets, connection_count: usize) -> Response {
+        self.open_connections.set(connection_count as i64);
         let budgets = [&budgets.request_memory, &budgets.spool_files, &budgets.response_cache];
         for (gauge, budget) in self.reserved_sizes.iter().zip(budgets) {
             gauge.set(budget.get_reserved_size().cast_signed());

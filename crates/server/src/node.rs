@@ -15,7 +15,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::NodeError;
 use crate::blocking::BlockingTasks;
 use crate::budget::ByteBudget;
-use crate::listener::{accept_connections, bind_listener};
+use crate::connection::{ConnectionTable, Executors, accept_connections, bind_listener};
 use crate::metrics::Metrics;
 use crate::proxy::serve_peer_request;
 use crate::tls::load_acceptor;
@@ -29,6 +29,8 @@ pub(crate) struct Server {
     pub cluster: Arc<Cluster>,
     pub tokens: TokenAuthority,
     pub tls_acceptor: Option<RwLock<TlsAcceptor>>,
+    pub connections: Arc<ConnectionTable>,
+    pub executors: Executors,
     pub budgets: Budgets,
     pub blocking_tasks: BlockingTasks,
     pub metrics: Metrics,
@@ -75,9 +77,10 @@ impl Shutdown {
     }
 
     /// Starts the shutdown and waits until every guard is dropped.
-    async fn drain_requests(&self) {
+    async fn drain_requests(&self, connections: &ConnectionTable) {
         self.has_started.store(true, Ordering::SeqCst);
         self.sender.send_replace(true);
+        connections.close_all_connections();
         self.sender.closed().await;
     }
 }
@@ -122,6 +125,8 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     let tokens = TokenAuthority::new(TokenKeys::load_file(&config.token_key_file)?);
     let tls_acceptor = config.http.tls.as_ref().map(load_acceptor).transpose()?.map(RwLock::new);
     let (address, budgets) = (config.http.listen_address, Budgets::new(&config));
+    let connections = ConnectionTable::new(&config.limits);
+    let executors = Executors::start_readers(config.worker_threads).map_err(NodeError::Thread)?;
     let cluster = Cluster::start(config).await?;
 
     let (mut terminations, mut interrupts) =
@@ -139,6 +144,8 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
         cluster,
         tokens,
         tls_acceptor,
+        connections,
+        executors,
         budgets,
         shutdown: Shutdown::default(),
     });
@@ -149,15 +156,26 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     let acceptor = tokio::spawn(accept_connections(server.clone(), listener));
     tracing::info!(%address, is_https = server.tls_acceptor.is_some(), "listening for clients");
 
-    loop {
-        tokio::select! {
-            _ = hangups.recv() => server.reload_files(),
-            () = wait_for_stop_signal() => break,
+    let reload_on_hangups = async {
+        while hangups.recv().await.is_some() {
+            server.reload_files();
         }
+    };
+    // These run on the main thread, so a queue on the workers does not delay them.
+    let background = async {
+        tokio::join!(
+            reload_on_hangups,
+            server.connections.run_eviction(),
+            server.executors.measure_queue_delays()
+        )
+    };
+    tokio::select! {
+        _ = background => {}
+        () = wait_for_stop_signal() => {}
     }
     tracing::info!("shutting down");
     tokio::select! {
-        () = server.shutdown.drain_requests() => {}
+        () = server.shutdown.drain_requests(&server.connections) => {}
         () = wait_for_stop_signal() => {}
         () = tokio::time::sleep(SHUTDOWN_TIMEOUT) => {
             tracing::warn!("requests are still in progress after {SHUTDOWN_TIMEOUT:?}");

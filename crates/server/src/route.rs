@@ -4,6 +4,7 @@ use http::{Method, StatusCode};
 
 use crate::error::{Error, Result};
 use crate::metrics::RouteClass;
+use crate::token::redact_tokens;
 
 pub(crate) const API_PREFIX: &str = "/api/v1/";
 
@@ -102,6 +103,40 @@ impl<'a> Route<'a> {
             }
             Self::Push(_) => true,
         }
+    }
+
+    /// Returns whether the request reads a repository, other than as the first step of a push.
+    pub fn is_read(self) -> bool {
+        matches!(self, Self::Repository(_, route) if route != RepositoryRoute::PushDiscovery)
+            && !self.is_write()
+    }
+
+    /// Rejects a query parameter that a JSON route does not have, so that a misspelled one is not ignored.
+    pub fn check_parameters(self, query: Option<&str>) -> Result<()> {
+        use RepositoryRoute::*;
+        let expected_names: &[&str] = match self {
+            Self::Public(_)
+            | Self::Push(_)
+            | Self::Repository(_, FetchDiscovery | PushDiscovery | UploadPack) => {
+                return Ok(());
+            }
+            Self::Admin(AdminRoute::ListAllRepositories | AdminRoute::ListRepositories { .. }) => {
+                &["limit", "start_after"]
+            }
+            Self::Repository(_, ListRefs) => &["prefix"],
+            Self::Repository(_, ReadRef { .. }) => &["known_oid", "wait_seconds"],
+            Self::Repository(_, ListHistory { .. }) => &["limit"],
+            Self::Repository(_, ReadTree { .. } | ReadFile { .. }) => &["revision"],
+            Self::Admin(_) | Self::Repository(..) => &[],
+        };
+        let mut pairs = query.into_iter().flat_map(|query| query.split('&')).filter(|pair| !pair.is_empty());
+        pairs.try_for_each(|pair| match pair.split_once('=') {
+            Some((name, _)) if expected_names.contains(&name) => Ok(()),
+            parts => Err(Error::from_invalid(format_args!(
+                "unknown query parameter {:?}, expected NAME=VALUE with a name in {expected_names:?}",
+                redact_tokens(parts.map_or(pair, |(name, _)| name))
+            ))),
+        })
     }
 
     pub fn get_class(self) -> RouteClass {

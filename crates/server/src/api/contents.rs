@@ -68,7 +68,10 @@ async fn read_at_revision<T: Send + 'static>(
     read_objects: impl FnOnce(ObjectReader<'_>, ObjectId) -> Result<T> + Send + 'static,
 ) -> Result<(T, Pin)> {
     let ((oid, pin), repository) = (resolve_revision(repository, revision).await?, repository.clone());
-    call.server.blocking_tasks.run_task(move || Ok((read_objects(repository.get_reader(), oid)?, pin))).await
+    call.server
+        .blocking_tasks
+        .run_read_task(move || Ok((read_objects(repository.get_reader(), oid)?, pin)))
+        .await
 }
 
 fn get_revision_parameter<'a>(call: &Call<'a>) -> &'a str {

@@ -52,6 +52,9 @@ async fn parse_ref_path(repository: &Repository, component: &str) -> Result<RefN
 pub(crate) async fn read_ref(call: &Call<'_>, repository: &Repository, name: &str) -> Result<Response> {
     let name = parse_ref_path(repository, name).await?;
     let target = match call.parse_parameter("wait_seconds")? {
+        None if call.parse_parameter::<String>("known_oid")?.is_some() => {
+            return Err(Error::from_invalid("query parameter known_oid needs wait_seconds"));
+        }
         None => repository.read_refs([Selector::Name(name.clone())]).await?.get_ref(name.as_str()),
         Some(wait_seconds) => Box::pin(wait_for_ref(call, repository, &name, wait_seconds)).await?,
     };

@@ -12,8 +12,8 @@ use crate::error::Result;
 use crate::node::Server;
 
 const MAX_LISTING_COUNT: usize = 16;
-/// A larger update runs on a blocking thread.
-const MAX_INLINE_CHUNK_COUNT: usize = 2;
+/// A chunk takes about 80 µs to encode. A larger update runs on a blocking thread.
+const MAX_INLINE_CHUNK_COUNT: usize = 12;
 const MAX_INLINE_DIFFERENCE_COUNT: usize = 64;
 
 type SharedListing = Arc<tokio::sync::Mutex<(ChunkedListing<RefSnapshot>, Reservation)>>;

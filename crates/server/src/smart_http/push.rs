@@ -83,7 +83,7 @@ pub(crate) async fn serve_push(
             return Ok(build_ok_response(RESULT_TYPE, report));
         }
     };
-    let Origin::Client(flush_signal) = origin else {
+    let Origin::Client(connection) = origin else {
         return Ok(build_ok_response(RESULT_TYPE, complete_push(call, name, &section, upload).await));
     };
 
@@ -104,7 +104,7 @@ pub(crate) async fn serve_push(
     Ok(build_response(
         StatusCode::OK,
         RESULT_TYPE,
-        create_report_body(flush_signal.clone(), sends_keepalives, report),
+        create_report_body(connection.flush_signal.clone(), sends_keepalives, report),
     ))
 }
 

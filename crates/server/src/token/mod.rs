@@ -50,6 +50,14 @@ fn verify_token(keys: &TokenKeys, token: &str) -> Option<Claims> {
     postcard::from_bytes_exact(&URL_SAFE_NO_PAD.decode(payload).ok()?).ok()
 }
 
+/// Returns `text` without the tokens in it, for a message that quotes a client's input.
+pub(crate) fn redact_tokens(text: &str) -> String {
+    let is_token_character = |character: char| character.is_ascii_alphanumeric() || "-_.".contains(character);
+    let mut parts = text.split(TOKEN_PREFIX);
+    let start = parts.next().unwrap_or_default().to_owned();
+    parts.fold(start, |output, part| output + "[token]" + part.trim_start_matches(is_token_character))
+}
+
 /// Returns the bearer token, or the password of HTTP Basic.
 fn extract_token(header: &HeaderValue) -> Option<String> {
     let (scheme, credentials) = header.to_str().ok()?.split_once(' ')?;

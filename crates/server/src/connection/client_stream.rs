@@ -2,26 +2,25 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::sync::Notify;
 use tokio::time::Sleep;
 
-pub(crate) struct ClientStream<S> {
+use super::ConnectionState;
+
+pub(super) struct ClientStream<'a, S> {
     stream: S,
     write_timeout: Duration,
     /// Runs while the stream accepts no byte.
     write_timer: Option<Pin<Box<Sleep>>>,
-    flush_signal: Arc<Notify>,
+    state: &'a ConnectionState,
 }
 
-impl<S: Unpin> ClientStream<S> {
-    /// `flush_signal` notifies its waiters whenever everything written so far has reached the socket.
-    pub fn new(stream: S, write_timeout: Duration, flush_signal: Arc<Notify>) -> Self {
-        Self { stream, write_timeout, write_timer: None, flush_signal }
+impl<'a, S: Unpin> ClientStream<'a, S> {
+    pub fn new(stream: S, write_timeout: Duration, state: &'a ConnectionState) -> Self {
+        Self { stream, write_timeout, write_timer: None, state }
     }
 
     fn poll_with_timeout<T>(
@@ -40,7 +39,7 @@ impl<S: Unpin> ClientStream<S> {
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for ClientStream<S> {
+impl<S: AsyncRead + Unpin> AsyncRead for ClientStream<'_, S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -50,12 +49,13 @@ impl<S: AsyncRead + Unpin> AsyncRead for ClientStream<S> {
     }
 }
 
-impl<S: AsyncWrite + Unpin> AsyncWrite for ClientStream<S> {
+impl<S: AsyncWrite + Unpin> AsyncWrite for ClientStream<'_, S> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         data: &[u8],
     ) -> Poll<io::Result<usize>> {
+        self.state.record_write();
         self.poll_with_timeout(context, |stream, context| stream.poll_write(context, data))
     }
 
@@ -64,6 +64,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for ClientStream<S> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        self.state.record_write();
         self.poll_with_timeout(context, |stream, context| stream.poll_write_vectored(context, slices))
     }
 
@@ -73,7 +74,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for ClientStream<S> {
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         ready!(self.poll_with_timeout(context, S::poll_flush))?;
-        self.flush_signal.notify_waiters();
+        self.state.flush_signal.notify_waiters();
         Poll::Ready(Ok(()))
     }
 

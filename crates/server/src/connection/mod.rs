@@ -1,0 +1,99 @@
+//! Client connections: their admission, the threads that serve them, and their timeouts.
+
+mod client_stream;
+mod executors;
+mod listener;
+mod movable_socket;
+mod queue_delay;
+mod table;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
+use std::time::{Duration, Instant};
+
+pub(crate) use executors::{Executors, WORKERS_INDEX};
+use futures_util::task::AtomicWaker;
+pub(crate) use listener::{accept_connections, bind_listener};
+pub(crate) use table::ConnectionTable;
+use tokio::sync::Notify;
+
+/// A connection moves to a reader thread after this many consecutive reads. One `git fetch` usually has three.
+const MIN_READER_READ_COUNT: u32 = 4;
+
+/// What a connection shares with its requests and with the [`ConnectionTable`].
+pub(crate) struct ConnectionState {
+    /// Notifies its waiters whenever everything written so far has reached the socket.
+    pub flush_signal: Arc<Notify>,
+    /// The connection opened beyond the limit. Its first request is refused, and it closes afterwards.
+    pub exceeds_limit: bool,
+    opened_at: Instant,
+    /// From `opened_at` to the last write.
+    last_write_milliseconds: AtomicU64,
+    has_received_request: AtomicBool,
+    is_handling_request: AtomicBool,
+    consecutive_read_count: AtomicU32,
+    executor_index: AtomicUsize,
+    is_closing: AtomicBool,
+    /// Wakes the connection's task when `is_closing` is set.
+    waker: AtomicWaker,
+}
+
+impl ConnectionState {
+    fn new(opened_at: Instant, exceeds_limit: bool) -> Self {
+        Self {
+            flush_signal: Arc::default(),
+            exceeds_limit,
+            opened_at,
+            last_write_milliseconds: AtomicU64::new(0),
+            has_received_request: AtomicBool::new(false),
+            is_handling_request: AtomicBool::new(false),
+            consecutive_read_count: AtomicU32::new(0),
+            executor_index: AtomicUsize::new(WORKERS_INDEX),
+            is_closing: AtomicBool::new(false),
+            waker: AtomicWaker::new(),
+        }
+    }
+
+    pub fn begin_request(&self, is_read: bool) {
+        self.has_received_request.store(true, Relaxed);
+        self.is_handling_request.store(true, Relaxed);
+        let read_count =
+            if is_read { self.consecutive_read_count.load(Relaxed).saturating_add(1) } else { 0 };
+        self.consecutive_read_count.store(read_count, Relaxed);
+    }
+
+    /// Call it when the response headers are ready.
+    pub fn finish_request(&self) {
+        self.is_handling_request.store(false, Relaxed);
+    }
+
+    /// Returns the index, in [`Executors`], of the executor that runs the connection.
+    pub fn get_executor_index(&self) -> usize {
+        self.executor_index.load(Relaxed)
+    }
+
+    fn is_reader(&self) -> bool {
+        self.consecutive_read_count.load(Relaxed) >= MIN_READER_READ_COUNT
+    }
+
+    fn record_write(&self) {
+        self.last_write_milliseconds.store(self.opened_at.elapsed().as_millis() as u64, Relaxed);
+    }
+
+    /// Returns the time since the last response byte, or zero while a handler runs. Received bytes do not
+    /// count, so a client cannot keep a connection by sending its headers slowly.
+    fn get_idle_time(&self, now: Instant) -> Duration {
+        let last_write = Duration::from_millis(self.last_write_milliseconds.load(Relaxed));
+        match self.is_handling_request.load(Relaxed) {
+            true => Duration::ZERO,
+            false => now.saturating_duration_since(self.opened_at + last_write),
+        }
+    }
+
+    /// Closes the connection once its current response, if any, is complete.
+    fn start_closing(&self) {
+        self.is_closing.store(true, Relaxed);
+        self.waker.wake();
+    }
+}
