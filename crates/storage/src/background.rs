@@ -1,6 +1,4 @@
-//! Thread plumbing for the background tasks.
-//!
-//! They run at normal priority and limit their own rate, because they share locks with pushes.
+//! Threads, signals and I/O rate limits for the background tasks.
 
 use std::cell::Cell;
 use std::fs::File;

@@ -14,6 +14,7 @@ use crate::health::Health;
 use crate::index::{Applier, Index, IndexQueue};
 use crate::log::{Callback, FrameWriter, Log, Ring, create_log, recover_log};
 use crate::objects::{DataFiles, DataWriter, StoreRegistry};
+use crate::pacing::WriteLoad;
 use crate::record::{Header, Record};
 use crate::{OpenError, StorageOptions};
 
@@ -27,6 +28,7 @@ pub struct Engine {
     pub index_queue: IndexQueue,
     pub data_files: DataFiles,
     pub stores: StoreRegistry,
+    pub write_load: WriteLoad,
     pub index_compaction_signal: Signal,
     pub scrub_signal: Signal,
     pub removed_object_count: AtomicU64,
@@ -51,7 +53,14 @@ impl Engine {
         let seed = stored_seed.unwrap_or_else(rand::random);
         directory.prepare_subdirectories()?;
         let health = Arc::new(Health::new(&options, directory.clone()));
-        let index = Index::open(&directory.index, is_new, options.index_cache_bytes, health.clone())?;
+        let write_load = WriteLoad::default();
+        let index = Index::open(
+            &directory.index,
+            is_new,
+            options.index_cache_bytes,
+            health.clone(),
+            write_load.clone(),
+        )?;
         let data_files = DataFiles::open(&directory.data, options.data_file_bytes, &index)?;
         let (ring, segments) = Ring::open(&directory.log, &options)?;
         let ring = Arc::new(ring);
@@ -85,6 +94,7 @@ impl Engine {
             ring,
             index,
             data_files,
+            write_load,
             index_compaction_signal: Signal::default(),
             scrub_signal: Signal::default(),
             removed_object_count: AtomicU64::new(0),

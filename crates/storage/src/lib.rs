@@ -13,6 +13,7 @@ mod index;
 mod log;
 mod objects;
 mod options;
+mod pacing;
 mod queries;
 mod record;
 mod scrub;

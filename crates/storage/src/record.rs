@@ -58,6 +58,11 @@ pub enum Header {
     AdvanceScrub {
         next_file: u64,
     },
+    /// Like `StoreObjects`, for copies of entries that the index locates in `source_file`.
+    MoveObjects {
+        source_file: u64,
+        store: StoreObjects,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

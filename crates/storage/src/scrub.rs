@@ -50,8 +50,9 @@ pub fn scrub_storage(
         count_bytes(byte_count);
         limiter.consume_bytes(byte_count)
     })?;
+    let pacer = engine.write_load.create_pacer();
     for file in engine.data_files.list_files().split_off(&first_file) {
-        visit_live_entries(engine, file, |store, entries| {
+        visit_live_entries(engine, file, &pacer, |store, entries| {
             for entry in entries {
                 limiter.consume_bytes(LOOKUP_COST_BYTES)?;
                 if !store.verify_stream(entry, |chunk| limiter.consume_bytes(chunk.len() as u64))? {

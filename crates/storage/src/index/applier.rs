@@ -5,7 +5,7 @@ use std::io;
 
 use foldhash::HashMap;
 use refquorum_git::StoredEntry;
-use refquorum_types::{LogPosition, RepositoryId};
+use refquorum_types::{LogPosition, ObjectId, RepositoryId};
 
 use super::keys::{Extent, FileUsage, Key, Location, Progress, Schedule, Table};
 use super::{Index, IndexWriter};
@@ -13,6 +13,9 @@ use crate::ObjectUsage;
 use crate::batch::iterate_operations;
 use crate::objects::{DataFiles, DataWriter};
 use crate::record::{Header, StoreObjects, decode_value};
+
+/// The records of one group share an extent until it has this many oids.
+const MAX_MERGED_EXTENT_LENGTH: usize = 256;
 
 /// Applies one group of records. Each key is written once per group.
 pub struct Applier<'a> {
@@ -24,6 +27,10 @@ pub struct Applier<'a> {
     digests: HashMap<RepositoryId, (LogPosition, u128)>,
     object_usages: HashMap<RepositoryId, ObjectUsage>,
     file_usages: HashMap<u64, FileUsage>,
+    /// The unwritten extents by file and repository, each with the position of its first record.
+    extents: HashMap<(u64, RepositoryId), (LogPosition, Vec<ObjectId>)>,
+    /// The new objects and the state changes of replicas, which excludes the records of maintenance.
+    pub new_item_count: u64,
 }
 
 impl<'a> Applier<'a> {
@@ -41,6 +48,8 @@ impl<'a> Applier<'a> {
             digests: HashMap::default(),
             object_usages: HashMap::default(),
             file_usages: HashMap::default(),
+            extents: HashMap::default(),
+            new_item_count: 0,
         })
     }
 
@@ -52,6 +61,7 @@ impl<'a> Applier<'a> {
         match decode_value(header)? {
             Header::UpdateState { repository, digest, collection_due_ms } => {
                 if !data.is_empty() {
+                    self.new_item_count += 1;
                     self.writer.put_bytes(Key::for_repository(Table::Existence, &repository), &[]);
                     self.apply_operations(&Key::for_state(&repository, &[]), data)?;
                 }
@@ -69,7 +79,10 @@ impl<'a> Applier<'a> {
                 }
             }
             Header::UpdateMetadata => self.apply_operations(&Key::new(Table::Metadata), data)?,
-            Header::StoreObjects(store) => self.store_objects(position, store, data)?,
+            Header::StoreObjects(store) => self.store_objects(position, store, None, data)?,
+            Header::MoveObjects { source_file, store } => {
+                self.store_objects(position, store, Some(source_file), data)?
+            }
             Header::PublishFile { file } => self.get_file_usage(file)?.is_hidden = false,
             Header::DiscardExtent { file, extent } => self.discard_extent(file, extent)?,
             Header::RemoveFile { file } => {
@@ -117,6 +130,9 @@ impl<'a> Applier<'a> {
             self.writer.put_value(Key::for_digest(&repository), &(position, digest));
             self.writer.put_value(Key::new(Table::Change).add_number(position.0), &(repository, digest));
         }
+        for ((file, repository), (position, oids)) in self.extents.drain() {
+            self.writer.put_value(Key::for_extent(file, position), &Extent { repository, oids });
+        }
         for (repository, usage) in self.object_usages.drain() {
             let key = Key::for_repository(Table::Usage, &repository);
             match usage.object_count {
@@ -142,7 +158,13 @@ impl<'a> Applier<'a> {
         Ok(())
     }
 
-    fn store_objects(&mut self, position: LogPosition, store: StoreObjects, data: &[u8]) -> io::Result<()> {
+    fn store_objects(
+        &mut self,
+        position: LogPosition,
+        store: StoreObjects,
+        source_file: Option<u64>,
+        data: &[u8],
+    ) -> io::Result<()> {
         let StoreObjects { repository, file, data_offset, entries, .. } = store;
         if !data.is_empty() {
             self.data_writer.write_data(self.data_files, file, data_offset, data)?;
@@ -150,27 +172,43 @@ impl<'a> Applier<'a> {
         let (mut stored_bytes, mut added_bytes) = (0, 0);
         for entry in &entries {
             stored_bytes += entry.header.compressed_size;
-            if store.replaces_entries
-                && let Some(old) = self.index.get_entry(&repository, &entry.oid)?
-            {
-                self.release_entry(&repository, &old)?;
-            } else {
-                added_bytes += entry.header.compressed_size;
+            if source_file.is_none() {
+                if store.replaces_entries
+                    && let Some(old) = self.index.get_entry(&repository, &entry.oid)?
+                {
+                    self.release_entry(&repository, &old)?;
+                } else {
+                    added_bytes += entry.header.compressed_size;
+                    self.new_item_count += 1;
+                }
             }
             let location = Location { header: entry.header, file, offset: data_offset + entry.offset };
-            self.writer.put_value(Key::for_object(&repository, &entry.oid), &location);
+            self.writer.write_object(&repository, &entry.oid, Some(location));
         }
-        let object_usage = self.get_object_usage(&repository)?;
-        object_usage.object_count += entries.len() as u64;
-        object_usage.stored_bytes += stored_bytes;
-        object_usage.added_bytes += added_bytes;
+        if let Some(source_file) = source_file {
+            self.get_file_usage(source_file)?.live_bytes -= stored_bytes;
+        } else {
+            let object_usage = self.get_object_usage(&repository)?;
+            object_usage.object_count += entries.len() as u64;
+            object_usage.stored_bytes += stored_bytes;
+            object_usage.added_bytes += added_bytes;
+        }
         let file_usage = self.get_file_usage(file)?;
         file_usage.total_bytes += store.added_file_bytes;
         file_usage.live_bytes += stored_bytes;
         file_usage.is_hidden = store.is_hidden;
         self.progress.next_file = self.progress.next_file.max(file + 1);
-        let extent = Extent { repository, oids: entries.iter().map(|entry| entry.oid).collect() };
-        self.writer.put_value(Key::for_extent(file, position), &extent);
+
+        let mut extent = match self.extents.entry((file, repository)) {
+            Entry::Occupied(extent) => extent,
+            Entry::Vacant(extent) => extent.insert_entry((position, Vec::new())),
+        };
+        extent.get_mut().1.extend(entries.iter().map(|entry| entry.oid));
+        // `DiscardExtent` names an extent of a hidden file, so its key must not depend on the grouping.
+        if store.is_hidden || extent.get().1.len() >= MAX_MERGED_EXTENT_LENGTH {
+            let ((_, repository), (position, oids)) = extent.remove_entry();
+            self.writer.put_value(Key::for_extent(file, position), &Extent { repository, oids });
+        }
         Ok(())
     }
 
@@ -187,7 +225,7 @@ impl<'a> Applier<'a> {
     }
 
     fn delete_entry(&mut self, repository: &RepositoryId, entry: &StoredEntry) -> io::Result<()> {
-        self.writer.delete_key(Key::for_object(repository, &entry.oid));
+        self.writer.write_object(repository, &entry.oid, None);
         self.release_entry(repository, entry)
     }
 

@@ -16,6 +16,7 @@ use crate::background::spawn_thread;
 use crate::engine::Engine;
 use crate::log::Callback;
 use crate::objects::DataWriter;
+use crate::pacing::WriteRateMeter;
 use crate::record::Record;
 
 /// The pause between two groups while nobody waits. A key that changes several times in a group is written
@@ -116,11 +117,13 @@ struct Indexer {
     checkpoint_thread: Option<JoinHandle<()>>,
     /// The next checkpoint is due at this percentage of the limits.
     checkpoint_percent: u64,
+    write_rate: WriteRateMeter,
 }
 
 /// `checkpoint_position` is the last record in the synced index.
 pub fn run_indexer(engine: Arc<Engine>, data_writer: DataWriter, checkpoint_position: LogPosition) {
     let mut indexer = Indexer {
+        write_rate: WriteRateMeter::new(engine.write_load.clone()),
         engine,
         data_writer,
         checkpoint_position,
@@ -143,6 +146,7 @@ impl Indexer {
         while let Some(records) = engine.index_queue.take_records(has_idle_work) {
             has_idle_work = !records.is_empty();
             if records.is_empty() {
+                engine.write_load.disable_pauses();
                 engine.stores.evict_overlays(engine.index_queue.get_indexed_position(), 0);
             }
             for group in records.chunks(MAX_GROUP_RECORD_COUNT) {
@@ -154,6 +158,7 @@ impl Indexer {
                 }
             }
         }
+        engine.write_load.disable_pauses();
         self.start_checkpoint()
     }
 
@@ -166,19 +171,22 @@ impl Indexer {
             applier.apply_record(position, header, data)?;
         }
         applier.commit_records()?;
+        self.write_rate.count_items(applier.new_item_count);
         Ok(position)
     }
 
     /// While a checkpoint runs, the limits double. Beyond that the indexer waits and the backlog grows.
     fn is_checkpoint_due(&self, position: LogPosition) -> bool {
-        let is_running = self.checkpoint_thread.as_ref().is_some_and(|thread| !thread.is_finished());
-        let percent = if is_running { 200 } else { self.checkpoint_percent };
+        let percent = if self.is_checkpoint_running() { 200 } else { self.checkpoint_percent };
         position.0 - self.checkpoint_position.0 >= self.engine.options.checkpoint_bytes / 100 * percent
             || self.engine.index.get_memtable_bytes() >= MAX_MEMTABLE_BYTES / 100 * percent
     }
 
     fn start_checkpoint(&mut self) -> io::Result<()> {
-        // A flush covers every sealed memtable, so there must be only one.
+        // Lookups search only one sealed memtable.
+        if self.is_checkpoint_running() {
+            self.engine.write_load.disable_pauses();
+        }
         self.join_checkpoint();
         let engine = self.engine.clone();
         if engine.health.has_failed() {
@@ -205,6 +213,10 @@ impl Indexer {
             }
         })?);
         Ok(())
+    }
+
+    fn is_checkpoint_running(&self) -> bool {
+        self.checkpoint_thread.as_ref().is_some_and(|thread| !thread.is_finished())
     }
 
     fn join_checkpoint(&mut self) {

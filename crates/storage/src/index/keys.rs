@@ -181,7 +181,7 @@ impl Location {
     }
 }
 
-/// The objects that one record stored in a file. Some may since have moved or been deleted.
+/// The objects that consecutive records stored in a file. Some may since have moved or been deleted.
 #[derive(Serialize, Deserialize)]
 pub struct Extent {
     pub repository: RepositoryId,

@@ -1,38 +1,31 @@
-//! A memtable of the tree with two accelerators: a Bloom filter, and a B-tree that buffers object keys.
-//!
-//! Object keys are random, and each skip list operation on one costs dozens of cache misses. They move to
-//! the skip list later, in key order, on the thread that flushes or scans them.
+//! A memtable of the tree with two accelerators: a Bloom filter, and a separate buffer for object keys.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use foldhash::HashMap;
+use lsm_tree::merge::Merger;
+use lsm_tree::mvcc_stream::MvccStream;
 use lsm_tree::table::filter::standard_bloom::Builder;
-use lsm_tree::{InternalValue, Memtable, SeqNo, Slice, ValueType};
-use parking_lot::{RwLock, RwLockWriteGuard};
-use smallvec::SmallVec;
+use lsm_tree::{BoxedIterator, InternalValue, Memtable, MemtableId, SeqNo, Slice, ValueType};
+use parking_lot::{Mutex, RwLock};
 
 use super::keys::Table;
+use super::object_buffer::{EntryIndex, ObjectBuffer};
+use crate::pacing::Pacer;
 
 /// 1 MiB, which gives about 30 bits per key of a full memtable.
 const FILTER_WORD_COUNT: usize = 1 << 17;
-/// Keys that move to the skip list while lookups are blocked.
-const DRAIN_CHUNK_LENGTH: usize = 64;
-
-/// Holds the key of a SHA-256 object without an allocation.
-type BufferKey = SmallVec<[u8; 64]>;
-/// `None` is a tombstone.
-type BufferValue = (SeqNo, Option<Slice>);
 
 pub struct BufferedMemtable {
     skip_list: Arc<Memtable>,
     filter: Box<[AtomicU64]>,
-    /// An entry here is newer than any entry of its key in the skip list.
-    buffer: RwLock<BTreeMap<BufferKey, BufferValue>>,
-    buffered_bytes: AtomicU64,
+    objects: RwLock<ObjectBuffer>,
+    /// The last entry of `objects` that a scan has copied to the skip list, by key prefix.
+    exposed_entries: Mutex<HashMap<Box<[u8]>, EntryIndex>>,
 }
 
-pub fn is_buffered(key: &[u8]) -> bool {
+pub fn is_object_key(key: &[u8]) -> bool {
     key.first() == Some(&(Table::Object as u8))
 }
 
@@ -45,62 +38,75 @@ impl BufferedMemtable {
     /// `skip_list` must be empty.
     pub fn new(skip_list: Arc<Memtable>) -> Arc<Self> {
         let filter = (0..FILTER_WORD_COUNT).map(|_| AtomicU64::new(0)).collect();
-        Arc::new(Self { skip_list, filter, buffer: RwLock::default(), buffered_bytes: AtomicU64::new(0) })
+        let objects = RwLock::new(ObjectBuffer::new());
+        Arc::new(Self { skip_list, filter, objects, exposed_entries: Mutex::default() })
+    }
+
+    pub fn get_id(&self) -> MemtableId {
+        self.skip_list.id()
     }
 
     pub fn get_size(&self) -> u64 {
-        self.skip_list.size() + self.buffered_bytes.load(Ordering::Relaxed)
+        self.skip_list.size() + self.objects.read().get_size()
     }
 
-    /// `None` deletes the key.
+    /// `None` deletes the key, which must not be an object key.
     pub fn write_value(&self, key: &[u8], value: Option<Slice>, seqno: SeqNo) {
-        let (word, mask) = self.select_bits(hash_key(key));
-        word.fetch_or(mask, Ordering::Release);
-        if is_buffered(key) {
-            let size = size_of::<(BufferKey, BufferValue)>() + value.as_ref().map_or(0, |value| value.len());
-            self.buffered_bytes.fetch_add(size as u64, Ordering::Relaxed);
-            self.buffer.write().insert(BufferKey::from_slice(key), (seqno, value));
-        } else {
-            self.insert_item(key, (seqno, value));
-        }
+        self.add_to_filter(hash_key(key));
+        self.skip_list.insert(match value {
+            Some(value) => InternalValue::from_components(key, value, seqno, ValueType::Value),
+            None => InternalValue::new_tombstone(key, seqno),
+        });
+    }
+
+    /// `key` ends with an oid of `oid_length` bytes. An empty `value` deletes it.
+    pub fn write_object(&self, key: &[u8], oid_length: usize, value: &[u8], seqno: SeqNo) {
+        let hash = hash_key(key);
+        self.add_to_filter(hash);
+        self.objects.write().add_entry(key, key.len() - oid_length, hash, value, seqno);
     }
 
     /// Returns `Some(None)` if the key is deleted here, and `None` if older data decides.
     pub fn find_value(&self, key: &[u8], hash: u64) -> Option<Option<Slice>> {
         let (word, mask) = self.select_bits(hash);
         if word.load(Ordering::Acquire) & mask != mask {
-            return None;
-        }
-        if is_buffered(key)
-            && let Some((_, value)) = self.buffer.read().get(key)
-        {
-            return Some(value.clone());
-        }
-        self.skip_list.get(key, SeqNo::MAX).map(extract_value)
-    }
-
-    /// Moves the buffered keys that start with `prefix` to the skip list, where scans and flushes see them.
-    pub fn drain_buffer(&self, prefix: &[u8]) {
-        let mut start = BufferKey::from_slice(prefix);
-        let end = BufferKey::from_slice(&[prefix, &[u8::MAX; 256]].concat());
-        let mut buffer = self.buffer.write();
-        loop {
-            let entries = buffer.extract_if(start.clone()..end.clone(), |_, _| true).take(DRAIN_CHUNK_LENGTH);
-            let last_key = entries.fold(None, |_, (key, value)| {
-                self.insert_item(&key, value);
-                Some(key)
-            });
-            let Some(last_key) = last_key else { return };
-            start = last_key;
-            RwLockWriteGuard::bump(&mut buffer);
+            None
+        } else if is_object_key(key) {
+            self.objects.read().find_value(key, hash).map(|value| (!value.is_empty()).then(|| value.into()))
+        } else {
+            self.skip_list.get(key, SeqNo::MAX).map(extract_value)
         }
     }
 
-    fn insert_item(&self, key: &[u8], (seqno, value): BufferValue) {
-        self.skip_list.insert(match value {
-            Some(value) => InternalValue::from_components(key, value, seqno, ValueType::Value),
-            None => InternalValue::new_tombstone(key, seqno),
-        });
+    /// Copies the object keys of the repository with `prefix` to the skip list, where scans see them.
+    pub fn expose_objects(&self, prefix: &[u8], pacer: &Pacer) {
+        let Some(last) = self.objects.read().find_last_entry(prefix) else { return };
+        let exposed = self.exposed_entries.lock().get(prefix).copied();
+        let indexes =
+            std::iter::successors(Some(last), |index| self.objects.read().get_previous_entry(*index));
+        for index in indexes.take_while(|index| Some(*index) > exposed) {
+            let item = self.objects.read().create_item(index);
+            self.skip_list.insert(item);
+            pacer.pace_task();
+        }
+        self.exposed_entries.lock().insert(prefix.into(), last);
+    }
+
+    /// Passes the latest item of each key, in order, to `consume_items`. The memtable must be sealed.
+    pub fn visit_items<T>(
+        &self,
+        consume_items: impl FnOnce(&mut dyn Iterator<Item = lsm_tree::Result<InternalValue>>) -> T,
+    ) -> T {
+        let objects = self.objects.read();
+        let others = self.skip_list.iter().filter(|item| !is_object_key(&item.key.user_key));
+        let sources: Vec<BoxedIterator<'_>> =
+            vec![Box::new(others.map(Ok)), Box::new(objects.iterate_sorted().map(Ok))];
+        consume_items(&mut MvccStream::new(Merger::new(sources)))
+    }
+
+    fn add_to_filter(&self, hash: u64) {
+        let (word, mask) = self.select_bits(hash);
+        word.fetch_or(mask, Ordering::Release);
     }
 
     /// All four bits of a key are in one word, so a lookup costs one cache miss.

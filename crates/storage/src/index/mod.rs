@@ -4,9 +4,11 @@
 //! hold exactly the records up to the position in [`keys::Progress`].
 
 mod applier;
+mod compaction_pacing;
 mod indexer;
 pub mod keys;
 mod memtable;
+mod object_buffer;
 mod verify;
 mod view;
 mod writeback;
@@ -16,6 +18,7 @@ use std::io;
 use std::ops::Bound;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 pub use applier::Applier;
@@ -33,19 +36,23 @@ use refquorum_git::StoredEntry;
 use refquorum_types::{ObjectId, RepositoryId};
 use serde::de::DeserializeOwned;
 
+use self::compaction_pacing::CompactionPacing;
 use self::keys::{Key, Location, Table};
-use self::memtable::{BufferedMemtable, is_buffered};
+use self::memtable::{BufferedMemtable, is_object_key};
 use self::view::{Tables, View};
 use self::writeback::TableWriteback;
 use self::writer::IndexWriter;
 use crate::ObjectUsage;
 use crate::error::create_corruption_error;
 use crate::health::Health;
+use crate::pacing::{Pacer, WriteLoad};
 use crate::record::decode_value;
 
 const MAX_OPEN_TABLE_COUNT: usize = 256;
 const READER_GRACE_PERIOD: Duration = Duration::from_millis(5);
 const TABLE_BYTES: u64 = 16 << 20;
+/// Compaction is not paced from this number of runs in level 0.
+const MAX_PACED_LEVEL_0_RUN_COUNT: usize = 8;
 /// Checkpoints wait for compaction from this number of runs in level 0.
 const MAX_LEVEL_0_RUN_COUNT: usize = 20;
 
@@ -59,23 +66,32 @@ pub struct Index {
     visible_seqno: RwLock<SeqNo>,
     write_lock: Mutex<()>,
     pub writeback: TableWriteback,
+    pacing: CompactionPacing,
 }
 
 impl Index {
-    pub fn open(path: &Path, is_new: bool, cache_bytes: u64, health: Arc<Health>) -> io::Result<Self> {
+    pub fn open(
+        path: &Path,
+        is_new: bool,
+        cache_bytes: u64,
+        health: Arc<Health>,
+        write_load: WriteLoad,
+    ) -> io::Result<Self> {
         if !is_new {
             verify::verify_manifest(path)?;
         }
         let next_seqno = SequenceNumberCounter::default();
         let bloom_filter = |bits| FilterPolicyEntry::Bloom(BloomConstructionPolicy::BitsPerKey(bits));
+        let pacing = CompactionPacing { write_load, is_behind: Arc::default() };
         let tree = Config::new(path, next_seqno.clone(), SequenceNumberCounter::default())
             .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
             .use_descriptor_table(Some(Arc::new(DescriptorTable::new(MAX_OPEN_TABLE_COUNT))))
-            // Only level 0 stays in memory, so memory does not grow with the index.
-            .filter_block_pinning_policy(PinningPolicy::new([true, false]))
-            .index_block_pinning_policy(PinningPolicy::new([true, false]))
-            .filter_block_partitioning_policy(PinningPolicy::new([false, true]))
-            .index_block_partitioning_policy(PinningPolicy::new([false, true]))
+            .with_compaction_filter_factory(Some(Arc::new(pacing.clone())))
+            // Levels 0 to 2 hold about 700 MiB, and keep 4% of that in memory. Larger levels use the cache.
+            .filter_block_pinning_policy(PinningPolicy::new([true, true, true, false]))
+            .index_block_pinning_policy(PinningPolicy::new([true, true, true, false]))
+            .filter_block_partitioning_policy(PinningPolicy::new([false, false, false, true]))
+            .index_block_partitioning_policy(PinningPolicy::new([false, false, false, true]))
             .filter_policy(FilterPolicy::new([bloom_filter(16.0), bloom_filter(12.0)]))
             .data_block_compression_policy(CompressionPolicy::new([
                 CompressionType::None,
@@ -99,6 +115,7 @@ impl Index {
             visible_seqno,
             write_lock: Mutex::default(),
             writeback: TableWriteback::default(),
+            pacing,
         })
     }
 
@@ -145,29 +162,31 @@ impl Index {
         }
         let is_in_range = start_after.is_none_or(|key| key.starts_with(prefix));
         let visible_seqno = self.visible_seqno.read();
-        // The buffer keeps only the latest value of a key, so its keys have no snapshots.
-        let seqno = if is_buffered(prefix) { SeqNo::MAX } else { *visible_seqno };
+        // Object keys are written before their group is published, so they have no snapshots.
+        let seqno = if is_object_key(prefix) { SeqNo::MAX } else { *visible_seqno };
         let guards = is_in_range.then(|| self.tree.range((start, end), seqno, None));
         guards.into_iter().flatten().map(|guard| guard.into_inner().map_err(|error| self.report_error(error)))
     }
 
     /// Passes the keys that start with `prefix` to `visit_page`, a page at a time. Each page comes from its
     /// own snapshot, so a long scan does not retain old memtables and tables. It may miss keys
-    /// that are written after its start.
+    /// that are written after its start. For object keys, `prefix` must be that of one repository.
     pub fn visit_pages(
         &self,
         prefix: &[u8],
         page_length: usize,
+        pacer: &Pacer,
         mut visit_page: impl FnMut(&[KvPair]) -> io::Result<()>,
     ) -> io::Result<()> {
-        if is_buffered(prefix) {
-            self.get_view().iterate_memtables().for_each(|memtable| memtable.drain_buffer(prefix));
+        if is_object_key(prefix) {
+            self.get_view().iterate_memtables().for_each(|memtable| memtable.expose_objects(prefix, pacer));
         }
         let mut start_after = None;
         loop {
             let page: Vec<_> = self
                 .scan_prefix(prefix, start_after.as_deref())
                 .take(page_length)
+                .inspect(|_| pacer.pace_task())
                 .collect::<io::Result<_>>()?;
             let Some((last_key, _)) = page.last() else { return Ok(()) };
             start_after = Some(last_key.clone());
@@ -200,11 +219,15 @@ impl Index {
 
     /// Writes the sealed `memtable` to synced tables.
     pub fn flush_memtable(&self, memtable: Arc<BufferedMemtable>) -> io::Result<()> {
-        memtable.drain_buffer(&[]);
-        let watermark = *self.visible_seqno.read();
-        self.writeback
-            .follow_writer(|| self.tree.flush(&self.tree.get_flush_lock(), watermark))
-            .map_err(|error| self.report_error(error))?;
+        let pacer = self.pacing.write_load.create_pacer();
+        let write_tables = || {
+            let result =
+                memtable.visit_items(|items| self.tree.flush_to_tables(items.inspect(|_| pacer.pace_task())));
+            let (tables, _) = result?.expect("a tree without blob files returns its tables");
+            let watermark = *self.visible_seqno.read();
+            self.tree.register_tables(&tables, None, None, &[memtable.get_id()], watermark)
+        };
+        self.writeback.follow_writer(write_tables).map_err(|error| self.report_error(error))?;
         self.drop_old_versions()?;
         self.update_view(|view| view.sealed = None);
         // Deallocation takes tens of milliseconds, so no reader should be left with the last reference.
@@ -227,6 +250,9 @@ impl Index {
     }
 
     fn drop_old_versions(&self) -> io::Result<()> {
+        self.pacing
+            .is_behind
+            .store(self.tree.l0_run_count() >= MAX_PACED_LEVEL_0_RUN_COUNT, Ordering::Relaxed);
         let tables = Arc::new(Tables::from_tree(&self.tree));
         self.update_view(|view| {
             if tables.version_id > view.tables.version_id {

@@ -6,19 +6,22 @@ use std::sync::Arc;
 
 use lsm_tree::Slice;
 use parking_lot::MutexGuard;
+use refquorum_types::{ObjectId, RepositoryId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::Index;
-use super::keys::Key;
-use super::memtable::{BufferedMemtable, is_buffered};
-use crate::record::{decode_value, encode_value};
+use super::keys::{Key, Location};
+use super::memtable::BufferedMemtable;
+use crate::record::{decode_value, encode_into, encode_value};
 
 pub struct IndexWriter<'a> {
     index: &'a Index,
     memtable: Arc<BufferedMemtable>,
     /// The unpublished writes, except those of object keys, which go to the memtable at once.
     pending: BTreeMap<Key, PendingWrite>,
+    /// Holds the encoded location of an object.
+    buffer: Vec<u8>,
     _guard: MutexGuard<'a, ()>,
 }
 
@@ -31,7 +34,13 @@ struct PendingWrite {
 impl<'a> IndexWriter<'a> {
     pub fn new(index: &'a Index) -> Self {
         let _guard = index.write_lock.lock();
-        Self { index, memtable: index.get_view().active.clone(), pending: BTreeMap::new(), _guard }
+        Self {
+            index,
+            memtable: index.get_view().active.clone(),
+            pending: BTreeMap::new(),
+            buffer: Vec::new(),
+            _guard,
+        }
     }
 
     /// Reads the latest value, including unpublished writes.
@@ -54,10 +63,15 @@ impl<'a> IndexWriter<'a> {
         self.write_value(key, None);
     }
 
+    /// `None` deletes the object.
+    pub fn write_object(&mut self, repository: &RepositoryId, oid: &ObjectId, location: Option<Location>) {
+        self.buffer.clear();
+        location.iter().for_each(|location| encode_into(location, &mut self.buffer));
+        let (key, seqno) = (Key::for_object(repository, oid), self.index.next_seqno.next());
+        self.memtable.write_object(&key, oid.as_bytes().len(), &self.buffer, seqno);
+    }
+
     fn write_value(&mut self, key: Key, value: Option<Slice>) {
-        if is_buffered(&key) {
-            return self.memtable.write_value(&key, value, self.index.next_seqno.next());
-        }
         let write = self.pending.entry(key).or_insert(PendingWrite { value: None, has_put: false });
         *write = PendingWrite { has_put: write.has_put || value.is_some(), value };
     }

@@ -7,9 +7,10 @@ use refquorum_types::ObjectId;
 
 use super::ObjectStore;
 use crate::index::keys::{Key, Location, Table, decode_oid};
+use crate::pacing::Pacer;
 use crate::record::decode_value;
 
-const SCAN_PAGE_LENGTH: usize = 8192;
+const SCAN_PAGE_LENGTH: usize = 1024;
 /// The mean number of oids that a lookup searches after the fanout table.
 const BUCKET_LENGTH: usize = 4;
 
@@ -26,9 +27,13 @@ pub struct Census {
 
 impl ObjectStore {
     /// Passes the visible indexed entries to `visit_entry` in oid order. It may miss newer ones.
-    pub(super) fn scan_entries(&self, mut visit_entry: impl FnMut(StoredEntry)) -> io::Result<()> {
+    pub(super) fn scan_entries(
+        &self,
+        pacer: &Pacer,
+        mut visit_entry: impl FnMut(StoredEntry),
+    ) -> io::Result<()> {
         let prefix = Key::for_repository(Table::Object, &self.repository);
-        self.engine.index.visit_pages(&prefix, SCAN_PAGE_LENGTH, |page| {
+        self.engine.index.visit_pages(&prefix, SCAN_PAGE_LENGTH, pacer, |page| {
             for (key, value) in page {
                 let entry = decode_value::<Location>(value)?.into_entry(decode_oid(&key[prefix.len()..])?);
                 if self.is_visible(&entry) {
@@ -41,12 +46,12 @@ impl ObjectStore {
 }
 
 impl Census {
-    pub fn scan_store(store: &ObjectStore) -> io::Result<Self> {
+    pub fn scan_store(store: &ObjectStore, pacer: &Pacer) -> io::Result<Self> {
         let oid_length = store.repository.get_object_format().to_hash_kind().len_in_bytes();
         let expected_count = store.engine.index.get_object_usage(&store.repository)?.object_count as usize;
         // The slack is for objects that arrive during the scan: a reallocation would double the peak memory.
         let mut oid_bytes = Vec::with_capacity((expected_count + expected_count / 8) * oid_length);
-        store.scan_entries(|entry| oid_bytes.extend_from_slice(entry.oid.as_bytes()))?;
+        store.scan_entries(pacer, |entry| oid_bytes.extend_from_slice(entry.oid.as_bytes()))?;
         let count = oid_bytes.len() / oid_length;
         if Rank::try_from(count).is_err() {
             return Err(io::Error::other(format!("object_count={count} exceeds the limit of {}", Rank::MAX)));

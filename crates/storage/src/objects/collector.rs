@@ -1,7 +1,4 @@
 //! Deletes the objects of one repository that no root or pin reaches, concurrently with pushes.
-//!
-//! It runs at normal priority: a low-priority thread that is preempted inside a lock of the index or of a
-//! cache would stall every push that needs the lock.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -19,11 +16,15 @@ use super::garbage::Garbage;
 use super::pin::{Roots, SupersededStreams};
 use super::{ObjectStore, OidSet, convert_git_error};
 use crate::batch::to_unix_ms;
+use crate::pacing::Pacer;
 use crate::record::Header;
 
 const MAX_OBJECT_CACHE_BYTES: u64 = 64 << 20;
 /// The object cache is sized for this many bytes per object, up to its maximum.
 const OBJECT_CACHE_BYTES_PER_OBJECT: u64 = 256 << 10;
+/// A collection stops pausing once the node has stored this fraction of the repository's object count.
+/// Otherwise each collection could leave more garbage than it found.
+const PACED_GROWTH_DIVISOR: u64 = 4;
 /// The most roots that the collector checks while it blocks lookups.
 const MAX_LOCKED_ROOT_COUNT: usize = 1024;
 /// Bytes of rewritten entries after which the collector waits for the indexer.
@@ -39,29 +40,34 @@ pub(crate) struct CollectionResult {
 }
 
 /// Looks up entries in the index alone, so that a trace does not evict the entry cache.
-struct IndexedSource<'a>(&'a ObjectStore);
+struct IndexedSource<'a> {
+    store: &'a ObjectStore,
+    pacer: &'a Pacer,
+}
 
 impl EntrySource for IndexedSource<'_> {
     fn get_object_format(&self) -> ObjectFormat {
-        self.0.get_object_format()
+        self.store.get_object_format()
     }
 
     fn find_entry(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
-        self.0.engine.index.get_entry(&self.0.repository, oid)
+        self.pacer.pace_task();
+        self.store.engine.index.get_entry(&self.store.repository, oid)
     }
 
     fn read_entry(&self, entry: &StoredEntry, start: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0.read_entry(entry, start, buffer)
+        self.store.read_entry(entry, start, buffer)
     }
 
     fn report_corruption(&self, entry: &StoredEntry) {
-        self.0.report_corruption(entry);
+        self.store.report_corruption(entry);
     }
 }
 
 struct Collection<'a> {
     store: &'a ObjectStore,
     reader: ObjectReader<'a>,
+    pacer: &'a Pacer,
     /// The unmarked objects are the remaining garbage: a deleted object is marked too.
     reachable: ReachableSet<Marks<'a>>,
     garbage: Garbage,
@@ -111,12 +117,15 @@ impl ObjectStore {
 
     fn run_collection(&self, roots: Vec<ObjectId>) -> io::Result<CollectionResult> {
         self.engine.block_until_all_indexed()?;
-        let census = Census::scan_store(self)?;
+        let object_count = self.engine.index.get_object_usage(&self.repository)?.object_count;
+        let pacer = &self.engine.write_load.create_limited_pacer(object_count / PACED_GROWTH_DIVISOR);
+        let census = Census::scan_store(self, pacer)?;
         let cache_bytes = (census.count_objects() as u64 + 1) * OBJECT_CACHE_BYTES_PER_OBJECT;
         let (source, cache) =
-            (IndexedSource(self), ObjectCache::new(cache_bytes.min(MAX_OBJECT_CACHE_BYTES)));
+            (IndexedSource { store: self, pacer }, ObjectCache::new(cache_bytes.min(MAX_OBJECT_CACHE_BYTES)));
         let mut collection = Collection {
             store: self,
+            pacer,
             reader: ObjectReader::new(&source, &cache, CacheKey::from_repository(&self.repository)),
             reachable: ReachableSet::from_marks(Marks::new(&census)),
             garbage: Garbage::default(),
@@ -163,10 +172,13 @@ impl Collection<'_> {
         if marks.iterate_unmarked().next().is_none() {
             return Ok(self.result);
         }
-        self.garbage = Garbage::scan_store(self.store, marks)?;
+        self.garbage = Garbage::scan_store(self.store, marks, self.pacer)?;
         let batch_length = self.store.engine.options.deletion_batch_length;
-        for batch in self.garbage.split_into_batches(&self.reader, marks, batch_length).into_iter().rev() {
+        let batches = self.garbage.split_into_batches(&self.reader, marks, batch_length);
+        let _guard = (batches.len() > 1).then(|| self.store.engine.data_files.deletion_lock.read());
+        for batch in batches.into_iter().rev() {
             self.delete_batch(batch)?;
+            self.pacer.pace_task();
         }
         Ok(CollectionResult { files: self.garbage.files, ..self.result })
     }
@@ -236,6 +248,7 @@ impl Collection<'_> {
     fn rewrite_deltas(&self, oids: &[ObjectId]) -> io::Result<()> {
         let store = self.store;
         for &oid in oids {
+            self.pacer.pace_task();
             let Some(old) = store.find_entry(&oid)? else { continue };
             let (header, stream) = self.reader.encode_whole_entry(&old).map_err(convert_git_error)?;
             let mut old_stream = vec![0; old.header.compressed_size as usize];

@@ -6,16 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashSet;
-use refquorum_git::{PackData, PackEntry, StoredEntry};
+use refquorum_git::{PackEntry, StoredEntry};
 use refquorum_types::LogPosition;
 use tempfile::NamedTempFile;
 
 use super::ObjectStore;
 use super::data_files::{DEAD_SHARE_DIVISOR, HiddenState, is_worth_compacting};
 use super::insert::Payload;
-use crate::background::RateLimiter;
+use crate::background::{RateLimiter, WritebackCursor};
 use crate::engine::Engine;
 use crate::index::keys::{Extent, Key, Table, decode_number};
+use crate::pacing::Pacer;
 use crate::record::{Header, decode_value};
 
 const COMPACTION_BYTES_PER_SECOND: u64 = 64 << 20;
@@ -23,7 +24,8 @@ const COMPACTION_BYTES_PER_SECOND: u64 = 64 << 20;
 const PURGE_DEAD_SHARE_DIVISOR: u64 = 32;
 /// The pause before each round, in which more entries of the same files may die.
 const ROUND_DELAY: Duration = Duration::from_millis(500);
-/// The live entries of a file are copied to new files of at most this size and entry count.
+const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The live entries of a file are copied to new files, which end after the extent that reaches one of these.
 const MAX_OUTPUT_BYTES: u64 = 64 << 20;
 const MAX_OUTPUT_ENTRY_COUNT: usize = 1 << 16;
 /// A smaller output goes through the log to the shared file.
@@ -31,7 +33,7 @@ const MIN_OUTPUT_FILE_BYTES: u64 = 1 << 20;
 /// Entries per record. Lookups in their repository wait while a record is added to the overlay.
 const MAX_RECORD_ENTRY_COUNT: usize = 256;
 /// Unindexed log bytes from which compaction waits for the indexer.
-const MAX_BACKLOG_BYTES: u64 = 256 << 10;
+const MAX_BACKLOG_BYTES: u64 = 64 << 10;
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
 const EXTENT_PAGE_LENGTH: usize = 64;
 
@@ -68,6 +70,9 @@ fn compact_files(
     let mut result = Ok(());
     for file in list_files() {
         engine.data_files.compaction_signal.pause_task(Duration::ZERO)?;
+        while engine.data_files.deletion_lock.is_locked() {
+            engine.data_files.compaction_signal.pause_task(DELETION_POLL_INTERVAL)?;
+        }
         result = result.and(compact_file(engine, file, dead_share_divisor, limiter));
     }
     result
@@ -88,17 +93,22 @@ fn compact_file(
     }
     data_files.shared_file.lock().take_if(|(shared_file, _)| *shared_file == file);
     engine.block_until_all_indexed()?;
+    let pacer = &engine.write_load.create_pacer();
     if is_abandoned {
-        visit_extents(engine, file, |extent, _| {
+        visit_extents(engine, file, pacer, |extent, _| {
             engine.block_until_indexed(engine.append_header(&Header::DiscardExtent { file, extent }))
         })?;
     } else if data_files.get_usage(file).is_some_and(|usage| usage.live_bytes > 0) {
-        let mut output = Output::default();
-        visit_live_entries(engine, file, |store, entries| {
-            entries.iter().try_for_each(|entry| output.add_entry(store, entry, limiter))
+        let mut output = Output::new(engine, pacer);
+        visit_live_entries(engine, file, pacer, |store, entries| {
+            entries.iter().for_each(|entry| output.add_entry(store, entry));
+            if output.is_full() {
+                output.move_entries(limiter)?;
+                output = Output::new(engine, pacer);
+            }
+            Ok(())
         })?;
         output.move_entries(limiter)?;
-        engine.block_until_all_indexed()?;
     }
     if let Some(live_bytes @ 1..) = data_files.get_usage(file).map(|usage| usage.live_bytes) {
         return Err(io::Error::other(format!("data file {file} still has live_bytes={live_bytes}")));
@@ -110,10 +120,11 @@ fn compact_file(
 fn visit_extents(
     engine: &Engine,
     file: u64,
+    pacer: &Pacer,
     mut visit_extent: impl FnMut(LogPosition, Extent) -> io::Result<()>,
 ) -> io::Result<()> {
     let prefix = Key::new(Table::Extent).add_number(file);
-    engine.index.visit_pages(&prefix, EXTENT_PAGE_LENGTH, |page| {
+    engine.index.visit_pages(&prefix, EXTENT_PAGE_LENGTH, pacer, |page| {
         page.iter().try_for_each(|(key, value)| {
             visit_extent(LogPosition(decode_number(&key[prefix.len()..])?), decode_value(value)?)
         })
@@ -121,42 +132,59 @@ fn visit_extents(
 }
 
 /// Passes the entries that the index locates in `file` to `visit_entries`, an extent at a time.
+/// Their store is opened before they are looked up.
 pub fn visit_live_entries(
     engine: &Arc<Engine>,
     file: u64,
+    pacer: &Pacer,
     mut visit_entries: impl FnMut(&Arc<ObjectStore>, &[StoredEntry]) -> io::Result<()>,
 ) -> io::Result<()> {
-    visit_extents(engine, file, |_, Extent { repository, oids }| {
-        let mut entries = Vec::new();
+    visit_extents(engine, file, pacer, |_, Extent { repository, oids }| {
+        let (store, mut entries) = (ObjectStore::open(engine, &repository), Vec::new());
         for oid in &oids {
             entries.extend(engine.index.get_entry(&repository, oid)?.filter(|entry| entry.file == file));
+            pacer.pace_task();
         }
-        visit_entries(&ObjectStore::open(engine, &repository), &entries)
+        visit_entries(&store, &entries)
     })
 }
 
+/// The intact entries of a group, and their copies.
+type Copies = (Vec<StoredEntry>, Vec<PackEntry>);
+
 /// Live entries of one file that await their copy.
-#[derive(Default)]
-struct Output {
+struct Output<'a> {
+    engine: &'a Engine,
+    pacer: &'a Pacer,
+    /// The entries were looked up after this position was indexed.
+    indexed_position: LogPosition,
     /// The entries of one future record each.
     groups: Vec<(Arc<ObjectStore>, Vec<StoredEntry>)>,
-    /// The offsets of the entries. An object that was stored twice in a file is in two of its extents.
+    /// The offsets of the entries. An object that was stored twice in a file is listed twice in its extents.
     offsets: HashSet<u64>,
     byte_count: u64,
 }
 
-impl Output {
-    fn add_entry(
-        &mut self,
-        store: &Arc<ObjectStore>,
-        entry: &StoredEntry,
-        limiter: &mut RateLimiter<'_>,
-    ) -> io::Result<()> {
-        if self.offsets.len() == MAX_OUTPUT_ENTRY_COUNT || self.byte_count >= MAX_OUTPUT_BYTES {
-            std::mem::take(self).move_entries(limiter)?;
+impl<'a> Output<'a> {
+    fn new(engine: &'a Engine, pacer: &'a Pacer) -> Self {
+        let indexed_position = engine.index_queue.get_indexed_position();
+        Self {
+            engine,
+            pacer,
+            indexed_position,
+            groups: Vec::new(),
+            offsets: HashSet::default(),
+            byte_count: 0,
         }
+    }
+
+    fn is_full(&self) -> bool {
+        self.offsets.len() >= MAX_OUTPUT_ENTRY_COUNT || self.byte_count >= MAX_OUTPUT_BYTES
+    }
+
+    fn add_entry(&mut self, store: &Arc<ObjectStore>, entry: &StoredEntry) {
         if !self.offsets.insert(entry.offset) {
-            return Ok(());
+            return;
         }
         self.byte_count += entry.header.compressed_size;
         match self.groups.last_mut() {
@@ -167,66 +195,83 @@ impl Output {
             }
             _ => self.groups.push((store.clone(), vec![*entry])),
         }
-        Ok(())
     }
 
-    fn move_entries(self, limiter: &mut RateLimiter<'_>) -> io::Result<()> {
-        if self.byte_count < MIN_OUTPUT_FILE_BYTES {
-            return self.groups.iter().try_for_each(|(store, entries)| {
-                let mut bytes = Vec::new();
-                let copies = copy_streams(store, entries, &mut bytes, &mut 0, limiter)?;
-                switch_to_copies(store, copies, Payload::Logged(bytes.into()))
-            });
-        }
-        let first_store = &self.groups[0].0;
-        let spool_file = NamedTempFile::new_in(&first_store.engine.directory.spool)?;
-        let (mut writer, mut length) = (BufWriter::with_capacity(WRITE_BUFFER_BYTES, spool_file), 0);
-        let mut copy_groups = Vec::new();
+    /// Returns once the moves are indexed, even after an error, so that no later lookup finds an original.
+    fn move_entries(&self, limiter: &mut RateLimiter<'_>) -> io::Result<()> {
+        let result = if self.byte_count < MIN_OUTPUT_FILE_BYTES {
+            self.move_through_log(limiter)
+        } else {
+            self.move_to_file(limiter)
+        };
+        result.and(self.engine.block_until_all_indexed())
+    }
+
+    fn move_through_log(&self, limiter: &mut RateLimiter<'_>) -> io::Result<()> {
+        self.groups.iter().try_for_each(|(store, entries)| {
+            let mut bytes = Vec::new();
+            let copies =
+                self.copy_streams(store, entries, &mut 0, limiter, |chunk, _| bytes.write_all(chunk))?;
+            self.switch_to_copies(store, copies, Payload::Logged(bytes.into()))
+        })
+    }
+
+    fn move_to_file(&self, limiter: &mut RateLimiter<'_>) -> io::Result<()> {
+        let spool_file = NamedTempFile::new_in(&self.engine.directory.spool)?;
+        let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, spool_file);
+        let (mut length, mut writeback, mut copy_groups) = (0, WritebackCursor::default(), Vec::new());
         for (store, entries) in &self.groups {
-            copy_groups.push((store, copy_streams(store, entries, &mut writer, &mut length, limiter)?));
+            let copies = self.copy_streams(store, entries, &mut length, limiter, |chunk, end_offset| {
+                writer.write_all(chunk)?;
+                writeback
+                    .start_writeback(writer.get_ref().as_file(), end_offset - writer.buffer().len() as u64)
+            })?;
+            copy_groups.push((store, copies));
         }
-        let payload = first_store.prepare_payload(PackData::File(writer.into_inner()?))?;
+        let payload = self.groups[0].0.adopt_payload(writer.into_inner()?)?;
         copy_groups
             .into_iter()
-            .try_for_each(|(store, copies)| switch_to_copies(store, copies, payload.clone()))
+            .try_for_each(|(store, copies)| self.switch_to_copies(store, copies, payload.clone()))
     }
-}
 
-/// Replaces each original that is still current with its copy in `payload`.
-fn switch_to_copies(
-    store: &ObjectStore,
-    copies: Vec<(StoredEntry, PackEntry)>,
-    payload: Payload,
-) -> io::Result<()> {
-    let (originals, copies): (Vec<_>, Vec<_>) = copies.into_iter().unzip();
-    let position = store.store_entries(&copies, payload, |index, current| current == originals.get(index))?;
-    if position.0.saturating_sub(store.engine.index_queue.get_indexed_position().0) > MAX_BACKLOG_BYTES {
-        store.engine.block_until_indexed(position)?;
-    }
-    Ok(())
-}
-
-/// Returns each intact entry with its copy in `output`. A damaged entry is reported and stays where it is.
-fn copy_streams(
-    store: &ObjectStore,
-    entries: &[StoredEntry],
-    output: &mut impl Write,
-    output_length: &mut u64,
-    limiter: &mut RateLimiter<'_>,
-) -> io::Result<Vec<(StoredEntry, PackEntry)>> {
-    let mut copies = Vec::new();
-    for entry in entries {
-        let copy = PackEntry { oid: entry.oid, header: entry.header, offset: *output_length };
-        let is_intact = store.verify_stream(entry, |chunk| {
-            *output_length += chunk.len() as u64;
-            limiter.consume_bytes(chunk.len() as u64)?;
-            output.write_all(chunk)
-        })?;
-        if is_intact {
-            copies.push((*entry, copy));
-        } else {
-            store.report_if_current(entry)?;
+    /// Passes each chunk and its end offset to `write_chunk`. A damaged entry is reported and stays where it is.
+    fn copy_streams(
+        &self,
+        store: &ObjectStore,
+        entries: &[StoredEntry],
+        output_length: &mut u64,
+        limiter: &mut RateLimiter<'_>,
+        mut write_chunk: impl FnMut(&[u8], u64) -> io::Result<()>,
+    ) -> io::Result<Copies> {
+        let mut copies = Copies::default();
+        for entry in entries {
+            let copy = PackEntry { oid: entry.oid, header: entry.header, offset: *output_length };
+            let is_intact = store.verify_stream(entry, |chunk| {
+                *output_length += chunk.len() as u64;
+                self.pacer.pace_task();
+                limiter.consume_bytes(chunk.len() as u64)?;
+                write_chunk(chunk, *output_length)
+            })?;
+            if is_intact {
+                copies.extend([(*entry, copy)]);
+            } else {
+                store.report_if_current(entry)?;
+            }
         }
+        Ok(copies)
     }
-    Ok(copies)
+
+    fn switch_to_copies(
+        &self,
+        store: &ObjectStore,
+        (originals, copies): Copies,
+        payload: Payload,
+    ) -> io::Result<()> {
+        let position = store.move_entries(&originals, &copies, payload, self.indexed_position)?;
+        if position.0.saturating_sub(self.engine.index_queue.get_indexed_position().0) > MAX_BACKLOG_BYTES {
+            self.engine.block_until_indexed(position)?;
+        }
+        self.pacer.pace_task();
+        Ok(())
+    }
 }

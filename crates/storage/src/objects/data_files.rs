@@ -48,6 +48,9 @@ pub struct DataFiles {
     pub shared_file: Mutex<Option<(u64, u64)>>,
     pub compaction_signal: Signal,
     pub compaction_lock: Mutex<()>,
+    /// Shared by the collections that are deleting several batches. Compaction waits for them,
+    /// because it would otherwise copy entries that are about to die.
+    pub deletion_lock: RwLock<()>,
 }
 
 #[derive(Default)]
@@ -69,6 +72,7 @@ impl DataFiles {
             shared_file: Mutex::default(),
             compaction_signal: Signal::default(),
             compaction_lock: Mutex::default(),
+            deletion_lock: RwLock::default(),
         };
         for item in index.scan_prefix(&Key::new(Table::File), None) {
             let (key, value) = item?;
@@ -114,13 +118,6 @@ impl DataFiles {
     /// Makes `spool_file` a durable data file. It is deleted at the next start unless a record names it.
     pub fn adopt_file(&self, spool_file: NamedTempFile) -> io::Result<u64> {
         let file = self.next_file.fetch_add(1, Ordering::Relaxed);
-        // One sync of the whole file would stall the log's syncs until the disk has written all of it.
-        let length = spool_file.as_file().metadata()?.len();
-        let mut cursor = WritebackCursor::default();
-        for chunk_count in 1..=length / SPOOL_WRITEBACK_BYTES {
-            cursor.start_writeback(spool_file.as_file(), chunk_count * SPOOL_WRITEBACK_BYTES)?;
-            std::thread::sleep(SPOOL_WRITEBACK_PAUSE);
-        }
         spool_file.as_file().sync_all()?;
         spool_file.persist(self.get_path(file))?;
         sync_directory(&self.directory)?;
@@ -189,6 +186,16 @@ impl DataFiles {
     pub fn get_total_bytes(&self) -> u64 {
         self.usages.lock().total_bytes
     }
+}
+
+/// Starts the writeback of `file` in steps. One sync of all of it would stall the log's syncs.
+pub fn write_back_gradually(file: &File) -> io::Result<()> {
+    let mut cursor = WritebackCursor::default();
+    for chunk_count in 1..=file.metadata()?.len() / SPOOL_WRITEBACK_BYTES {
+        cursor.start_writeback(file, chunk_count * SPOOL_WRITEBACK_BYTES)?;
+        std::thread::sleep(SPOOL_WRITEBACK_PAUSE);
+    }
+    Ok(())
 }
 
 pub fn is_worth_compacting(usage: &FileUsage, dead_share_divisor: u64) -> bool {

@@ -8,6 +8,7 @@ use refquorum_git::{ObjectKind, ObjectReader, ReachableSet};
 
 use super::ObjectStore;
 use super::census::{Marks, Rank};
+use crate::pacing::Pacer;
 
 #[derive(Default)]
 pub struct Garbage {
@@ -19,9 +20,9 @@ pub struct Garbage {
 }
 
 impl Garbage {
-    pub fn scan_store(store: &ObjectStore, marks: &Marks<'_>) -> io::Result<Self> {
+    pub fn scan_store(store: &ObjectStore, marks: &Marks<'_>, pacer: &Pacer) -> io::Result<Self> {
         let mut garbage = Self::default();
-        store.scan_entries(|entry| {
+        store.scan_entries(pacer, |entry| {
             let Some(rank) = marks.census.find_rank(&entry.oid) else { return };
             if !marks.is_marked(rank) {
                 garbage.files.insert(entry.file);

@@ -11,7 +11,7 @@ use refquorum_git::{IndexedPack, PackData, PackEntry, SpooledEntries, StoredEntr
 use refquorum_types::{LogPosition, ObjectId};
 use tempfile::NamedTempFile;
 
-use super::data_files::HiddenState;
+use super::data_files::{HiddenState, write_back_gradually};
 use super::overlay::{Overlay, OverlayEntry};
 use super::registry::OverlayChange;
 use super::{ObjectStore, OidSet, Pin};
@@ -33,6 +33,18 @@ pub(super) enum Payload {
     Logged(Bytes),
     /// The bytes are in a synced file of their own.
     File { file: u64, is_hidden: bool },
+}
+
+/// What the entries of a record replace.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Replaced {
+    Nothing,
+    /// The indexer must look up each oid.
+    Unknown,
+    /// Each entry is a copy of one in this file.
+    Originals {
+        file: u64,
+    },
 }
 
 impl ObjectStore {
@@ -79,6 +91,11 @@ impl ObjectStore {
             }
             PackData::File(spool_file) => spool_file,
         };
+        write_back_gradually(spool_file.as_file())?;
+        self.adopt_payload(spool_file)
+    }
+
+    pub(super) fn adopt_payload(&self, spool_file: NamedTempFile) -> io::Result<Payload> {
         match self.engine.data_files.adopt_file(spool_file) {
             Ok(file) => Ok(Payload::File { file, is_hidden: false }),
             Err(error) => {
@@ -136,25 +153,65 @@ impl ObjectStore {
             indexed_entries = find_indexed()?;
         }
 
-        let mut replaces_entries = false;
+        let mut replaced = Replaced::Nothing;
         let mut selected = Vec::with_capacity(entries.len());
         for (index, (entry, indexed)) in entries.iter().zip(indexed_entries).enumerate() {
             let current = overlay.find_change(&entry.oid).unwrap_or(indexed);
             if should_store(index, current.as_ref().filter(|current| self.is_visible(current))) {
-                replaces_entries |= current.is_some();
+                if current.is_some() {
+                    replaced = Replaced::Unknown;
+                }
                 selected.push(*entry);
             }
         }
+        Ok(self.append_entries(&mut overlay, entries, selected, payload, replaced))
+    }
 
+    /// Replaces each of `originals` that is still current with the copy at the same index. They are in one file
+    /// and distinct, and were current in the index after `indexed_position`, while this store was open.
+    pub(super) fn move_entries(
+        &self,
+        originals: &[StoredEntry],
+        copies: &[PackEntry],
+        payload: Payload,
+        indexed_position: LogPosition,
+    ) -> io::Result<LogPosition> {
+        let mut overlay = self.overlay.write();
+        if let Some(&StoredEntry { file, .. }) = originals.first()
+            && overlay.superseding_position <= indexed_position
+            && !overlay.is_removing
+        {
+            return Ok(self.append_entries(
+                &mut overlay,
+                copies,
+                copies.into(),
+                payload,
+                Replaced::Originals { file },
+            ));
+        }
+        drop(overlay);
+        self.store_entries(copies, payload, |index, current| current == originals.get(index))
+    }
+
+    /// Appends the record of `selected`, which is a subset of the `entries` of `payload`.
+    fn append_entries(
+        &self,
+        overlay: &mut Overlay,
+        entries: &[PackEntry],
+        selected: Vec<PackEntry>,
+        payload: Payload,
+        replaced: Replaced,
+    ) -> LogPosition {
+        let (engine, replaces_entries) = (&self.engine, replaced != Replaced::Nothing);
         let mut shared_file = engine.data_files.shared_file.lock();
         let ((file, data_offset), data, is_hidden) = match payload {
-            Payload::Logged(_) if selected.is_empty() => return Ok(engine.log.get_last_position()),
+            Payload::Logged(_) if selected.is_empty() => return engine.log.get_last_position(),
             Payload::Logged(data) => {
                 (engine.data_files.allocate_space(&mut shared_file, data.len() as u64), Some(data), false)
             }
             Payload::File { file, is_hidden } => ((file, 0), None, is_hidden),
         };
-        let header = Header::StoreObjects(StoreObjects {
+        let store = StoreObjects {
             repository: self.repository.clone(),
             file,
             data_offset,
@@ -162,13 +219,20 @@ impl ObjectStore {
             entries: selected.clone(),
             replaces_entries,
             is_hidden,
-        });
+        };
+        let header = match replaced {
+            Replaced::Originals { file } => Header::MoveObjects { source_file: file, store },
+            Replaced::Nothing | Replaced::Unknown => Header::StoreObjects(store),
+        };
         let record = Record::new(&header, data.clone().unwrap_or_default());
         let oids = selected.iter().map(|entry| entry.oid).collect();
         let change = OverlayChange::Store { oids, is_new: !is_hidden && !replaces_entries };
         let position = engine.stores.append_change(&engine.log, self.clone_store(), record, change);
         drop(shared_file);
 
+        if replaced == Replaced::Unknown {
+            overlay.superseding_position = position;
+        }
         for PackEntry { oid, header, offset } in selected {
             let stream = data
                 .as_ref()
@@ -176,7 +240,7 @@ impl ObjectStore {
             let entry = StoredEntry { oid, header, file, offset: data_offset + offset };
             overlay.entries.insert(oid, OverlayEntry { position, entry, stream });
         }
-        Ok(position)
+        position
     }
 
     /// Replaces the stored entries of the same objects with `entries`, which must be whole objects.
@@ -197,6 +261,7 @@ impl ObjectStore {
         let change = OverlayChange::Delete(oids.clone());
         let position = self.engine.stores.append_change(&self.engine.log, self.clone_store(), record, change);
         overlay.deletions.push_back((position, oids));
+        overlay.superseding_position = position;
         position
     }
 }

@@ -18,6 +18,8 @@ pub struct Overlay {
     /// The last record that has left the overlay. An index lookup that began before this record was
     /// indexed may have missed it and must be repeated.
     pub evicted_position: LogPosition,
+    /// The last record that deleted or replaced an entry, other than a `MoveObjects`.
+    pub superseding_position: LogPosition,
     /// Whether the repository is being removed, during which it has no objects.
     pub is_removing: bool,
 }

@@ -9,7 +9,7 @@ use crate::engine::Engine;
 use crate::index::keys::{Key, Table, decode_oid};
 use crate::record::Header;
 
-const DELETION_PAGE_LENGTH: usize = 8192;
+const DELETION_PAGE_LENGTH: usize = 2048;
 
 impl ObjectStore {
     /// Removes the repositories of `stores`, which are sorted and distinct. They share two syncs of the log.
@@ -36,7 +36,8 @@ impl ObjectStore {
     /// before the storage opens.
     fn delete_all_objects(&self) -> io::Result<()> {
         let prefix = Key::for_repository(Table::Object, &self.repository);
-        self.engine.index.visit_pages(&prefix, DELETION_PAGE_LENGTH, |page| {
+        let pacer = self.engine.write_load.create_pacer();
+        self.engine.index.visit_pages(&prefix, DELETION_PAGE_LENGTH, &pacer, |page| {
             let oids: OidSet =
                 page.iter().map(|(key, _)| decode_oid(&key[prefix.len()..])).collect::<Result<_, _>>()?;
             let record = self.encode_deletion(&oids);
