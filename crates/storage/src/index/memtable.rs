@@ -84,12 +84,18 @@ impl BufferedMemtable {
         let exposed = self.exposed_entries.lock().get(prefix).copied();
         let indexes =
             std::iter::successors(Some(last), |index| self.objects.read().get_previous_entry(*index));
-        for index in indexes.take_while(|index| Some(*index) > exposed) {
+        let indexes: Vec<_> = indexes.take_while(|index| Some(*index) > exposed).collect();
+        for index in indexes.into_iter().rev() {
             let item = self.objects.read().create_item(index);
-            self.skip_list.insert(item);
+            let mut exposed_entries = self.exposed_entries.lock();
+            // A second insertion of an item would hide it from a concurrent scan for a moment.
+            if exposed_entries.get(prefix).is_none_or(|exposed| *exposed < index) {
+                self.skip_list.insert(item);
+                exposed_entries.insert(prefix.into(), index);
+            }
+            drop(exposed_entries);
             pacer.pace_task();
         }
-        self.exposed_entries.lock().insert(prefix.into(), last);
     }
 
     /// Passes the latest item of each key, in order, to `consume_items`. The memtable must be sealed.

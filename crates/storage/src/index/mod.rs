@@ -43,6 +43,7 @@ use self::view::{Tables, View};
 use self::writeback::TableWriteback;
 use self::writer::IndexWriter;
 use crate::ObjectUsage;
+use crate::directory::sync_directory;
 use crate::error::create_corruption_error;
 use crate::health::Health;
 use crate::pacing::{Pacer, WriteLoad};
@@ -79,6 +80,8 @@ impl Index {
     ) -> io::Result<Self> {
         if !is_new {
             verify::verify_manifest(path)?;
+            // The last run may have stopped between the rename of the manifest and its sync.
+            sync_directory(path)?;
         }
         let next_seqno = SequenceNumberCounter::default();
         let bloom_filter = |bits| FilterPolicyEntry::Bloom(BloomConstructionPolicy::BitsPerKey(bits));

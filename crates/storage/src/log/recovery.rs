@@ -46,6 +46,8 @@ pub fn recover_log(
     segments.iter().try_for_each(|segment| segment.file.sync_data())?;
     let files = segments.iter().map(|segment| File::open(&segment.path)).collect::<io::Result<_>>()?;
     let reader = Reader { seed, files };
+    // After a failed sync, the page cache may hold clean pages that the disk does not have.
+    reader.drop_cached_pages()?;
     let mut frames = reader.find_frames(&segments)?;
 
     let torn_frame = match frames.last() {
@@ -72,9 +74,7 @@ pub fn recover_log(
         file.write_all_at(AlignedBuffer::new(BLOCK_BYTES).as_mut_slice(), frame.offset)?;
         file.sync_data()?;
     }
-    for file in &reader.files {
-        rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?;
-    }
+    reader.drop_cached_pages()?;
     let mut used_indexes = Vec::new();
     for frame in frames {
         let segment = &mut segments[frame.segment_index];
@@ -92,6 +92,10 @@ pub fn recover_log(
 }
 
 impl Reader {
+    fn drop_cached_pages(&self) -> io::Result<()> {
+        Ok(self.files.iter().try_for_each(|file| rustix::fs::fadvise(file, 0, None, Advice::DontNeed))?)
+    }
+
     /// Checks every block, so that a frame is found even if the frames before it are damaged.
     fn find_frames(&self, segments: &[Segment]) -> io::Result<Vec<Frame>> {
         let mut frames = Vec::new();

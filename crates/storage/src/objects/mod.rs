@@ -200,7 +200,8 @@ impl EntryScanner for ObjectStore {
     }
 
     fn scan_entries(&self, visit_entry: &mut dyn FnMut(StoredEntry)) -> io::Result<()> {
-        ObjectStore::scan_entries(self, visit_entry)
+        // A client waits for this scan, so it does not pause.
+        ObjectStore::scan_entries(self, &self.engine.write_load.create_limited_pacer(0), visit_entry)
     }
 
     fn read_file(&self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {

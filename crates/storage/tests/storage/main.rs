@@ -6,3 +6,4 @@ mod fixture;
 mod objects;
 mod recovery;
 mod state;
+mod sync_failures;

@@ -1,6 +1,6 @@
 //! Crashes: torn writes, lost page cache and killed processes.
 
-use std::io::{BufRead, BufReader};
+use std::io::{self, BufRead, BufReader};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
@@ -193,29 +193,49 @@ fn read_head(storage: &Storage) -> Option<(u64, ObjectId)> {
     Some((u64::from_be_bytes(*version), ObjectId::from_bytes_or_panic(oid)))
 }
 
-/// Replaces the head forever, with collection, compaction and checkpoints, and prints each durable version.
+/// Replaces the head, and passes its position to `on_durable`. Some versions also collect and compact.
+pub fn advance_head(
+    storage: &Storage,
+    version: u64,
+    on_durable: impl FnOnce(LogPosition) + Send + 'static,
+) -> io::Result<()> {
+    let mut builder = PackBuilder::default();
+    let blobs =
+        [version, version + 1, version + 2].map(|seed| builder.add_blob(&generate_bytes(seed, 20_000)));
+    let tree = builder.add_tree(&blobs, &[]);
+    let pack =
+        if version.is_multiple_of(7) { builder.build_file_pack(storage) } else { builder.build_pack() };
+    let _pin = storage.open_objects(&REPOSITORY).insert_pack(pack).map_err(io::Error::other)?;
+    let mut batch = StateBatch::new();
+    batch.put(b"head", &[&version.to_be_bytes(), tree.as_bytes()].concat());
+    let position = storage.append(&REPOSITORY, batch);
+    storage.notify_when_durable(position, Box::new(move || on_durable(position)));
+    if version.is_multiple_of(5) {
+        storage.collect_garbage(&REPOSITORY, || Ok(vec![tree]))?;
+        storage.compact_data_files()?;
+    }
+    Ok(())
+}
+
+/// Asserts that a recovered storage has a complete head of `durable_version` or later.
+pub fn assert_head(storage: &Storage, durable_version: u64, durable_position: LogPosition) {
+    assert!(storage.get_durable_position() >= durable_position);
+    let head = read_head(storage);
+    assert!(head.map_or(0, |(version, _)| version) >= durable_version, "head={head:?}");
+    if let Some((_, tree)) = head {
+        assert_eq!(assert_closure(&storage.open_objects(&REPOSITORY), &[tree]), 4);
+    }
+    storage.scrub_all().unwrap();
+}
+
+/// Replaces the head forever, and prints each durable version.
 fn run_workload(options: StorageOptions) -> ! {
     let storage = Storage::open(options).unwrap();
-    let store = storage.open_objects(&REPOSITORY);
     let mut version = read_head(&storage).map_or(0, |(version, _)| version);
     loop {
         version += 1;
-        let mut builder = PackBuilder::default();
-        let blobs =
-            [version, version + 1, version + 2].map(|seed| builder.add_blob(&generate_bytes(seed, 20_000)));
-        let tree = builder.add_tree(&blobs, &[]);
-        let pack =
-            if version.is_multiple_of(7) { builder.build_file_pack(&storage) } else { builder.build_pack() };
-        let _pin = store.insert_pack(pack).unwrap();
-        let mut batch = StateBatch::new();
-        batch.put(b"head", &[&version.to_be_bytes(), tree.as_bytes()].concat());
-        let position = storage.append(&REPOSITORY, batch);
-        storage
-            .notify_when_durable(position, Box::new(move || println!("\ndurable {version} {}", position.0)));
-        if version.is_multiple_of(5) {
-            storage.collect_garbage(&REPOSITORY, || Ok(vec![tree])).unwrap();
-            storage.compact_data_files().unwrap();
-        }
+        advance_head(&storage, version, move |position| println!("\ndurable {version} {}", position.0))
+            .unwrap();
     }
 }
 
@@ -247,11 +267,7 @@ fn keeps_durable_records_when_killed() {
         child.wait().unwrap();
         let (durable_version, durable_position) = acknowledgements.last().unwrap_or(first);
 
-        let storage = fixture.open_storage();
-        let (version, tree) = read_head(&storage).unwrap();
-        assert!(version >= durable_version && storage.get_durable_position() >= durable_position);
-        assert_eq!(assert_closure(&storage.open_objects(&REPOSITORY), &[tree]), 4);
-        storage.scrub_all().unwrap();
+        assert_head(&fixture.open_storage(), durable_version, durable_position);
         fixture.assert_healthy();
     }
 }

@@ -1,0 +1,115 @@
+//! Failures of `fsync` and `fdatasync`. This executable defines both, in place of the C library.
+
+use std::collections::HashMap;
+use std::ffi::c_int;
+use std::fs;
+use std::os::fd::BorrowedFd;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use rustix::io::Errno;
+
+use crate::fixture::*;
+use crate::recovery::{advance_head, assert_head};
+
+const VERSION_COUNT: u64 = 10;
+
+/// A directory in which one sync fails.
+struct FailingDisk {
+    directory: PathBuf,
+    /// The syncs that succeed before the failure.
+    remaining_sync_count: usize,
+    failed_path: Option<PathBuf>,
+    /// The content of each file at its last successful sync, by inode.
+    synced_contents: HashMap<u64, Vec<u8>>,
+}
+
+static DISK: Mutex<Option<FailingDisk>> = Mutex::new(None);
+
+impl FailingDisk {
+    /// A failure discards the unsynced bytes of the file, as the kernel may. Later syncs succeed.
+    fn sync_file(&mut self, descriptor_path: &Path, path: PathBuf) -> Result<(), Errno> {
+        let (metadata, content) = (descriptor_path.metadata().unwrap(), fs::read(descriptor_path));
+        if self.failed_path.is_some() || self.remaining_sync_count > 0 {
+            self.remaining_sync_count = self.remaining_sync_count.saturating_sub(1);
+            self.synced_contents.insert(metadata.ino(), content.unwrap_or_default());
+            return Ok(());
+        }
+        if metadata.is_file() {
+            let mut synced_content = self.synced_contents.remove(&metadata.ino()).unwrap_or_default();
+            synced_content.resize(metadata.len() as usize, 0);
+            let file = fs::File::options().write(true).open(descriptor_path).unwrap();
+            file.write_all_at(&synced_content, 0).unwrap();
+        }
+        self.failed_path = Some(path);
+        Err(Errno::IO)
+    }
+}
+
+#[expect(unsafe_code, reason = "it replaces a function of the C library")]
+#[unsafe(no_mangle)]
+extern "C" fn fsync(descriptor: c_int) -> c_int {
+    unsafe extern "C" {
+        safe fn __errno_location() -> *mut c_int;
+    }
+    let descriptor_path = PathBuf::from(format!("/proc/self/fd/{descriptor}"));
+    let path = descriptor_path.read_link().unwrap();
+    let result = (DISK.lock().as_mut())
+        .filter(|disk| path.starts_with(&disk.directory))
+        .map(|disk| disk.sync_file(&descriptor_path, path));
+    // SAFETY: the caller keeps the descriptor open, and the C library keeps `errno` valid for this thread.
+    unsafe {
+        let result = result.unwrap_or_else(|| rustix::fs::fsync(BorrowedFd::borrow_raw(descriptor)));
+        result.inspect_err(|error| *__errno_location() = error.raw_os_error()).map_or(-1, |()| 0)
+    }
+}
+
+#[expect(unsafe_code, reason = "it replaces a function of the C library")]
+#[unsafe(no_mangle)]
+extern "C" fn fdatasync(descriptor: c_int) -> c_int {
+    fsync(descriptor)
+}
+
+/// Returns false if the workload has at most `sync_index` syncs in `subdirectory`.
+fn run_with_failure(subdirectory: &str, sync_index: usize) -> bool {
+    let fixture = Fixture::with_checkpoints();
+    *DISK.lock() = Some(FailingDisk {
+        directory: fixture.options.data_directory.canonicalize().unwrap().join(subdirectory),
+        remaining_sync_count: usize::MAX,
+        failed_path: None,
+        synced_contents: HashMap::new(),
+    });
+    let storage = fixture.open_storage();
+    DISK.lock().as_mut().unwrap().remaining_sync_count = sync_index;
+    let durable_version = Arc::new(AtomicU64::new(0));
+    let result = (1..=VERSION_COUNT).try_for_each(|version| {
+        let durable_version = durable_version.clone();
+        advance_head(&storage, version, move |_| durable_version.store(version, Ordering::SeqCst))
+    });
+    storage.shutdown();
+    let Some(failed_path) = DISK.lock().take().unwrap().failed_path else {
+        result.unwrap();
+        return false;
+    };
+    println!("sync_index={sync_index}, failed_path={failed_path:?}");
+    assert_eq!(std::mem::take(&mut *fixture.fatal_errors.lock()).len(), 1);
+    // The scrub below must find nothing, but a read before the stop may have seen the discarded bytes.
+    fixture.corruptions.lock().clear();
+
+    let recovered = fixture.open_storage();
+    assert_head(&recovered, durable_version.load(Ordering::SeqCst), storage.get_durable_position());
+    advance_head(&recovered, VERSION_COUNT + 1, drop).unwrap();
+    fixture.assert_healthy();
+    true
+}
+
+#[test]
+fn stops_at_any_failed_sync_and_recovers_everything_acknowledged() {
+    for subdirectory in ["log", "data", "index", "spool"] {
+        let failure_count = (0..).take_while(|index| run_with_failure(subdirectory, *index)).count();
+        assert!(failure_count > 0, "subdirectory={subdirectory}");
+    }
+}
