@@ -30,7 +30,7 @@ fn logs_request_ids_and_no_secret() {
         revoke_token(json!({"id": token})),
     ];
 
-    let log = std::fs::read_to_string(log_file).unwrap();
+    let log = cluster.read_log(EAST_1);
     let parse_line = |line| serde_json::from_str(line).unwrap_or_else(|error| panic!("{error} in {line}"));
     let entries: Vec<Value> = log[..log.rfind('\n').unwrap()].lines().map(parse_line).collect();
     for response in &failures {

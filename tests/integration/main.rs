@@ -3,7 +3,6 @@
 mod administration;
 mod api;
 mod bench;
-mod clocks_and_syncs;
 mod collection;
 mod command_line;
 mod compatibility;
@@ -29,6 +28,7 @@ mod push;
 mod recovery;
 mod smart_http;
 mod stored_formats;
+mod system_faults;
 mod tokens;
 mod transfer;
 mod wire_protocol;

@@ -26,8 +26,10 @@ fn rotates_token_keys_on_sighup() {
 
     std::fs::write(&config.token_key_file, "damaged").unwrap();
     send_signal(cluster.get_node(EAST_1).pid.unwrap(), "HUP");
-    let read_log = || std::fs::read_to_string(&cluster.get_node(EAST_1).log_file).unwrap();
-    wait_until("the node logs the error", || read_log().contains("cannot reload the token keys"));
+
+    wait_until("the node logs the error", || {
+        cluster.read_log(EAST_1).contains("cannot reload the token keys")
+    });
     remote.send_get(EAST_1, "").expect_status(200);
 }
 

@@ -126,6 +126,10 @@ impl TestCluster {
         });
     }
 
+    pub fn read_log(&self, node_name: &str) -> String {
+        std::fs::read_to_string(&self.get_node(node_name).log_file).unwrap()
+    }
+
     /// Prints the end of every node's log if the test is failing.
     pub fn print_logs_on_panic(&self) {
         for node in self.description.nodes.iter().filter(|_| std::thread::panicking()) {

@@ -19,7 +19,7 @@ pub use git::GitRepository;
 pub use http::Response;
 pub use https::NodeProcess;
 pub use load::Workload;
-pub use preload::PreloadedNode;
+pub use preload::{DiskState, PreloadedNode};
 pub use remote::Remote;
 pub use socket::build_creation;
 

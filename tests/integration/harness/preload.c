@@ -1,17 +1,21 @@
-// Shifts the time of day of a process, and makes its syncs fail. See preload.rs.
+// Shifts the time of day of a process, and injects disk faults into it. See preload.rs.
+#define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
 #include <stdint.h>
 #include <stdlib.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
 
+enum disk_state { HEALTHY, FAILING_SYNCS, BLOCKED_SYNCS, FULL };
+
 // The layout of the file FAULT_FILE, which the test changes while the process runs.
 static const volatile struct faults {
     int64_t clock_offset_seconds;
-    int64_t fails_syncs;
+    int64_t disk_state;
 } *faults;
 
 __attribute__((constructor)) static void map_fault_file(void) {
@@ -26,7 +30,8 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 }
 
 static int sync_file(long syscall_number, int descriptor) {
-    if (!faults->fails_syncs) return syscall(syscall_number, descriptor);
+    while (faults->disk_state == BLOCKED_SYNCS) usleep(10000);
+    if (faults->disk_state != FAILING_SYNCS) return syscall(syscall_number, descriptor);
     errno = EIO;
     return -1;
 }
@@ -34,3 +39,21 @@ static int sync_file(long syscall_number, int descriptor) {
 int fsync(int descriptor) { return sync_file(SYS_fsync, descriptor); }
 
 int fdatasync(int descriptor) { return sync_file(SYS_fdatasync, descriptor); }
+
+// On a full disk, no file other than the standard error grows.
+static int lacks_space(int descriptor, off64_t offset, size_t length) {
+    struct stat status;
+    if (faults->disk_state != FULL || descriptor == STDERR_FILENO || fstat(descriptor, &status) != 0) return 0;
+    if (!S_ISREG(status.st_mode) || offset + (off64_t)length <= status.st_size) return 0;
+    errno = ENOSPC;
+    return 1;
+}
+
+ssize_t write(int descriptor, const void *data, size_t length) {
+    if (faults->disk_state == FULL && lacks_space(descriptor, lseek64(descriptor, 0, SEEK_CUR), length)) return -1;
+    return syscall(SYS_write, descriptor, data, length);
+}
+
+ssize_t pwrite64(int descriptor, const void *data, size_t length, off64_t offset) {
+    return lacks_space(descriptor, offset, length) ? -1 : syscall(SYS_pwrite64, descriptor, data, length, offset);
+}

@@ -1,4 +1,4 @@
-//! A node whose time of day and syncs a test controls, through the `LD_PRELOAD` library in `preload.c`.
+//! A node whose time of day and disk a test controls, through the `LD_PRELOAD` library in `preload.c`.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -9,6 +9,16 @@ use tempfile::TempDir;
 use super::{NodeProcess, TIMEOUT, TestCluster, create_command, create_directory, expect_success};
 
 const SOURCE_FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/integration/harness/preload.c");
+
+/// Mirrors `enum disk_state`.
+pub enum DiskState {
+    Healthy,
+    /// Every `fsync` and `fdatasync` fails with `EIO`.
+    FailingSyncs,
+    BlockedSyncs,
+    /// Every write that would extend a file fails with `ENOSPC`.
+    Full,
+}
 
 pub struct PreloadedNode {
     pub process: NodeProcess,
@@ -38,8 +48,7 @@ impl PreloadedNode {
         self.fault_file.write_all_at(&seconds.to_ne_bytes(), 0).unwrap();
     }
 
-    /// Makes every later `fsync` and `fdatasync` of the process fail with `EIO`.
-    pub fn fail_syncs(&self) {
-        self.fault_file.write_all_at(&1i64.to_ne_bytes(), 8).unwrap();
+    pub fn set_disk_state(&self, state: DiskState) {
+        self.fault_file.write_all_at(&(state as i64).to_ne_bytes(), 8).unwrap();
     }
 }

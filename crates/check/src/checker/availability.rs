@@ -110,7 +110,6 @@ pub fn check_long_polls(history: &RepositoryHistory<'_>, faults: &[&Fault], viol
         let changes = history.writes.iter().filter(|write| write.transaction.updates.iter().any(is_change));
         let change_time = changes.filter_map(|write| write.end).min();
         if change_time.is_some_and(|time| operation.end > time.max(operation.start) + DETECTION_TIMEOUT)
-            && !faults.is_empty()
             && !faults.iter().any(|fault| excuses_failure(fault, operation))
         {
             let message = "no answer within 2 s of the change";

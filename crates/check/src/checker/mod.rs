@@ -126,7 +126,10 @@ pub fn check_history(records: &[Record]) -> Vec<Violation> {
         refs::check_read_values(&history, &mut violations);
         refs::check_registers(&history, healing_time, &mut violations);
         refs::check_fetches(&history, &mut violations);
-        availability::check_long_polls(&history, &faults, &mut violations);
+        // An external fault may be a SIGTERM, which ends long polls early.
+        if !faults.is_empty() {
+            availability::check_long_polls(&history, &faults, &mut violations);
+        }
         atomicity::check_atomicity(&history, &mut violations);
     }
     catalog_sets.values().for_each(|operations| catalog::check_catalog(operations, &mut violations));

@@ -57,10 +57,11 @@ impl<'a> RepositoryHistory<'a> {
                     });
                 }
                 (Request::WatchRef { name, known_oid }, Response::Refs(refs)) => {
-                    // The known value is an answer only if the ref has it after the timeout.
-                    let delay = if refs.get(name) == Some(known_oid) { WATCH_TIMEOUT } else { 0 };
-                    let (start, patterns) =
-                        ((operation.start + delay).min(operation.end), slice::from_ref(name));
+                    // After its timeout, a long poll reads the ref again before it returns the known value.
+                    let deadline = operation.start + WATCH_TIMEOUT;
+                    let has_timed_out = refs.get(name) == Some(known_oid) && operation.end >= deadline;
+                    let start = if has_timed_out { deadline } else { operation.start };
+                    let patterns = slice::from_ref(name);
                     history.add_read(Read { operation_index, operation, start, patterns, refs });
                 }
                 _ => {}

@@ -1,10 +1,15 @@
-//! Jumps of the time of day, and failing syncs, in real node processes.
+//! Jumps of the time of day, and failing, blocked and full disks, in real node processes.
 
 use std::time::Duration;
 
 use crate::harness::*;
 
 const DAY_SECONDS: i64 = 86_400;
+
+/// Commits a file whose pack a node spools to its disk, and returns the commit's oid.
+fn commit_large_file(local: &GitRepository) -> String {
+    local.commit_file("file", std::iter::repeat_with(rand::random).take(1 << 20).collect::<Vec<u8>>())
+}
 
 #[test]
 fn keeps_the_guarantees_while_clocks_jump() {
@@ -38,11 +43,10 @@ fn node_with_a_failing_sync_casts_no_vote_and_exits() {
     cluster.kill_nodes(&[WEST_2, FAR_1]);
     wait_until("a push is acknowledged", || workload.push_commit(0, EAST_1).is_some());
 
-    node.fail_syncs();
+    node.set_disk_state(DiskState::FailingSyncs);
     assert_eq!(workload.push_commit(0, EAST_1), None, "only two replicas can sync");
     assert_eq!(node.process.wait_for_exit().code(), Some(1));
-    let log = std::fs::read_to_string(&cluster.get_node(EAST_2).log_file).unwrap();
-    assert_contains(&log, "Input/output error");
+    assert_contains(&cluster.read_log(EAST_2), "Input/output error");
 
     cluster.restart_nodes(&[EAST_2]);
     wait_until("a push is acknowledged", || workload.push_commit(0, EAST_2).is_some());
@@ -56,10 +60,9 @@ fn never_rejects_or_acknowledges_a_large_pack_that_it_cannot_sync() {
     let cluster = TestCluster::start_private(&[]);
     let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
     let node = PreloadedNode::replace_process(&cluster, EAST_1);
-    let oid =
-        local.commit_file("file", std::iter::repeat_with(rand::random).take(1 << 20).collect::<Vec<u8>>());
+    let oid = commit_large_file(&local);
     let pack = local.create_pack(&[&oid]);
-    node.fail_syncs();
+    node.set_disk_state(DiskState::FailingSyncs);
     // The node may exit first, because any write of its log fails too.
     let report = remote.try_raw_push(EAST_1, "", &[(MAIN, None, Some(&oid))], &pack);
     if let Some(report) = report.ok().filter(|report| report.text.contains(MAIN)) {
@@ -70,4 +73,49 @@ fn never_rejects_or_acknowledges_a_large_pack_that_it_cannot_sync() {
     drop(node);
     cluster.restart_nodes(&[EAST_1]);
     local.assert_mirrored_at(&remote.get_url(EAST_1));
+}
+
+#[test]
+fn node_with_a_full_disk_refuses_a_large_push_exits_and_recovers() {
+    let cluster = TestCluster::start_private(&[]);
+    let workload = Workload::create_repositories(&cluster, 1);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let mut node = PreloadedNode::replace_process(&cluster, EAST_1);
+    let oid = commit_large_file(&local);
+    remote.wait_until_converged(EAST_1);
+    node.set_disk_state(DiskState::Full);
+    let report = remote.send_raw_push(EAST_1, "", &[(MAIN, None, Some(&oid))], &local.create_pack(&[&oid]));
+    assert_contains(&report, "ng refs/heads/main overloaded");
+
+    workload.run_under_load(&NODES, || assert_eq!(node.process.wait_for_exit().code(), Some(1)));
+    assert_contains(&cluster.read_log(EAST_1), "No space left on device");
+    cluster.restart_nodes(&[EAST_1]);
+    cluster.kill_nodes(&[EAST_2, WEST_1]);
+    workload.assert_complete(EAST_1);
+    assert_eq!(remote.read_ref(EAST_1, MAIN), None);
+}
+
+#[test]
+fn replica_with_a_blocked_disk_holds_up_no_other_node() {
+    let cluster = TestCluster::start_private(&[]);
+    let workload = Workload::create_repositories(&cluster, 1);
+    for node_name in [FAR_1, EAST_2] {
+        let node = PreloadedNode::replace_process(&cluster, node_name);
+        node.set_disk_state(DiskState::BlockedSyncs);
+        // The load also pushes and reads through the blocked node.
+        workload.run_under_load(&NODES, || {
+            for writer_node in [EAST_1, WEST_1, WEST_2].repeat(3) {
+                assert!(
+                    workload.push_commit(0, writer_node).is_some(),
+                    "{writer_node} with {node_name} blocked"
+                );
+                workload.remotes[0].list_refs(writer_node);
+            }
+            node.set_disk_state(DiskState::Healthy);
+        });
+        workload.remotes[0].wait_until_converged(EAST_1);
+        drop(node);
+        cluster.restart_nodes(&[node_name]);
+        workload.assert_complete(node_name);
+    }
 }
