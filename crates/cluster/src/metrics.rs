@@ -97,6 +97,11 @@ impl Collector for ClusterCollector {
                 "Seats whose copy is not complete",
                 cluster.shared.membership.count_joining_seats() as u64,
             ),
+            (
+                "peer_write_cycle_microseconds",
+                "Time between writes to a peer; 0 without congestion",
+                transport.write_cycle.as_micros() as u64,
+            ),
             ("loaded_replicas", "Replicas in memory", cluster.replicas.count_replicas() as u64),
             ("log_bytes", "Disk space of the log", storage.log_bytes),
             ("index_bytes", "Disk space of the index", storage.index_bytes),

@@ -7,8 +7,8 @@ use http::{HeaderName, HeaderValue, Request};
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use refquorum_cluster::{Error as ClusterError, Forwarded, ProxiedWrite};
-use refquorum_transport::Body;
 use refquorum_transport::body::{box_body, create_full_body};
+use refquorum_transport::{Body, ShortRequest};
 use refquorum_types::NodeId;
 
 use crate::api::refs::build_transaction_response;
@@ -17,7 +17,7 @@ use crate::dispatch::{REQUEST_ID_HEADER, handle_request};
 use crate::error::Result;
 use crate::node::Server;
 use crate::response::Response;
-use crate::route::{RepositoryRoute, Route};
+use crate::route::{RepositoryRoute, Route, find_parameter};
 use crate::smart_http::GIT_PROTOCOL_HEADER;
 
 /// Marks the refusal of a node that is shutting down, which another replica would not repeat.
@@ -40,10 +40,29 @@ pub(crate) async fn serve_peer_request(
     response
 }
 
+/// Returns whether the request only reads refs, and does not wait for a change.
+fn is_ref_read(call: &Call<'_>, route: Route<'_>) -> bool {
+    let Route::Repository(_, route) = route else { return false };
+    match route {
+        RepositoryRoute::FetchDiscovery | RepositoryRoute::PushDiscovery | RepositoryRoute::ListRefs => true,
+        RepositoryRoute::ReadRef { .. } => find_parameter(call.head.uri.query(), "wait_seconds").is_none(),
+        RepositoryRoute::UploadPack => {
+            call.body.get(4..).is_some_and(|line| line.starts_with(b"command=ls-refs"))
+        }
+        _ => false,
+    }
+}
+
 /// Proxies any request other than a push.
 pub(crate) async fn forward_route(call: &Call<'_>, nodes: &[NodeId], route: Route<'_>) -> Result<Response> {
-    let create_body = || Ok(create_full_body(call.body.clone()));
-    match (forward_call(call, nodes, route.is_write(), create_body).await?, route) {
+    let create_request = || {
+        let mut request = Request::new(create_full_body(call.body.clone()));
+        if is_ref_read(call, route) {
+            request.extensions_mut().insert(ShortRequest);
+        }
+        Ok(request)
+    };
+    match (forward_call(call, nodes, route.is_write(), create_request).await?, route) {
         (Forwarded::Response(response), _) => Ok(response),
         (Forwarded::Committed(names), Route::Repository(_, RepositoryRoute::UpdateRefs)) => {
             Ok(build_transaction_response(names.len()))
@@ -60,11 +79,11 @@ pub(crate) async fn forward_call(
     call: &Call<'_>,
     nodes: &[NodeId],
     is_write: bool,
-    mut create_body: impl FnMut() -> Result<Body>,
+    mut create_request: impl FnMut() -> Result<Request<Body>>,
 ) -> Result<Forwarded> {
     let mut last_error = ClusterError::Elsewhere(Vec::new());
     for index in 0..nodes.len() {
-        let mut request = Request::new(create_body()?);
+        let mut request = create_request()?;
         *request.method_mut() = call.head.method.clone();
         *request.uri_mut() = call.head.uri.path_and_query().cloned().map(Into::into).unwrap_or_default();
         for name in [AUTHORIZATION, ACCEPT_ENCODING, GIT_PROTOCOL_HEADER] {

@@ -1,6 +1,6 @@
 //! Measures the frame path over loopback: `cargo run --release -p refquorum-transport --example measure_transport`.
 //!
-//! The last measurement needs about 14,000 file descriptors.
+//! The last measurement needs about 7,000 file descriptors.
 
 #[path = "../tests/transport/credentials.rs"]
 mod credentials;
@@ -82,12 +82,7 @@ fn get_process_cpu_time() -> Duration {
 }
 
 /// Sends `burst_length` frames to each node from a thread outside the runtime, then sleeps for `delay`.
-fn measure_round_trips(
-    handler: &ReplyHandler,
-    nodes: &[NodeId],
-    load: (usize, usize, Duration),
-    is_direct: bool,
-) {
+fn measure_round_trips(handler: &ReplyHandler, nodes: &[NodeId], load: (usize, usize, Duration)) {
     let (attachment_length, burst_length, delay) = load;
     let attachment = Bytes::from(vec![7; attachment_length]);
     let (start_time, start_cpu_time, mut frame_count) = (Instant::now(), get_process_cpu_time(), 0);
@@ -102,8 +97,7 @@ fn measure_round_trips(
         let header = Bytes::from([&[0][..], &(send_time.as_nanos() as u64).to_le_bytes(), &[0; 91]].concat());
         for &node in nodes.iter().cycle().take(burst_length * nodes.len()) {
             let frame = Frame { header: header.clone(), attachment: attachment.clone() };
-            let push_frame = if is_direct { Transport::enqueue } else { Transport::send };
-            frame_count += u64::from(push_frame(&handler.transport, node, frame));
+            frame_count += u64::from(handler.transport.enqueue(node, frame));
         }
         handler.transport.flush();
         call_time += handler.start_time.elapsed() - send_time;
@@ -116,8 +110,7 @@ fn measure_round_trips(
     round_trips.sort();
     let frame_rate = frame_count as f64 / start_time.elapsed().as_secs_f64();
     println!(
-        "| {attachment_length} | {burst_length} | {} | {frame_rate:.0} | {:.0} | {:.0?} | {:.0?} | {:.1?} | {:.1?} |",
-        if is_direct { "enqueue, flush" } else { "send" },
+        "| {attachment_length} | {burst_length} | {frame_rate:.0} | {:.0} | {:.0?} | {:.0?} | {:.1?} | {:.1?} |",
         frame_rate * (100 + attachment_length) as f64 / 1e6,
         round_trips[round_trips.len() / 2],
         round_trips[round_trips.len() * 99 / 100],
@@ -129,12 +122,12 @@ fn measure_round_trips(
 fn main() {
     let (runtimes, handler, nodes) = start_nodes(5);
     println!(
-        "| attachment | burst | method | frames/s | MB/s | p50 | p99 | caller time per frame | CPU per round trip |"
+        "| attachment | burst | frames/s | MB/s | p50 | p99 | caller time per frame | CPU per round trip |"
     );
     let delay = Duration::from_micros(500);
     for load in [(0, 1, delay), (8192, 1, delay), (0, 16, Duration::ZERO), (65536, 1, Duration::ZERO)] {
-        for is_direct in [false, true].repeat(3) {
-            measure_round_trips(&handler, &nodes, load, is_direct);
+        for _ in 0..3 {
+            measure_round_trips(&handler, &nodes, load);
         }
     }
     drop(runtimes);

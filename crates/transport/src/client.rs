@@ -17,6 +17,7 @@ use tokio::time::timeout;
 use crate::body::box_body;
 use crate::connector::{MAX_HANDSHAKE_TIMEOUT_FACTOR, connect_socket, perform_handshake};
 use crate::link::Link;
+use crate::multiplex::send_short_request;
 use crate::shared::Shared;
 use crate::tls::READ_BUFFER_LENGTH;
 use crate::{Body, ConnectionKind, RequestError};
@@ -179,6 +180,9 @@ pub(crate) async fn send_request(
 ) -> Result<Response<Body>, RequestError> {
     let (node, request_time) = (link.node, Instant::now());
     let _guard = RequestGuard::new(link);
+    if let Some(response) = send_short_request(shared, link, &mut request).await {
+        return Ok(response);
+    }
     let describe_failure =
         |cause: &dyn std::fmt::Display| format!("{} at {}: {cause}", link.peer.name, link.peer.address);
     let is_proxied = request.extensions().get::<ProxiedRequest>().is_some();

@@ -1,8 +1,8 @@
 //! Frames and their wire format.
 //!
 //! Both nodes of a frame connection write records. A record is two little-endian `u32` lengths followed by two parts:
-//! the header and attachment of a frame or, if the first length has a flag, the timestamp and payload of a heartbeat
-//! or an echo.
+//! the header and attachment of a frame, or the timestamp and payload of a heartbeat or an echo. The top three bits
+//! of the first length hold its type.
 
 use std::io;
 
@@ -14,8 +14,9 @@ pub const MAX_FRAME_LENGTH: usize = 256 << 20;
 pub const MAX_HEARTBEAT_PAYLOAD_LENGTH: usize = 64 << 10;
 
 const PREFIX_LENGTH: usize = 8;
-const HEARTBEAT_FLAG: u32 = 1 << 31;
-const ECHO_FLAG: u32 = 1 << 30;
+const TYPE_SHIFT: u32 = 29;
+const HEARTBEAT_TYPE: u32 = 4;
+const ECHO_TYPE: u32 = 2;
 const TIMESTAMP_LENGTH: usize = 8;
 /// The decoder allocates at most this much for a part before its bytes arrive.
 const MAX_INITIAL_CAPACITY: usize = 512 << 10;
@@ -39,6 +40,19 @@ impl Frame {
     }
 }
 
+/// The values are record types.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum FrameKind {
+    /// For `PeerHandler::handle_frame`.
+    Protocol = 0,
+    Request = 1,
+    Response = 3,
+}
+
+impl FrameKind {
+    const ALL: [Self; 3] = [Self::Protocol, Self::Request, Self::Response];
+}
+
 /// An encoded message. It shares the buffers of its input.
 pub(crate) struct Record {
     prefix: [u8; PREFIX_LENGTH],
@@ -47,21 +61,22 @@ pub(crate) struct Record {
 
 impl Record {
     /// The length of `frame` must be at most `MAX_FRAME_LENGTH`.
-    pub fn from_frame(frame: Frame) -> Self {
-        Self::from_parts(0, [frame.header, frame.attachment])
+    pub fn from_frame(kind: FrameKind, frame: Frame) -> Self {
+        Self::from_parts(kind as u32, [frame.header, frame.attachment])
     }
 
     pub fn from_heartbeat(timestamp: u64, payload: Bytes) -> Self {
-        Self::from_parts(HEARTBEAT_FLAG, [Bytes::copy_from_slice(&timestamp.to_le_bytes()), payload])
+        Self::from_parts(HEARTBEAT_TYPE, [Bytes::copy_from_slice(&timestamp.to_le_bytes()), payload])
     }
 
     pub fn from_echo(echo: Echo) -> Self {
         let timestamp = Bytes::copy_from_slice(&echo.timestamp.unwrap_or(u64::MAX).to_le_bytes());
-        Self::from_parts(ECHO_FLAG, [timestamp, Bytes::from_static(if echo.is_listed { &[1] } else { &[0] })])
+        Self::from_parts(ECHO_TYPE, [timestamp, Bytes::from_static(if echo.is_listed { &[1] } else { &[0] })])
     }
 
-    fn from_parts(flags: u32, parts: [Bytes; 2]) -> Self {
-        let prefix = u64::from(flags) | parts[0].len() as u64 | (parts[1].len() as u64) << 32;
+    fn from_parts(record_type: u32, parts: [Bytes; 2]) -> Self {
+        let prefix =
+            u64::from(record_type << TYPE_SHIFT) | parts[0].len() as u64 | (parts[1].len() as u64) << 32;
         Self { prefix: prefix.to_le_bytes(), parts }
     }
 
@@ -76,7 +91,7 @@ impl Record {
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Message {
-    Frame(Frame),
+    Frame(FrameKind, Frame),
     Heartbeat { timestamp: u64, payload: Bytes },
     Echo(Echo),
 }
@@ -95,16 +110,16 @@ impl Decoder {
         let Some(prefix) = self.prefix.first_chunk().map(|bytes| u64::from_le_bytes(*bytes)) else {
             return Ok(None);
         };
-        let flags = prefix as u32 & (HEARTBEAT_FLAG | ECHO_FLAG);
-        let lengths = [(prefix as u32 & !flags) as usize, (prefix >> 32) as usize];
-        let is_valid = match flags {
-            0 => lengths[0].saturating_add(lengths[1]) <= MAX_FRAME_LENGTH,
-            HEARTBEAT_FLAG => lengths[0] == TIMESTAMP_LENGTH && lengths[1] <= MAX_HEARTBEAT_PAYLOAD_LENGTH,
-            ECHO_FLAG => lengths == [TIMESTAMP_LENGTH, 1],
-            _ => false,
+        let record_type = prefix as u32 >> TYPE_SHIFT;
+        let lengths = [(prefix % (1 << TYPE_SHIFT)) as usize, (prefix >> 32) as usize];
+        let frame_kind = FrameKind::ALL.into_iter().find(|kind| *kind as u32 == record_type);
+        let is_valid = match record_type {
+            HEARTBEAT_TYPE => lengths[0] == TIMESTAMP_LENGTH && lengths[1] <= MAX_HEARTBEAT_PAYLOAD_LENGTH,
+            ECHO_TYPE => lengths == [TIMESTAMP_LENGTH, 1],
+            _ => frame_kind.is_some() && lengths[0].saturating_add(lengths[1]) <= MAX_FRAME_LENGTH,
         };
         if !is_valid {
-            let message = format!("invalid record: lengths={lengths:?}, flags={flags:#x}");
+            let message = format!("invalid record: type={record_type}, lengths={lengths:?}");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
         for (part, length) in self.parts.iter_mut().zip(lengths) {
@@ -115,13 +130,15 @@ impl Decoder {
         }
         self.prefix.clear();
         let [mut header, attachment] = std::mem::take(&mut self.parts).map(Bytes::from);
-        Ok(Some(match flags {
-            HEARTBEAT_FLAG => Message::Heartbeat { timestamp: header.get_u64_le(), payload: attachment },
-            ECHO_FLAG => Message::Echo(Echo {
+        Ok(Some(match (frame_kind, record_type) {
+            (Some(kind), _) => Message::Frame(kind, Frame { header, attachment }),
+            (None, HEARTBEAT_TYPE) => {
+                Message::Heartbeat { timestamp: header.get_u64_le(), payload: attachment }
+            }
+            (None, _) => Message::Echo(Echo {
                 timestamp: Some(header.get_u64_le()).filter(|&timestamp| timestamp != u64::MAX),
                 is_listed: attachment[0] != 0,
             }),
-            _ => Message::Frame(Frame { header, attachment }),
         }))
     }
 }
@@ -172,7 +189,8 @@ mod tests {
                 (Message::Echo(echo), Record::from_echo(echo))
             } else {
                 let frame = Frame { header: generate_bytes(random), attachment: generate_bytes(random) };
-                (Message::Frame(frame.clone()), Record::from_frame(frame))
+                let kind = FrameKind::ALL[random.random_range(0..FrameKind::ALL.len())];
+                (Message::Frame(kind, frame.clone()), Record::from_frame(kind, frame))
             };
             messages.push(message);
             stream.extend(record.get_slices().concat());

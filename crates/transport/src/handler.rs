@@ -23,6 +23,6 @@ pub trait PeerHandler: Send + Sync + 'static {
 
     /// Handles a request from any node with a valid certificate, whether or not it is in the peer list.
     ///
-    /// The future is dropped if the connection closes before the response.
+    /// The future is dropped if the connection closes before the response, except for a `ShortRequest`.
     fn handle_request(&self, from: NodeId, request: Request<Body>) -> BoxFuture<'static, Response<Body>>;
 }

@@ -2,7 +2,7 @@
 //!
 //! A node listens on one port. Two nodes have two kinds of TLS connection: one lossy, ordered stream of [`Frame`]s
 //! and heartbeats for the protocol messages of both, and a pool of HTTP/1.1 connections each for bulk transfers and
-//! proxied requests, so that a large transfer never delays a frame.
+//! requests other than a [`ShortRequest`], so that a large transfer never delays a frame.
 
 pub mod body;
 mod client;
@@ -12,8 +12,10 @@ mod frame;
 mod handler;
 mod link;
 mod liveness;
+mod multiplex;
 mod options;
 mod outbox;
+mod pacing;
 mod preamble;
 mod reader;
 mod server;
@@ -29,6 +31,7 @@ pub use error::{RequestError, TransportError};
 pub use frame::{Frame, MAX_FRAME_LENGTH, MAX_HEARTBEAT_PAYLOAD_LENGTH};
 pub use futures_util::future::BoxFuture;
 pub use handler::PeerHandler;
+pub use multiplex::ShortRequest;
 pub use options::{Credentials, Peer, TransportOptions};
 pub use preamble::{ConnectionKind, Preamble, PreambleError};
 pub use statistics::Statistics;

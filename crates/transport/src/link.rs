@@ -12,8 +12,10 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use crate::Peer;
 use crate::client::ConnectionPool;
+use crate::frame::{Frame, FrameKind};
 use crate::liveness::{Liveness, Tick, is_heartbeat_due};
-use crate::outbox::Outbox;
+use crate::multiplex::PendingRequests;
+use crate::outbox::{Admission, Outbox};
 use crate::session::FrameConnection;
 use crate::shared::Shared;
 
@@ -25,6 +27,7 @@ pub(crate) struct Link {
     pub node: NodeId,
     pub outbox: Outbox,
     pub pool: ConnectionPool,
+    pub pending_requests: PendingRequests,
     /// Passes the frame connections that the peer opened to the link task.
     pub accepted_connections: mpsc::Sender<FrameConnection>,
     /// Makes the link task send a heartbeat, and check whether it needs a new connection.
@@ -58,6 +61,7 @@ impl Link {
             peer,
             outbox: Outbox::new(shared.max_queue_bytes, shared.counters.clone()),
             pool: ConnectionPool::new(shared.silence_timeout),
+            pending_requests: PendingRequests::default(),
             accepted_connections,
             heartbeat_signal: Notify::new(),
             request_count: AtomicUsize::new(0),
@@ -95,10 +99,14 @@ impl Link {
         self.silence_signal.notify_waiters();
     }
 
-    pub fn record_sent_frame(&self) {
-        if !self.has_sent_frame.load(Relaxed) {
+    pub fn push_frame(&self, kind: FrameKind, frame: Frame) -> Admission {
+        if self.is_silent() {
+            return Admission::Dropped;
+        }
+        if kind != FrameKind::Response && !self.has_sent_frame.load(Relaxed) {
             self.has_sent_frame.store(true, Relaxed);
         }
+        self.outbox.push_frame(kind, frame)
     }
 
     /// Returns whether the peer was silent before this read.
@@ -111,10 +119,11 @@ impl Link {
         was_silent
     }
 
-    pub fn update_liveness(&self, update: impl FnOnce(&mut Liveness)) {
+    pub fn update_liveness<T>(&self, update: impl FnOnce(&mut Liveness) -> T) -> T {
         let liveness = &mut self.state.lock().liveness;
-        update(liveness);
+        let result = update(liveness);
         self.publish_liveness(liveness);
+        result
     }
 
     fn publish_liveness(&self, liveness: &Liveness) {
@@ -122,6 +131,7 @@ impl Link {
         self.round_trip_nanoseconds.store(round_trip, Relaxed);
         if !self.is_silent.swap(liveness.is_silent(), Relaxed) && liveness.is_silent() {
             self.outbox.drop_queued_frames();
+            self.pending_requests.abandon_requests();
             self.silence_signal.notify_waiters();
             self.heartbeat_signal.notify_one();
         }

@@ -92,12 +92,12 @@ impl Liveness {
         self.missed_tick_count = 0;
     }
 
-    /// `now` has the same origin as the timestamps of heartbeats.
-    pub fn handle_echo(&mut self, echo: Echo, now: Duration) {
+    /// Returns the queueing delay of the echoed heartbeat. `now` has the same origin as its timestamp.
+    pub fn handle_echo(&mut self, echo: Echo, now: Duration) -> Option<Duration> {
         self.is_listed = echo.is_listed;
-        if let Some(timestamp) = echo.timestamp {
-            self.estimator.add_sample(now.saturating_sub(Duration::from_nanos(timestamp)));
-        }
+        let round_trip = now.saturating_sub(Duration::from_nanos(echo.timestamp?));
+        self.estimator.add_sample(round_trip);
+        Some(round_trip - self.estimator.minimum?)
     }
 
     /// Must be called at every interval. Returns whether to send a heartbeat.

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::net::tcp::OwnedWriteHalf;
 use tokio::sync::Notify;
 
-use crate::frame::{Echo, Frame, MAX_FRAME_LENGTH, Record};
+use crate::frame::{Echo, Frame, FrameKind, MAX_FRAME_LENGTH, Record};
 use crate::statistics::Counters;
 use crate::tls::SharedTls;
 
@@ -31,8 +31,10 @@ enum WriteState {
     /// Everything has been written.
     #[default]
     Idle,
-    /// There is data, and a flush or the link task is due to write it.
+    /// There is data, and a flush is due to write it.
     Pending,
+    /// There is data, and the link task is due to write it.
+    Deferred,
     /// A thread is writing, and checks the queue again before it stops.
     Writing,
 }
@@ -78,7 +80,7 @@ pub(crate) enum Admission {
     Dropped,
     /// The frame joined data that is already due to be written.
     Appended,
-    /// The outbox was idle, so the caller must call `flush` or `wake_writer`.
+    /// The outbox was idle, so the caller must arrange a `flush`.
     NeedsFlush,
 }
 
@@ -102,7 +104,7 @@ impl Outbox {
         }
     }
 
-    pub fn push_frame(&self, frame: Frame) -> Admission {
+    pub fn push_frame(&self, kind: FrameKind, frame: Frame) -> Admission {
         let length = frame.get_length();
         let mut queue = self.queue.lock();
         let is_full = queue.get_memory() + queue.batch_memory > self.max_queue_bytes;
@@ -111,7 +113,11 @@ impl Outbox {
         }
         queue.frame_count += 1;
         queue.frame_bytes += length;
-        if queue.push_record(Record::from_frame(frame)) { Admission::NeedsFlush } else { Admission::Appended }
+        if queue.push_record(Record::from_frame(kind, frame)) {
+            Admission::NeedsFlush
+        } else {
+            Admission::Appended
+        }
     }
 
     /// Queues a heartbeat regardless of the limit, unless one is already queued.
@@ -160,15 +166,11 @@ impl Outbox {
         self.counters.dropped.add_frames(frame_count, frame_bytes);
     }
 
-    pub fn wake_writer(&self) {
-        self.writer_signal.notify_one();
-    }
-
     /// Writes pending data from the calling thread. Returns false if it left some to `run_writer`.
     pub fn flush(&self) -> bool {
         {
             let mut queue = self.queue.lock();
-            if queue.state != WriteState::Pending {
+            if !matches!(queue.state, WriteState::Pending | WriteState::Deferred) {
                 return true;
             }
             queue.state = WriteState::Writing;
@@ -180,8 +182,8 @@ impl Outbox {
         match result {
             Ok(()) => true,
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                self.queue.lock().state = WriteState::Pending;
-                self.wake_writer();
+                self.queue.lock().state = WriteState::Deferred;
+                self.writer_signal.notify_one();
                 false
             }
             // The link task detects the failure when it next reads.
@@ -220,10 +222,10 @@ impl Outbox {
         }
     }
 
-    /// Writes whatever no flush writes. It returns only on an error, and is cancellation safe.
+    /// Writes what a flush has left. It returns only on an error, and is cancellation safe.
     pub async fn run_writer(&self, socket: &OwnedWriteHalf) -> io::Result<Infallible> {
         loop {
-            if self.queue.lock().state != WriteState::Pending {
+            while self.queue.lock().state != WriteState::Deferred {
                 self.writer_signal.notified().await;
             }
             socket.writable().await?;

@@ -16,9 +16,10 @@ use tokio::sync::mpsc;
 
 use crate::PeerHandler;
 use crate::connector::{REJECTION_DELAY, RETRY_DELAY, connect_frame_stream};
-use crate::frame::{Echo, MAX_HEARTBEAT_PAYLOAD_LENGTH, Message, Record};
+use crate::frame::{Echo, FrameKind, MAX_HEARTBEAT_PAYLOAD_LENGTH, Message, Record};
 use crate::link::Link;
 use crate::liveness::Liveness;
+use crate::multiplex::start_short_request;
 use crate::reader::MessageReader;
 use crate::shared::Shared;
 
@@ -48,8 +49,8 @@ struct Session {
 }
 
 struct LinkTask<'a> {
-    shared: &'a Shared,
-    link: &'a Link,
+    shared: &'a Arc<Shared>,
+    link: &'a Arc<Link>,
     handler: &'a dyn PeerHandler,
 }
 
@@ -119,6 +120,7 @@ impl LinkTask<'_> {
         let (write_half, tls) = (Arc::new(write_half), Arc::new(Mutex::new(connection.tls)));
         self.link.outbox.connect(write_half.clone(), tls.clone());
         self.link.update_liveness(Liveness::handle_connection);
+        self.link.pending_requests.abandon_requests();
         self.send_heartbeat();
         if is_inbound {
             tracing::info!(peer = self.link.peer.name, "peer connected");
@@ -139,6 +141,7 @@ impl LinkTask<'_> {
         tracing::info!(peer = self.link.peer.name, %error, "peer disconnected");
         self.link.update_liveness(Liveness::handle_disconnection);
         self.link.outbox.disconnect();
+        self.link.pending_requests.abandon_requests();
     }
 
     /// Reads and writes until an error, or until a silent peer responds. It is cancellation safe.
@@ -167,7 +170,7 @@ impl LinkTask<'_> {
                 self.link.outbox.flush();
                 (session.last_echo_time, session.unechoed_length) = (Instant::now(), 0);
             }
-            self.shared.pending_links.flush();
+            self.shared.pacer.flush();
             if was_silent {
                 return Ok(());
             }
@@ -179,10 +182,18 @@ impl LinkTask<'_> {
         let (mut last_timestamp, mut frame_count, mut frame_bytes) = (None, 0, 0);
         for message in messages.drain(..) {
             match message {
-                Message::Frame(frame) => {
+                Message::Frame(kind, frame) => {
                     frame_count += 1;
                     frame_bytes += frame.get_length();
-                    self.handler.handle_frame(self.link.node, frame.header, frame.attachment);
+                    match kind {
+                        FrameKind::Protocol => {
+                            self.handler.handle_frame(self.link.node, frame.header, frame.attachment)
+                        }
+                        FrameKind::Request => {
+                            _ = start_short_request(self.shared, self.link, self.handler, frame)
+                        }
+                        FrameKind::Response => _ = self.link.pending_requests.handle_response(frame),
+                    }
                 }
                 Message::Heartbeat { timestamp, payload } => {
                     last_timestamp = Some(timestamp);
@@ -190,7 +201,10 @@ impl LinkTask<'_> {
                 }
                 Message::Echo(echo) => {
                     let now = self.shared.start_time.elapsed();
-                    self.link.update_liveness(|liveness| liveness.handle_echo(echo, now));
+                    if let Some(delay) = self.link.update_liveness(|liveness| liveness.handle_echo(echo, now))
+                    {
+                        self.shared.pacer.record_queueing_delay(delay, self.shared.links.read().len());
+                    }
                 }
             }
         }

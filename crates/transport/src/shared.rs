@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -13,7 +12,10 @@ use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::Instant;
 
+use crate::frame::{Frame, FrameKind};
 use crate::link::Link;
+use crate::outbox::Admission;
+use crate::pacing::Pacer;
 use crate::statistics::Counters;
 use crate::tls::TlsContext;
 
@@ -26,7 +28,7 @@ pub(crate) struct Shared {
     pub start_time: Instant,
     pub tls: watch::Sender<Arc<TlsContext>>,
     pub links: RwLock<HashMap<NodeId, Arc<Link>>>,
-    pub pending_links: PendingLinks,
+    pub pacer: Pacer,
     /// Whether every peer is to get a heartbeat before its turn.
     pub has_heartbeat_request: AtomicBool,
     pub counters: Arc<Counters>,
@@ -38,37 +40,17 @@ impl Shared {
     pub fn get_link(&self, node: NodeId) -> Option<Arc<Link>> {
         self.links.read().get(&node).cloned()
     }
-}
 
-/// The links that have frames waiting for a flush.
-#[derive(Default)]
-pub(crate) struct PendingLinks {
-    links: Mutex<std::collections::VecDeque<Arc<Link>>>,
-    /// Lets a flush with nothing to write skip the lock.
-    has_links: AtomicBool,
-}
-
-impl PendingLinks {
-    /// Adds `link` unless it is present, so the list is bounded even if no flush follows.
-    pub fn add_link(&self, link: &Arc<Link>) {
-        let mut links = self.links.lock();
-        if !links.iter().any(|pending| Arc::ptr_eq(pending, link)) {
-            links.push_back(link.clone());
+    /// Queues `frame` until the next flush of the pacer. Returns false if it was dropped.
+    pub fn enqueue_frame(&self, link: &Arc<Link>, kind: FrameKind, frame: Frame) -> bool {
+        let length = frame.get_length();
+        let admission = link.push_frame(kind, frame);
+        match admission {
+            Admission::NeedsFlush => self.pacer.add_link(link),
+            Admission::Appended => {}
+            Admission::Dropped => self.counters.dropped.add_frames(1, length),
         }
-        self.has_links.store(true, Release);
-    }
-
-    /// Flushes the links that are pending now. Concurrent callers divide them among themselves.
-    pub fn flush(&self) {
-        let mut remaining_count = usize::MAX;
-        while remaining_count > 0 && self.has_links.load(Acquire) {
-            let mut links = self.links.lock();
-            let Some(link) = links.pop_front() else { return };
-            remaining_count = links.len().min(remaining_count - 1);
-            self.has_links.store(!links.is_empty(), Release);
-            drop(links);
-            link.outbox.flush();
-        }
+        admission != Admission::Dropped
     }
 }
 

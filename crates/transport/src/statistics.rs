@@ -2,6 +2,7 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 /// Totals over all peers since the transport was bound. Byte counts cover frame headers and attachments.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -14,6 +15,8 @@ pub struct Statistics {
     pub received_bytes: u64,
     /// Outbound connections of both kinds that completed the TLS handshake.
     pub opened_connections: u64,
+    /// The current time between two writes to a peer. Zero unless the network is congested.
+    pub write_cycle: Duration,
 }
 
 /// A number of frames and their total length. The alignment keeps each counter in its own cache line.
@@ -40,7 +43,7 @@ pub(crate) struct Counters {
 }
 
 impl Counters {
-    pub fn get_statistics(&self) -> Statistics {
+    pub fn get_statistics(&self, write_cycle: Duration) -> Statistics {
         Statistics {
             sent_frames: self.sent.frame_count.load(Relaxed),
             sent_bytes: self.sent.byte_count.load(Relaxed),
@@ -49,6 +52,7 @@ impl Counters {
             received_frames: self.received.frame_count.load(Relaxed),
             received_bytes: self.received.byte_count.load(Relaxed),
             opened_connections: self.opened_connections.load(Relaxed),
+            write_cycle,
         }
     }
 }

@@ -17,8 +17,8 @@ use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
 use crate::client::send_request;
+use crate::frame::FrameKind;
 use crate::link::{Link, run_ticker};
-use crate::outbox::Admission;
 use crate::server::run_server;
 use crate::session::run_link;
 use crate::shared::{Shared, TaskSet};
@@ -70,7 +70,7 @@ impl Transport {
             start_time: Instant::now(),
             tls: watch::Sender::new(Arc::new(tls)),
             links: Default::default(),
-            pending_links: Default::default(),
+            pacer: Default::default(),
             has_heartbeat_request: Default::default(),
             counters: Default::default(),
             tasks: TaskSet::new(Handle::current()),
@@ -92,6 +92,8 @@ impl Transport {
         };
         self.update_links(&mut lifecycle, peers);
         self.shared.frame_tasks.spawn_task(run_ticker(self.shared.clone()));
+        let shared = self.shared.clone();
+        self.shared.frame_tasks.spawn_task(async move { shared.pacer.run_cycles().await });
         self.shared.tasks.spawn_task(run_server(self.shared.clone(), listener, handler));
     }
 
@@ -152,39 +154,20 @@ impl Transport {
         self.control.local_address
     }
 
-    /// Queues `frame` and wakes a task that writes it. It never waits for the network.
+    /// Queues `frame`. The caller calls `flush` after it has released its locks.
     ///
     /// Returns false if the frame was dropped: `to` is not a connected peer, it is silent, its queue is full, or the
     /// frame exceeds `MAX_FRAME_LENGTH`. A queued frame is still lost if the connection fails.
-    pub fn send(&self, to: NodeId, frame: Frame) -> bool {
-        self.push_frame(to, frame, |link| link.outbox.wake_writer())
-    }
-
-    /// Like `send`, but wakes no task: the caller calls `flush` after it has released its locks.
-    ///
-    /// This has the lower latency, and the caller pays for the write. `journal/transport.md` compares the two.
     pub fn enqueue(&self, to: NodeId, frame: Frame) -> bool {
-        self.push_frame(to, frame, |link| self.shared.pending_links.add_link(link))
-    }
-
-    fn push_frame(&self, to: NodeId, frame: Frame, schedule_write: impl FnOnce(&Arc<Link>)) -> bool {
-        let length = frame.get_length();
         let links = self.shared.links.read();
-        let link = links.get(&to).filter(|link| !link.is_silent()).inspect(|link| link.record_sent_frame());
-        match link.map(|link| (link, link.outbox.push_frame(frame))) {
-            Some((link, Admission::NeedsFlush)) => schedule_write(link),
-            Some((_, Admission::Appended)) => {}
-            Some((_, Admission::Dropped)) | None => {
-                self.shared.counters.dropped.add_frames(1, length);
-                return false;
-            }
-        }
-        true
+        links.get(&to).is_some_and(|link| self.shared.enqueue_frame(link, FrameKind::Protocol, frame))
     }
 
     /// Writes the queued frames of all peers from the calling thread, without blocking. Cheap if nothing is queued.
+    ///
+    /// While the network is congested, it leaves them to the next write cycle.
     pub fn flush(&self) {
-        self.shared.pending_links.flush();
+        self.shared.pacer.flush();
     }
 
     /// Sends every peer a heartbeat within four intervals. Call it when the payload has a change that peers wait for.
@@ -192,12 +175,12 @@ impl Transport {
         self.shared.has_heartbeat_request.store(true, Relaxed);
     }
 
-    /// Returns the recent minimum round trip to `node`.
+    /// Returns the recent minimum round trip to `node`, plus the write cycle.
     ///
     /// Returns `None` if the nodes are disconnected, if either does not list the other, or if `node` has not responded
     /// to a frame, a request or a heartbeat for three intervals and a round trip.
     pub fn get_round_trip(&self, node: NodeId) -> Option<Duration> {
-        self.shared.links.read().get(&node)?.get_round_trip()
+        Some(self.shared.links.read().get(&node)?.get_round_trip()? + self.shared.pacer.get_cycle())
     }
 
     /// Returns whether `node` sends a frame or echoes a heartbeat within `timeout` and a quarter of the heartbeat interval.
@@ -221,7 +204,7 @@ impl Transport {
     }
 
     pub fn get_statistics(&self) -> Statistics {
-        self.shared.counters.get_statistics()
+        self.shared.counters.get_statistics(self.shared.pacer.get_cycle())
     }
 
     /// Closes the port and all connections, and releases the handler.

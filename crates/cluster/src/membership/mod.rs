@@ -22,10 +22,13 @@ mod tests;
 mod throttle;
 mod view;
 
+use std::hash::BuildHasher;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
+use foldhash::quality::FixedState;
 use refquorum_placement::ClusterMap;
 use refquorum_types::{Epoch, Group, GroupId, LogPosition, NodeId, QUORUM_SIZE};
 use tokio::sync::watch;
@@ -170,6 +173,9 @@ impl Cluster {
 
     /// Returns the other responsive replicas of `group` that vote in it, nearest first, except that one
     /// which is about to lose its seat comes last.
+    ///
+    /// Those of this node's site come in an order that depends on the group and on this node. Their round trips differ
+    /// only by noise, which would otherwise send all proxied requests to the same nodes.
     pub(crate) fn list_responsive_replicas(&self, group: GroupId) -> Vec<NodeId> {
         let membership = &self.shared.membership;
         let view = membership.view.load();
@@ -180,7 +186,12 @@ impl Cluster {
             peers.filter(|node| membership.peers.test_report(*node, |report| report.is_voting(group)));
         let mut voters: Vec<_> =
             voters.filter_map(|node| Some((self.shared.transport.get_round_trip(node)?, node))).collect();
-        voters.sort_unstable_by_key(|&(round_trip, node)| (Some(node) == leaving_node, round_trip));
+        voters.sort_unstable_by_key(|&(round_trip, node)| {
+            let member = view.state.map.as_ref().and_then(|map| map.get_node(node));
+            let is_local = member.is_some_and(|member| member.site == self.shared.config.site);
+            let hash = FixedState::default().hash_one((group, self.shared.node_id, node));
+            (Some(node) == leaving_node, if is_local { Duration::ZERO } else { round_trip }, hash)
+        });
         voters.into_iter().map(|(_, node)| node).collect()
     }
 }

@@ -236,19 +236,22 @@ async fn forward_push(
     request: &PushRequest,
     upload: &Upload,
 ) -> Result<Bytes> {
-    let response = match forward_call(call, nodes, true, || upload.create_body(call.server)).await? {
-        Forwarded::Response(response) => response,
-        Forwarded::Committed(names) => {
-            let names: HashSet<_> = names.iter().map(|name| name.as_str().as_bytes()).collect();
-            let get_result = |command: &Command| match names.contains(&command.name[..]) {
-                true => Ok(()),
-                false => {
-                    Err("overloaded: the replica stopped before it reported why it left this ref unchanged")
-                }
-            };
-            return Ok(build_report(request, Ok(()), request.commands.iter().map(get_result)));
-        }
-    };
+    let response =
+        match forward_call(call, nodes, true, || upload.create_body(call.server).map(http::Request::new))
+            .await?
+        {
+            Forwarded::Response(response) => response,
+            Forwarded::Committed(names) => {
+                let names: HashSet<_> = names.iter().map(|name| name.as_str().as_bytes()).collect();
+                let get_result = |command: &Command| match names.contains(&command.name[..]) {
+                    true => Ok(()),
+                    false => Err(
+                        "overloaded: the replica stopped before it reported why it left this ref unchanged",
+                    ),
+                };
+                return Ok(build_report(request, Ok(()), request.commands.iter().map(get_result)));
+            }
+        };
     let (status, content) = (response.status(), response.into_body().collect().await);
     let content = content.map_err(|error| ClusterError::OutcomeUnknown(error.to_string()))?.to_bytes();
     match status {

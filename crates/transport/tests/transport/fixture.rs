@@ -21,7 +21,7 @@ use tokio::time::sleep;
 
 use crate::credentials::Authority;
 
-/// Records what it receives. `/echo` returns the request body, and `/hold` stores it and never responds.
+/// Records what it receives. `/echo` returns the request body, `/long` returns 1 MiB, and `/hold` stores it and never responds.
 #[derive(Default)]
 pub struct RecordingHandler {
     pub frames: Mutex<Vec<(NodeId, Frame)>>,
@@ -46,6 +46,9 @@ impl PeerHandler for RecordingHandler {
         if request.uri() == "/hold" {
             *self.held_body.lock() = Some(request.into_body());
             return Box::pin(std::future::pending());
+        }
+        if request.uri() == "/long" {
+            return Box::pin(std::future::ready(Response::new(create_full_body(vec![7; 1 << 20]))));
         }
         let response = Response::builder().header("source", from.to_string()).body(request.into_body());
         Box::pin(std::future::ready(response.unwrap()))
@@ -77,11 +80,17 @@ impl Node {
         self.transport.get_round_trip(other.id).is_some()
     }
 
+    pub fn send_frame(&self, to: NodeId, frame: Frame) -> bool {
+        let is_queued = self.transport.enqueue(to, frame);
+        self.transport.flush();
+        is_queued
+    }
+
     /// Sends frames to `other` until one arrives.
     pub async fn deliver_frame(&self, other: &Self, header: &'static str) {
         let expected = (self.id, Frame::from_header(header));
         wait_until(header, || {
-            self.transport.send(other.id, expected.1.clone());
+            self.send_frame(other.id, expected.1.clone());
             other.handler.frames.lock().contains(&expected)
         })
         .await;
@@ -89,6 +98,16 @@ impl Node {
 
     pub async fn post(&self, other: &Self, path: &str, body: Body) -> Result<Response<Body>, RequestError> {
         self.transport.request(other.id, Request::post(path).body(body).unwrap()).await
+    }
+
+    pub async fn post_short(
+        &self,
+        other: &Self,
+        path: &str,
+        content: Bytes,
+    ) -> Result<Response<Body>, RequestError> {
+        let request = Request::post(path).extension(ShortRequest).body(create_full_body(content));
+        self.transport.request(other.id, request.unwrap()).await
     }
 
     pub async fn assert_echo(&self, other: &Self) {
@@ -130,7 +149,7 @@ pub struct Proxy {
     pub first_forwarded_index: AtomicUsize,
     /// While true, data waits as it does in the sockets of a paused process.
     pub is_paused: watch::Sender<bool>,
-    /// Delay after each chunk of at most 16 KiB.
+    /// Delay before each chunk of at most 16 KiB.
     pub chunk_delay_milliseconds: AtomicU64,
     /// Replaces the source in each preamble.
     pub source_override: Mutex<Option<NodeId>>,
@@ -187,10 +206,10 @@ impl Proxy {
             if length == 0 {
                 return Ok(());
             }
-            writer.write_all(&buffer[..length]).await?;
             if let delay @ 1.. = self.chunk_delay_milliseconds.load(SeqCst) {
                 sleep(Duration::from_millis(delay)).await;
             }
+            writer.write_all(&buffer[..length]).await?;
         }
     }
 }

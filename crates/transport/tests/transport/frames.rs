@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use refquorum_transport::{Frame, MAX_FRAME_LENGTH, Peer, TransportOptions};
+use tokio::net::TcpListener;
 use tokio::time::sleep;
 
 use crate::credentials::Authority;
@@ -28,12 +29,7 @@ async fn delivers_frames_of_concurrent_threads_in_order() {
             let (east, west) = (&east, &west);
             scope.spawn(move || {
                 for frame in (0..FRAME_COUNT).map(|sequence| create_frame(thread_index, sequence)) {
-                    if thread_index == 0 {
-                        assert!(east.transport.send(west.id, frame));
-                    } else {
-                        assert!(east.transport.enqueue(west.id, frame));
-                        east.transport.flush();
-                    }
+                    assert!(east.send_frame(west.id, frame));
                 }
             });
         }
@@ -59,10 +55,10 @@ async fn delivers_frames_of_concurrent_threads_in_order() {
 async fn delivers_a_frame_that_exceeds_the_queue_limit_and_the_silence_timeout() {
     let (east, west, proxy) = start_pair(&Authority::new("ca")).await;
     let initial_count = proxy.connection_count.load(SeqCst);
-    assert!(!east.transport.send(west.id, Frame::from_header(vec![0; MAX_FRAME_LENGTH + 1])));
+    assert!(!east.send_frame(west.id, Frame::from_header(vec![0; MAX_FRAME_LENGTH + 1])));
     proxy.chunk_delay_milliseconds.store(2, SeqCst);
     let frame = Frame::from_header((0..12 << 20).map(|index| (index % 251) as u8).collect::<Bytes>());
-    assert!(east.transport.send(west.id, frame.clone()));
+    assert!(east.send_frame(west.id, frame.clone()));
     wait_until("the frame arrives", || !west.handler.frames.lock().is_empty()).await;
     assert!(west.handler.frames.lock()[0].1 == frame);
     assert_eq!(proxy.connection_count.load(SeqCst), initial_count);
@@ -74,12 +70,13 @@ async fn bounds_the_queue_and_the_connections_of_a_paused_peer() {
     let initial_count = proxy.connection_count.load(SeqCst);
     proxy.is_paused.send_replace(true);
     let frame = Frame::from_header(vec![0; 1 << 20]);
-    let accepted_count = (0..100).filter(|_| east.transport.send(west.id, frame.clone())).count();
+    let accepted_count = (0..100).filter(|_| east.transport.enqueue(west.id, frame.clone())).count();
+    east.transport.flush();
     assert_eq!(accepted_count, 4);
     assert_eq!(east.transport.get_statistics().dropped_frames, 96);
     wait_until("the round trip is unknown", || !east.can_reach(&west)).await;
     sleep(Duration::from_secs(5)).await;
-    assert!(!east.transport.send(west.id, Frame::from_header("dropped")));
+    assert!(!east.send_frame(west.id, Frame::from_header("dropped")));
     // Each node makes attempts after 1, 2 and 4 s.
     assert!(proxy.connection_count.load(SeqCst) <= initial_count + 2 * 3);
     proxy.is_paused.send_replace(false);
@@ -103,7 +100,7 @@ async fn keeps_peers_responsive_across_its_own_pause() {
     // This blocks the only runtime thread, and with it both nodes.
     std::thread::sleep(Duration::from_millis(1500));
     for _ in 0..20 {
-        assert!(east.can_reach(&west) && east.transport.send(west.id, Frame::default()));
+        assert!(east.can_reach(&west) && east.send_frame(west.id, Frame::default()));
         sleep(Duration::from_millis(5)).await;
     }
     assert_eq!(proxy.connection_count.load(SeqCst), initial_count);
@@ -115,7 +112,7 @@ async fn reconnects_to_a_restarted_peer() {
     let (east, west, _proxy) = start_pair(&authority).await;
     west.transport.shutdown().await;
     assert_eq!(Arc::strong_count(&west.handler), 1);
-    wait_until("frames are dropped", || !east.transport.send(west.id, Frame::default())).await;
+    wait_until("frames are dropped", || !east.send_frame(west.id, Frame::default())).await;
     assert!(!east.can_reach(&west));
     let listen_address = west.transport.get_local_address();
     let west = Node::start(TransportOptions { listen_address, ..create_options(&authority, "west-1") }).await;
@@ -128,14 +125,14 @@ async fn reconnects_to_a_restarted_peer() {
 async fn follows_changes_of_the_peer_list() {
     let (east, west, _proxy) = start_pair(&Authority::new("ca")).await;
     east.transport.set_peers(Vec::new());
-    assert!(!east.transport.send(west.id, Frame::default()));
+    assert!(!east.send_frame(west.id, Frame::default()));
     wait_until("the removed peer has no round trip", || !west.can_reach(&east)).await;
     east.transport.set_peers(vec![west.peer.clone()]);
     wait_until("both nodes are connected", || east.can_reach(&west) && west.can_reach(&east)).await;
     east.deliver_frame(&west, "to the new address").await;
     let connection_count = east.transport.get_statistics().opened_connections;
     east.transport.set_peers(vec![west.peer.clone()]);
-    assert!(east.transport.send(west.id, Frame::default()));
+    assert!(east.send_frame(west.id, Frame::default()));
     east.deliver_frame(&west, "with an unchanged entry").await;
     assert_eq!(east.transport.get_statistics().opened_connections, connection_count);
 }
@@ -161,29 +158,47 @@ async fn settles_on_one_connection_when_all_nodes_connect_at_once() {
     assert_eq!(count_connections(), connection_count);
 }
 
-#[tokio::test]
-async fn detects_a_pause_at_the_heartbeat_rate_of_a_large_cluster() {
+/// Like `start_pair`, and gives the first node 99 further peers, which point at a listener that never accepts.
+async fn start_large_cluster() -> (Node, Node, Arc<Proxy>, TcpListener) {
     let authority = Authority::new("ca");
-    let (east, west) = (
-        Node::start(create_options(&authority, "east-1")).await,
-        Node::start(create_options(&authority, "west-1")).await,
-    );
-    let proxy = Arc::new(Proxy::default());
-    // The additional peers point at a listener that never accepts.
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let east = Node::start(create_options(&authority, "east-1")).await;
+    let west = Node::start(create_options(&authority, "west-1")).await;
+    let (proxy, listener) = (Arc::new(Proxy::default()), TcpListener::bind("127.0.0.1:0").await.unwrap());
     let idle_address = listener.local_addr().unwrap().to_string();
     let idle_peers =
-        (0..199).map(|index| Peer { name: format!("idle-{index}"), address: idle_address.clone() });
+        (0..99).map(|index| Peer { name: format!("idle-{index}"), address: idle_address.clone() });
     west.transport.set_peers(vec![Peer { address: idle_address.clone(), ..east.peer.clone() }]);
     east.transport.set_peers(idle_peers.chain([proxy.listen_for(&west).await]).collect());
     wait_until("the round trip is known", || east.can_reach(&west)).await;
+    (east, west, proxy, listener)
+}
+
+#[tokio::test]
+async fn delivers_frames_in_write_cycles_while_heartbeats_are_delayed() {
+    let (east, west, proxy, _listener) = start_large_cluster().await;
+    proxy.chunk_delay_milliseconds.store(20, SeqCst);
+    wait_until("the write cycle starts", || {
+        east.transport.request_heartbeats();
+        !east.transport.get_statistics().write_cycle.is_zero()
+    })
+    .await;
+    tokio::task::yield_now().await;
+    let frame_count = west.transport.get_statistics().received_frames;
+    assert!(east.send_frame(west.id, Frame::default()));
+    assert_eq!(east.transport.get_statistics().sent_frames, frame_count);
+    wait_until("the frame arrives", || west.transport.get_statistics().received_frames > frame_count).await;
+}
+
+#[tokio::test]
+async fn detects_a_pause_at_the_heartbeat_rate_of_a_large_cluster() {
+    let (east, west, proxy, _listener) = start_large_cluster().await;
     for _ in 0..120 {
         assert!(east.can_reach(&west));
         sleep(Duration::from_millis(10)).await;
     }
     proxy.is_paused.send_replace(true);
     wait_until("the round trip is unknown", || {
-        east.transport.send(west.id, Frame::default());
+        east.send_frame(west.id, Frame::default());
         !east.can_reach(&west)
     })
     .await;

@@ -1,8 +1,10 @@
 //! HTTP requests between peers.
 
 use std::io::{Read, Write};
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use bytes::Bytes;
 use http_body_util::BodyExt;
 use refquorum_transport::Frame;
 use refquorum_transport::body::{BodyReader, create_channel_body, create_empty_body};
@@ -80,7 +82,7 @@ async fn accepts_requests_but_no_frames_from_a_joining_node() {
     let joining = Node::start(create_options(&authority, "east-2")).await;
     joining.transport.set_peers(vec![member.peer.clone()]);
     joining.assert_echo(&member).await;
-    wait_until("a frame is queued", || joining.transport.send(member.id, Frame::default())).await;
+    wait_until("a frame is queued", || joining.send_frame(member.id, Frame::default())).await;
 
     // The request outlasts the silence timeout.
     let (writer, body) = create_channel_body();
@@ -115,4 +117,41 @@ async fn completes_the_handshake_of_a_cancelled_request() {
     let initial_count = get_connection_count();
     assert!(futures_util::FutureExt::now_or_never(east.post(&west, "/echo", create_empty_body())).is_none());
     wait_until("the connection is open", || get_connection_count() > initial_count).await;
+}
+
+#[tokio::test]
+async fn multiplexes_short_requests_and_repeats_those_with_a_long_response() {
+    let (east, west, _proxy) = start_pair(&Authority::new("ca")).await;
+    let connection_count = east.transport.get_statistics().opened_connections;
+    let assert_echo = async |length: usize| {
+        let expected = Bytes::from(vec![length as u8; length]);
+        let response = east.post_short(&west, "/echo?query", expected.clone()).await.unwrap();
+        assert_eq!(response.headers()["source"], east.id.to_string());
+        assert!(response.into_body().collect().await.unwrap().to_bytes() == expected, "length={length}");
+    };
+    futures_util::future::join_all((0..500).map(assert_echo)).await;
+    assert_eq!(east.transport.get_statistics().opened_connections, connection_count);
+
+    assert_echo(1 << 20).await;
+    let response = east.post_short(&west, "/long", Bytes::new()).await.unwrap();
+    assert_eq!(response.into_body().collect().await.unwrap().to_bytes().len(), 1 << 20);
+}
+
+#[tokio::test]
+async fn repeats_a_short_request_whose_connection_is_replaced() {
+    let authority = Authority::new("ca");
+    let (east, west, proxy) = start_pair(&authority).await;
+    proxy.first_forwarded_index.store(proxy.connection_count.load(SeqCst), SeqCst);
+    let reload = async {
+        east.transport.reload_credentials(&authority.issue_credentials("east-1", &[&authority])).unwrap();
+    };
+    let (response, ()) = tokio::join!(east.post_short(&west, "/echo", "content".into()), reload);
+    assert_eq!(response.unwrap().into_body().collect().await.unwrap().to_bytes(), "content");
+}
+
+#[tokio::test]
+async fn fails_a_short_request_when_the_peer_is_unresponsive() {
+    let (east, west, proxy) = start_pair(&Authority::new("ca")).await;
+    proxy.is_paused.send_replace(true);
+    assert!(east.post_short(&west, "/echo", Bytes::new()).await.is_err());
 }
