@@ -5,12 +5,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use refquorum_git::{IndexedPack, PackData};
-use refquorum_storage::{InsertError, Pin};
+use refquorum_git::{IndexedPack, ObjectKind, PackData};
+use refquorum_storage::InsertError;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::MAX_INLINE_PACK_SIZE;
-use crate::replicas::ReplicaHandle;
+use crate::replicas::{PinnedObjects, ReplicaHandle};
 use crate::rpc::encode_value;
 
 /// Bounds the bytes of the deferred attachments of all replicas.
@@ -40,16 +40,21 @@ pub(crate) fn encode_attachment(pack: &IndexedPack) -> Option<Bytes> {
         .then(|| [&encode_value(&pack.manifest)[..], data].concat().into())
 }
 
-/// Stores an attachment, or defers it. After a failure, the replica fetches the objects.
+/// Stores an attachment and returns its commits, or defers it. After a failure, the replica fetches the objects.
 pub(crate) fn store_attachment(
     handle: &ReplicaHandle,
     attachment: Bytes,
     received_at: Instant,
-) -> Option<Pin> {
+) -> Option<PinnedObjects> {
     let result = postcard::take_from_bytes(&attachment)
         .map_err(|error| InsertError::InvalidManifest(error.to_string()))
         .map(|(manifest, data)| IndexedPack { manifest, data: PackData::Memory(attachment.slice_ref(data)) })
-        .and_then(|pack| handle.objects.insert_pack(pack));
+        .and_then(|pack| {
+            let commits =
+                pack.manifest.entries.iter().filter(|entry| entry.header.kind == ObjectKind::Commit);
+            let oids = commits.map(|entry| entry.oid).collect();
+            Ok(PinnedObjects { pin: handle.objects.insert_pack(pack)?, oids })
+        });
     match &result {
         Ok(_) => {}
         Err(InsertError::MissingPrerequisites(_)) => {

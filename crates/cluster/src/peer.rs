@@ -136,7 +136,7 @@ impl Cluster {
         attachment: Bytes,
     ) {
         let (_, epoch, message, _) = envelope;
-        let _pin = if attachment.is_empty() {
+        let objects = if attachment.is_empty() {
             None
         } else if self.shared.storage.is_overloaded() {
             // A replica whose disk cannot keep up stops voting, and catches up later.
@@ -144,7 +144,7 @@ impl Cluster {
         } else {
             store_attachment(handle, attachment, std::time::Instant::now())
         };
-        self.submit_without_flush(handle, [Event::Message { sender, epoch, message, _pin }]);
+        self.submit_without_flush(handle, [Event::Message { sender, epoch, message, objects }]);
     }
 
     async fn serve_peer_request(self: &Arc<Self>, caller: NodeId, request: Request<Body>) -> RpcResult<Body> {

@@ -17,15 +17,17 @@ use refquorum_types::{Epoch, LogPosition, NodeId, RefName, RepositoryId};
 use smallvec::SmallVec;
 use tokio::sync::{mpsc, oneshot};
 
-use super::ReplicaHandle;
 use super::host::{Effect, NodeHost, ReadSender};
 use super::pacing::Pacing;
+use super::{PinnedObjects, ReplicaHandle};
 use crate::Cluster;
 use crate::membership::RunPosition;
 use crate::rpc::encode_value;
 
 /// Batches that a thread runs before it leaves the queue to a task and returns to its own work.
 const MAX_INLINE_BATCH_COUNT: usize = 2;
+/// A longer backlog runs in several batches, so that the peers can work on the messages of the first.
+const MAX_PACED_BATCH_LENGTH: usize = 192;
 /// Batches by which the thread of a replica may be ahead of their effects.
 const MAX_QUEUED_OUTPUT_COUNT: usize = 16;
 /// Messages from peers are dropped while this many events are queued.
@@ -36,9 +38,9 @@ pub(crate) type Envelope = (RepositoryId, Epoch, Message, Option<RunPosition>);
 
 /// The pins keep objects until the replica has seen the event.
 pub(crate) enum Event {
-    Message { sender: NodeId, epoch: Epoch, message: Message, _pin: Option<Pin> },
+    Message { sender: NodeId, epoch: Epoch, message: Message, objects: Option<PinnedObjects> },
     Read { selectors: SmallVec<[Selector; 2]>, waits_while_lagging: bool, sender: ReadSender },
-    Update(UpdateRequest, oneshot::Sender<UpdateOutcome>),
+    Update { request: UpdateRequest, sender: oneshot::Sender<UpdateOutcome>, objects: Option<PinnedObjects> },
     HoldBallot(RefName, Priority),
     FetchEnd { kind: FetchKind, _pin: Option<Pin> },
     Sync,
@@ -48,6 +50,8 @@ pub(crate) enum Event {
 #[derive(Default)]
 pub(super) struct EventQueue {
     events: Vec<Event>,
+    /// The number of `events` that are writes.
+    write_count: usize,
     /// Set while one thread or task is responsible for `events`.
     is_running: bool,
     pacing: Pacing,
@@ -58,7 +62,7 @@ impl Event {
     fn is_write(&self) -> bool {
         matches!(
             self,
-            Self::Update(..)
+            Self::Update { .. }
                 | Self::Message { message: Message::Accept { .. } | Message::Delegate { .. }, .. }
         )
     }
@@ -74,8 +78,9 @@ pub(super) struct ReplicaView {
 /// What remains to do for a batch once the replica's lock is released.
 struct Output {
     effects: Vec<Effect>,
-    /// Freeing the registers that no snapshot shares takes time.
+    /// Dropping these takes time.
     _outdated_view: Option<ReplicaView>,
+    _expired_pins: Vec<Pin>,
 }
 
 impl Cluster {
@@ -98,9 +103,10 @@ impl Cluster {
     ) -> bool {
         let mut queue = handle.queue.lock();
         let is_full = queue.events.len() >= MAX_QUEUE_LENGTH;
-        queue
-            .events
-            .extend(events.into_iter().filter(|event| !(is_full && matches!(event, Event::Message { .. }))));
+        for event in events.into_iter().filter(|event| !(is_full && matches!(event, Event::Message { .. }))) {
+            queue.write_count += usize::from(event.is_write());
+            queue.events.push(event);
+        }
         if std::mem::replace(&mut queue.is_running, true) {
             return false;
         }
@@ -109,7 +115,7 @@ impl Cluster {
         drop(queue);
         let mut has_frames = false;
         for _ in 0..inline_batch_count {
-            has_frames |= self.perform_output(handle, self.run_batch(handle));
+            has_frames |= self.run_batch(handle);
             if release_queue(handle) {
                 return has_frames;
             }
@@ -120,7 +126,7 @@ impl Cluster {
 
     async fn run_busy_queue(self: Arc<Self>, handle: Arc<ReplicaHandle>) {
         while !self.start_paced_thread(&handle) {
-            if self.perform_output(&handle, self.run_batch(&handle)) {
+            if self.run_batch(&handle) {
                 self.shared.transport.flush();
             }
             tokio::task::yield_now().await;
@@ -146,8 +152,15 @@ impl Cluster {
         self.frame_runtime.spawn(self.clone().run_output_queue(handle.clone(), receiver));
         while let Some(interval) = get_batch_interval(&handle) {
             let started_at = Instant::now();
-            if sender.blocking_send(self.run_batch(&handle)).is_err() {
-                return;
+            let (events, is_paced) = self.take_events(&handle);
+            let mut events = events.into_iter();
+            loop {
+                let output = self.run_events(&handle, events.by_ref().take(MAX_PACED_BATCH_LENGTH), is_paced);
+                if sender.blocking_send(output).is_err() {
+                    return;
+                } else if events.len() == 0 {
+                    break;
+                }
             }
             std::thread::sleep(interval.saturating_sub(started_at.elapsed()));
         }
@@ -168,26 +181,44 @@ impl Cluster {
         self.run_busy_queue(handle).await;
     }
 
-    fn run_batch(self: &Arc<Self>, handle: &Arc<ReplicaHandle>) -> Output {
+    /// Runs the queued events and their effects, and returns whether that queued frames.
+    fn run_batch(self: &Arc<Self>, handle: &Arc<ReplicaHandle>) -> bool {
+        let (events, is_paced) = self.take_events(handle);
+        self.perform_output(handle, self.run_events(handle, events.into_iter(), is_paced))
+    }
+
+    /// Returns the queued events, and whether batches are spaced from now on.
+    fn take_events(&self, handle: &ReplicaHandle) -> (Vec<Event>, bool) {
         let mut queue = handle.queue.lock();
-        // A busy replica's next batch is about as long.
-        let capacity = if queue.pacing.get_interval().is_some() { queue.events.len() * 2 } else { 0 };
-        let events = std::mem::replace(&mut queue.events, Vec::with_capacity(capacity));
-        let write_count = events.iter().filter(|event| event.is_write()).count();
+        let write_count = std::mem::take(&mut queue.write_count);
         queue.pacing.record_batch(write_count, self.shared.started_at.elapsed());
-        drop(queue);
+        let is_paced = queue.pacing.get_interval().is_some();
+        let next_events = Vec::with_capacity(if is_paced { 2 * queue.events.len() } else { 0 });
+        (std::mem::replace(&mut queue.events, next_events), is_paced)
+    }
+
+    fn run_events(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+        events: impl ExactSizeIterator<Item = Event>,
+        is_paced: bool,
+    ) -> Output {
         let handle_events = |replica: &mut Replica<NodeHost>| {
             let mut has_synced = false;
             replica.get_host_mut().effects.reserve(events.len());
             for event in events {
                 match event {
-                    Event::Message { sender, epoch, message, _pin } => {
+                    Event::Message { sender, epoch, message, objects } => {
+                        replica.get_host_mut().recent_pins.add_objects(objects);
                         replica.handle_message(sender, epoch, message)
                     }
                     Event::Read { selectors, waits_while_lagging, sender } => {
                         replica.start_read(selectors, waits_while_lagging, sender);
                     }
-                    Event::Update(request, sender) => replica.start_update(request, sender),
+                    Event::Update { request, sender, objects } => {
+                        replica.get_host_mut().recent_pins.add_objects(objects);
+                        replica.start_update(request, sender);
+                    }
                     Event::HoldBallot(name, priority) => replica.hold_ballot(name, priority),
                     Event::FetchEnd { kind, _pin } => replica.handle_fetch_end(kind),
                     Event::Sync if std::mem::replace(&mut has_synced, true) => {}
@@ -203,8 +234,10 @@ impl Cluster {
                     }
                 }
             }
+            replica.get_host_mut().recent_pins.take_expired(is_paced)
         };
-        self.run_locked(handle, handle_events).1
+        let (_expired_pins, output) = self.run_locked(handle, handle_events);
+        Output { _expired_pins, ..output }
     }
 
     /// Waits for the replica's lock and runs `action`, for background work that needs a result.
@@ -246,7 +279,7 @@ impl Cluster {
         if let Some(position) = sync_position {
             self.request_sync(handle, position);
         }
-        (result, Output { effects, _outdated_view: outdated_view })
+        (result, Output { effects, _outdated_view: outdated_view, _expired_pins: Vec::new() })
     }
 
     /// Returns whether it queued frames.
@@ -316,7 +349,13 @@ impl Cluster {
         request: UpdateRequest,
     ) -> UpdateOutcome {
         let (sender, receiver) = oneshot::channel();
-        self.submit_events(handle, [Event::Update(request, sender)]);
+        let objects = get_batch_interval(handle).and_then(|_| {
+            let [command] = &request.commands[..] else { return None };
+            let oid = command.new.as_ref()?.get_oid()?;
+            let pin = handle.objects.pin(&[oid]).ok().filter(Pin::is_complete)?;
+            Some(PinnedObjects { pin, oids: [oid].into() })
+        });
+        self.submit_events(handle, [Event::Update { request, sender, objects }]);
         receiver.await.unwrap_or(UpdateOutcome::Unknown)
     }
 }
@@ -325,7 +364,7 @@ fn get_batch_interval(handle: &ReplicaHandle) -> Option<Duration> {
     handle.queue.lock().pacing.get_interval()
 }
 
-/// Gives up the responsibility for the queue if it is empty, and returns whether it is.
+/// Releases the queue if it is empty, and returns whether it is.
 fn release_queue(handle: &ReplicaHandle) -> bool {
     let mut queue = handle.queue.lock();
     queue.is_running = !queue.events.is_empty();

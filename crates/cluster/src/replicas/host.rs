@@ -15,6 +15,7 @@ use refquorum_types::{Epoch, Group, LogPosition, NodeId, ObjectId, RefName, Repo
 use smallvec::SmallVec;
 use tokio::sync::{Notify, oneshot};
 
+use super::recent_pins::RecentPins;
 use super::records::encode_records;
 use crate::node::{BALLOT_CEILING_KEY, Shared};
 use crate::rpc::encode_value;
@@ -36,6 +37,7 @@ pub(crate) struct NodeHost {
     /// The result of `get_group`, with the membership revision for which it holds.
     cached_group: Option<(u64, Option<Group>)>,
     watchers: HashMap<RefName, Arc<Notify>>,
+    pub(super) recent_pins: RecentPins,
     pub(super) effects: Vec<Effect>,
     /// One sync serves all steps of a batch.
     pub(super) sync_position: Option<LogPosition>,
@@ -50,6 +52,7 @@ impl NodeHost {
             objects,
             cached_group: None,
             watchers: HashMap::default(),
+            recent_pins: RecentPins::default(),
             effects: Vec::new(),
             sync_position: None,
             timer_deadline: None,
@@ -149,10 +152,11 @@ impl Host for NodeHost {
     }
 
     fn touch_objects(&mut self, oids: &[ObjectId]) -> bool {
-        self.objects.touch(oids).unwrap_or_else(|error| {
-            tracing::error!(repository = ?self.repository, %error, "cannot look up objects");
-            false
-        })
+        oids.iter().all(|oid| self.recent_pins.contains_object(oid))
+            || self.objects.touch(oids).unwrap_or_else(|error| {
+                tracing::error!(repository = ?self.repository, %error, "cannot look up objects");
+                false
+            })
     }
 
     fn fetch_objects(&mut self, request: FetchRequest) {
