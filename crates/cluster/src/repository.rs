@@ -173,11 +173,13 @@ impl Repository {
         loop {
             let signal = self.handle.lock_replica().get_host_mut().watch_register(name);
             let change = signal.notified();
+            // An unchanged value is returned only from a read that began after the deadline.
+            let is_last = tokio::time::Instant::now() >= deadline;
             let snapshot = self.read_refs([Selector::Name(name.clone())]).await?;
             let (target, version) = (snapshot.get_ref(name.as_str()), snapshot.0.get_version(name.as_str()));
             // A waiter must not retain the registers that later updates replace.
             drop(snapshot);
-            if target.map(|target| target.oid) != known_oid || tokio::time::Instant::now() >= deadline {
+            if target.map(|target| target.oid) != known_oid || is_last {
                 return Ok(target);
             }
             // The signal is spent if the register changed before `change` was created.

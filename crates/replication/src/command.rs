@@ -49,7 +49,7 @@ pub enum Rejection {
         other: RefName,
     },
     GuardFailed,
-    /// A new register would exceed [`Settings::max_registers_size`](crate::Settings::max_registers_size).
+    /// The registers would exceed [`Settings::max_registers_size`](crate::Settings::max_registers_size).
     SizeLimit {
         max_size: usize,
     },

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use refquorum_types::RefName;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
@@ -30,21 +31,21 @@ impl Statistics {
     fn add_register(&mut self, name: &RefName, stored: &Arc<StoredRegister>) {
         self.registers_by_sequence.insert(stored.sequence, (name.clone(), stored.clone()));
         self.digest = self.digest.wrapping_add(hash_register(name, &stored.register));
-        self.size += estimate_size(name);
+        self.size += estimate_size(name, stored.register.value.as_ref());
         self.tombstone_count += usize::from(stored.register.value.is_none());
     }
 
     fn remove_register(&mut self, name: &RefName, stored: &StoredRegister) {
         self.registers_by_sequence.remove(&stored.sequence);
         self.digest = self.digest.wrapping_sub(hash_register(name, &stored.register));
-        self.size -= estimate_size(name);
+        self.size -= estimate_size(name, stored.register.value.as_ref());
         self.tombstone_count -= usize::from(stored.register.value.is_none());
     }
 }
 
 /// Returns about the size of a register in a message.
-pub(crate) fn estimate_size(name: &RefName) -> usize {
-    name.as_str().len() + 64
+pub(crate) fn estimate_size(name: &RefName, value: Option<&Value>) -> usize {
+    name.as_str().len() + 64 + value.and_then(Value::get_data).map_or(0, Bytes::len)
 }
 
 /// The seed includes the random proposer id, so a client cannot choose refs whose hashes cancel out.

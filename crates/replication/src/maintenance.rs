@@ -9,7 +9,7 @@ use crate::committed::estimate_size;
 use crate::name_index::{compute_minimal_cover, iterate_covering_names};
 use crate::proposal::Goal;
 use crate::transaction::Status;
-use crate::{Host, Priority, Rejection, Replica, Transaction, UpdateRequest};
+use crate::{Command, Host, Priority, Rejection, Replica, Transaction, UpdateRequest};
 
 /// Limits the settling proposals, which would otherwise multiply the load of an overloaded cluster.
 const MAX_SETTLE_COUNT: usize = 32;
@@ -80,16 +80,21 @@ impl<H: Host> Replica<H> {
         }
     }
 
-    /// Rejects the commands that create refs, if together they exceed the size limit.
+    /// Rejects the commands that enlarge their registers, if together they exceed the size limit. A rename or
+    /// deletion of the repository is exempt.
     pub(crate) fn find_size_rejections(&self, request: &UpdateRequest) -> Vec<(usize, Rejection)> {
-        let (size, max_size) = (self.committed.statistics.size, self.settings.max_registers_size);
-        let commands = request.commands.iter().enumerate();
-        let creations = commands.filter(|(_, command)| {
-            command.expected.is_none() && command.new.as_ref().is_some_and(|new| new.get_oid().is_some())
-        });
-        let added_size: usize = creations.clone().map(|(_, command)| estimate_size(&command.name)).sum();
-        let rejected = creations.filter(|_| size + added_size > max_size);
-        rejected.map(|(index, _)| (index, Rejection::SizeLimit { max_size })).collect()
+        let get_growth = |Command { name, expected, new }: &Command| {
+            let [old_size, new_size] = [expected, new]
+                .map(|value| value.as_ref().map_or(0, |value| estimate_size(name, Some(value))));
+            new_size.saturating_sub(old_size)
+        };
+        let size = self.committed.statistics.size + request.commands.iter().map(get_growth).sum::<usize>();
+        let max_size = self.settings.max_registers_size;
+        if size <= max_size || request.is_exclusive {
+            return Vec::new();
+        }
+        let enlarging = request.commands.iter().enumerate().filter(|(_, command)| get_growth(command) > 0);
+        enlarging.map(|(index, _)| (index, Rejection::SizeLimit { max_size })).collect()
     }
 
     pub(crate) fn needs_purge(&self) -> bool {

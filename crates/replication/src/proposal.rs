@@ -154,7 +154,7 @@ impl<T> Proposals<T> {
         proposal.has_lock
     }
 
-    /// Gives up the lock, or the position in its queue.
+    /// Releases the lock, or the position in its queue.
     pub fn release_lock(&mut self, proposal: &mut Proposal<T>) {
         proposal.has_lock = false;
         let queued =

@@ -65,7 +65,7 @@ pub struct Replica<H: Host> {
 }
 
 impl<H: Host> Replica<H> {
-    /// Loads a replica. After [`Self::unload`], `stored` must include every record that was appended.
+    /// Loads a replica. After [`Self::prepare_unload`], `stored` must include every record that was appended.
     pub fn new(mut host: H, settings: Arc<Settings>, stored: StoredState) -> Self {
         let now = host.get_time();
         let mut pending = PendingTable::default();
@@ -101,7 +101,7 @@ impl<H: Host> Replica<H> {
     }
 
     /// Prepares to drop a replica for which [`Self::has_requests`] is false. No other call may follow.
-    pub fn unload(&mut self) {
+    pub fn prepare_unload(&mut self) {
         let floor = self.promises.forget_promises(Timestamp::MAX);
         self.host.get_ballot_clock().raise_floor(floor);
     }

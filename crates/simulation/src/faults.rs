@@ -136,7 +136,7 @@ impl Simulation {
         }
         let process = self.nodes[node].get_process_mut();
         if let Some(mut replica) = process.replica.take_if(|replica| !replica.has_requests()) {
-            replica.unload();
+            replica.prepare_unload();
             trace!(self, "n{node} unloads");
         }
     }

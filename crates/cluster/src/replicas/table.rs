@@ -244,7 +244,7 @@ impl Cluster {
         {
             return false;
         }
-        replica.unload();
+        replica.prepare_unload();
         self.timers.move_deadline(&handle.id, replica.get_host_mut().timer_deadline, None);
         true
     }
