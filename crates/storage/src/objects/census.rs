@@ -6,11 +6,14 @@ use refquorum_git::{MarkSet, StoredEntry};
 use refquorum_types::ObjectId;
 
 use super::ObjectStore;
+use super::location_list::LocationList;
 use crate::index::keys::{Key, Location, Table, decode_oid};
 use crate::pacing::Pacer;
 use crate::record::decode_value;
 
 const SCAN_PAGE_LENGTH: usize = 1024;
+/// Further locations go to a temporary file.
+const MAX_LOCATION_MEMORY_BYTES: usize = 32 << 20;
 /// The mean number of oids that a lookup searches after the fanout table.
 const BUCKET_LENGTH: usize = 4;
 
@@ -23,6 +26,8 @@ pub struct Census {
     oid_bytes: Vec<u8>,
     /// The first rank of each bucket, and the object count.
     fanout: Vec<Rank>,
+    /// As of the scan. Compaction may have moved an entry since.
+    pub locations: LocationList,
 }
 
 impl ObjectStore {
@@ -30,14 +35,14 @@ impl ObjectStore {
     pub(super) fn scan_entries(
         &self,
         pacer: &Pacer,
-        mut visit_entry: impl FnMut(StoredEntry),
+        mut visit_entry: impl FnMut(StoredEntry) -> io::Result<()>,
     ) -> io::Result<()> {
         let prefix = Key::for_repository(Table::Object, &self.repository);
         self.engine.index.visit_pages(&prefix, SCAN_PAGE_LENGTH, pacer, |page| {
             for (key, value) in page {
                 let entry = decode_value::<Location>(value)?.into_entry(decode_oid(&key[prefix.len()..])?);
                 if self.is_visible(&entry) {
-                    visit_entry(entry);
+                    visit_entry(entry)?;
                 }
             }
             Ok(())
@@ -51,15 +56,25 @@ impl Census {
         let expected_count = store.engine.index.get_object_usage(&store.repository)?.object_count as usize;
         // The slack is for objects that arrive during the scan: a reallocation would double the peak memory.
         let mut oid_bytes = Vec::with_capacity((expected_count + expected_count / 8) * oid_length);
-        store.scan_entries(pacer, |entry| oid_bytes.extend_from_slice(entry.oid.as_bytes()))?;
+        let mut locations =
+            LocationList::new(store.engine.directory.spool.clone(), MAX_LOCATION_MEMORY_BYTES);
+        store.scan_entries(pacer, |StoredEntry { oid, header, file, offset }| {
+            oid_bytes.extend_from_slice(oid.as_bytes());
+            locations.add_location(&Location { header, file, offset })
+        })?;
+        locations.finish_list()?;
         let count = oid_bytes.len() / oid_length;
         if Rank::try_from(count).is_err() {
             return Err(io::Error::other(format!("object_count={count} exceeds the limit of {}", Rank::MAX)));
         }
-        let mut census = Self { oid_length, oid_bytes, fanout: vec![0; count / BUCKET_LENGTH + 2] };
+        let mut census =
+            Self { oid_length, oid_bytes, locations, fanout: vec![0; count / BUCKET_LENGTH + 2] };
         for rank in 0..count as Rank {
             let bucket = census.select_bucket(census.get_oid_bytes(rank));
             census.fanout[bucket + 1] += 1;
+            if rank.is_multiple_of(SCAN_PAGE_LENGTH as Rank) {
+                pacer.pace_task();
+            }
         }
         for bucket in 1..census.fanout.len() {
             census.fanout[bucket] += census.fanout[bucket - 1];

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use foldhash::HashMap;
@@ -39,9 +39,12 @@ pub(crate) struct CollectionResult {
     has_pinned_garbage: bool,
 }
 
-/// Looks up entries in the index alone, so that a trace does not evict the entry cache.
+/// Looks up entries in the census and then in the index, so that a trace does not evict the entry cache.
 struct IndexedSource<'a> {
     store: &'a ObjectStore,
+    census: &'a Census,
+    /// Set before the first rewrite or deletion, after which a delta of the census may have lost its base.
+    is_census_outdated: AtomicBool,
     pacer: &'a Pacer,
 }
 
@@ -52,7 +55,10 @@ impl EntrySource for IndexedSource<'_> {
 
     fn find_entry(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
         self.pacer.pace_task();
-        self.store.engine.index.get_entry(&self.store.repository, oid)
+        match self.census.find_rank(oid).filter(|_| !self.is_census_outdated.load(Ordering::Relaxed)) {
+            Some(rank) => Ok(Some(self.census.locations.read_location(rank as usize)?.into_entry(*oid))),
+            None => self.store.engine.index.get_entry(&self.store.repository, oid),
+        }
     }
 
     fn read_entry(&self, entry: &StoredEntry, start: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -67,7 +73,7 @@ impl EntrySource for IndexedSource<'_> {
 struct Collection<'a> {
     store: &'a ObjectStore,
     reader: ObjectReader<'a>,
-    pacer: &'a Pacer,
+    source: &'a IndexedSource<'a>,
     /// The unmarked objects are the remaining garbage: a deleted object is marked too.
     reachable: ReachableSet<Marks<'a>>,
     garbage: Garbage,
@@ -121,11 +127,11 @@ impl ObjectStore {
         let pacer = &self.engine.write_load.create_limited_pacer(object_count / PACED_GROWTH_DIVISOR);
         let census = Census::scan_store(self, pacer)?;
         let cache_bytes = (census.count_objects() as u64 + 1) * OBJECT_CACHE_BYTES_PER_OBJECT;
-        let (source, cache) =
-            (IndexedSource { store: self, pacer }, ObjectCache::new(cache_bytes.min(MAX_OBJECT_CACHE_BYTES)));
+        let cache = ObjectCache::new(cache_bytes.min(MAX_OBJECT_CACHE_BYTES));
+        let source = IndexedSource { store: self, census: &census, is_census_outdated: false.into(), pacer };
         let mut collection = Collection {
             store: self,
-            pacer,
+            source: &source,
             reader: ObjectReader::new(&source, &cache, CacheKey::from_repository(&self.repository)),
             reachable: ReachableSet::from_marks(Marks::new(&census)),
             garbage: Garbage::default(),
@@ -172,13 +178,14 @@ impl Collection<'_> {
         if marks.iterate_unmarked().next().is_none() {
             return Ok(self.result);
         }
-        self.garbage = Garbage::scan_store(self.store, marks, self.pacer)?;
+        self.garbage = Garbage::from_marks(marks, self.source.pacer)?;
         let batch_length = self.store.engine.options.deletion_batch_length;
         let batches = self.garbage.split_into_batches(&self.reader, marks, batch_length);
+        self.source.is_census_outdated.store(true, Ordering::Relaxed);
         let _guard = (batches.len() > 1).then(|| self.store.engine.data_files.deletion_lock.read());
         for batch in batches.into_iter().rev() {
             self.delete_batch(batch)?;
-            self.pacer.pace_task();
+            self.source.pacer.pace_task();
         }
         Ok(CollectionResult { files: self.garbage.files, ..self.result })
     }
@@ -248,7 +255,7 @@ impl Collection<'_> {
     fn rewrite_deltas(&self, oids: &[ObjectId]) -> io::Result<()> {
         let store = self.store;
         for &oid in oids {
-            self.pacer.pace_task();
+            self.source.pacer.pace_task();
             let Some(old) = store.find_entry(&oid)? else { continue };
             let (header, stream) = self.reader.encode_whole_entry(&old).map_err(convert_git_error)?;
             let mut old_stream = vec![0; old.header.compressed_size as usize];

@@ -6,7 +6,6 @@ use std::io;
 use refquorum_git::object::Commit;
 use refquorum_git::{ObjectKind, ObjectReader, ReachableSet};
 
-use super::ObjectStore;
 use super::census::{Marks, Rank};
 use crate::pacing::Pacer;
 
@@ -20,10 +19,11 @@ pub struct Garbage {
 }
 
 impl Garbage {
-    pub fn scan_store(store: &ObjectStore, marks: &Marks<'_>, pacer: &Pacer) -> io::Result<Self> {
+    pub fn from_marks(marks: &Marks<'_>, pacer: &Pacer) -> io::Result<Self> {
         let mut garbage = Self::default();
-        store.scan_entries(pacer, |entry| {
-            let Some(rank) = marks.census.find_rank(&entry.oid) else { return };
+        marks.census.locations.visit_locations(|index, entry| {
+            let rank = index as Rank;
+            pacer.pace_task();
             if !marks.is_marked(rank) {
                 garbage.files.insert(entry.file);
                 garbage.commits.extend((entry.header.kind == ObjectKind::Commit).then_some(rank));

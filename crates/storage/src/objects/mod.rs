@@ -8,6 +8,7 @@ mod compaction;
 mod data_files;
 mod garbage;
 mod insert;
+mod location_list;
 mod overlay;
 mod pin;
 mod registry;
@@ -201,7 +202,10 @@ impl EntryScanner for ObjectStore {
 
     fn scan_entries(&self, visit_entry: &mut dyn FnMut(StoredEntry)) -> io::Result<()> {
         // A client waits for this scan, so it does not pause.
-        ObjectStore::scan_entries(self, &self.engine.write_load.create_limited_pacer(0), visit_entry)
+        ObjectStore::scan_entries(self, &self.engine.write_load.create_limited_pacer(0), |entry| {
+            visit_entry(entry);
+            Ok(())
+        })
     }
 
     fn read_file(&self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
