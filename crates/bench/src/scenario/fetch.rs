@@ -1,5 +1,6 @@
 //! Fetch throughput per server core, on a generated, an imported or an existing repository.
 
+use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Barrier, OnceLock};
@@ -18,7 +19,7 @@ use crate::failure::Failure;
 use crate::fetched_pack::FetchedPack;
 use crate::load::{MonorepoOptions, Workload, WorkloadPlan, create_empty_repository};
 use crate::monorepo::{add_whole_object, create_pack_writer, encode_commit, finish_pack};
-use crate::protocol::{FetchRequest, RefUpdate};
+use crate::protocol::{FetchRequest, RefUpdate, iterate_listed_refs};
 use crate::random::{TextGenerator, draw_zipf_rank};
 use crate::recorder::Operation;
 use crate::ref_table::MAIN_REF;
@@ -26,7 +27,7 @@ use crate::remote::{Remote, Repository};
 use crate::report::round_value;
 use crate::run::{PhaseKind, Run};
 use crate::stock::run_git;
-use crate::worker::{Worker, WorkerGroup, run_on_worker};
+use crate::worker::{Attempt, Worker, WorkerGroup, run_on_worker};
 
 /// One-commit fetches ask for one of this many newest commits.
 const RECENT_COMMIT_COUNT: usize = 256;
@@ -62,26 +63,33 @@ pub struct FetchOptions {
     monorepo: MonorepoOptions,
 }
 
+type CommitChain = Vec<(ObjectId, Vec<ObjectId>)>;
+
 struct FetchBenchmark<'a> {
     run: &'a Run,
     options: &'a FetchOptions,
     repository: Repository,
     tip: ObjectId,
+    /// `tip`, then the other distinct values of the branches.
+    branch_tips: Vec<ObjectId>,
     /// The root tree of `tip`.
     tree: Vec<u8>,
     /// The newest commits on the first-parent chain, each with its parents.
-    recent_commits: Vec<(ObjectId, Vec<ObjectId>)>,
+    recent_commits: CommitChain,
     pack_count: AtomicU64,
     pack_bytes: AtomicU64,
 }
 
 pub fn run_scenario(run: &Run, options: &FetchOptions) -> Result<()> {
     let repository = prepare_repository(run, options)?;
-    let benchmark = run_on_worker(run, async |worker| {
-        FetchBenchmark::inspect_repository(run, worker, options, &repository).await
+    let mut benchmark = run_on_worker(run, async |worker| {
+        FetchBenchmark::list_branches(run, worker, options, &repository).await
     })?;
     let tip = [benchmark.tip];
     let full_clone = FetchRequest { wants: &tip, ..FetchRequest::default() };
+    benchmark.measure_each_node("first_full_clone", &full_clone)?;
+    (benchmark.tree, benchmark.recent_commits) =
+        run_on_worker(run, async |worker| benchmark.inspect_repository(worker).await)?;
 
     benchmark.measure_throughput("no_op_fetch", options.concurrency, async |worker| {
         let attempt = worker.begin_attempt_now();
@@ -100,17 +108,18 @@ pub fn run_scenario(run: &Run, options: &FetchOptions) -> Result<()> {
         let rank = draw_zipf_rank(&mut worker.random.borrow_mut(), benchmark.recent_commits.len());
         let (oid, haves) = &benchmark.recent_commits[rank];
         let request = FetchRequest { wants: &[*oid], haves, depth: None, is_thin: true };
-        benchmark.send_fetch(worker, Instant::now(), Operation::OneCommitFetch, &request).await
+        benchmark.send_fetch(worker, worker.begin_attempt_now(), Operation::OneCommitFetch, &request).await
     })?;
     benchmark.measure_throughput("shallow_clone", options.clone_concurrency, async |worker| {
         let request = FetchRequest { depth: Some(1), ..full_clone };
-        benchmark.send_fetch(worker, Instant::now(), Operation::ShallowClone, &request).await
+        benchmark.send_fetch(worker, worker.begin_attempt_now(), Operation::ShallowClone, &request).await
     })?;
-    // The first phase includes the first clone of each node but one.
-    for name in ["full_clone", "repeated_full_clone"] {
-        benchmark.measure_throughput(name, options.clone_concurrency, async |worker| {
-            benchmark.send_fetch(worker, Instant::now(), Operation::FullClone, &full_clone).await
-        })?;
+    benchmark.measure_throughput("full_clone", options.clone_concurrency, async |worker| {
+        benchmark.send_fetch(worker, worker.begin_attempt_now(), Operation::FullClone, &full_clone).await
+    })?;
+    if benchmark.branch_tips.len() > 1 {
+        let request = FetchRequest { wants: &benchmark.branch_tips, ..full_clone };
+        benchmark.measure_each_node("all_branches_clone", &request)?;
     }
     benchmark.measure_simultaneous_fetches()
 }
@@ -136,8 +145,7 @@ fn prepare_repository(run: &Run, options: &FetchOptions) -> Result<Repository> {
 }
 
 impl<'a> FetchBenchmark<'a> {
-    /// Clones the branch, shallow and in full, and checks both packs completely.
-    async fn inspect_repository(
+    async fn list_branches(
         run: &'a Run,
         worker: &Worker<'_>,
         options: &'a FetchOptions,
@@ -147,6 +155,19 @@ impl<'a> FetchBenchmark<'a> {
         let tip = retry_step(async || remote.list_ref(&options.ref_name).await).await?;
         let tip =
             tip.with_context(|| format!("{} has no ref {}; pass --ref", repository.name, options.ref_name))?;
+        let parse_tips = |body: &[u8]| iterate_listed_refs(body).map(|listed| Ok(listed?.1)).collect();
+        let other_tips: HashSet<_> =
+            retry_step(async || remote.list_refs("refs/heads/", parse_tips).await).await?;
+        let branch_tips = [tip].into_iter().chain(other_tips.into_iter().filter(|oid| *oid != tip)).collect();
+        let (tree, recent_commits, pack_count, pack_bytes) = Default::default();
+        let repository = repository.clone();
+        Ok(Self { run, options, repository, tip, branch_tips, tree, recent_commits, pack_count, pack_bytes })
+    }
+
+    /// Clones the branch, shallow and in full, and checks both packs completely. Returns the root tree and the
+    /// newest commits.
+    async fn inspect_repository(&self, worker: &Worker<'_>) -> Result<(Vec<u8>, CommitChain)> {
+        let (remote, tip) = (worker.draw_remote(&self.repository), self.tip);
         let clone_branch = async |depth: Option<u32>| {
             let request = FetchRequest { wants: &[tip], depth, ..FetchRequest::default() };
             let pack =
@@ -161,18 +182,7 @@ impl<'a> FetchBenchmark<'a> {
             next_oid = parents.first().copied();
             recent_commits.extend((!parents.is_empty() || oid == tip).then_some((oid, parents)));
         }
-        let tree = pack.get_object(&pack.get_commit(&tip)?.tree)?.data.to_vec();
-        let (pack_count, pack_bytes) = Default::default();
-        Ok(Self {
-            run,
-            options,
-            repository: repository.clone(),
-            tip,
-            tree,
-            recent_commits,
-            pack_count,
-            pack_bytes,
-        })
+        Ok((pack.get_object(&pack.get_commit(&tip)?.tree)?.data.to_vec(), recent_commits))
     }
 
     /// Runs `send_request`, which returns whether it was answered, in a closed loop.
@@ -182,22 +192,44 @@ impl<'a> FetchBenchmark<'a> {
         concurrency: usize,
         send_request: impl AsyncFn(&Worker<'_>) -> bool + Sync,
     ) -> Result<()> {
+        self.measure_phase(name, |start| {
+            let (group, answer_count) =
+                (WorkerGroup::from_concurrency(self.run, "fetch", concurrency), AtomicU64::new(0));
+            group.run_closed_loop(self.run, u32::MAX as usize, concurrency, async |worker, _| {
+                answer_count.fetch_add(send_request(worker).await.into(), Ordering::Relaxed);
+                Ok(start.elapsed() < self.options.duration)
+            })?;
+            Ok(answer_count.into_inner())
+        })
+    }
+
+    /// Sends one clone to each node in turn.
+    fn measure_each_node(&self, name: &str, request: &FetchRequest<'_>) -> Result<()> {
+        self.measure_phase(name, |_| {
+            run_on_worker(self.run, async |worker| {
+                let mut answer_count = 0;
+                for node_index in 0..self.run.target.endpoints.len() {
+                    let attempt = worker.begin_attempt_on(node_index);
+                    answer_count +=
+                        u64::from(self.send_fetch(worker, attempt, Operation::FullClone, request).await);
+                }
+                Ok(answer_count)
+            })
+        })
+    }
+
+    /// Reports the cost of `send_requests`, which gets the start time and returns the number of answers.
+    fn measure_phase(&self, name: &str, send_requests: impl FnOnce(Instant) -> Result<u64>) -> Result<()> {
         let run = self.run;
         run.begin_phase(PhaseKind::Baseline, name);
-        let (usage_before, start, answer_count) =
-            (run.target.sample_usage(), Instant::now(), AtomicU64::new(0));
-        let group = WorkerGroup::from_concurrency(run, "fetch", concurrency);
-        group.run_closed_loop(run, u32::MAX as usize, concurrency, async |worker, _| {
-            answer_count.fetch_add(send_request(worker).await.into(), Ordering::Relaxed);
-            Ok(start.elapsed() < self.options.duration)
-        })?;
+        let (usage_before, start) = (run.target.sample_usage(), Instant::now());
+        let answer_count = send_requests(start)? as f64;
         let cpu_seconds: f64 = run
             .target
             .sample_usage()
             .iter()
             .map(|usage| usage.subtract_earlier(&usage_before).cpu_seconds)
             .sum();
-        let answer_count = answer_count.into_inner() as f64;
         let [pack_count, pack_bytes] =
             [&self.pack_count, &self.pack_bytes].map(|counter| counter.swap(0, Ordering::Relaxed));
         let summary = json!({
@@ -212,11 +244,10 @@ impl<'a> FetchBenchmark<'a> {
     async fn send_fetch(
         &self,
         worker: &Worker<'_>,
-        start: Instant,
+        attempt: Attempt,
         operation: Operation,
         request: &FetchRequest<'_>,
     ) -> bool {
-        let attempt = worker.begin_attempt_now().replace_start(start);
         let remote = worker.get_remote(attempt.node_index, &self.repository);
         let timeout = if request.haves.is_empty() { BULK_TIMEOUT } else { self.run.timeout };
         let result = limit_duration(timeout, remote.fetch_pack(request)).await;
@@ -256,7 +287,10 @@ impl<'a> FetchBenchmark<'a> {
             group.run_threads(run, async |worker| {
                 barrier.wait();
                 let start = *start.get_or_init(Instant::now);
-                let send_fetch = |_| self.send_fetch(worker, start, Operation::SimultaneousFetch, &request);
+                let send_fetch = |_| {
+                    let attempt = worker.begin_attempt_now().replace_start(start);
+                    self.send_fetch(worker, attempt, Operation::SimultaneousFetch, &request)
+                };
                 Ok(join_all(worker.iterate_share(client_count).map(send_fetch)).await)
             })?;
             run.check_interrupt()
