@@ -1,4 +1,4 @@
-//! The rules of the smart HTTP protocol that `git` itself does not exercise or check.
+//! The rules of the smart HTTP protocol that an ordinary `git` command does not exercise or check.
 
 use std::io::{Read, Write};
 
@@ -79,6 +79,8 @@ fn answers_fetches_that_git_does_not_send() {
         (0, format!("want {deleted_oid}|0000|have {other_oid}|have {oid}|done"), three_objects),
         (2, format!("command=fetch|0001|want {deleted_oid}|have {oid}|done|0000"), three_objects),
         (2, format!("command=fetch|0001|want {other_oid}|done|0000"), "ERR not our ref"),
+        (2, "command=fetch|0001|want-ref refs/heads/deleted|done|0000".into(), "ERR unknown ref"),
+        (2, "command=fetch|0001|want-ref HEAD|want-ref refs/heads/never|done|0000".into(), "ERR unknown ref"),
         (0, format!("want {other_oid}|0000|done"), "ERR not our ref"),
         (0, format!("want {oid}|0003|done"), "ERR "),
         (2, format!("command=fetch|0001|want {oid}|0002"), "ERR "),
@@ -87,6 +89,30 @@ fn answers_fetches_that_git_does_not_send() {
         let response = send_fetch(&remote, version, &request);
         assert!(response.contains(expected), "request={request}, response={response:?}");
     }
+}
+
+#[test]
+fn clones_while_branches_are_deleted() {
+    let cluster = TestCluster::get_shared();
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    local.commit_file("file", "1");
+    let format_commit =
+        |index| format!("commit refs/heads/b{index}\ncommitter T <t> {index} +0000\ndata 0\n");
+    local.run_git_with_input(&["fast-import"], (0..300).map(format_commit).collect::<String>().as_bytes());
+    local.run_git(&["push", "--mirror", &remote.get_url(EAST_1)]);
+    std::thread::scope(|scope| {
+        let deleter = scope.spawn(|| {
+            for (name, oid) in local.list_refs().iter().filter(|(name, _)| *name != MAIN) {
+                remote.update_refs(EAST_1, &[(name, Some(oid), None)]).expect_status(200);
+            }
+        });
+        for options in [&["--mirror"][..], &["--depth=1", "--no-single-branch"]].into_iter().cycle() {
+            GitRepository::clone_remote(&[options, &[&remote.get_url(FAR_1)]].concat()).check_objects();
+            if deleter.is_finished() {
+                break;
+            }
+        }
+    });
 }
 
 #[test]

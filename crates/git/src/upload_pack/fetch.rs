@@ -93,6 +93,19 @@ impl FetchRequest {
         }
     }
 
+    /// Returns the `want-ref` names that `refs` lacks, unless those are all that the request wants.
+    pub fn list_absent_refs(&self, refs: &dyn RefSnapshot) -> Vec<String> {
+        let names: Vec<_> =
+            self.want_refs.iter().filter(|name| find_ref(refs, name).is_none()).cloned().collect();
+        if names.len() < self.want_refs.len() + self.wants.len() { names } else { Vec::new() }
+    }
+
+    /// Wants `oids` instead of the ref `name`, which the response then does not mention.
+    pub fn replace_wanted_ref(&mut self, name: &str, oids: &[ObjectId]) {
+        self.want_refs.retain(|other| other != name);
+        self.wants.extend_from_slice(oids);
+    }
+
     /// Returns the oids to pin until the response ends. Some may not be stored, which is not an error here.
     pub fn list_pin_oids(&self, refs: &dyn RefSnapshot) -> Vec<ObjectId> {
         let ref_oids = self.list_ref_names().filter_map(|name| Some(find_ref(refs, &name)?.oid));
@@ -108,7 +121,7 @@ impl FetchRequest {
     pub fn find_clone_tip(&self, refs: &dyn RefSnapshot) -> Option<ObjectId> {
         let ref_oids = self.want_refs.iter().filter_map(|name| Some(find_ref(refs, name)?.oid));
         let is_clone = (self.deepen.is_requested() || self.haves.is_empty()) && self.can_send_pack();
-        is_clone.then(|| self.wants.iter().copied().chain(ref_oids).next()).flatten()
+        is_clone.then(|| ref_oids.chain(self.wants.iter().copied()).next()).flatten()
     }
 
     /// Returns the value of the default branch, if the request can end with a pack that adds it.
@@ -212,7 +225,7 @@ impl FetchRequest {
                 _ = known_kinds.insert(target.oid, ObjectKind::Commit)
             });
         }
-        look_up_wants(reader, &[&self.wants, ref_oids].concat(), |oid| known_kinds.get(oid).copied())
+        look_up_wants(reader, &[ref_oids, &self.wants].concat(), |oid| known_kinds.get(oid).copied())
     }
 
     fn resolve_excluded_commits(

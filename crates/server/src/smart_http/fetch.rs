@@ -2,9 +2,10 @@
 
 use std::io::Write;
 use std::sync::Arc;
+use std::time::Duration;
 
 use http::{HeaderValue, StatusCode};
-use refquorum_cluster::{Error as ClusterError, ReceivedTip, RefSnapshot, Repository, Selector};
+use refquorum_cluster::{Error as ClusterError, Pin, ReceivedTip, RefSnapshot, Repository, Selector};
 use refquorum_git::Error as GitError;
 use refquorum_git::pkt_line::{encode_error, encode_flush};
 use refquorum_git::upload_pack::{FetchRequest, ListRefsRequest, RefSelection, Request, parse_request};
@@ -22,6 +23,10 @@ use crate::response::{Response, build_ok_response, build_response};
 const RESULT_TYPE: HeaderValue = HeaderValue::from_static("application/x-git-upload-pack-result");
 /// A request that names more refs and prefixes reads all refs.
 const MAX_SELECTOR_COUNT: usize = 64;
+/// Bounds on the refs that a fetch names although they were deleted after its listing.
+const MAX_DELETED_REF_COUNT: usize = 4096;
+const MAX_DELETED_VALUE_COUNT: usize = 16;
+const MAX_LISTING_AGE: Duration = Duration::from_mins(10);
 
 pub(crate) async fn serve_upload_pack(call: &Call<'_>, repository: &Repository) -> Result<Response> {
     match serve_command(call, repository).await {
@@ -50,7 +55,7 @@ async fn serve_command(call: &Call<'_>, repository: &Repository) -> Result<Respo
     match call.server.blocking_tasks.run_sized_task(call.body.len(), parse_body).await? {
         Request::Probe => Ok(build_ok_response(RESULT_TYPE, "")),
         Request::ListRefs(request) => list_refs(call, repository, &request).await,
-        Request::Fetch(request) => Box::pin(serve_fetch(call, repository, Arc::new(request))).await,
+        Request::Fetch(request) => Box::pin(serve_fetch(call, repository, request)).await,
     }
 }
 
@@ -82,10 +87,12 @@ async fn list_refs(call: &Call<'_>, repository: &Repository, request: &ListRefsR
 async fn serve_fetch(
     call: &Call<'_>,
     repository: &Repository,
-    request: Arc<FetchRequest>,
+    mut request: FetchRequest,
 ) -> Result<Response> {
     // Even a fetch that selects no ref needs a barrier: this node may have missed the repository's deletion.
     let snapshot = repository.read_refs(build_selectors(repository, &request.get_ref_selection())).await?;
+    let _pins = replace_deleted_refs(repository, &mut request, &snapshot).await?;
+    let request = Arc::new(request);
     let body = match generate_body(call, repository, request.clone(), snapshot).await {
         Err(Error::Cluster(ClusterError::Git(
             GitError::UnknownWant { .. } | GitError::MissingObject { .. },
@@ -93,6 +100,34 @@ async fn serve_fetch(
         result => result,
     };
     Ok(build_response(StatusCode::OK, RESULT_TYPE, body?))
+}
+
+/// Git names every ref that it has listed, and an error for one that was deleted since would fail each clone of
+/// a busy repository. It keeps the listed oid of a ref that the response omits, so the pack gets the ref's last
+/// values. Returns their pins.
+async fn replace_deleted_refs(
+    repository: &Repository,
+    request: &mut FetchRequest,
+    snapshot: &RefSnapshot,
+) -> Result<Vec<Pin>> {
+    let mut pins = Vec::new();
+    for name in
+        request.list_absent_refs(&FetchRefs { repository, snapshot }).iter().take(MAX_DELETED_REF_COUNT)
+    {
+        let Ok(ref_name) = RefName::parse_bytes(name.as_bytes()) else { break };
+        let history = repository.list_local_history(&ref_name, MAX_DELETED_VALUE_COUNT).await?;
+        let recent =
+            history.iter().filter(|entry| entry.time.elapsed().unwrap_or_default() < MAX_LISTING_AGE);
+        let mut oids: Vec<_> = recent.filter_map(|entry| entry.old_oid).collect();
+        let pin = repository.pin_objects(oids.clone()).await?;
+        oids.retain(|oid| !pin.get_missing().contains(oid));
+        if oids.is_empty() {
+            break;
+        }
+        request.replace_wanted_ref(name, &oids);
+        pins.push(pin);
+    }
+    Ok(pins)
 }
 
 async fn generate_body(
