@@ -36,7 +36,7 @@ pub struct CheckArguments {
     #[arg(long, value_name = "FILE", conflicts_with_all = ["cluster", "faults", "sites", "seed", "duration", "dir"])]
     history: Option<PathBuf>,
     /// Use the running cluster in this cluster.json, and inject no faults
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["faults", "sites"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["faults", "sites", "retention"])]
     cluster: Option<PathBuf>,
     /// A new directory for the history and the local cluster [default: a temporary one, kept on failure]
     #[arg(long)]
@@ -53,6 +53,9 @@ pub struct CheckArguments {
     /// Node counts of the local cluster
     #[arg(long, default_value = "east=2,west=2,far=1")]
     sites: String,
+    /// The `retention` of the local cluster. Above 0, its nodes record and copy ref histories
+    #[arg(long, default_value = "0s")]
+    retention: String,
     #[arg(long, default_value_t = 4)]
     clients_per_node: usize,
     /// Skip the checks that an overloaded machine can fail: refusal time, availability and notification time
@@ -80,7 +83,7 @@ pub fn run_check(arguments: &CheckArguments) -> Result<ExitCode> {
         let workload = Workload::create_repositories(&recorder, ClusterDescription::read_file(path)?, seed)?;
         record_history(&workload, None, &directory, arguments)?;
     } else {
-        let options = ["--sites", &arguments.sites, "--set", "retention=0s"];
+        let options = ["--sites", &arguments.sites, "--set", &format!("retention={}", arguments.retention)];
         let cluster = ClusterProcess::start_cluster(
             &std::env::current_exe()?,
             &directory.join("cluster"),
