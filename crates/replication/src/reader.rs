@@ -175,7 +175,8 @@ impl<H: Host> Replica<H> {
     }
 
     /// Chooses the peers for a new barrier: the nearest two, and one spare so that a paused peer costs no time.
-    /// While a reply is overdue it chooses all, which shows when that peer is back.
+    /// It chooses all while a reply is overdue, which shows when that peer is back, and if the majority is far,
+    /// where a retry after the loss of a site would cost several far round trips.
     fn choose_barrier_seats(&self) -> SeatSet {
         let peers = self.list_responsive_peers();
         let is_overdue = |(_, seat): &(_, usize)| {
@@ -183,7 +184,12 @@ impl<H: Host> Replica<H> {
             self.is_overdue(*seat, round_trip.unwrap_or_default())
         };
         match peers.get(..QUORUM_SIZE) {
-            Some(nearest) if !peers.iter().any(is_overdue) => nearest.iter().map(|(_, seat)| *seat).collect(),
+            Some(nearest)
+                if nearest[QUORUM_SIZE - 2].0 <= self.settings.near_round_trip
+                    && !peers.iter().any(is_overdue) =>
+            {
+                nearest.iter().map(|(_, seat)| *seat).collect()
+            }
             _ => self.iterate_peer_seats().collect(),
         }
     }
