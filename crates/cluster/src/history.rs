@@ -13,7 +13,7 @@ use crate::rpc::{decode_value, encode_value};
 use crate::{Repository, Result};
 
 pub(crate) const HISTORY_PREFIX: &[u8] = b"h";
-const PAGE_SIZE: usize = 4096;
+const PAGE_SIZE: usize = 1024;
 
 /// One change of a ref. A replica that caught up records several updates as one change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,7 +55,9 @@ pub(crate) fn prune_history(
     is_expired: impl Fn(SystemTime) -> bool,
 ) -> io::Result<RetainedHistory> {
     let (mut retained, mut start_after) = (RetainedHistory::default(), None::<Vec<u8>>);
+    let pacer = storage.create_pacer();
     loop {
+        pacer.pace_task();
         let page = storage.scan_state(repository, HISTORY_PREFIX, start_after.as_deref(), PAGE_SIZE)?;
         let mut batch = StateBatch::new();
         for (key, value) in &page {

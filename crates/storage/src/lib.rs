@@ -23,5 +23,6 @@ pub use batch::{MAX_KEY_LENGTH, StateBatch};
 pub use error::{Corruption, InsertError, OpenError};
 pub use objects::{MAX_LOGGED_PACK_BYTES, ObjectStore, Pin};
 pub use options::{CorruptionCallback, FatalErrorCallback, StorageOptions};
+pub use pacing::Pacer;
 pub use queries::{Change, DueCollection, KeyValue, ObjectUsage};
 pub use storage::{Statistics, Storage};

@@ -21,7 +21,7 @@ use crate::log::Callback;
 use crate::objects::{compact_data_files, purge_data_files, run_data_compactor};
 use crate::record::{Header, Record};
 use crate::scrub::{run_scrub, scrub_storage};
-use crate::{ObjectStore, OpenError, StateBatch, StorageOptions};
+use crate::{ObjectStore, OpenError, Pacer, StateBatch, StorageOptions};
 
 /// Repositories of a group that are removed together.
 const REMOVAL_BATCH_LENGTH: usize = 128;
@@ -252,6 +252,11 @@ impl Storage {
         let result = self.open_objects(repository).collect_garbage(get_roots)?;
         purge_data_files(&self.engine, result.files)?;
         Ok(result.removed_count)
+    }
+
+    /// Returns a pacer for a long maintenance task of the caller.
+    pub fn create_pacer(&self) -> Pacer {
+        self.engine.write_load.create_pacer()
     }
 
     /// Frees the dead space of the data files now, without a rate limit. Blocks.
