@@ -29,4 +29,4 @@ rows show it most.
   arrives before the promises do, the push sends its own Prepare, which is 25 ms more at the far site.
 - **A sync does not wait.** A batch forms by itself while the previous sync runs.
 
-Forwarding to a ballot's holder was not built; `push-round-trips.md` has the reason.
+`push-round-trips.md` compares holding a ballot with forwarding to its holder.

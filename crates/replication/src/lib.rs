@@ -8,6 +8,7 @@
 //! [`Replica::get_next_deadline`].
 
 mod acceptor;
+mod attempt;
 mod ballot;
 mod catch_up;
 mod command;

@@ -1,27 +1,24 @@
-//! The coordinator role: Prepare, recovery and Accept.
+//! The coordinator role: the life cycle of a proposal, from its start to its outcome.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use refquorum_types::{QUORUM_SIZE, RefName};
 
-use crate::held_ballots::PreparedBallot;
 use crate::learner::SeatSet;
 use crate::message::Promise;
-use crate::name_index::{compute_minimal_cover, is_covered};
+use crate::name_index::compute_minimal_cover;
 use crate::proposal::{Goal, Phase, Proposal, ProposalId};
-use crate::recovery::{collect_undecided_votes, select_votes};
 use crate::transaction::{Resolution, Status};
 use crate::{
     Ballot, Host, Message, Priority, Replica, Selector, Timestamp, Transaction, TransactionId, UpdateOutcome,
-    UpdateRequest, Vote, Write,
+    UpdateRequest,
 };
 
-type HostProposal<H> = Proposal<<H as Host>::UpdateToken>;
+pub(crate) type HostProposal<H> = Proposal<<H as Host>::UpdateToken>;
 
 /// `Some` ends the proposal. Only the outcome of an update is reported.
-type Progress = Option<UpdateOutcome>;
+pub(crate) type Progress = Option<UpdateOutcome>;
 
 impl<H: Host> Replica<H> {
     /// Starts an update. The caller keeps its new objects pinned until [`Host::complete_update`].
@@ -218,14 +215,14 @@ impl<H: Host> Replica<H> {
         }
     }
 
-    fn requeue_proposal(&mut self, proposal: &mut HostProposal<H>) -> Progress {
+    pub(crate) fn requeue_proposal(&mut self, proposal: &mut HostProposal<H>) -> Progress {
         self.proposals.set_phase(proposal, Phase::Queued, Timestamp::MAX);
         self.proposals.woken_ids.insert(proposal.id);
         None
     }
 
     /// Discards the ballot after a refusal or a timeout, and waits for a random time.
-    fn end_attempt(&mut self, proposal: &mut HostProposal<H>) -> Progress {
+    pub(crate) fn end_attempt(&mut self, proposal: &mut HostProposal<H>) -> Progress {
         if matches!(proposal.goal, Goal::Hold) {
             return abandon_proposal(proposal);
         }
@@ -303,169 +300,6 @@ impl<H: Host> Replica<H> {
             }
             _ => None,
         }
-    }
-
-    fn find_held_ballot(&self, names: &[RefName]) -> Option<PreparedBallot> {
-        let prepared = self.held_ballots.find_ballot(names, self.now)?;
-        // Without a responsive majority an Accept would have an unknown outcome, where a Prepare is refused.
-        (self.promises.allows_ballot(names, prepared.ballot) && self.get_quorum_round_trip().is_some())
-            .then_some(prepared)
-    }
-
-    fn start_attempt(&mut self, proposal: &mut HostProposal<H>) -> Progress {
-        if proposal.transaction.is_none() && self.has_waited_without_majority(proposal.started_at) {
-            return Some(UpdateOutcome::Refused);
-        }
-        if proposal.needs_lock() && !self.proposals.acquire_lock(proposal) {
-            return None;
-        }
-        proposal.attempt_count += 1;
-        if proposal.priority == Priority::Normal && proposal.needs_lock() && proposal.transaction.is_none() {
-            if let Some(prepared) = self.find_held_ballot(&proposal.names) {
-                self.held_ballots.remove_ballot(&prepared);
-                return self.propose_own_transaction(proposal, prepared);
-            }
-            if proposal.attempt_count == 1
-                && matches!(proposal.goal, Goal::Update { .. })
-                && let Some(seat) = self.choose_delegate(proposal)
-            {
-                let Some(transaction) = self.build_own_transaction(&proposal.goal) else {
-                    return Some(UpdateOutcome::Superseded);
-                };
-                self.delegate_transaction(proposal, transaction, seat);
-                return None;
-            }
-        }
-        let priority = proposal.priority;
-        let ballot = self.host.get_ballot_clock().allocate_ballot(self.group.epoch, priority);
-        let protection = match priority {
-            Priority::Speculative => Duration::ZERO,
-            Priority::Reserved => self.add_round_trips(self.settings.lag_timeout, 3),
-            Priority::Normal | Priority::Exclusive => self.get_attempt_timeout(proposal),
-        };
-        let phase = Phase::Preparing {
-            ballot,
-            promisers: SeatSet::default(),
-            versions: Vec::new(),
-            votes: Vec::new(),
-        };
-        self.start_phase(proposal, phase);
-        let names = proposal.names.clone();
-        self.send_message(&self.list_nodes(), Message::Prepare { ballot, names, priority, protection });
-        None
-    }
-
-    fn get_attempt_timeout(&self, proposal: &HostProposal<H>) -> Duration {
-        self.add_round_trips(self.settings.attempt_timeout, 4)
-            + self.get_size_allowance(proposal.register_count)
-    }
-
-    fn start_phase(&mut self, proposal: &mut HostProposal<H>, phase: Phase) {
-        let timeout_at = self.now + self.get_attempt_timeout(proposal);
-        self.proposals.set_phase(proposal, phase, timeout_at);
-    }
-
-    /// With a majority of promises and the registers that they report, proposes what may be committed.
-    fn start_recovery(&mut self, proposal: &mut HostProposal<H>) -> Progress {
-        let Phase::Preparing { ballot, promisers, versions, votes } = &mut proposal.phase else {
-            return None;
-        };
-        if promisers.count_seats() < QUORUM_SIZE {
-            return None;
-        }
-        let registers = &self.committed.registers;
-        versions.retain(|(name, version)| registers.get_version(name.as_str()) < *version);
-        if !versions.is_empty() {
-            self.request_changes();
-            return None;
-        }
-        let (ballot, votes) = (*ballot, collect_undecided_votes(std::mem::take(votes), registers));
-        let written_names = || votes.iter().flat_map(|vote| vote.transaction.iterate_names());
-        if !written_names().all(|name| is_covered(&proposal.names, name)) {
-            let names = compute_minimal_cover(proposal.names.iter().chain(written_names()).cloned());
-            proposal.register_count +=
-                votes.iter().map(|vote| vote.transaction.count_registers()).sum::<usize>();
-            self.proposals.set_names(proposal, names);
-            return self.requeue_proposal(proposal);
-        }
-        let transactions: Vec<_> = select_votes(votes).into_iter().map(|vote| vote.transaction).collect();
-        for transaction in &transactions {
-            self.send_accept(proposal, ballot, transaction.clone());
-        }
-        let expires_at = self.now + self.settings.ballot_lifetime;
-        let prepared = PreparedBallot { ballot, names: proposal.names.clone(), expires_at };
-        self.start_phase(proposal, Phase::Recovering { prepared, transactions });
-        self.finish_recovery(proposal)
-    }
-
-    fn finish_recovery(&mut self, proposal: &mut HostProposal<H>) -> Progress {
-        let Phase::Recovering { prepared, transactions } = &proposal.phase else { return None };
-        if transactions
-            .iter()
-            .any(|recovered| recovered.get_status(&self.committed.registers) != Status::Superseded)
-        {
-            return None;
-        }
-        // A ballot stays usable only if everything that it carried is known to have committed.
-        let is_committed = |recovered: &Arc<Transaction>| {
-            self.is_chosen(recovered.id, prepared.ballot)
-                || recovered.is_last_writer(&self.committed.registers)
-        };
-        if !transactions.iter().all(is_committed) {
-            return self.end_attempt(proposal);
-        }
-        let prepared = prepared.clone();
-        self.propose_own_transaction(proposal, prepared)
-    }
-
-    /// Returns the transaction that reaches `goal`, if there is one that is ready.
-    fn build_own_transaction(&mut self, goal: &Goal<H::UpdateToken>) -> Option<Arc<Transaction>> {
-        let registers = &self.committed.registers;
-        let proposer = self.host.get_ballot_clock().get_proposer();
-        let id = TransactionId { proposer, counter: self.host.allocate_sequence().counter };
-        let build_no_op = |name: &RefName| {
-            let write = Write { name: name.clone(), value: registers.get_value(name.as_str()).cloned() };
-            Some(Arc::new(Transaction::new(id, vec![write], false, registers)))
-        };
-        match goal {
-            Goal::Update { request: UpdateRequest { fixed_transaction: Some(fixed), .. }, .. }
-            | Goal::Delegated(fixed) => (fixed.get_status(registers) == Status::Ready).then(|| fixed.clone()),
-            Goal::Update { request, .. } => Some(Arc::new(request.build_transaction(id, registers))),
-            Goal::Settle(transaction, _) => build_no_op(&transaction.writes[0].name),
-            Goal::Purge(name) => build_no_op(name),
-            Goal::Hold => None,
-        }
-    }
-
-    fn propose_own_transaction(
-        &mut self,
-        proposal: &mut HostProposal<H>,
-        prepared: PreparedBallot,
-    ) -> Progress {
-        // A transaction that was sent may still commit, so it is proposed again under its own id.
-        let Some(transaction) =
-            proposal.transaction.clone().or_else(|| self.build_own_transaction(&proposal.goal))
-        else {
-            self.held_ballots.insert_ballot(prepared);
-            return Some(UpdateOutcome::Superseded);
-        };
-        proposal.transaction = Some(transaction.clone());
-        self.send_accept(proposal, prepared.ballot, transaction);
-        self.start_phase(proposal, Phase::Accepting { prepared });
-        None
-    }
-
-    fn send_accept(&mut self, proposal: &HostProposal<H>, ballot: Ballot, transaction: Arc<Transaction>) {
-        self.get_tally_mut(transaction.id, ballot).proposal = Some(proposal.id);
-        let attachment = match (&proposal.goal, &proposal.transaction) {
-            (Goal::Update { request, .. }, Some(own)) if own.id == transaction.id => {
-                request.attachment.clone()
-            }
-            _ => Bytes::new(),
-        };
-        let broadcast = !self.has_near_majority();
-        let message = Message::Accept { vote: Vote { ballot, transaction }, broadcast };
-        self.send_with_attachment(&self.list_nodes(), message, attachment);
     }
 }
 

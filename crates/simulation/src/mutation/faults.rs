@@ -8,7 +8,7 @@ pub(super) const MUTATIONS: &[Mutation] = &[
         name: "recovery-does-not-widen",
         expectation: Unsafe,
         substitutions: &[[
-            "replication/proposer",
+            "replication/attempt",
             "is_covered(&proposal.names, name))",
             "true)",
         ]],
@@ -17,7 +17,7 @@ pub(super) const MUTATIONS: &[Mutation] = &[
         name: "recovery-widens-by-overlap",
         expectation: Unsafe,
         substitutions: &[[
-            "replication/proposer",
+            "replication/attempt",
             "is_covered(&proposal.names, name))",
             "proposal.names.iter().any(|other| other.overlaps_name(name)))",
         ]],
@@ -99,7 +99,7 @@ pub(super) const MUTATIONS: &[Mutation] = &[
         name: "ballot-held-before-recovery-ends",
         expectation: Unsafe,
         substitutions: &[[
-            "replication/proposer",
+            "replication/attempt",
             "self.start_phase(proposal, Phase::Recovering {",
             "self.held_ballots.insert_ballot(prepared.clone());
                  self.start_phase(proposal, Phase::Recovering {",
@@ -327,12 +327,12 @@ pub(super) const MUTATIONS: &[Mutation] = &[
         expectation: UnsafeInScript("update-during-recovery"),
         substitutions: &[
             [
-                "replication/proposer",
+                "replication/attempt",
                 ".any(|recovered| recovered.get_status(&self.committed.registers) != Status::Superseded)",
                 ".any(|_| false)",
             ],
             [
-                "replication/proposer",
+                "replication/attempt",
                 ".all(is_committed)",
                 ".all(|_| true)",
             ],

@@ -88,7 +88,7 @@ pub(super) const MUTATIONS: &[Mutation] = &[
     Mutation {
         name: "ballot-stays-held-while-in-use",
         expectation: Unsafe,
-        substitutions: &[["replication/proposer", "self.held_ballots.remove_ballot(&prepared);", ""]],
+        substitutions: &[["replication/attempt", "self.held_ballots.remove_ballot(&prepared);", ""]],
     },
     // A write covers its directory.
     Mutation {
