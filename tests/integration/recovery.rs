@@ -69,7 +69,7 @@ fn recovers_from_two_disks_only_after_confirmation() {
 }
 
 #[test]
-fn returning_node_discards_the_updates_that_a_recovery_gave_up() {
+fn returning_node_discards_the_updates_that_a_recovery_excluded() {
     let cluster = TestCluster::start_private(&["--set", "group_count=1"]);
     let workload = Workload::create_repositories(&cluster, 1);
     let remote = &workload.remotes[0];

@@ -16,7 +16,7 @@ const WARNING: &str = "Acknowledged updates that none of the sources has are los
 
 #[derive(clap::Args)]
 pub struct RecoveryArguments {
-    /// Unreachable nodes whose data is given up. They are marked dead
+    /// Unreachable nodes whose data is discarded. They are marked dead
     #[arg(long = "lost", value_name = "NODE,NODE...", value_delimiter = ',', value_parser = parse_node_name)]
     lost_nodes: Vec<String>,
     /// Confirm that acknowledged updates may be lost. Without it, the command only lists the groups

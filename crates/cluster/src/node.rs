@@ -116,7 +116,7 @@ impl Cluster {
         let repairs = Arc::new(RepairQueue::default());
         let storage = open_storage(repairs.install_callbacks(build_storage_options(&config)))?;
         let node_id = NodeId::from_name(&config.name);
-        let membership = Membership::load(&config, &storage, node_id).await?;
+        let membership = Membership::begin_run(&config, &storage, node_id).await?;
         let frame_runtime =
             BackgroundRuntime::new_for_frames(config.worker_threads.div_ceil(WORKERS_PER_FRAME_THREAD))?;
         let options = TransportOptions {

@@ -9,9 +9,12 @@ use std::time::Instant;
 use fixture::{
     complete_moves, compute_minimum_moves, count_seats, describe_node, describe_nodes, get_node_id,
 };
-use refquorum_placement::{ClusterMap, DEFAULT_GROUP_COUNT, MoveLimits, NodeState, PlacementError};
+use refquorum_placement::{ClusterMap, MoveLimits, NodeState, PlacementError};
 
 /// Formats the lowest and highest seat count of the active nodes of the first site.
+/// The count that `docs/operations.md` recommends for a large cluster.
+const GROUP_COUNT: u32 = 4096;
+
 fn format_balance(map: &ClusterMap) -> String {
     let counts = count_seats(map);
     let nodes = map.nodes.iter().filter(|node| node.site == "s0" && node.state == NodeState::Active);
@@ -25,9 +28,13 @@ fn main() -> Result<(), PlacementError> {
     for node_count in [10, 100, 1000] {
         let start_time = Instant::now();
         let nodes = describe_nodes(&[node_count * 2 / 5, node_count * 2 / 5, node_count / 5]);
-        let map = ClusterMap::create(nodes, DEFAULT_GROUP_COUNT)?;
+        let map = ClusterMap::create_initial(nodes, GROUP_COUNT)?;
         let duration = start_time.elapsed();
-        println!("| {node_count} | {} | {} | {duration:.1?} |", format_balance(&map), map.encode().len());
+        println!(
+            "| {node_count} | {} | {} | {duration:.1?} |",
+            format_balance(&map),
+            map.encode_bytes().len()
+        );
         maps.push(map);
     }
     println!("\n| nodes | edit | moves | minimum | steps | destinations | seats per node | first plan |");

@@ -18,7 +18,7 @@ impl ClusterMap {
     /// one seat in each of five sites. The sites with the greatest total weight hold the extra seats, and sites of
     /// equal weight alternate. With more than five sites, each site is in a share of the groups that follows its
     /// weight. A group keeps its sites for the life of the cluster.
-    pub fn create(nodes: Vec<NodeDescription>, group_count: u32) -> Result<Self, PlacementError> {
+    pub fn create_initial(nodes: Vec<NodeDescription>, group_count: u32) -> Result<Self, PlacementError> {
         validate_group_count(group_count as usize)?;
         let nodes = nodes.into_iter().map(|description| Node::from_description(description, 0));
         let mut map = Self::from_nodes(0, 1, nodes.collect::<Result<_, _>>()?)?;

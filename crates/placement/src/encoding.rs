@@ -30,12 +30,12 @@ struct EncodedGroup {
 
 impl ClusterMap {
     /// Returns the postcard encoding.
-    pub fn encode(&self) -> Vec<u8> {
+    pub fn encode_bytes(&self) -> Vec<u8> {
         postcard::to_vec(self).expect("every sequence of a cluster map has a known length")
     }
 
-    /// Parses and validates the result of `encode`.
-    pub fn decode(bytes: &[u8]) -> Result<Self, PlacementError> {
+    /// Parses and validates the result of `encode_bytes`.
+    pub fn decode_bytes(bytes: &[u8]) -> Result<Self, PlacementError> {
         postcard::from_bytes_exact::<EncodedMap>(bytes)
             .map_err(|error| PlacementError::InvalidEncoding(error.to_string()))?
             .try_into()

@@ -15,10 +15,7 @@ mod replacement;
 mod site;
 
 pub use error::PlacementError;
-pub use map::{
-    ClusterMap, DEFAULT_GROUP_COUNT, INITIAL_EPOCH, MAX_GROUP_COUNT, Node, NodeDescription, NodeState,
-    Recovery,
-};
+pub use map::{ClusterMap, INITIAL_EPOCH, MAX_GROUP_COUNT, Node, NodeDescription, NodeState, Recovery};
 pub use planning::{Move, MoveLimits};
 pub use rebalancing::ClusterObserver;
 pub use replacement::ReplacementPolicy;

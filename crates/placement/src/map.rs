@@ -9,7 +9,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::encoding::EncodedMap;
 use crate::{Move, PlacementError};
 
-pub const DEFAULT_GROUP_COUNT: u32 = 4096;
 pub const MAX_GROUP_COUNT: u32 = 65536;
 /// The epoch of every group and seat of a new cluster.
 pub const INITIAL_EPOCH: Epoch = Epoch(1);

@@ -25,7 +25,7 @@ pub struct Move {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MoveLimits {
     pub max_moves: usize,
-    /// Applies to the seats that a node receives and, separately, to those that a live node gives up in one step.
+    /// Applies to the seats that a node receives and, separately, to those that a live node releases in one step.
     pub max_moves_per_node: usize,
 }
 

@@ -21,7 +21,7 @@ pub trait ClusterObserver {
 impl ClusterMap {
     /// Returns the next version, or `None` if no move can begin, end or be cancelled.
     ///
-    /// No unresponsive node receives or gives up a seat, unless it is dead.
+    /// No unresponsive node receives or releases a seat, unless it is dead.
     pub fn advance_moves(
         &self,
         observer: &impl ClusterObserver,

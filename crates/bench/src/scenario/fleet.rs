@@ -109,6 +109,14 @@ pub fn run_scenario(run: &Run, options: &FleetOptions) -> Result<()> {
         group.run_closed_loop(run, count, options.concurrency, async |worker, index| {
             fleet.create_repository(worker, index).await
         })?;
+    } else {
+        // Generating a large repository during the traffic would delay the other requests of that thread.
+        group.run_closed_loop(run, count, group.thread_count, async |_, index| {
+            if fleet.is_large(index) {
+                fleet.get_main_oid(index);
+            }
+            Ok(true)
+        })?;
     }
     run.wait_in_phase(PhaseKind::Baseline, "idle", options.idle)?;
     run.begin_phase(PhaseKind::Unmeasured, "before the cold reads");
@@ -193,11 +201,15 @@ impl Fleet<'_> {
         (parent.expect("commit_count is at least 1"), finish_pack(writer))
     }
 
-    fn build_main(&self, index: usize) -> (ObjectId, Vec<u8>) {
-        let mut random = create_random(self.run.seed, "fleet", index as u64);
+    fn is_large(&self, index: usize) -> bool {
         let interval =
             if self.has_size_spread { SPREAD_REPOSITORY_INTERVAL } else { LARGE_REPOSITORY_INTERVAL };
-        if !(index + interval / 2).is_multiple_of(interval) {
+        index % interval == interval / 2
+    }
+
+    fn build_main(&self, index: usize) -> (ObjectId, Vec<u8>) {
+        let mut random = create_random(self.run.seed, "fleet", index as u64);
+        if !self.is_large(index) {
             let commit_count = if self.has_size_spread { draw_commit_count(&mut random) } else { 1 };
             return self.build_commits(None, commit_count, &mut random);
         }

@@ -21,7 +21,7 @@ const QUARANTINE_PREFIX: &str = "damaged-";
 /// Creates the cluster on one founding node. Every founding node runs it once, with the same `peers`.
 pub fn initialize_node(config: &NodeConfig) -> Result<(), StartError> {
     let storage = Storage::open(build_storage_options(config))?;
-    let old_state = State::load(&storage)?;
+    let old_state = State::load_stored(&storage)?;
     if old_state.map.is_some() {
         return Err(StartError::Membership(format!(
             "{} is already initialized",
@@ -48,7 +48,7 @@ pub fn initialize_node(config: &NodeConfig) -> Result<(), StartError> {
         peer_address: peer.address.clone(),
         weight: peer.weight,
     });
-    let map = ClusterMap::create(nodes.collect(), config.group_count)?;
+    let map = ClusterMap::create_initial(nodes.collect(), config.group_count)?;
     let identity = Identity::FOUNDER;
     let occupancy =
         Occupancy { storage_id: identity.storage_id, since_epoch: INITIAL_EPOCH, phase: Phase::Complete };

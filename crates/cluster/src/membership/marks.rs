@@ -54,7 +54,7 @@ impl Mark {
         }
     }
 
-    fn encode(&self) -> [u8; ENCODED_LENGTH] {
+    fn encode_bytes(&self) -> [u8; ENCODED_LENGTH] {
         let mut bytes = [0; ENCODED_LENGTH];
         let (content, checksum) = bytes.split_at_mut(ENCODED_LENGTH - 4);
         let numbers = [self.storage_id, self.run_index, self.run_id, self.position.0];
@@ -63,16 +63,16 @@ impl Mark {
         bytes
     }
 
-    fn decode(bytes: &[u8]) -> Option<Self> {
+    fn decode_bytes(bytes: &[u8]) -> Option<Self> {
         let numbers: &[[u8; 8]; 4] = bytes.as_chunks().0.first_chunk()?;
         let [storage_id, run_index, run_id, position] = numbers.map(u64::from_le_bytes);
         let mark = Self { storage_id, run_index, run_id, position: LogPosition(position) };
-        bytes.starts_with(&mark.encode()).then_some(mark)
+        bytes.starts_with(&mark.encode_bytes()).then_some(mark)
     }
 
     /// Returns `None` for a missing or damaged file.
     pub fn read_file(path: &Path) -> Option<Self> {
-        Self::decode(&std::fs::read(path).ok()?)
+        Self::decode_bytes(&std::fs::read(path).ok()?)
     }
 }
 
@@ -177,7 +177,7 @@ impl Marks {
     fn write_file(&self, storage_id: Option<u64>, position: LogPosition) {
         if let Some(storage_id) = storage_id {
             let mark = Mark { position, ..self.get_mark(storage_id) };
-            self.report_error(self.file.write_all_at(&mark.encode(), 0));
+            self.report_error(self.file.write_all_at(&mark.encode_bytes(), 0));
             self.is_dirty.store(true, Ordering::Release);
         }
     }
@@ -213,13 +213,13 @@ mod tests {
     #[test]
     fn rejects_every_truncated_or_flipped_encoding() {
         let mark = create_mark(3, 77, 1 << 40);
-        let bytes = mark.encode();
-        assert_eq!(Mark::decode(&bytes), Some(mark));
+        let bytes = mark.encode_bytes();
+        assert_eq!(Mark::decode_bytes(&bytes), Some(mark));
         for bit in 0..8 * bytes.len() {
             let mut flipped = bytes;
             flipped[bit / 8] ^= 1 << (bit % 8);
-            assert_eq!(Mark::decode(&flipped), None, "bit={bit}");
-            assert_eq!(Mark::decode(&bytes[..bit / 8]), None, "length={}", bit / 8);
+            assert_eq!(Mark::decode_bytes(&flipped), None, "bit={bit}");
+            assert_eq!(Mark::decode_bytes(&bytes[..bit / 8]), None, "length={}", bit / 8);
         }
     }
 

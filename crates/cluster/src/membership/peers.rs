@@ -68,7 +68,7 @@ pub(super) struct Peers {
 }
 
 impl Peers {
-    pub fn load(storage: &Storage) -> io::Result<Self> {
+    pub fn load_stored(storage: &Storage) -> io::Result<Self> {
         Ok(Self {
             reports: RwLock::default(),
             marks: Mutex::new(read_metadata(storage, PEER_MARKS_KEY)?.unwrap_or_default()),

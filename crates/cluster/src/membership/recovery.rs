@@ -1,4 +1,4 @@
-//! Restarts the groups that have lost their majority for good, from whatever data remains.
+//! Restarts the groups that have permanently lost their majority, from the remaining data.
 //!
 //! All five seats get new occupants, which merge the data of every remaining source before they vote. So the
 //! group continues from one state, although that state may lack acknowledged updates.
@@ -155,7 +155,7 @@ impl Survey {
 
 impl Cluster {
     /// Describes the groups with fewer than three intact replicas, and restarts them if `accepts_data_loss`.
-    /// `lost_node_names` are unreachable nodes whose data is given up. This needs no majority of voters.
+    /// `lost_node_names` are unreachable nodes whose data is discarded. This needs no majority of voters.
     pub async fn recover_groups(
         self: &Arc<Self>,
         lost_node_names: &[String],

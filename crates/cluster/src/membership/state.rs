@@ -32,7 +32,7 @@ pub(super) fn put_value(storage: &Storage, key: &[u8], value: Option<&impl Seria
 }
 
 impl State {
-    pub(super) fn load(storage: &Storage) -> io::Result<Self> {
+    pub(super) fn load_stored(storage: &Storage) -> io::Result<Self> {
         let decode_occupancy = |(key, value): (Vec<u8>, Vec<u8>)| {
             Ok((decode_value(&key[OCCUPANCY_KEY_PREFIX.len()..])?, decode_value(&value)?))
         };
@@ -73,8 +73,12 @@ impl State {
 
 impl Membership {
     /// Compares the storage with the mark file, and begins a run. Nothing else may have been appended yet.
-    pub async fn load(config: &NodeConfig, storage: &Storage, node_id: NodeId) -> Result<Self, StartError> {
-        let stored_state = State::load(storage)?;
+    pub async fn begin_run(
+        config: &NodeConfig,
+        storage: &Storage,
+        node_id: NodeId,
+    ) -> Result<Self, StartError> {
+        let stored_state = State::load_stored(storage)?;
         let mut state = stored_state.clone();
         let (marks, file_mark) = Marks::begin_run(&config.mark_file, storage)?;
         let is_rolled_back = file_mark.is_some_and(|mark| {
@@ -101,7 +105,7 @@ impl Membership {
             view_changes: watch::Sender::new(()),
             newer_peer: watch::Sender::new(None),
             marks,
-            peers: Peers::load(storage)?,
+            peers: Peers::load_stored(storage)?,
             indexed_map_version: 0.into(),
             has_new_address: std::sync::OnceLock::new(),
             copy_throttle: Throttle::new(config.copy_rate),

@@ -264,7 +264,7 @@ mod tests {
 
     /// Returns the state of the founder "a" in a cluster with one group and the spare nodes "x" and "y".
     fn create_founder() -> (NodeId, State, ClusterMap) {
-        let map = ClusterMap::create(["a", "b", "c", "d", "e"].map(describe_node).into(), 1).unwrap();
+        let map = ClusterMap::create_initial(["a", "b", "c", "d", "e"].map(describe_node).into(), 1).unwrap();
         let map = map.add_node(describe_node("x"), 1).unwrap().add_node(describe_node("y"), 2).unwrap();
         let occupancy = Occupancy { storage_id: 0, since_epoch: INITIAL_EPOCH, phase: Phase::Complete };
         let state = State {

@@ -11,7 +11,7 @@ use crate::fixture::{
 };
 
 fn create_map(node_counts: &[usize]) -> ClusterMap {
-    ClusterMap::create(describe_nodes(node_counts), 512).unwrap()
+    ClusterMap::create_initial(describe_nodes(node_counts), 512).unwrap()
 }
 
 #[test]

@@ -78,7 +78,7 @@ fn keeps_invariants_and_converges_under_random_edits() {
         let mut random = StdRng::seed_from_u64(seed);
         let node_counts: Vec<_> = (0..random.random_range(1..7)).map(|_| random.random_range(5..9)).collect();
         let max_weight_factor = if seed % 2 == 0 { 1 } else { 4 };
-        let mut map = ClusterMap::create(describe_nodes(&node_counts), GROUP_COUNT).unwrap();
+        let mut map = ClusterMap::create_initial(describe_nodes(&node_counts), GROUP_COUNT).unwrap();
         assert_eq!(map.plan_moves(|_, _| true, MoveLimits::UNLIMITED), [], "seed={seed}");
         for _ in 0..30 {
             if let Ok(next) = apply_random_edit(&map, &mut random, max_weight_factor) {
@@ -86,7 +86,7 @@ fn keeps_invariants_and_converges_under_random_edits() {
                 map = apply_checked_step(&next, &mut random, seed);
             }
             // Decoding also verifies that each group has five distinct, known nodes.
-            assert_eq!(ClusterMap::decode(&map.encode()).as_ref(), Ok(&map), "seed={seed}");
+            assert_eq!(ClusterMap::decode_bytes(&map.encode_bytes()).as_ref(), Ok(&map), "seed={seed}");
         }
         map = complete_moves(map, MoveLimits::default()).0;
 
@@ -112,13 +112,13 @@ fn keeps_invariants_and_converges_under_random_edits() {
 fn pending_moves_stay_valid_and_complete_under_random_edits() {
     for seed in 0..200 {
         let mut random = StdRng::seed_from_u64(seed);
-        let mut map = ClusterMap::create(describe_nodes(&[5, 5, 3]), GROUP_COUNT).unwrap();
+        let mut map = ClusterMap::create_initial(describe_nodes(&[5, 5, 3]), GROUP_COUNT).unwrap();
         for _ in 0..30 {
             map = apply_random_edit(&map, &mut random, 4).unwrap_or(map);
             let unresponsive_node = map.nodes.choose(&mut random).map(|node| node.id);
             let observer = Observer { unresponsive_node, is_prepared: random.random_bool(0.3) };
             map = map.advance_moves(&observer, MoveLimits::default()).unwrap().unwrap_or(map);
-            assert_eq!(ClusterMap::decode(&map.encode()).as_ref(), Ok(&map), "seed={seed}");
+            assert_eq!(ClusterMap::decode_bytes(&map.encode_bytes()).as_ref(), Ok(&map), "seed={seed}");
         }
         let steps = std::iter::successors(Some(map), |map| {
             map.advance_moves(&PREPARED, MoveLimits::default()).unwrap()

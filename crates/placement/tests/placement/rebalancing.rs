@@ -34,7 +34,7 @@ fn advance_moves(map: &ClusterMap, observer: Observer) -> Option<ClusterMap> {
 
 /// Returns a map with one group, and the pending move of its seat on a draining node.
 fn create_pending_move() -> (ClusterMap, Move) {
-    let before = ClusterMap::create(describe_nodes(&[4, 4, 2]), 1).unwrap();
+    let before = ClusterMap::create_initial(describe_nodes(&[4, 4, 2]), 1).unwrap();
     let map = advance_moves(&before.drain_node(before.groups[0].seats[0].node).unwrap(), PREPARED).unwrap();
     assert_eq!(map.groups, before.groups);
     let pending = map.pending_moves[&GroupId(0)];
@@ -75,7 +75,7 @@ fn edits_cancel_the_pending_moves_that_they_contradict() {
 
 #[test]
 fn unresponsive_node_keeps_its_seats() {
-    let map = ClusterMap::create(describe_nodes(&[10]), 64).unwrap();
+    let map = ClusterMap::create_initial(describe_nodes(&[10]), 64).unwrap();
     assert_eq!(
         advance_moves(&map, Observer { unresponsive_node: Some(get_node_id(0, 0)), ..PREPARED }),
         None
@@ -84,7 +84,7 @@ fn unresponsive_node_keeps_its_seats() {
 
 #[test]
 fn moves_the_minimum_number_of_seats_to_ten_new_nodes() {
-    let before = ClusterMap::create(describe_nodes(&[40, 40, 20]), 4096).unwrap();
+    let before = ClusterMap::create_initial(describe_nodes(&[40, 40, 20]), 4096).unwrap();
     let add_node =
         |map: ClusterMap, index: usize| map.add_node(describe_node(index % 3, 100 + index, 100), 1).unwrap();
     let mut map = (0..10).fold(before.clone(), add_node);
@@ -101,7 +101,7 @@ fn recovery_makes_the_earlier_data_of_all_but_its_sources_obsolete() {
     let map = map.recover_groups(&[(group, vec![from])].into(), 100).unwrap();
     assert!(map.groups[0].seats.iter().all(|seat| seat.since_epoch == Epoch(101)));
     assert!(map.pending_moves.is_empty());
-    assert_eq!(ClusterMap::decode(&map.encode()).as_ref(), Ok(&map));
+    assert_eq!(ClusterMap::decode_bytes(&map.encode_bytes()).as_ref(), Ok(&map));
     for (node, since_epoch, expected) in [(from, 1, false), (to, 1, true), (to, 101, false)] {
         assert_eq!(
             map.is_data_obsolete(group, node, Epoch(since_epoch)),

@@ -25,7 +25,7 @@ struct Dedication {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct RecoveryRequest {
-    /// Unreachable nodes whose data is given up. They are marked dead.
+    /// Unreachable nodes whose data is discarded. They are marked dead.
     #[serde(default)]
     lost_nodes: Vec<String>,
     /// Confirms that acknowledged updates may be lost. Without it, nothing changes.
