@@ -14,6 +14,7 @@ mod pin;
 mod registry;
 mod removal;
 mod repair;
+mod spinning_lock;
 
 use std::io;
 use std::sync::atomic::AtomicBool;
@@ -30,6 +31,7 @@ pub(crate) use registry::StoreRegistry;
 
 use self::overlay::Overlay;
 use self::pin::PinTable;
+use self::spinning_lock::SpinningLock;
 use crate::Corruption;
 use crate::engine::Engine;
 
@@ -42,7 +44,7 @@ pub struct ObjectStore {
     engine: Arc<Engine>,
     repository: RepositoryId,
     weak_self: Weak<Self>,
-    overlay: RwLock<Overlay>,
+    overlay: SpinningLock<Overlay>,
     pins: Mutex<PinTable>,
     /// Held by a collection, a repair or a removal.
     maintenance_lock: Mutex<()>,
@@ -59,7 +61,7 @@ impl ObjectStore {
                 engine: engine.clone(),
                 repository: repository.clone(),
                 weak_self: weak_self.clone(),
-                overlay: RwLock::default(),
+                overlay: SpinningLock::default(),
                 pins: Mutex::default(),
                 maintenance_lock: Mutex::default(),
                 removal_lock: RwLock::default(),

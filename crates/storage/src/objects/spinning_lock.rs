@@ -1,0 +1,29 @@
+//! A lock for critical sections of a few microseconds, which a dozen threads enter for every push.
+
+use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+
+/// Lasts about as long as an insertion holds the lock.
+const MAX_SPIN_COUNT: usize = 64;
+const PAUSES_PER_SPIN: usize = 8;
+
+/// Spins before it blocks. `parking_lot` yields after a few pauses, which on a busy machine costs a time slice.
+#[derive(Default)]
+pub struct SpinningLock<T>(RwLock<T>);
+
+impl<T> SpinningLock<T> {
+    pub fn read(&self) -> RwLockReadGuard<'_, T> {
+        spin_for_guard(|| self.0.try_read()).unwrap_or_else(|| self.0.read())
+    }
+
+    pub fn write(&self) -> RwLockWriteGuard<'_, T> {
+        spin_for_guard(|| self.0.try_write()).unwrap_or_else(|| self.0.write())
+    }
+}
+
+fn spin_for_guard<G>(try_lock: impl Fn() -> Option<G>) -> Option<G> {
+    let pause = || {
+        (0..PAUSES_PER_SPIN).for_each(|_| std::hint::spin_loop());
+        None
+    };
+    (0..MAX_SPIN_COUNT).find_map(|_| try_lock().or_else(pause))
+}
