@@ -24,6 +24,7 @@ const READ_BUFFER_SIZE: usize = 64 * 1024;
 /// A long sleep ends this much early and a short one follows, because an idle core takes long to wake.
 const EARLY_WAKE_PERIOD: Duration = Duration::from_micros(180);
 const LONG_SLEEP_TIME: Duration = Duration::from_millis(1);
+const NICE_VALUE: i32 = -10;
 const MAX_EVENT_COUNT: usize = 256;
 
 pub(super) enum Command {
@@ -60,7 +61,11 @@ impl WorkerHandle {
             buffer: vec![0; READ_BUFFER_SIZE],
         };
         let thread = std::thread::Builder::new().name(thread_name.into());
-        thread.spawn(move || worker.run_loop().expect("the delay proxy's epoll set or timerfd failed"))?;
+        thread.spawn(move || {
+            // A network does not wait for a core. This fails without the permission to raise a priority.
+            let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICE_VALUE);
+            worker.run_loop().expect("the delay proxy's epoll set or timerfd failed")
+        })?;
         Ok(Self { commands: sender, waker })
     }
 
