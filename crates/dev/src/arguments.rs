@@ -1,5 +1,6 @@
 //! The command line of `refquorum dev`.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -70,6 +71,11 @@ pub(crate) struct UpArguments {
     /// Processes that share the delay proxy in this run [default: as many as the descriptor limit requires]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..))]
     pub proxy_processes: Option<u8>,
+    /// Restrict each node to this many cores of its own in this run [default: all nodes share all cores]
+    // It saves a tenth of the CPU time at 14,000 pushes/s (journal/push-capacity.md), so use it to measure a
+    // capacity. It is off by default, because a node could no longer use the cores that the others leave idle.
+    #[arg(long, value_name = "COUNT")]
+    pub cores_per_node: Option<NonZeroUsize>,
 }
 
 fn parse_round_trip(text: &str) -> Result<Duration> {

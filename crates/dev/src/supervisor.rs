@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::fs::{self, File};
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus};
 use std::time::Duration;
@@ -14,7 +15,7 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process_group, wa
 use crate::control::Request;
 use crate::layout::Layout;
 use crate::ports::{PortReservations, get_loopback_address};
-use crate::process::spawn_dependent_process;
+use crate::process::{run_on_cores, spawn_dependent_process};
 use crate::proxy::shards::ShardedProxy;
 use crate::state::{ClusterState, NodeState};
 use crate::{ClusterDescription, NodeDescription, setup};
@@ -36,6 +37,7 @@ pub(crate) struct Supervisor {
     state: ClusterState,
     ports: PortReservations,
     proxy: ShardedProxy,
+    cores_per_node: Option<NonZeroUsize>,
     processes: HashMap<String, NodeProcess>,
     /// Whether `cluster.json` exists.
     is_published: bool,
@@ -49,6 +51,7 @@ impl Supervisor {
         state: ClusterState,
         ports: PortReservations,
         proxy_process_count: usize,
+        cores_per_node: Option<NonZeroUsize>,
     ) -> Result<Self> {
         let mut proxy =
             ShardedProxy::start_shards(&executable, proxy_process_count, state.near_rtt, state.far_rtt)?;
@@ -60,6 +63,7 @@ impl Supervisor {
             state,
             ports,
             proxy,
+            cores_per_node,
             processes: HashMap::new(),
             is_published: false,
         })
@@ -112,7 +116,9 @@ impl Supervisor {
         command.args(["node", "--config"]).arg(self.layout.get_config_file(node_name));
         // Through its standard input, an empty file, the node holds the directory's lock until it exits.
         command.stdin(self.lock_file.try_clone()?).stdout(log_file.try_clone()?).stderr(log_file);
-        let child = spawn_dependent_process(&mut command, Signal::KILL)
+        let index = self.state.nodes.iter().take_while(|node| node.name != node_name).count();
+        let core_count = self.cores_per_node.map_or(usize::MAX, usize::from);
+        let child = run_on_cores(index, core_count, || spawn_dependent_process(&mut command, Signal::KILL))
             .with_context(|| format!("cannot run {}", self.executable.display()))?;
         self.processes.insert(node_name.into(), NodeProcess { child, is_exit_requested: false });
         self.update_description()

@@ -53,6 +53,7 @@ pub(crate) fn run_cluster(directory: &Path, arguments: &UpArguments) -> Result<(
             state,
             ports,
             proxy_process_count,
+            arguments.cores_per_node,
         )?));
         let socket_path = SocketPath::open_directory(&layout.directory)?;
         ignore_not_found(fs::remove_file(socket_path.get_path()))?;
