@@ -19,6 +19,7 @@ use crate::error::{Error, Result};
 use crate::metrics::RouteClass;
 use crate::node::Server;
 use crate::proxy::forward_route;
+use crate::read_batch::ReadBatch;
 use crate::response::{Response, TEXT_TYPE, build_error_response, build_ok_response};
 use crate::route::{API_PREFIX, AdminRoute, PublicRoute, RepositoryRoute, Route};
 use crate::smart_http::{advertisement, fetch, push};
@@ -115,9 +116,13 @@ async fn serve_route(
         (result, _) => result?,
     };
 
-    for _ in 0..MAX_ATTEMPT_COUNT {
+    for attempt_index in 0..MAX_ATTEMPT_COUNT {
         let result = match (route, &name) {
-            (Route::Repository(_, route), Some(name)) => serve_repository_route(&call, name, route).await,
+            (Route::Repository(_, route), Some(name)) => {
+                // A batch may have opened the repository before the change that failed the first attempt.
+                let is_batched = attempt_index == 0 && origin.get_executor_index() != WORKERS_INDEX;
+                serve_repository_route(&call, name, route, is_batched).await
+            }
             (Route::Admin(route), _) => Box::pin(serve_admin_route(&call, route)).await,
             _ => unreachable!("the other routes have returned"),
         };
@@ -135,17 +140,14 @@ async fn serve_route(
 /// Refuses a request before any work is spent on it.
 fn admit_request(server: &Server, route: Route<'_>, origin: Origin<'_>) -> Result<()> {
     check_running(server)?;
-    let executor_index = match origin {
-        Origin::Client(connection) if connection.exceeds_limit => {
-            let max_count = server.connections.get_max_count();
-            return Err(Error::from_overload(format_args!(
-                "this node has its limit of {max_count} connections"
-            )));
-        }
-        Origin::Client(connection) => connection.get_executor_index(),
-        Origin::Peer { .. } => WORKERS_INDEX,
-    };
-    if route.is_read() { server.executors.get_queue_delay(executor_index).admit_read() } else { Ok(()) }
+    if matches!(origin, Origin::Client(connection) if connection.exceeds_limit) {
+        let max_count = server.connections.get_max_count();
+        return Err(Error::from_overload(format_args!("this node has its limit of {max_count} connections")));
+    }
+    if route.is_read() {
+        server.executors.get_queue_delay(origin.get_executor_index()).admit_read()?;
+    }
+    Ok(())
 }
 
 fn check_running(server: &Server) -> Result<()> {
@@ -197,8 +199,12 @@ async fn serve_repository_route(
     call: &Call<'_>,
     name: &RepositoryName,
     route: RepositoryRoute<'_>,
+    is_batched: bool,
 ) -> Result<Response> {
-    let repository = &call.open_repository(name).await?;
+    let repository = &*match is_batched {
+        true => ReadBatch::open_shared(call, name).await?,
+        false => ReadBatch::open_alone(call, name).await?,
+    };
     match route {
         RepositoryRoute::ReadRef { name } => refs::read_ref(call, repository, name).await,
         RepositoryRoute::UploadPack => fetch::serve_upload_pack(call, repository).await,

@@ -15,6 +15,7 @@ mod listing;
 mod metrics;
 mod node;
 mod proxy;
+mod read_batch;
 mod response;
 mod route;
 mod smart_http;

@@ -13,6 +13,7 @@ use super::{confirm_error, parse_oid_field, parse_ref_name};
 use crate::call::{Call, decode_component};
 use crate::error::{Error, Result};
 use crate::listing::{LineFormat, ListingWriter, encode_json_ref};
+use crate::read_batch::ReadBatch;
 use crate::response::{JSON_TYPE, Response, build_json_response, build_ok_response};
 
 const MAX_WAIT_SECONDS: u64 = 300;
@@ -49,13 +50,13 @@ async fn parse_ref_path(repository: &Repository, component: &str) -> Result<RefN
     ("wait_seconds" = Option<u32>, Query, description = "Wait up to this long, at most 300, while the ref equals `known_oid`"),
     ("known_oid" = Option<String>, Query, description = "Without it, `wait_seconds` waits while the ref is absent"),
 ), responses((status = 200, description = "The current value", body = Ref)))]
-pub(crate) async fn read_ref(call: &Call<'_>, repository: &Repository, name: &str) -> Result<Response> {
+pub(crate) async fn read_ref(call: &Call<'_>, repository: &ReadBatch, name: &str) -> Result<Response> {
     let name = parse_ref_path(repository, name).await?;
     let target = match call.parse_parameter("wait_seconds")? {
         None if call.parse_parameter::<String>("known_oid")?.is_some() => {
             return Err(Error::from_invalid("query parameter known_oid needs wait_seconds"));
         }
-        None => repository.read_refs([Selector::Name(name.clone())]).await?.get_ref(name.as_str()),
+        None => repository.read_shared_refs(&[Selector::Name(name.clone())]).await?.get_ref(name.as_str()),
         Some(wait_seconds) => Box::pin(wait_for_ref(call, repository, &name, wait_seconds)).await?,
     };
     let mut output = Vec::with_capacity(name.as_str().len() + 96);

@@ -18,6 +18,7 @@ use super::{FetchRefs, get_protocol_version};
 use crate::call::Call;
 use crate::error::{Error, Result};
 use crate::listing::{LineFormat, ListingWriter};
+use crate::read_batch::ReadBatch;
 use crate::response::{Response, build_ok_response, build_response};
 
 const RESULT_TYPE: HeaderValue = HeaderValue::from_static("application/x-git-upload-pack-result");
@@ -28,7 +29,7 @@ const MAX_DELETED_REF_COUNT: usize = 4096;
 const MAX_DELETED_VALUE_COUNT: usize = 16;
 const MAX_LISTING_AGE: Duration = Duration::from_mins(10);
 
-pub(crate) async fn serve_upload_pack(call: &Call<'_>, repository: &Repository) -> Result<Response> {
+pub(crate) async fn serve_upload_pack(call: &Call<'_>, repository: &ReadBatch) -> Result<Response> {
     match serve_command(call, repository).await {
         Err(Error::Cluster(ClusterError::Git(error))) if error.is_client_error() => {
             // An outdated replica of an earlier repository with this name must not reject the request.
@@ -48,7 +49,7 @@ pub(crate) fn build_error_packet_response(error: impl std::fmt::Display) -> Resp
     build_ok_response(RESULT_TYPE, output)
 }
 
-async fn serve_command(call: &Call<'_>, repository: &Repository) -> Result<Response> {
+async fn serve_command(call: &Call<'_>, repository: &ReadBatch) -> Result<Response> {
     let (version, format, body) =
         (get_protocol_version(call), repository.get_object_format(), call.body.clone());
     let parse_body = move || Ok(parse_request(version, format, &body)?);
@@ -69,9 +70,9 @@ fn build_selectors(repository: &Repository, selection: &RefSelection) -> SmallVe
     names.map(Selector::Name).chain(prefixes).collect()
 }
 
-async fn list_refs(call: &Call<'_>, repository: &Repository, request: &ListRefsRequest) -> Result<Response> {
+async fn list_refs(call: &Call<'_>, repository: &ReadBatch, request: &ListRefsRequest) -> Result<Response> {
     let selection = request.get_ref_selection();
-    let snapshot = &repository.read_refs(build_selectors(repository, &selection)).await?;
+    let snapshot = &*repository.read_shared_refs(&build_selectors(repository, &selection)).await?;
     let format = if request.includes_peeled() { LineFormat::PeeledV2 } else { LineFormat::Plain };
     let mut writer = ListingWriter::new(call, repository, snapshot, format);
     request.encode_head(&mut writer.buffer, &FetchRefs { repository, snapshot });
