@@ -34,11 +34,4 @@ core-second, one run each at load average 50 to 140. Git's repack is not counted
 The full packs had 0.92 and 0.95 times Git's size, and those of depth 1 had 1.05 and 1.01. The one-commit row shows
 how much the machine's load moves these figures.
 
-## What remains
-
-- A node's first clone of curl takes about 5 s of CPU, against 0.7 s for Git after its repack. A node could copy the base
-  pack of a peer, or build it after an import.
-- A clone of all 20,000 branches just after 30,000 pushes (313,000 objects, 240 MB) took 7.7 to 9.8 s of the node's CPU,
-  and 6.0 to 7.2 s the second time, in three runs on an idle machine. `git pack-objects` took 4.9 to 5.1 s on the cloned
-  pack and 2.9 to 3.9 s with a bitmap. Almost all of these objects are outside the default branch, so the base pack does
-  not help. A second layer for the branches that have not moved would.
+A node's first clone and a clone of all branches still cost more than Git. See [inventory-clones.md](inventory-clones.md).

@@ -36,6 +36,23 @@ Larger packs keep the client's chains up to 50. The limit should rise if lookups
 - Whole copies of blobs first used zlib level 6. Its match finder was the largest item of a profile (13%, including
   the workload's own compression), so they now use level 1. Two noisy runs did not isolate the gain.
 
+## Profile on the standard load
+
+`bench --post-only --read-rate 0 --push-rate 4000`, with `perf record --call-graph dwarf` on two nodes for 4 s. One run each on a
+32-core machine at load average 60 to 80, so only the shares are reliable.
+
+| state | `index_pack` per push | share of the node's CPU | inflating and hashing the pack | lookups of bases | reading them |
+| --- | --- | --- | --- | --- | --- |
+| Before | 387 µs | 14.7% | About 100 µs | 95 µs | 57 µs |
+| No caching of a chain's intermediate objects; no compression of whole trees up to 1 KiB | 312 µs | 12.6% | About 90 µs | 97 µs | 45 µs |
+
+The two changes were not measured separately. The limit of 60 to 80 µs assumes bases in memory, and the inflation and the hashes
+are near it. The rest is the chains: the previous push went through another node four times in five, so each of about six bases
+costs up to five lookups and reads. Two remedies were estimated from this profile and not built:
+
+- Every replica caches the entries of new trees. That saves about 35 µs on one node and costs about 10 µs on the five.
+- A depth limit of 1 for small trees saves about 45 µs, and adds 7% to the bytes that five replicas write.
+
 ## Prerequisites
 
 A tree delta is compared with its base, and only the entries that differ are checked. The entries that a delta

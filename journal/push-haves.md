@@ -35,10 +35,14 @@ its whole tree. Sending the dense list always would cost 209 KB per push. Choosi
 kept the benchmark's advertisements small.
 
 Each replica now remembers the last 8 commits that a write scope has cloned, and adds those that are in the dense list.
-The node that serves a clone tells the other four. Incremental fetches are not recorded, because there are 400 per second.
+The node that serves a clone tells the other four. Incremental fetches were left out at first, because there are 400 per
+second. A branch that starts at a fetched commit needs them too, so fetches of the default branch have 8 slots of their own,
+and a node sends its records in one call per peer and 50 ms.
 In `scoped_push_far_behind_main_sends_only_new_objects`, all nine pushes from full, single-branch and depth-1 clones have
 487 to 550 bytes, and the advertisement stays under 5,000 bytes.
 
 `refquorum bench --dir D --git-clients 2 --read-rate 4000`, three runs on an idle machine: the median `git push` took 33.0 to
 35.3 ms at the near sites, 1.16 to 1.20 times the time against a server that does no work. At the far site it took 82 to
-84 ms, because of its two round trips of 25 ms.
+84 ms, because of its two round trips of 25 ms. With `dev up --far-rtt 200ms`, a `git push` there took 2.2 round trips for a
+new or an existing branch, after a push through another node, and after a 2 s `pre-push` hook, 2.3 with an unscoped token, 3.3
+with `push.negotiate`, 6.3 with a pack of 200 KB and 7.1 with one of 2 MB.

@@ -22,9 +22,18 @@ The three changes of the third row were not measured separately.
 - Forwarding the pushed file was dropped when replicas stopped validating packs from peers. Its successor,
   `cluster/src/pushed_pack.rs`, writes the validated entries in the peer pack format.
 
-1,000,000 blobs of 1 KiB miss the target: 408 MB on the coordinator, 283 to 311 MB on the replicas and 452 MB on
-the clone server. The manifest, the pin and the object list of a clone are proportional to the object count.
-Meeting the target at that count needs them on disk.
+## 1,000,000 blobs
+
+With blobs of 1 KiB, that state missed the target: 408 MB on the coordinator, 283 to 311 MB on the replicas and 452 MB on
+the clone server. The rows below are single runs of a release build with blobs of 100 bytes.
+
+| State | Coordinator, push | Replicas, push | Clone server |
+| --- | --- | --- | --- |
+| Clone from a scan; the shared manifest in a file; entry lists reserved once | 296 MB | 269 to 308 MB | Below the peak of its push |
+| The same, and a bulk insertion moves its entries to a file first; 16 bytes less per object in a clone | 204 MB | 179 to 201 MB | 214 to 235 MB |
+
+A manifest has 120 bytes per entry, and the memtables add about 100 MB while it is inserted. Neither became smaller: they
+no longer exist at the same time. With blobs of 1 KiB, the test measured 215 MB, 178 to 188 MB and 235 MB.
 
 ## Concurrency
 
