@@ -28,9 +28,9 @@ impl HeldBallots {
             let overlapping: Vec<RefName> =
                 self.0.iterate_overlapping(&name).map(|(name, _)| name.clone()).collect();
             for other in overlapping {
-                self.0.remove(&other);
+                self.0.remove_name(&other);
             }
-            self.0.insert(name, (prepared.ballot, prepared.expires_at));
+            self.0.insert_value(name, (prepared.ballot, prepared.expires_at));
         }
     }
 
@@ -53,11 +53,11 @@ impl HeldBallots {
 
     pub fn remove_ballot(&mut self, prepared: &PreparedBallot) {
         for name in &prepared.names {
-            self.0.remove(name);
+            self.0.remove_name(name);
         }
     }
 
     pub fn remove_expired(&mut self, now: Timestamp) {
-        self.0.retain(|_, (_, expires_at)| *expires_at > now);
+        self.0.retain_entries(|_, (_, expires_at)| *expires_at > now);
     }
 }

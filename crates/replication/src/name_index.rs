@@ -56,7 +56,7 @@ impl<V> Default for NameMap<V> {
 impl<V> FromIterator<(RefName, V)> for NameMap<V> {
     fn from_iter<I: IntoIterator<Item = (RefName, V)>>(entries: I) -> Self {
         let mut map = Self::default();
-        entries.into_iter().for_each(|(name, value)| map.insert(name, value));
+        entries.into_iter().for_each(|(name, value)| map.insert_value(name, value));
         map
     }
 }
@@ -70,7 +70,7 @@ impl<V> NameMap<V> {
         self.filter.may_contain(name).then(|| self.entries.get_key_value(name))?
     }
 
-    pub fn get_mut(&mut self, name: &RefName) -> Option<&mut V> {
+    pub fn get_value_mut(&mut self, name: &RefName) -> Option<&mut V> {
         self.entries.get_mut(name)
     }
 
@@ -82,15 +82,15 @@ impl<V> NameMap<V> {
         self.entries.entry(name)
     }
 
-    pub fn insert(&mut self, name: RefName, value: V) {
+    pub fn insert_value(&mut self, name: RefName, value: V) {
         self.get_entry(name).insert_entry(value);
     }
 
-    pub fn remove(&mut self, name: &RefName) {
+    pub fn remove_name(&mut self, name: &RefName) {
         self.entries.remove(name);
     }
 
-    pub fn retain(&mut self, predicate: impl FnMut(&RefName, &mut V) -> bool) {
+    pub fn retain_entries(&mut self, predicate: impl FnMut(&RefName, &mut V) -> bool) {
         self.entries.retain(predicate);
     }
 
@@ -150,10 +150,10 @@ impl<K: Copy + Ord> NameIndex<K> {
 
     pub fn remove_key<'a>(&mut self, names: impl IntoIterator<Item = &'a RefName>, key: K) {
         for name in names {
-            let Some(keys) = self.0.get_mut(name) else { continue };
+            let Some(keys) = self.0.get_value_mut(name) else { continue };
             keys.retain(|other| *other != key);
             if keys.is_empty() {
-                self.0.remove(name);
+                self.0.remove_name(name);
             }
         }
     }
@@ -192,8 +192,8 @@ mod tests {
         let mut map = NameMap::default();
         for subset in 0..1 << names.len() {
             let members = || names.iter().enumerate().filter(|(index, _)| subset >> index & 1 == 1);
-            map.retain(|_, _| false);
-            members().for_each(|(index, name)| map.insert(name.clone(), index));
+            map.retain_entries(|_, _| false);
+            members().for_each(|(index, name)| map.insert_value(name.clone(), index));
             for name in &names {
                 let mut actual: Vec<_> = map.iterate_overlapping(name).map(|(_, index)| *index).collect();
                 actual.sort_unstable();

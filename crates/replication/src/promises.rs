@@ -83,12 +83,12 @@ impl Promises {
             (new.protected_until, new.contested_protection) =
                 (now + protection * RESERVATION_FACTOR, Some(protection));
         }
-        match self.by_name.get_mut(name) {
+        match self.by_name.get_value_mut(name) {
             Some(promise) if promise.protected_until > now && promise.priority > priority => {
                 (promise.ballot, promise.updated_at) = (ballot, now);
             }
             Some(promise) => *promise = new,
-            None => self.by_name.insert(name.clone(), new),
+            None => self.by_name.insert_value(name.clone(), new),
         }
     }
 
@@ -97,7 +97,7 @@ impl Promises {
         let overlapping = names.iter().flat_map(|name| self.by_name.iterate_overlapping(name));
         let reserved = overlapping.filter(|(_, promise)| promise.contested_protection.is_some());
         for name in reserved.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
-            if let Some(promise) = self.by_name.get_mut(&name)
+            if let Some(promise) = self.by_name.get_value_mut(&name)
                 && let Some(protection) = promise.contested_protection.take()
             {
                 promise.protected_until = promise.protected_until.min(now + protection);
@@ -108,7 +108,7 @@ impl Promises {
     /// Ends the protection of `name` because `writer` has updated it. A prioritized Prepare stays protected
     /// against the commit of another proposer's update, which was already in flight.
     pub fn end_protection(&mut self, name: &RefName, writer: u64) {
-        if let Some(promise) = self.by_name.get_mut(name)
+        if let Some(promise) = self.by_name.get_value_mut(name)
             && (promise.priority <= Priority::Normal || promise.ballot.proposer == writer)
         {
             promise.protected_until = Timestamp::ZERO;
@@ -117,7 +117,7 @@ impl Promises {
 
     /// Replaces the promises made before `cutoff` by a higher floor, and returns the floor.
     pub fn forget_promises(&mut self, cutoff: Timestamp) -> u64 {
-        self.by_name.retain(|_, promise| {
+        self.by_name.retain_entries(|_, promise| {
             if promise.updated_at < cutoff {
                 self.floor = self.floor.max(promise.ballot.round);
             }
