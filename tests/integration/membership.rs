@@ -154,6 +154,39 @@ fn deletion_can_be_undone_after_every_replica_was_copied() {
 }
 
 #[test]
+fn move_copies_the_history_of_updates_between_its_two_passes() {
+    let cluster = TestCluster::start_private(&[
+        "--sites=east=3,west=2,far=1",
+        "--set",
+        "group_count=1",
+        "--set",
+        "copy_rate=32KiB",
+    ]);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_with_history(2));
+    let has_seat = |node_name: &&str| cluster.read_node_status(WEST_1, node_name)["seat_count"] == 1;
+    let (occupants, spares): (Vec<_>, Vec<_>) = [EAST_1, EAST_2, EAST_3].into_iter().partition(has_seat);
+    let url = remote.get_url(WEST_1);
+    local.run_git(&["push", &url, "main"]);
+    let _remotes = [(); 8].map(|()| cluster.create_remote());
+    change_node(&cluster, occupants[0], "drain").expect_status(200);
+    wait_until("the move is pending", || {
+        cluster.read_node_status(WEST_1, spares[0])["incoming_seat_count"] == 1
+    });
+    // Without five voters, the move stays pending after its first pass.
+    cluster.kill_node(FAR_1).unwrap();
+    wait_until("the first pass has ended", || {
+        cluster.read_node_status(WEST_1, spares[0])["copied_repository_count"].as_u64() >= Some(11)
+    });
+    let oid = local.commit_file("work", "1");
+    local.run_git(&["push", &url, "main"]);
+    local.run_git(&["push", "--force", &url, "main~:refs/heads/main"]);
+    cluster.restart_nodes(&[FAR_1]);
+    cluster.wait_until_settled(WEST_1);
+    remote.call_api(spares[0], "POST", "/gc", &json!({})).expect_status(200);
+    remote.send_get(spares[0], &format!("/commits/{oid}")).expect_status(200);
+}
+
+#[test]
 fn revoked_token_is_refused_by_every_node_also_after_a_restart() {
     let cluster = TestCluster::start_private(&["--set", "group_count=8"]);
     let remote = cluster.create_remote();

@@ -23,7 +23,7 @@ pub struct HistoryEntry {
     pub time: SystemTime,
 }
 
-fn build_key_prefix(name: &RefName) -> Vec<u8> {
+pub(crate) fn build_key_prefix(name: &RefName) -> Vec<u8> {
     [HISTORY_PREFIX, name.as_str().as_bytes(), b"\0"].concat()
 }
 

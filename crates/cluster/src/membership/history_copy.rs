@@ -1,46 +1,57 @@
 //! Copies the ref history with a seat, so that a forced update can still be undone after all five seats have moved.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use refquorum_replication::SeatCopy;
 use refquorum_storage::StateBatch;
-use refquorum_types::{NodeId, ObjectId, RepositoryId};
+use refquorum_types::{NodeId, ObjectId, RepositoryId, RepositoryKey};
 use serde::{Deserialize, Serialize};
 
 use super::seat_copy::{SeatCopier, list_haves};
-use crate::history::HISTORY_PREFIX;
+use crate::history::{HISTORY_PREFIX, build_key_prefix};
 use crate::rpc::{Rpc, RpcResult, decode_value};
 use crate::{Cluster, HistoryEntry};
 
 const MAX_ENTRY_COUNT: usize = 4096;
+const MAX_RANGE_COUNT: usize = 1024;
 
-/// The keys and values of entries of one repository, in the order of the keys.
+/// The keys and values of entries of one repository.
 type Entries = Vec<(Vec<u8>, Vec<u8>)>;
 
-/// Asks for the entries of `repositories`, those of the first after the key `start_after`. The response covers a
-/// prefix of the repositories. Its last one may have more entries if it has `MAX_ENTRY_COUNT` in all.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ExportHistory {
-    repositories: Vec<RepositoryId>,
+/// The first `limit` entries of a repository whose keys start with `prefix` and follow `start_after`.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct HistoryRange {
+    repository: RepositoryId,
+    prefix: Vec<u8>,
     start_after: Option<Vec<u8>>,
+    limit: usize,
 }
+
+/// The response covers a prefix of the ranges. If it has `MAX_ENTRY_COUNT` entries, its last range may have more.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ExportHistory(Vec<HistoryRange>);
 
 impl Rpc for ExportHistory {
     const PATH: &'static str = "/export-history";
     const TIMEOUT: Duration = Duration::from_mins(2);
     type Response = Vec<Entries>;
 
-    async fn execute(mut self, cluster: &Arc<Cluster>, _caller: NodeId) -> RpcResult<Self::Response> {
+    async fn execute(self, cluster: &Arc<Cluster>, _caller: NodeId) -> RpcResult<Self::Response> {
         let storage = cluster.shared.storage.clone();
         let export = move || {
-            let (mut pages, mut limit) = (Vec::new(), MAX_ENTRY_COUNT);
-            for repository in &self.repositories {
-                let start_after = self.start_after.take();
-                let entries =
-                    storage.scan_state(repository, HISTORY_PREFIX, start_after.as_deref(), limit)?;
-                limit -= entries.len();
+            let (mut pages, mut remaining_count) = (Vec::new(), MAX_ENTRY_COUNT);
+            for HistoryRange { repository, prefix, start_after, limit } in self.0 {
+                let entries = storage.scan_state(
+                    &repository,
+                    &prefix,
+                    start_after.as_deref(),
+                    limit.min(remaining_count),
+                )?;
+                remaining_count -= entries.len();
                 pages.push(entries);
-                if limit == 0 {
+                if remaining_count == 0 {
                     break;
                 }
             }
@@ -51,19 +62,50 @@ impl Rpc for ExportHistory {
 }
 
 impl SeatCopier {
-    /// Copies the entries that `source` has of the imported `repositories`, with the objects that they retain.
-    pub(super) fn copy_histories(&self, source: NodeId, mut repositories: &[RepositoryId]) -> RpcResult<()> {
-        let mut start_after = None;
-        while !repositories.is_empty() {
-            let request = ExportHistory { repositories: repositories.to_vec(), start_after };
+    /// Returns the parts of the history that the import of `copy` makes necessary. Call it before that import.
+    pub(super) fn list_history_ranges(
+        &self,
+        repository: &RepositoryId,
+        copy: &SeatCopy,
+    ) -> RpcResult<Vec<HistoryRange>> {
+        // A first write has no old value to retain.
+        let mut registers = copy.registers.iter().filter(|(_, register)| register.version > 1).peekable();
+        if !matches!(repository.key, RepositoryKey::Git { .. }) || registers.peek().is_none() {
+            return Ok(Vec::new());
+        }
+        let build_range =
+            |prefix, limit| HistoryRange { repository: repository.clone(), prefix, start_after: None, limit };
+        if !self.is_prepared {
+            return Ok(vec![build_range(HISTORY_PREFIX.to_vec(), usize::MAX)]);
+        }
+        // The entries of a ref are sorted newest first, and each has its own version.
+        let local = self.cluster.runtime.block_on(self.cluster.open_replica(repository))?.get_registers();
+        let ranges = registers.filter_map(|(name, register)| {
+            let change_count = register.version.saturating_sub(local.get_version(name.as_str()));
+            (change_count > 0).then(|| build_range(build_key_prefix(name), change_count as usize))
+        });
+        Ok(ranges.collect())
+    }
+
+    /// Copies the entries that `source` has in `ranges`, with the objects that they retain.
+    pub(super) fn copy_history(&self, source: NodeId, mut ranges: VecDeque<HistoryRange>) -> RpcResult<()> {
+        while !ranges.is_empty() {
+            let request = ExportHistory(ranges.iter().take(MAX_RANGE_COUNT).cloned().collect());
             let pages = self.cluster.runtime.block_on(self.cluster.call_node(source, request))?;
             let is_full = pages.iter().map(Vec::len).sum::<usize>() == MAX_ENTRY_COUNT;
-            start_after = pages.iter().flatten().last().filter(|_| is_full).map(|(key, _)| key.clone());
-            let (covered, remaining) = (repositories, &repositories[pages.len() - usize::from(is_full)..]);
-            for (repository, entries) in covered.iter().zip(pages) {
-                self.store_entries(source, repository, &entries)?;
+            let pages: Vec<_> = ranges.drain(..pages.len()).zip(pages).collect();
+            if let Some((range, entries)) = pages.last().filter(|_| is_full) {
+                let start_after = entries.last().map(|(key, _)| key.clone());
+                ranges.push_front(HistoryRange {
+                    start_after,
+                    limit: range.limit - entries.len(),
+                    ..range.clone()
+                });
             }
-            repositories = remaining;
+            for pages in pages.chunk_by(|(left, _), (right, _)| left.repository == right.repository) {
+                let entries: Entries = pages.iter().flat_map(|(_, entries)| entries).cloned().collect();
+                self.store_entries(source, &pages[0].0.repository, &entries)?;
+            }
         }
         Ok(())
     }

@@ -13,7 +13,7 @@ use rand::seq::SliceRandom;
 use refquorum_replication::SeatCopy;
 use refquorum_storage::Pin;
 use refquorum_transport::body::BodyReader;
-use refquorum_types::{Epoch, GroupId, NodeId, ObjectId, QUORUM_SIZE, RepositoryId, RepositoryKey};
+use refquorum_types::{Epoch, GroupId, NodeId, ObjectId, QUORUM_SIZE, RepositoryId};
 
 use super::seat_export::{ExportPacks, ExportSeat, Selection, SourceRole};
 use super::state::put_value;
@@ -58,6 +58,8 @@ pub(super) struct SeatCopier {
     pub group: GroupId,
     /// What the node records when the copy is complete.
     pub result: Occupancy,
+    /// Whether the copy for a pending move has preceded this one.
+    pub is_prepared: bool,
 }
 
 impl Cluster {
@@ -120,10 +122,12 @@ impl SeatCopier {
             busy_repositories.extend(busy.take(MAX_BUSY_REPOSITORY_COUNT - busy_repositories.len()));
             if !repositories.is_empty() {
                 self.record_occupancy(Occupancy { phase: Phase::Incomplete, ..self.result });
-                let rewritten = repositories.iter().filter(|(id, copies)| has_earlier_values(id, copies));
-                let rewritten: Vec<_> = rewritten.map(|(id, _)| id.clone()).collect();
+                let mut ranges = VecDeque::new();
+                for (repository, copies) in &repositories {
+                    ranges.extend(self.list_history_ranges(repository, &copies[0])?);
+                }
                 self.import_page(&sources, repositories)?;
-                self.copy_histories(sources[0].0, &rewritten)?;
+                self.copy_history(sources[0].0, ranges)?;
             }
             // The cursor follows the imports in the log, so it is never more durable than they are.
             put_value(storage, &cursor_key, end.as_ref().map(|end| (since_epoch, end)).as_ref());
@@ -138,22 +142,38 @@ impl SeatCopier {
         }
     }
 
-    /// Imports newer snapshots of repositories, given with the time of their last one.
+    /// Imports newer snapshots of repositories, given with the time of their last one, while that reduces their lag.
     fn refresh_repositories(
         &self,
         sources: &Sources,
-        mut repositories: Vec<(RepositoryId, Instant)>,
+        repositories: Vec<(RepositoryId, Instant)>,
     ) -> RpcResult<()> {
-        for _ in 0..MAX_REFRESH_COUNT {
-            for (repository, copied_at) in
-                repositories.iter_mut().filter(|(_, time)| time.elapsed() > MAX_LAG)
-            {
-                *copied_at = Instant::now();
-                self.import_page(
-                    sources,
-                    self.fetch_copies(sources, Selection::Repository(repository.clone()))?.0,
-                )?;
+        for (repository, mut copied_at) in repositories {
+            let mut previous_lag = Duration::MAX;
+            for _ in 0..MAX_REFRESH_COUNT {
+                let lag = copied_at.elapsed();
+                if lag <= MAX_LAG || lag > previous_lag / 4 * 3 {
+                    break;
+                }
+                (previous_lag, copied_at) = (lag, Instant::now());
+                self.refresh_repository(sources, &repository)?;
             }
+        }
+        Ok(())
+    }
+
+    /// Fetches in parallel and without the throttle, as a voter's catch-up does, to outpace the writers.
+    fn refresh_repository(&self, sources: &Sources, repository: &RepositoryId) -> RpcResult<()> {
+        let cluster = &self.cluster;
+        let (mut repositories, _) = self.fetch_copies(sources, Selection::Repository(repository.clone()))?;
+        let handle = cluster.runtime.block_on(cluster.open_replica(repository))?;
+        if let Some(PendingImport { handle, copies, wants }) =
+            self.try_import(handle, repositories.remove(repository).unwrap_or_default())
+        {
+            let haves = list_haves(&handle, &copies);
+            let _pin =
+                cluster.runtime.block_on(cluster.fetch_objects(&handle, sources[0].0, wants, haves, false));
+            self.try_import(handle, copies);
         }
         Ok(())
     }
@@ -323,10 +343,4 @@ pub(super) fn list_haves(handle: &ReplicaHandle, copies: &[SeatCopy]) -> Vec<Obj
 /// Returns whether an update was in flight during the snapshots.
 fn is_busy(copies: &Copies) -> bool {
     copies.iter().any(|copy| !copy.votes.is_empty() || copy.registers != copies[0].registers)
-}
-
-/// Returns whether the repository may have a history with an old value, which a first write does not create.
-fn has_earlier_values(repository: &RepositoryId, copies: &Copies) -> bool {
-    matches!(repository.key, RepositoryKey::Git { .. })
-        && copies[0].registers.iter().any(|(_, register)| register.version > 1)
 }

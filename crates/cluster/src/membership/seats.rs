@@ -100,7 +100,8 @@ impl Cluster {
             }
         };
         let result = Occupancy { storage_id: view.state.identity.storage_id, since_epoch, phase };
-        let copier = SeatCopier { cluster: self.clone(), group, result };
+        let is_prepared = view.state.get_occupancy(group).is_some_and(|own| own.phase == Phase::Prepared);
+        let copier = SeatCopier { cluster: self.clone(), group, result, is_prepared };
         self.select_sources(group, copier.is_pending()).map(|_| SeatTask::Copy(copier))
     }
 
