@@ -24,7 +24,7 @@ const MAX_HOP_COUNT: u8 = 3;
 /// The wait before a probe, and for its response. Each is extended by four round trips.
 const PROBE_DELAY: Duration = Duration::from_millis(50);
 
-/// Each proxied request occupies a peer connection until its response, so further ones are refused.
+/// A proxied request holds memory, and possibly a peer connection, until its response. Further ones are refused.
 const MAX_PROXIED_COUNT: usize = 4096;
 static PROXY_PERMITS: Semaphore = Semaphore::const_new(MAX_PROXIED_COUNT);
 

@@ -1,6 +1,6 @@
 //! Measures the frame path over loopback: `cargo run --release -p refquorum-transport --example measure_transport`.
 //!
-//! The last measurement needs about 7,000 file descriptors.
+//! The last measurement needs about 4,000 file descriptors.
 
 #[path = "../tests/transport/credentials.rs"]
 mod credentials;
@@ -16,7 +16,8 @@ use http::{Request, Response};
 use parking_lot::Mutex;
 use refquorum_transport::{Body, BoxFuture, Frame, Peer, PeerHandler, Transport, TransportOptions};
 use refquorum_types::NodeId;
-use tokio::runtime::Runtime;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::runtime::{Builder, Runtime};
 
 const RUN_DURATION: Duration = Duration::from_secs(1);
 
@@ -50,42 +51,72 @@ impl PeerHandler for ReplyHandler {
     }
 }
 
-/// Starts fully connected nodes with a runtime each. Returns the handler and the peers of the first.
-fn start_nodes(node_count: usize) -> (Vec<Runtime>, Arc<ReplyHandler>, Vec<NodeId>) {
-    let authority = Authority::new("ca");
-    let (mut runtimes, mut handlers, mut peers) = (Vec::new(), Vec::<Arc<ReplyHandler>>::new(), Vec::new());
-    for index in 0..node_count {
-        let name = format!("node-{index}");
-        let runtime =
-            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
-        let credentials = authority.issue_credentials(&name, &[&authority]);
-        let options = TransportOptions::new(&name, ([127, 0, 0, 1], 0).into(), credentials);
-        let transport = runtime.block_on(Transport::bind(options)).unwrap();
-        peers.push(Peer { name, address: transport.get_local_address().to_string() });
-        let (round_trips, reply_count) = Default::default();
-        let handler =
-            Arc::new(ReplyHandler { transport, start_time: Instant::now(), round_trips, reply_count });
-        handler.transport.start(handler.clone());
-        handlers.push(handler);
-        runtimes.push(runtime);
-    }
-    let nodes: Vec<_> = peers[1..].iter().map(|peer| NodeId::from_name(&peer.name)).collect();
-    handlers.iter().for_each(|handler| handler.transport.set_peers(peers.clone()));
-    while !nodes.iter().all(|&node| handlers[0].transport.get_round_trip(node).is_some()) {
-        std::thread::sleep(Duration::from_millis(10));
-    }
-    (runtimes, handlers.swap_remove(0), nodes)
+/// Starts a node without peers on `runtime`. The defaults of its intervals are multiplied by `interval_factor`.
+fn start_node(
+    authority: &Authority,
+    runtime: &Runtime,
+    index: usize,
+    interval_factor: u32,
+) -> (Peer, Arc<ReplyHandler>) {
+    let name = format!("node-{index}");
+    let credentials = authority.issue_credentials(&name, &[authority]);
+    let mut options = TransportOptions::new(&name, ([127, 0, 0, 1], 0).into(), credentials);
+    options.heartbeat_interval *= interval_factor;
+    options.silence_timeout *= interval_factor;
+    let transport = runtime.block_on(Transport::bind(options)).unwrap();
+    let peer = Peer { name, address: transport.get_local_address().to_string() };
+    let (round_trips, reply_count) = Default::default();
+    let handler = Arc::new(ReplyHandler { transport, start_time: Instant::now(), round_trips, reply_count });
+    handler.transport.start(handler.clone());
+    (peer, handler)
 }
 
-fn get_process_cpu_time() -> Duration {
-    rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into().unwrap()
+fn create_runtime() -> Runtime {
+    Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap()
+}
+
+/// Connects `center` to each of `others`, and returns their identifiers once they are responsive.
+async fn connect_nodes(
+    center: &(Peer, Arc<ReplyHandler>),
+    others: &[(Peer, Arc<ReplyHandler>)],
+) -> Vec<NodeId> {
+    center.1.transport.set_peers(others.iter().map(|(peer, _)| peer.clone()).collect());
+    others.iter().for_each(|(_, handler)| handler.transport.set_peers(vec![center.0.clone()]));
+    let nodes: Vec<_> = others.iter().map(|(peer, _)| NodeId::from_name(&peer.name)).collect();
+    while !nodes.iter().all(|&node| center.1.transport.get_round_trip(node).is_some()) {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    nodes
+}
+
+fn get_cpu_time(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().unwrap()
+}
+
+/// Runs one idle node on this thread. Each of its peers sends it heartbeats at the period of a cluster of that size.
+fn measure_heartbeats(authority: &Authority, node_count: usize) {
+    let (runtime, peer_runtime) =
+        (Builder::new_current_thread().enable_all().build().unwrap(), create_runtime());
+    let interval_factor = (node_count as u32 - 1).div_ceil(5);
+    let center = start_node(authority, &runtime, 0, 1);
+    let others: Vec<_> =
+        (1..node_count).map(|index| start_node(authority, &peer_runtime, index, interval_factor)).collect();
+    runtime.block_on(async {
+        connect_nodes(&center, &others).await;
+        tokio::time::sleep(RUN_DURATION).await;
+        let start_cpu_time = get_cpu_time(ClockId::ThreadCPUTime);
+        tokio::time::sleep(10 * RUN_DURATION).await;
+        let cpu_time = (get_cpu_time(ClockId::ThreadCPUTime) - start_cpu_time) / 10;
+        println!("heartbeat CPU time of one of {node_count} nodes: {cpu_time:.1?} per second");
+    });
 }
 
 /// Sends `burst_length` frames to each node from a thread outside the runtime, then sleeps for `delay`.
 fn measure_round_trips(handler: &ReplyHandler, nodes: &[NodeId], load: (usize, usize, Duration)) {
     let (attachment_length, burst_length, delay) = load;
     let attachment = Bytes::from(vec![7; attachment_length]);
-    let (start_time, start_cpu_time, mut frame_count) = (Instant::now(), get_process_cpu_time(), 0);
+    let (start_time, start_cpu_time, mut frame_count) =
+        (Instant::now(), get_cpu_time(ClockId::ProcessCPUTime), 0);
     let mut call_time = Duration::ZERO;
     let wait_for_replies = |reply_count: u64| {
         while handler.reply_count.load(Relaxed) < reply_count {
@@ -115,29 +146,29 @@ fn measure_round_trips(handler: &ReplyHandler, nodes: &[NodeId], load: (usize, u
         round_trips[round_trips.len() / 2],
         round_trips[round_trips.len() * 99 / 100],
         call_time / frame_count as u32,
-        (get_process_cpu_time() - start_cpu_time) / frame_count as u32,
+        (get_cpu_time(ClockId::ProcessCPUTime) - start_cpu_time) / frame_count as u32,
     );
 }
 
 fn main() {
-    let (runtimes, handler, nodes) = start_nodes(5);
+    let (authority, runtimes) = (Authority::new("ca"), [(); 5].map(|()| create_runtime()));
+    let cluster: Vec<_> = runtimes
+        .iter()
+        .enumerate()
+        .map(|(index, runtime)| start_node(&authority, runtime, index, 1))
+        .collect();
+    let nodes = runtimes[0].block_on(connect_nodes(&cluster[0], &cluster[1..]));
     println!(
         "| attachment | burst | frames/s | MB/s | p50 | p99 | caller time per frame | CPU per round trip |"
     );
     let delay = Duration::from_micros(500);
     for load in [(0, 1, delay), (8192, 1, delay), (0, 16, Duration::ZERO), (65536, 1, Duration::ZERO)] {
         for _ in 0..3 {
-            measure_round_trips(&handler, &nodes, load);
+            measure_round_trips(&cluster[0].1, &nodes, load);
         }
     }
     drop(runtimes);
-
-    let _nodes = start_nodes(80);
-    std::thread::sleep(RUN_DURATION);
-    let start_cpu_time = get_process_cpu_time();
-    std::thread::sleep(RUN_DURATION);
-    println!(
-        "heartbeat CPU time of each of 80 nodes: {:.0?} per second",
-        (get_process_cpu_time() - start_cpu_time) / 80
-    );
+    for node_count in [10, 100, 1000] {
+        measure_heartbeats(&authority, node_count);
+    }
 }
