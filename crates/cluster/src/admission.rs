@@ -18,6 +18,8 @@ use crate::{Error, Result};
 /// queues until attempts time out and are repeated.
 const MAX_ACTIVE_COUNT: usize = 384;
 const CAPACITY_TIMEOUT: Duration = Duration::from_millis(500);
+/// For this long after a refusal, a push that finds no capacity is refused without waiting.
+const OVERLOAD_TIME: Duration = Duration::from_secs(1);
 const MAX_QUEUE_LENGTH: usize = 2048;
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A node that has lost `STARVATION_LOSS_COUNT` races for a ref over this time, and won none, is starved.
@@ -27,6 +29,9 @@ const MAX_TRACKED_REF_COUNT: usize = 256;
 
 pub(crate) struct Admission {
     capacity: Semaphore,
+    /// The time of the last refusal for lack of capacity.
+    refused_at: Mutex<Option<Instant>>,
+    workers: Semaphore,
     pub validation_quota: ValidationQuota,
     /// The strong count of each lock is one more than the number of its holders and waiters.
     queues: Mutex<HashMap<RefName, Arc<tokio::sync::Mutex<()>>>>,
@@ -51,26 +56,40 @@ impl Drop for Turn<'_> {
     }
 }
 
-impl Default for Admission {
-    fn default() -> Self {
+impl Admission {
+    /// `worker_count` is the number of threads that serve clients.
+    pub fn new(worker_count: usize) -> Self {
         Self {
             capacity: Semaphore::new(MAX_ACTIVE_COUNT),
+            refused_at: Mutex::default(),
+            workers: Semaphore::new(worker_count.saturating_sub(1).max(2)),
             validation_quota: ValidationQuota::default(),
             queues: Mutex::default(),
             losses: Mutex::default(),
         }
     }
-}
 
-impl Admission {
+    /// A burst waits. During a lasting overload, waiting would only occupy connections and memory.
     pub async fn wait_for_capacity(&self) -> Result<SemaphorePermit<'_>> {
-        let permit =
-            tokio::time::timeout(CAPACITY_TIMEOUT, self.capacity.acquire()).await.ok().and_then(Result::ok);
+        let mut permit = self.capacity.try_acquire().ok();
+        if permit.is_none() && self.refused_at.lock().is_none_or(|time| time.elapsed() > OVERLOAD_TIME) {
+            permit = tokio::time::timeout(CAPACITY_TIMEOUT, self.capacity.acquire())
+                .await
+                .ok()
+                .and_then(Result::ok);
+        }
         permit.ok_or_else(|| {
+            *self.refused_at.lock() = Some(Instant::now());
             Error::Overloaded(format!(
                 "{MAX_ACTIVE_COUNT} pushes to this repository are in progress on this node"
             ))
         })
+    }
+
+    /// Admits a validation on the calling worker. A backlog waits here, and not in the workers' queues,
+    /// where it would delay the requests of other repositories.
+    pub async fn wait_for_worker(&self) -> SemaphorePermit<'_> {
+        self.workers.acquire().await.expect("the semaphore is never closed")
     }
 
     pub async fn wait_for_turn(&self, name: &RefName) -> Result<Turn<'_>> {
@@ -108,5 +127,36 @@ impl Admission {
             *loss_count >= STARVATION_LOSS_COUNT && since.elapsed() >= STARVATION_TIME * period_count
         });
         is_starved && losses.remove(name).is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn refuses_without_waiting_only_after_a_timeout() {
+        let admission = Admission::new(4);
+        let try_acquire = || admission.wait_for_capacity().now_or_never();
+        let mut permits: Vec<_> = std::iter::from_fn(try_acquire).map(Result::unwrap).collect();
+        assert_eq!(permits.len(), MAX_ACTIVE_COUNT);
+        assert!(matches!(admission.wait_for_capacity().await, Err(Error::Overloaded(_))));
+        assert!(matches!(try_acquire(), Some(Err(Error::Overloaded(_)))));
+        permits.pop();
+        permits.push(try_acquire().unwrap().unwrap());
+
+        *admission.refused_at.lock() = Some(Instant::now() - 2 * OVERLOAD_TIME);
+        assert!(try_acquire().is_none());
+    }
+
+    #[test]
+    fn leaves_one_worker_to_other_repositories() {
+        for (worker_count, expected) in [(1, 2), (3, 2), (8, 7)] {
+            let admission = Admission::new(worker_count);
+            let permits: Vec<_> = std::iter::from_fn(|| admission.wait_for_worker().now_or_never()).collect();
+            assert_eq!(permits.len(), expected, "worker_count={worker_count}");
+        }
     }
 }

@@ -66,6 +66,7 @@ impl Push<'_> {
         if let PackData::Memory(bytes) = &data
             && bytes.len() <= MAX_INLINE_PACK_SIZE
         {
+            let _permit = self.repository.handle.admission.wait_for_worker().await;
             match self.repository.store_pack(PackData::Memory(bytes.clone()), MAX_INLINE_INFLATED_SIZE, &[]) {
                 Err(
                     GitError::MissingObject { .. }

@@ -119,7 +119,7 @@ impl Cluster {
                 id: repository.clone(),
                 objects: self.shared.storage.open_objects(repository),
                 cache_key: CacheKey::from_repository(repository),
-                admission: Admission::default(),
+                admission: Admission::new(self.shared.config.worker_threads),
                 transfers: Transfers::default(),
                 deferred_attachments: DeferredAttachments::default(),
                 default_branch: OnceLock::new(),
