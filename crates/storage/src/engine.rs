@@ -61,7 +61,7 @@ impl Engine {
             health.clone(),
             write_load.clone(),
         )?;
-        let data_files = DataFiles::open(&directory.data, options.data_file_bytes, &index)?;
+        let data_files = DataFiles::open(&directory.data, &options, &index)?;
         let (ring, segments) = Ring::open(&directory.log, &options)?;
         let ring = Arc::new(ring);
 

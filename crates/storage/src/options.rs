@@ -24,6 +24,8 @@ pub struct StorageOptions {
     pub lazy_sync_delay: Duration,
     /// Bytes of appended but unindexed records from which the storage reports an overload.
     pub max_backlog_bytes: u64,
+    /// Above this rate, small packs go straight to their data file instead of through the log.
+    pub max_logged_pack_bytes_per_second: u64,
     /// Size at which a shared data file is sealed and becomes eligible for compaction.
     pub data_file_bytes: u64,
     /// Time from the insertion of a pack to the collection that removes it if no root reaches it.
@@ -53,6 +55,7 @@ impl StorageOptions {
             checkpoint_bytes: 128 * MIB,
             lazy_sync_delay: Duration::from_millis(20),
             max_backlog_bytes: 256 * MIB,
+            max_logged_pack_bytes_per_second: 40 * MIB,
             data_file_bytes: 64 * MIB,
             unreferenced_object_lifetime: Duration::from_secs(14 * 24 * 3600),
             deletion_batch_length: 2048,

@@ -18,6 +18,15 @@ const MIN_SHARE: f32 = 0.15;
 const ITEMS_PER_CORE_SECOND: f32 = 50_000.0;
 const RATE_WINDOW: Duration = Duration::from_millis(500);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    Background,
+    /// An operator waits for the task, which gets at least half a core.
+    Requested,
+    /// The task never pauses.
+    Immediate,
+}
+
 /// The writes that maintenance has not caused itself, from which the pauses follow.
 #[derive(Clone, Default)]
 pub struct WriteLoad(Arc<LoadCounters>);
@@ -40,22 +49,26 @@ impl WriteLoad {
         self.0.pause_ratio.store((1.0 / share - 1.0).to_bits(), Ordering::Relaxed);
     }
 
-    fn compute_pause(&self, slice: Duration) -> Duration {
-        slice.min(MAX_CHARGED_SLICE).mul_f32(f32::from_bits(self.0.pause_ratio.load(Ordering::Relaxed)))
+    fn compute_pause(&self, slice: Duration, urgency: Urgency) -> Duration {
+        let ratio = f32::from_bits(self.0.pause_ratio.load(Ordering::Relaxed));
+        slice.min(MAX_CHARGED_SLICE).mul_f32(match urgency {
+            Urgency::Background => ratio,
+            Urgency::Requested => ratio.min(1.0),
+            Urgency::Immediate => 0.0,
+        })
     }
 
     fn get_item_count(&self) -> u64 {
         self.0.item_count.load(Ordering::Relaxed)
     }
 
-    pub fn create_pacer(&self) -> Pacer {
-        self.create_limited_pacer(u64::MAX)
-    }
-
-    /// The pacer stops pausing once `max_item_count` further items have been written.
-    pub fn create_limited_pacer(&self, max_item_count: u64) -> Pacer {
-        let end_item_count = self.get_item_count().saturating_add(max_item_count);
-        Pacer { load: self.clone(), end_item_count, slice_start: Mutex::new(Instant::now()) }
+    pub fn create_pacer(&self, urgency: Urgency) -> Pacer {
+        Pacer {
+            load: self.clone(),
+            urgency,
+            end_item_count: u64::MAX,
+            slice_start: Mutex::new(Instant::now()),
+        }
     }
 }
 
@@ -88,18 +101,24 @@ impl WriteRateMeter {
 /// The pauses of one task.
 pub struct Pacer {
     load: WriteLoad,
+    urgency: Urgency,
     end_item_count: u64,
     slice_start: Mutex<Instant>,
 }
 
 impl Pacer {
+    /// Ends the pauses once `item_count` further items have been written.
+    pub(crate) fn expire_after(self, item_count: u64) -> Self {
+        Self { end_item_count: self.load.get_item_count() + item_count, ..self }
+    }
+
     /// Pauses if the slice has ended. The caller must hold no lock that a request needs.
     pub fn pace_task(&self) {
         let mut slice_start = self.slice_start.lock();
         let slice = slice_start.elapsed();
         if slice >= SLICE {
             if self.load.get_item_count() < self.end_item_count {
-                std::thread::sleep(self.load.compute_pause(slice));
+                std::thread::sleep(self.load.compute_pause(slice, self.urgency));
             }
             *slice_start = Instant::now();
         }
@@ -113,11 +132,13 @@ mod tests {
     #[test]
     fn shortens_the_pauses_as_the_write_rate_rises() {
         let load = WriteLoad::default();
-        assert_eq!(load.compute_pause(SLICE), Duration::ZERO);
+        assert_eq!(load.compute_pause(SLICE, Urgency::Background), Duration::ZERO);
         let cases = [(5_000.0, 1, 3), (17_500.0, 1, 1), (17_500.0, 1000, 25), (50_000.0, 1, 0), (1e9, 1, 0)];
         for (items_per_second, slice_ms, expected_ms) in cases {
             load.set_write_rate(items_per_second);
-            let actual_ms = load.compute_pause(Duration::from_millis(slice_ms)).as_secs_f64() * 1000.0;
+            let actual_ms =
+                load.compute_pause(Duration::from_millis(slice_ms), Urgency::Background).as_secs_f64()
+                    * 1000.0;
             assert_eq!(actual_ms.round() as u64, expected_ms, "rate={items_per_second}, slice_ms={slice_ms}");
         }
     }

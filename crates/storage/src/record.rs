@@ -83,6 +83,14 @@ pub struct StoreObjects {
 pub struct Record {
     head: Vec<u8>,
     data: Bytes,
+    external_data: Option<ExternalData>,
+}
+
+/// Bytes of a data file that are not in the log. They are synced before their record is written.
+pub struct ExternalData {
+    pub file: u64,
+    pub offset: u64,
+    pub bytes: Bytes,
 }
 
 impl Record {
@@ -95,7 +103,19 @@ impl Record {
             let length = u32::try_from(length).expect("a log record is smaller than 4 GiB");
             field.copy_from_slice(&length.to_le_bytes());
         }
-        Self { head, data }
+        Self { head, data, external_data: None }
+    }
+
+    pub fn with_external_data(header: &Header, external_data: ExternalData) -> Self {
+        Self { external_data: Some(external_data), ..Self::new(header, Bytes::new()) }
+    }
+
+    pub fn get_external_data(&self) -> Option<&ExternalData> {
+        self.external_data.as_ref()
+    }
+
+    pub fn get_external_length(&self) -> u64 {
+        self.external_data.as_ref().map_or(0, |data| data.bytes.len() as u64)
     }
 
     pub fn get_length(&self) -> u64 {

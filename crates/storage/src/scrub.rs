@@ -9,6 +9,7 @@ use crate::background::RateLimiter;
 use crate::engine::Engine;
 use crate::index::keys::{Key, Progress, Table};
 use crate::objects::visit_live_entries;
+use crate::pacing::Urgency;
 use crate::record::Header;
 
 /// The longest pause between a start and the first pass.
@@ -50,7 +51,7 @@ pub fn scrub_storage(
         count_bytes(byte_count);
         limiter.consume_bytes(byte_count)
     })?;
-    let pacer = engine.write_load.create_pacer();
+    let pacer = engine.write_load.create_pacer(Urgency::Background);
     for file in engine.data_files.list_files().split_off(&first_file) {
         visit_live_entries(engine, file, &pacer, |store, entries| {
             for entry in entries {

@@ -12,13 +12,14 @@ use refquorum_types::{GroupId, LogPosition, ObjectId, RepositoryId};
 use tempfile::NamedTempFile;
 use tokio::sync::oneshot;
 
-use crate::background::{RateLimiter, is_storage_thread, spawn_thread};
+use crate::background::{is_storage_thread, spawn_thread};
 use crate::directory::{Directory, DirectoryLock};
 use crate::engine::{Engine, ThreadState};
 use crate::index::keys::{Key, Table};
 use crate::index::run_indexer;
 use crate::log::Callback;
-use crate::objects::{compact_data_files, purge_data_files, run_data_compactor};
+use crate::objects::{ExternalDataWriter, compact_data_files, purge_data_files, run_data_compactor};
+use crate::pacing::Urgency;
 use crate::record::{Header, Record};
 use crate::scrub::{run_scrub, scrub_storage};
 use crate::{ObjectStore, OpenError, Pacer, StateBatch, StorageOptions};
@@ -83,7 +84,9 @@ impl Storage {
         self.start_thread("log-writer", |engine| {
             let forward_records = |records| engine.index_queue.push_records(records);
             let delay = engine.options.lazy_sync_delay;
-            engine.log.run_writer(state.frame_writer, delay, &engine.health, forward_records);
+            let mut data_writer = ExternalDataWriter::default();
+            let write_data = |records: &[Record]| data_writer.write_data(&engine.data_files, records);
+            engine.log.run_writer(state.frame_writer, delay, &engine.health, write_data, forward_records);
             engine.ring.close_ring();
             engine.index_queue.finish_input();
         })?;
@@ -187,7 +190,7 @@ impl Storage {
     /// Returns the bytes of the records that are appended but not yet indexed, and so held in memory.
     pub fn get_backlog_bytes(&self) -> u64 {
         let indexed_position = self.get_indexed_position();
-        self.get_last_position().0 - indexed_position.0
+        self.get_last_position().0 - indexed_position.0 + self.engine.stores.get_external_bytes()
     }
 
     /// Appends never block, so the caller must refuse new work while this is true.
@@ -239,7 +242,7 @@ impl Storage {
         repository: &RepositoryId,
         get_roots: impl FnOnce() -> io::Result<Vec<ObjectId>>,
     ) -> io::Result<u64> {
-        Ok(self.open_objects(repository).collect_garbage(get_roots)?.removed_count)
+        Ok(self.open_objects(repository).collect_garbage(Urgency::Background, get_roots)?.removed_count)
     }
 
     /// Runs [`Storage::collect_garbage`], and then compacts the data files that held the garbage, with a
@@ -249,23 +252,20 @@ impl Storage {
         repository: &RepositoryId,
         get_roots: impl FnOnce() -> io::Result<Vec<ObjectId>>,
     ) -> io::Result<u64> {
-        let result = self.open_objects(repository).collect_garbage(get_roots)?;
+        let result = self.open_objects(repository).collect_garbage(Urgency::Requested, get_roots)?;
         purge_data_files(&self.engine, result.files)?;
         Ok(result.removed_count)
     }
 
     /// Returns a pacer for a long maintenance task of the caller.
     pub fn create_pacer(&self) -> Pacer {
-        self.engine.write_load.create_pacer()
+        self.engine.write_load.create_pacer(Urgency::Background)
     }
 
     /// Frees the dead space of the data files now, without a rate limit. Blocks.
     pub fn compact_data_files(&self) -> io::Result<()> {
         self.engine.block_until_all_indexed()?;
-        compact_data_files(
-            &self.engine,
-            &mut RateLimiter::new(&self.engine.data_files.compaction_signal, u64::MAX),
-        )
+        compact_data_files(&self.engine, Urgency::Immediate)
     }
 
     /// Verifies the index and all objects now, without a rate limit. Blocks.

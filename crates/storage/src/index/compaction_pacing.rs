@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use lsm_tree::compaction::filter::{CompactionFilter, Context, Factory, ItemAccessor, Verdict};
 
-use crate::pacing::{Pacer, WriteLoad};
+use crate::pacing::{Pacer, Urgency, WriteLoad};
 
 #[derive(Clone)]
 pub struct CompactionPacing {
@@ -25,7 +25,10 @@ impl Factory for CompactionPacing {
     }
 
     fn make_filter(&self, _context: &Context) -> Box<dyn CompactionFilter> {
-        Box::new(PacingFilter { pacer: self.write_load.create_pacer(), is_behind: self.is_behind.clone() })
+        Box::new(PacingFilter {
+            pacer: self.write_load.create_pacer(Urgency::Background),
+            is_behind: self.is_behind.clone(),
+        })
     }
 }
 

@@ -46,7 +46,7 @@ use crate::ObjectUsage;
 use crate::directory::sync_directory;
 use crate::error::create_corruption_error;
 use crate::health::Health;
-use crate::pacing::{Pacer, WriteLoad};
+use crate::pacing::{Pacer, Urgency, WriteLoad};
 use crate::record::decode_value;
 
 const MAX_OPEN_TABLE_COUNT: usize = 256;
@@ -222,7 +222,7 @@ impl Index {
 
     /// Writes the sealed `memtable` to synced tables.
     pub fn flush_memtable(&self, memtable: Arc<BufferedMemtable>) -> io::Result<()> {
-        let pacer = self.pacing.write_load.create_pacer();
+        let pacer = self.pacing.write_load.create_pacer(Urgency::Background);
         let write_tables = || {
             let result =
                 memtable.visit_items(|items| self.tree.flush_to_tables(items.inspect(|_| pacer.pace_task())));

@@ -65,12 +65,12 @@ impl Log {
 
     /// After `close_log`, the returned position never becomes durable.
     pub fn append_record(&self, record: Record) -> LogPosition {
-        let length = record.get_length();
+        let (length, external_length) = (record.get_length(), record.get_external_length());
         let mut queue = self.queue.lock();
         let position = self.last_position.fetch_add(length, Ordering::AcqRel) + length;
         if !queue.is_closed {
             queue.records.push(record);
-            queue.record_bytes += length;
+            queue.record_bytes += length + external_length;
         }
         let needs_wakeup = queue.is_writer_idle || queue.record_bytes >= EAGER_SYNC_BYTES;
         drop(queue);
@@ -102,16 +102,19 @@ impl Log {
         self.queue.lock().is_closed
     }
 
-    /// Writes the queued records, calls their waiters and passes them to `forward_records`, until the log
-    /// is closed or the storage has failed.
+    /// Passes the queued records to `write_external_data`, writes them, calls their waiters and passes them to
+    /// `forward_records`, until the log is closed or the storage has failed.
     pub fn run_writer(
         &self,
         writer: FrameWriter,
         lazy_sync_delay: Duration,
         health: &Health,
+        write_external_data: impl FnMut(&[Record]) -> io::Result<()>,
         forward_records: impl Fn(Vec<Record>),
     ) {
-        if let Err(error) = self.write_records(writer, lazy_sync_delay, health, forward_records) {
+        if let Err(error) =
+            self.write_records(writer, lazy_sync_delay, health, write_external_data, forward_records)
+        {
             health
                 .report_fatal_error(&io::Error::new(error.kind(), format!("cannot write the log: {error}")));
         }
@@ -125,6 +128,7 @@ impl Log {
         mut writer: FrameWriter,
         lazy_sync_delay: Duration,
         health: &Health,
+        mut write_external_data: impl FnMut(&[Record]) -> io::Result<()>,
         forward_records: impl Fn(Vec<Record>),
     ) -> io::Result<()> {
         // An empty frame follows the last records, so that damage to them does not look like a torn tail.
@@ -159,6 +163,7 @@ impl Log {
 
             if !records.is_empty() || (must_write && !ends_with_empty_frame) {
                 let start_time = Instant::now();
+                write_external_data(&records)?;
                 writer.write_parts(records.iter().flat_map(Record::get_parts))?;
                 self.sync_count.fetch_add(1, Ordering::Relaxed);
                 self.sync_nanoseconds.fetch_add(start_time.elapsed().as_nanos() as u64, Ordering::Relaxed);

@@ -16,7 +16,7 @@ use super::garbage::Garbage;
 use super::pin::{Roots, SupersededStreams};
 use super::{ObjectStore, OidSet, convert_git_error};
 use crate::batch::to_unix_ms;
-use crate::pacing::Pacer;
+use crate::pacing::{Pacer, Urgency};
 use crate::record::Header;
 
 const MAX_OBJECT_CACHE_BYTES: u64 = 64 << 20;
@@ -85,6 +85,7 @@ struct Collection<'a> {
 impl ObjectStore {
     pub(crate) fn collect_garbage(
         &self,
+        urgency: Urgency,
         get_roots: impl FnOnce() -> io::Result<Vec<ObjectId>>,
     ) -> io::Result<CollectionResult> {
         let _guard = self.maintenance_lock.lock();
@@ -94,7 +95,7 @@ impl ObjectStore {
         let mut table = self.pins.lock();
         table.untraced_roots = Some(table.pins.values().cloned().collect());
         drop(table);
-        let result = get_roots().and_then(|roots| self.run_collection(roots));
+        let result = get_roots().and_then(|roots| self.run_collection(roots, urgency));
         self.pins.lock().untraced_roots = None;
         let result = result?;
         if result.has_pinned_garbage {
@@ -121,10 +122,11 @@ impl ObjectStore {
         }
     }
 
-    fn run_collection(&self, roots: Vec<ObjectId>) -> io::Result<CollectionResult> {
+    fn run_collection(&self, roots: Vec<ObjectId>, urgency: Urgency) -> io::Result<CollectionResult> {
         self.engine.block_until_all_indexed()?;
         let object_count = self.engine.index.get_object_usage(&self.repository)?.object_count;
-        let pacer = &self.engine.write_load.create_limited_pacer(object_count / PACED_GROWTH_DIVISOR);
+        let pacer =
+            &self.engine.write_load.create_pacer(urgency).expire_after(object_count / PACED_GROWTH_DIVISOR);
         let census = Census::scan_store(self, pacer)?;
         let cache_bytes = (census.count_objects() as u64 + 1) * OBJECT_CACHE_BYTES_PER_OBJECT;
         let cache = ObjectCache::new(cache_bytes.min(MAX_OBJECT_CACHE_BYTES));

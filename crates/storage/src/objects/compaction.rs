@@ -16,7 +16,7 @@ use super::insert::Payload;
 use crate::background::{RateLimiter, WritebackCursor};
 use crate::engine::Engine;
 use crate::index::keys::{Extent, Key, Table, decode_number};
-use crate::pacing::Pacer;
+use crate::pacing::{Pacer, Urgency};
 use crate::record::{Header, decode_value};
 
 const COMPACTION_BYTES_PER_SECOND: u64 = 64 << 20;
@@ -40,7 +40,7 @@ const EXTENT_PAGE_LENGTH: usize = 64;
 pub fn run_data_compactor(engine: Arc<Engine>) {
     let signal = &engine.data_files.compaction_signal;
     while signal.wait_for_work() && signal.pause_task(ROUND_DELAY).is_ok() {
-        let result = compact_data_files(&engine, &mut RateLimiter::new(signal, COMPACTION_BYTES_PER_SECOND));
+        let result = compact_data_files(&engine, Urgency::Background);
         if let Some(error) = result.err().filter(|_| !signal.is_stopped()) {
             tracing::warn!(%error, "cannot compact a data file");
         }
@@ -48,23 +48,22 @@ pub fn run_data_compactor(engine: Arc<Engine>) {
 }
 
 /// A file that fails becomes a candidate again at its next change, such as a repair, or at a restart.
-pub fn compact_data_files(engine: &Arc<Engine>, limiter: &mut RateLimiter<'_>) -> io::Result<()> {
-    compact_files(engine, || engine.data_files.take_compaction_candidates(), DEAD_SHARE_DIVISOR, limiter)
+pub fn compact_data_files(engine: &Arc<Engine>, urgency: Urgency) -> io::Result<()> {
+    compact_files(engine, || engine.data_files.take_compaction_candidates(), DEAD_SHARE_DIVISOR, urgency)
 }
 
 pub fn purge_data_files(engine: &Arc<Engine>, files: BTreeSet<u64>) -> io::Result<()> {
     if files.is_empty() {
         return Ok(());
     }
-    let mut limiter = RateLimiter::new(&engine.data_files.compaction_signal, COMPACTION_BYTES_PER_SECOND);
-    compact_files(engine, || files, PURGE_DEAD_SHARE_DIVISOR, &mut limiter)
+    compact_files(engine, || files, PURGE_DEAD_SHARE_DIVISOR, Urgency::Requested)
 }
 
 fn compact_files(
     engine: &Arc<Engine>,
     list_files: impl FnOnce() -> BTreeSet<u64>,
     dead_share_divisor: u64,
-    limiter: &mut RateLimiter<'_>,
+    urgency: Urgency,
 ) -> io::Result<()> {
     let _guard = engine.data_files.compaction_lock.lock();
     let mut result = Ok(());
@@ -73,7 +72,7 @@ fn compact_files(
         while engine.data_files.deletion_lock.is_locked() {
             engine.data_files.compaction_signal.pause_task(DELETION_POLL_INTERVAL)?;
         }
-        result = result.and(compact_file(engine, file, dead_share_divisor, limiter));
+        result = result.and(compact_file(engine, file, dead_share_divisor, urgency));
     }
     result
 }
@@ -82,7 +81,7 @@ fn compact_file(
     engine: &Arc<Engine>,
     file: u64,
     dead_share_divisor: u64,
-    limiter: &mut RateLimiter<'_>,
+    urgency: Urgency,
 ) -> io::Result<()> {
     let data_files = &engine.data_files;
     let is_abandoned = data_files.get_hidden_state(file) == Some(HiddenState::Abandoned);
@@ -91,9 +90,11 @@ fn compact_file(
     {
         return Ok(());
     }
-    data_files.shared_file.lock().take_if(|(shared_file, _)| *shared_file == file);
+    data_files.shared_file.lock().seal_file(file);
     engine.block_until_all_indexed()?;
-    let pacer = &engine.write_load.create_pacer();
+    let pacer = &engine.write_load.create_pacer(urgency);
+    let bytes_per_second = if urgency == Urgency::Immediate { u64::MAX } else { COMPACTION_BYTES_PER_SECOND };
+    let limiter = &mut RateLimiter::new(&data_files.compaction_signal, bytes_per_second);
     if is_abandoned {
         visit_extents(engine, file, pacer, |extent, _| {
             engine.block_until_indexed(engine.append_header(&Header::DiscardExtent { file, extent }))

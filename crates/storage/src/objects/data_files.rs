@@ -15,6 +15,8 @@ use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
 use tempfile::NamedTempFile;
 
+use super::shared_file::SharedFile;
+use crate::StorageOptions;
 use crate::background::{Signal, WRITEBACK_BYTES, WritebackCursor};
 use crate::directory::sync_directory;
 use crate::index::Index;
@@ -38,14 +40,12 @@ pub enum HiddenState {
 
 pub struct DataFiles {
     directory: PathBuf,
-    max_shared_file_bytes: u64,
     next_file: AtomicU64,
     descriptors: Cache<u64, Arc<File>>,
     usages: Mutex<Usages>,
     pub hidden_files: RwLock<HashMap<u64, HiddenState>>,
-    /// The number and length of the shared file that receives packs. A record that allocates from it is
-    /// appended under this lock.
-    pub shared_file: Mutex<Option<(u64, u64)>>,
+    /// A record that allocates from it is appended under this lock.
+    pub shared_file: Mutex<SharedFile>,
     pub compaction_signal: Signal,
     pub compaction_lock: Mutex<()>,
     /// Shared by the collections that are deleting several batches. Compaction waits for them,
@@ -61,15 +61,14 @@ struct Usages {
 }
 
 impl DataFiles {
-    pub fn open(directory: &Path, max_shared_file_bytes: u64, index: &Index) -> io::Result<Self> {
+    pub fn open(directory: &Path, options: &StorageOptions, index: &Index) -> io::Result<Self> {
         let files = Self {
             directory: directory.into(),
-            max_shared_file_bytes,
             next_file: AtomicU64::new(0),
             descriptors: Cache::new(MAX_OPEN_FILE_COUNT),
             usages: Mutex::default(),
             hidden_files: RwLock::default(),
-            shared_file: Mutex::default(),
+            shared_file: Mutex::new(SharedFile::new(options)),
             compaction_signal: Signal::default(),
             compaction_lock: Mutex::default(),
             deletion_lock: RwLock::default(),
@@ -106,21 +105,24 @@ impl DataFiles {
         self.directory.join(file.to_string())
     }
 
-    /// Reserves `length` bytes and returns their file and offset.
-    pub fn allocate_space(&self, shared_file: &mut Option<(u64, u64)>, length: u64) -> (u64, u64) {
-        let (file, offset) = shared_file
-            .filter(|(_, offset)| *offset < self.max_shared_file_bytes)
-            .unwrap_or_else(|| (self.next_file.fetch_add(1, Ordering::Relaxed), 0));
-        *shared_file = Some((file, offset + length));
-        (file, offset)
+    pub fn allocate_file(&self) -> u64 {
+        self.next_file.fetch_add(1, Ordering::Relaxed)
+    }
+
+    pub fn open_for_writing(&self, file: u64) -> io::Result<File> {
+        File::options().write(true).create(true).truncate(false).open(self.get_path(file))
+    }
+
+    pub fn sync_directory(&self) -> io::Result<()> {
+        sync_directory(&self.directory)
     }
 
     /// Makes `spool_file` a durable data file. It is deleted at the next start unless a record names it.
     pub fn adopt_file(&self, spool_file: NamedTempFile) -> io::Result<u64> {
-        let file = self.next_file.fetch_add(1, Ordering::Relaxed);
+        let file = self.allocate_file();
         spool_file.as_file().sync_all()?;
         spool_file.persist(self.get_path(file))?;
-        sync_directory(&self.directory)?;
+        self.sync_directory()?;
         Ok(file)
     }
 
@@ -140,7 +142,7 @@ impl DataFiles {
 
     pub fn sync_files(&self, files: &[Arc<File>]) -> io::Result<()> {
         files.iter().try_for_each(|file| file.sync_data())?;
-        if files.is_empty() { Ok(()) } else { sync_directory(&self.directory) }
+        if files.is_empty() { Ok(()) } else { self.sync_directory() }
     }
 
     pub fn get_hidden_state(&self, file: u64) -> Option<HiddenState> {
@@ -226,9 +228,7 @@ impl DataWriter {
         });
         if !is_contiguous {
             self.flush_buffer()?;
-            let descriptor = Arc::new(
-                File::options().write(true).create(true).truncate(false).open(files.get_path(file))?,
-            );
+            let descriptor = Arc::new(files.open_for_writing(file)?);
             self.unsynced_files.entry(file).or_insert_with(|| descriptor.clone());
             let writeback = WritebackCursor::from_offset(offset);
             self.current = Some(CurrentFile { number: file, descriptor, buffer_offset: offset, writeback });

@@ -17,7 +17,7 @@ use super::registry::OverlayChange;
 use super::{ObjectStore, OidSet, Pin};
 use crate::InsertError;
 use crate::error::create_stopped_error;
-use crate::record::{Header, Record, StoreObjects};
+use crate::record::{ExternalData, Header, Record, StoreObjects};
 
 /// Largest pack that goes into the log. `insert_pack` treats a larger memory pack as a file pack.
 pub const MAX_LOGGED_PACK_BYTES: usize = 8 << 20;
@@ -29,7 +29,7 @@ const MAX_UNINDEXED_RECORD_COUNT: usize = 4;
 /// The location of the bytes of new entries.
 #[derive(Clone)]
 pub(super) enum Payload {
-    /// The record holds the bytes, and the indexer copies them to a shared file.
+    /// The bytes travel with the record, and end in a shared file.
     Logged(Bytes),
     /// The bytes are in a synced file of their own.
     File { file: u64, is_hidden: bool },
@@ -207,7 +207,7 @@ impl ObjectStore {
         let ((file, data_offset), data, is_hidden) = match payload {
             Payload::Logged(_) if selected.is_empty() => return engine.log.get_last_position(),
             Payload::Logged(data) => {
-                (engine.data_files.allocate_space(&mut shared_file, data.len() as u64), Some(data), false)
+                (shared_file.allocate_space(&engine.data_files, data.len() as u64), Some(data), false)
             }
             Payload::File { file, is_hidden } => ((file, 0), None, is_hidden),
         };
@@ -224,7 +224,12 @@ impl ObjectStore {
             Replaced::Originals { file } => Header::MoveObjects { source_file: file, store },
             Replaced::Nothing | Replaced::Unknown => Header::StoreObjects(store),
         };
-        let record = Record::new(&header, data.clone().unwrap_or_default());
+        let record = match data.clone() {
+            Some(bytes) if shared_file.should_bypass_log() => {
+                Record::with_external_data(&header, ExternalData { file, offset: data_offset, bytes })
+            }
+            data => Record::new(&header, data.unwrap_or_default()),
+        };
         let oids = selected.iter().map(|entry| entry.oid).collect();
         let change = OverlayChange::Store { oids, is_new: !is_hidden && !replaces_entries };
         let position = engine.stores.append_change(&engine.log, self.clone_store(), record, change);

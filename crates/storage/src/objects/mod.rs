@@ -14,6 +14,7 @@ mod pin;
 mod registry;
 mod removal;
 mod repair;
+mod shared_file;
 mod spinning_lock;
 
 use std::io;
@@ -28,12 +29,14 @@ pub use pin::Pin;
 use refquorum_git::{EntryScanner, EntrySource, StoredEntry};
 use refquorum_types::{ObjectFormat, ObjectId, RepositoryId};
 pub(crate) use registry::StoreRegistry;
+pub(crate) use shared_file::ExternalDataWriter;
 
 use self::overlay::Overlay;
 use self::pin::PinTable;
 use self::spinning_lock::SpinningLock;
 use crate::Corruption;
 use crate::engine::Engine;
+use crate::pacing::Urgency;
 
 const COPY_CHUNK_BYTES: u64 = 256 << 10;
 
@@ -203,8 +206,7 @@ impl EntryScanner for ObjectStore {
     }
 
     fn scan_entries(&self, visit_entry: &mut dyn FnMut(StoredEntry)) -> io::Result<()> {
-        // A client waits for this scan, so it does not pause.
-        ObjectStore::scan_entries(self, &self.engine.write_load.create_limited_pacer(0), |entry| {
+        ObjectStore::scan_entries(self, &self.engine.write_load.create_pacer(Urgency::Immediate), |entry| {
             visit_entry(entry);
             Ok(())
         })

@@ -1,7 +1,8 @@
 //! The open object stores of a node, their shared entry cache and the eviction of their overlays.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::collections::hash_map::Entry;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
 use foldhash::HashMap;
@@ -22,6 +23,9 @@ const CACHED_ENTRY_BYTES: usize = size_of::<(CacheKey, StoredEntry)>() + 48;
 /// packs have many oids per log byte, and an overlay grows under the lock that every push needs.
 const MAX_RETAINED_OID_COUNT: usize = 12_000;
 
+/// Records of one repository leave its overlay under one lock until they have this many oids.
+const EVICTION_BATCH_OID_COUNT: usize = 128;
+
 pub struct StoreRegistry {
     stores: Mutex<HashMap<RepositoryId, Weak<ObjectStore>>>,
     /// Changed only under the overlay lock of the entry's store, or while the overlay shadows the entry.
@@ -30,12 +34,15 @@ pub struct StoreRegistry {
     evictions: Mutex<Option<VecDeque<Eviction>>>,
     /// The oids of all `evictions`. It changes only under their lock.
     overlay_oid_count: AtomicUsize,
+    /// The external data of all `evictions`, which log positions do not count.
+    external_bytes: AtomicU64,
 }
 
 struct Eviction {
     position: LogPosition,
     store: Arc<ObjectStore>,
     change: OverlayChange,
+    external_length: u64,
 }
 
 pub enum OverlayChange {
@@ -67,6 +74,7 @@ impl StoreRegistry {
             entry_cache,
             evictions: Mutex::new(Some(VecDeque::new())),
             overlay_oid_count: AtomicUsize::new(0),
+            external_bytes: AtomicU64::new(0),
         }
     }
 
@@ -99,53 +107,80 @@ impl StoreRegistry {
         change: OverlayChange,
     ) -> LogPosition {
         let mut evictions = self.evictions.lock();
+        let external_length = record.get_external_length();
         let position = log.append_record(record);
         if let Some(evictions) = &mut *evictions {
             self.overlay_oid_count.fetch_add(change.count_oids(), Ordering::Relaxed);
-            evictions.push_back(Eviction { position, store, change });
+            self.external_bytes.fetch_add(external_length, Ordering::Relaxed);
+            evictions.push_back(Eviction { position, store, change, external_length });
         }
         position
     }
 
+    pub fn get_external_bytes(&self) -> u64 {
+        self.external_bytes.load(Ordering::Relaxed)
+    }
+
     /// Removes the indexed records from the overlays, except those of the last `retained_bytes` of log.
     pub fn evict_overlays(&self, indexed_position: LogPosition, retained_bytes: u64) {
-        let pop_eviction = || {
-            let mut evictions = self.evictions.lock();
-            let is_full = self.overlay_oid_count.load(Ordering::Relaxed) > MAX_RETAINED_OID_COUNT;
-            let limit = indexed_position.0.saturating_sub(if is_full { 0 } else { retained_bytes });
-            let eviction = evictions.as_mut()?.pop_front_if(|eviction| eviction.position.0 <= limit)?;
-            self.overlay_oid_count.fetch_sub(eviction.change.count_oids(), Ordering::Relaxed);
-            Some(eviction)
-        };
-        while let Some(Eviction { position, store, change }) = pop_eviction() {
+        loop {
+            let batch = self.pop_evictions(indexed_position, retained_bytes);
+            let Some(Eviction { store, change, .. }) = batch.first() else { return };
             let create_key = |oid: &ObjectId| (store.repository.clone(), *oid);
-            if let OverlayChange::Delete(oids) = &change {
+            if let OverlayChange::Delete(oids) = change {
                 oids.iter().for_each(|oid| _ = self.entry_cache.remove(&create_key(oid)));
             }
             let mut overlay = store.overlay.write();
-            overlay.evicted_position = position;
-            match &change {
-                OverlayChange::Delete(_) => _ = overlay.deletions.pop_front(),
-                OverlayChange::Store { oids, is_new } => {
-                    for oid in oids {
-                        if overlay.entries.get(oid).is_none_or(|stored| stored.position != position) {
-                            continue;
-                        }
-                        match overlay.entries.remove(oid).filter(|_| *is_new) {
-                            // Every replica looks up the parent of the next push, but few need its trees.
-                            Some(stored) if stored.entry.header.kind == ObjectKind::Commit => {
-                                self.entry_cache.insert(create_key(oid), stored.entry);
-                            }
-                            Some(_) => {}
-                            None => _ = self.entry_cache.remove(&create_key(oid)),
-                        }
+            for Eviction { position, change, .. } in &batch {
+                overlay.evicted_position = *position;
+                let OverlayChange::Store { oids, is_new } = change else {
+                    overlay.deletions.pop_front();
+                    continue;
+                };
+                for oid in oids {
+                    let Entry::Occupied(stored) = overlay.entries.entry(*oid) else { continue };
+                    if stored.get().position != *position {
+                        continue;
                     }
-                    if overlay.entries.is_empty() {
-                        overlay.entries.shrink_to_fit();
+                    let entry = stored.remove().entry;
+                    if !is_new {
+                        self.entry_cache.remove(&create_key(oid));
+                    } else if entry.header.kind == ObjectKind::Commit {
+                        // Every replica looks up the parent of the next push, but few need its trees.
+                        self.entry_cache.insert(create_key(oid), entry);
                     }
                 }
             }
+            if overlay.entries.is_empty() {
+                overlay.entries.shrink_to_fit();
+            }
         }
+    }
+
+    /// Returns the next due evictions that belong to one store. Only the first can be a deletion, which
+    /// must leave the entry cache after the earlier insertions have entered it.
+    fn pop_evictions(&self, indexed_position: LogPosition, retained_bytes: u64) -> Vec<Eviction> {
+        let (mut batch, mut oid_count) = (Vec::<Eviction>::new(), 0);
+        let mut evictions = self.evictions.lock();
+        let is_full = self.overlay_oid_count.load(Ordering::Relaxed) > MAX_RETAINED_OID_COUNT
+            || self.get_external_bytes() > 0;
+        let limit = indexed_position.0.saturating_sub(if is_full { 0 } else { retained_bytes });
+        while oid_count < EVICTION_BATCH_OID_COUNT
+            && let Some(evictions) = &mut *evictions
+            && let Some(eviction) = evictions.pop_front_if(|eviction| {
+                let is_deletion = matches!(eviction.change, OverlayChange::Delete(_));
+                eviction.position.0 <= limit
+                    && batch
+                        .first()
+                        .is_none_or(|first| !is_deletion && Arc::ptr_eq(&first.store, &eviction.store))
+            })
+        {
+            oid_count += eviction.change.count_oids();
+            self.external_bytes.fetch_sub(eviction.external_length, Ordering::Relaxed);
+            batch.push(eviction);
+        }
+        self.overlay_oid_count.fetch_sub(oid_count, Ordering::Relaxed);
+        batch
     }
 
     /// Releases the stores, which would otherwise form a reference cycle with the engine.

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering;
 use super::{ObjectStore, OidSet};
 use crate::engine::Engine;
 use crate::index::keys::{Key, Table, decode_oid};
+use crate::pacing::Urgency;
 use crate::record::Header;
 
 const DELETION_PAGE_LENGTH: usize = 2048;
@@ -36,7 +37,7 @@ impl ObjectStore {
     /// before the storage opens.
     fn delete_all_objects(&self) -> io::Result<()> {
         let prefix = Key::for_repository(Table::Object, &self.repository);
-        let pacer = self.engine.write_load.create_pacer();
+        let pacer = self.engine.write_load.create_pacer(Urgency::Background);
         self.engine.index.visit_pages(&prefix, DELETION_PAGE_LENGTH, &pacer, |page| {
             let oids: OidSet =
                 page.iter().map(|(key, _)| decode_oid(&key[prefix.len()..])).collect::<Result<_, _>>()?;

@@ -45,6 +45,7 @@ impl Fixture {
         let options = StorageOptions {
             segment_bytes: 64 << 10,
             data_file_bytes: 256 << 10,
+            max_logged_pack_bytes_per_second: u64::MAX,
             on_corruption: Arc::new(move |corruption| corruption_sink.lock().push(corruption)),
             on_fatal_error: Arc::new(move |error| error_sink.lock().push(error.to_string())),
             ..StorageOptions::new(directory.path())
@@ -56,6 +57,12 @@ impl Fixture {
         let mut fixture = Self::new();
         fixture.options.checkpoint_bytes = 128 << 10;
         fixture
+    }
+
+    /// With `bypasses_log`, every pack goes straight to its data file, and otherwise none does.
+    pub fn bypass_log_if(mut self, bypasses_log: bool) -> Self {
+        self.options.max_logged_pack_bytes_per_second = if bypasses_log { 0 } else { u64::MAX };
+        self
     }
 
     pub fn try_open(&self) -> Result<Arc<Storage>, OpenError> {

@@ -243,7 +243,12 @@ fn run_workload(options: StorageOptions) -> ! {
 fn keeps_durable_records_when_killed() {
     let fixture = Fixture::with_checkpoints();
     if let Some(data_directory) = env::var_os(DIRECTORY_VARIABLE) {
-        let options = StorageOptions { data_directory: data_directory.into(), ..fixture.options.clone() };
+        // Each run writes a few packs through the log, and the others past it.
+        let options = StorageOptions {
+            data_directory: data_directory.into(),
+            max_logged_pack_bytes_per_second: 500_000,
+            ..fixture.options.clone()
+        };
         drop(fixture);
         run_workload(options);
     }

@@ -74,8 +74,8 @@ extern "C" fn fdatasync(descriptor: c_int) -> c_int {
 }
 
 /// Returns false if the workload has at most `sync_index` syncs in `subdirectory`.
-fn run_with_failure(subdirectory: &str, sync_index: usize) -> bool {
-    let fixture = Fixture::with_checkpoints();
+fn run_with_failure(subdirectory: &str, bypasses_log: bool, sync_index: usize) -> bool {
+    let fixture = Fixture::with_checkpoints().bypass_log_if(bypasses_log);
     *DISK.lock() = Some(FailingDisk {
         directory: fixture.options.data_directory.canonicalize().unwrap().join(subdirectory),
         remaining_sync_count: usize::MAX,
@@ -108,8 +108,11 @@ fn run_with_failure(subdirectory: &str, sync_index: usize) -> bool {
 
 #[test]
 fn stops_at_any_failed_sync_and_recovers_everything_acknowledged() {
-    for subdirectory in ["log", "data", "index", "spool"] {
-        let failure_count = (0..).take_while(|index| run_with_failure(subdirectory, *index)).count();
+    for (subdirectory, bypasses_log) in
+        [("log", false), ("data", false), ("data", true), ("index", false), ("spool", false)]
+    {
+        let failure_count =
+            (0..).take_while(|index| run_with_failure(subdirectory, bypasses_log, *index)).count();
         assert!(failure_count > 0, "subdirectory={subdirectory}");
     }
 }
