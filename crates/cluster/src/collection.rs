@@ -75,7 +75,7 @@ impl Cluster {
     fn schedule_collection(&self, repository: &RepositoryId, due_time: SystemTime) {
         let mut batch = StateBatch::new();
         batch.schedule_collection(due_time);
-        self.shared.storage.append(repository, batch);
+        self.shared.storage.append_batch(repository, batch);
     }
 
     /// Runs while the store tracks new pins, so an object that becomes a root later is traced as well.

@@ -37,8 +37,10 @@ pub(crate) fn put_history_entry(
     time: SystemTime,
 ) {
     let key = [&build_key_prefix(name)[..], &(!version).to_be_bytes()].concat();
-    batch
-        .put(&key, &encode_value(&HistoryEntry { old_oid, new_oid, time: time.max(SystemTime::UNIX_EPOCH) }));
+    batch.put_key(
+        &key,
+        &encode_value(&HistoryEntry { old_oid, new_oid, time: time.max(SystemTime::UNIX_EPOCH) }),
+    );
 }
 
 /// The history that remains after pruning.
@@ -63,7 +65,7 @@ pub(crate) fn prune_history(
         for (key, value) in &page {
             let entry: HistoryEntry = decode_value(value)?;
             if is_expired(entry.time) {
-                batch.delete(key);
+                batch.delete_key(key);
             } else if let Some(old_oid) = entry.old_oid {
                 retained.oids.push(old_oid);
                 retained.oldest_time =
@@ -71,7 +73,7 @@ pub(crate) fn prune_history(
             }
         }
         if !batch.is_empty() {
-            storage.block_until_indexed(storage.append(repository, batch))?;
+            storage.block_until_indexed(storage.append_batch(repository, batch))?;
         }
         if page.len() < PAGE_SIZE {
             return Ok(retained);

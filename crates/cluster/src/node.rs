@@ -192,7 +192,7 @@ impl Cluster {
     pub async fn shutdown(&self) {
         self.shared.transport.shutdown().await;
         let storage = self.shared.storage.clone();
-        self.run_blocking(move || storage.shutdown()).await;
+        self.run_blocking(move || storage.close_storage()).await;
     }
 
     /// Reads the peer certificate files again, for new connections.

@@ -102,7 +102,7 @@ impl Rpc for ReadEntry {
         let (Self(repository, oid), source) = (self, cluster.clone());
         let read_entry = move || {
             let objects = source.shared.storage.open_objects(&repository);
-            let _pin = objects.pin(&[oid])?;
+            let _pin = objects.pin_objects(&[oid])?;
             let Some(entry) = objects.find_entry(&oid)? else { return Ok(None) };
             if entry.header.delta.is_some() {
                 let reader = ObjectReader::new(

@@ -68,7 +68,7 @@ impl PackRequest {
     ) -> RpcResult<()> {
         let Self { repository, mut wants, mut haves, boundary } = self;
         let objects = storage.open_objects(&repository);
-        let pin = objects.pin(&[&wants[..], &haves].concat())?;
+        let pin = objects.pin_objects(&[&wants[..], &haves].concat())?;
         let absent: foldhash::HashSet<_> = pin.get_missing().iter().collect();
         let is_empty_replica = haves.is_empty();
         wants.retain(|oid| !absent.contains(oid));
@@ -192,10 +192,10 @@ impl Cluster {
     /// Pins those of `oids` that are present, on a blocking thread if they are many.
     pub(crate) async fn pin_objects(&self, handle: &ReplicaHandle, oids: Vec<ObjectId>) -> io::Result<Pin> {
         if oids.len() <= 64 {
-            return handle.objects.pin(&oids);
+            return handle.objects.pin_objects(&oids);
         }
         let objects = handle.objects.clone();
-        self.run_blocking(move || objects.pin(&oids)).await
+        self.run_blocking(move || objects.pin_objects(&oids)).await
     }
 
     /// Fetches those of the absent `wants` that `source` has. The caller pins them.

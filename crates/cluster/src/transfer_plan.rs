@@ -40,7 +40,7 @@ impl Rpc for ListHistory {
     async fn execute(self, cluster: &Arc<Cluster>, _caller: NodeId) -> RpcResult<Vec<HistoryNode>> {
         let (handle, cluster_reference) = (cluster.open_replica(&self.repository).await?, cluster.clone());
         let list_nodes = move || {
-            let _pin = handle.objects.pin(&self.tips)?;
+            let _pin = handle.objects.pin_objects(&self.tips)?;
             let reader = cluster_reference.build_reader(&handle);
             Ok(list_history(&reader, &self.tips, &self.boundary, self.max_depth, MAX_LISTED_NODE_COUNT)?)
         };

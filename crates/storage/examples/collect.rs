@@ -60,7 +60,7 @@ fn print_memory(label: &str) {
 fn main() {
     let object_count: usize = std::env::args().nth(1).expect("expected OBJECTS").parse().unwrap();
     let directory = tempfile::tempdir().unwrap();
-    let storage = Storage::open(StorageOptions::new(directory.path())).unwrap();
+    let storage = Storage::open_directory(StorageOptions::new(directory.path())).unwrap();
     let key = RepositoryKey::Git { object_format: ObjectFormat::Sha1, serial: [1; 12] };
     let repository = RepositoryId { group: GroupId(1), key };
     let store = storage.open_objects(&repository);

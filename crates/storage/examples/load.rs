@@ -77,16 +77,16 @@ fn run_pushes(
         let store = storage.open_objects(&repository);
         let _pin = store.insert_pack(IndexedPack { manifest, data: PackData::Memory(data.clone()) }).unwrap();
         let mut vote = StateBatch::new();
-        vote.put(vote_key.as_bytes(), &data[..200]);
-        let position = storage.append(&repository, vote);
+        vote.put_key(vote_key.as_bytes(), &data[..200]);
+        let position = storage.append_batch(&repository, vote);
         let (sender, callback_storage) = (sender.clone(), storage.clone());
         let commit_push = move || {
             let latency = scheduled_time.elapsed();
             let mut commit = StateBatch::new();
-            commit.delete(vote_key.as_bytes());
-            commit.put(ref_key.as_bytes(), create_oid(push_index, 0).to_string().as_bytes());
+            commit.delete_key(vote_key.as_bytes());
+            commit.put_key(ref_key.as_bytes(), create_oid(push_index, 0).to_string().as_bytes());
             commit.set_digest(push_index.into());
-            callback_storage.append(&repository, commit);
+            callback_storage.append_batch(&repository, commit);
             sender.send(latency).unwrap();
         };
         storage.notify_when_durable(position, Box::new(commit_push));
@@ -102,8 +102,9 @@ fn main() {
         panic!("expected NODES PUSHES_PER_SECOND SECONDS REPOSITORIES");
     };
     let directory = tempfile::tempdir().unwrap();
-    let open_node =
-        |index: u64| Storage::open(StorageOptions::new(directory.path().join(index.to_string()))).unwrap();
+    let open_node = |index: u64| {
+        Storage::open_directory(StorageOptions::new(directory.path().join(index.to_string()))).unwrap()
+    };
     let start_time = Instant::now();
     let nodes: Vec<_> = (0..node_count).map(open_node).collect();
     println!("create one node: {:.1?}", start_time.elapsed() / node_count as u32);

@@ -34,11 +34,11 @@ impl StateBatch {
         Self::default()
     }
 
-    pub fn put(&mut self, key: &[u8], value: &[u8]) {
+    pub fn put_key(&mut self, key: &[u8], value: &[u8]) {
         self.add_operation((key, Some(value)));
     }
 
-    pub fn delete(&mut self, key: &[u8]) {
+    pub fn delete_key(&mut self, key: &[u8]) {
         self.add_operation((key, None));
     }
 

@@ -44,7 +44,7 @@ pub struct ThreadState {
 
 impl Engine {
     /// Creates or recovers the contents of the locked `directory`.
-    pub fn open(
+    pub fn open_directory(
         options: StorageOptions,
         directory: Arc<Directory>,
     ) -> Result<(Self, ThreadState), OpenError> {
@@ -54,15 +54,15 @@ impl Engine {
         directory.prepare_subdirectories()?;
         let health = Arc::new(Health::new(&options, directory.clone()));
         let write_load = WriteLoad::default();
-        let index = Index::open(
+        let index = Index::open_directory(
             &directory.index,
             is_new,
             options.index_cache_bytes,
             health.clone(),
             write_load.clone(),
         )?;
-        let data_files = DataFiles::open(&directory.data, &options, &index)?;
-        let (ring, segments) = Ring::open(&directory.log, &options)?;
+        let data_files = DataFiles::open_directory(&directory.data, &options, &index)?;
+        let (ring, segments) = Ring::open_directory(&directory.log, &options)?;
         let ring = Arc::new(ring);
 
         let mut data_writer = DataWriter::default();

@@ -177,8 +177,8 @@ mod tests {
         let header =
             EntryHeader { kind: ObjectKind::Blob, size: 9, delta: None, compressed_size: 5, crc32: 1 };
         let mut batch = StateBatch::new();
-        batch.put(b"key", b"value");
-        batch.delete(b"other");
+        batch.put_key(b"key", b"value");
+        batch.delete_key(b"other");
         let repository = RepositoryId::SYSTEM;
         let store = StoreObjects {
             repository: repository.clone(),

@@ -58,10 +58,10 @@ pub struct Statistics {
 
 impl Storage {
     /// Locks the directory and replays the log into the index.
-    pub fn open(options: StorageOptions) -> Result<Arc<Self>, OpenError> {
+    pub fn open_directory(options: StorageOptions) -> Result<Arc<Self>, OpenError> {
         let directory = Arc::new(Directory::new(&options.data_directory)?);
         let directory_lock = Some(directory.acquire_lock()?);
-        let (engine, thread_state) = Engine::open(options, directory)?;
+        let (engine, thread_state) = Engine::open_directory(options, directory)?;
         let threads = Mutex::new(Threads { handles: Vec::new(), directory_lock });
         let storage =
             Self { recovered_position: engine.log.get_last_position(), engine: Arc::new(engine), threads };
@@ -112,7 +112,7 @@ impl Storage {
 
     /// Syncs and indexes every record, stops the threads and unlocks the directory. Also runs on drop.
     /// Records appended afterwards never become durable, and their waiters are never called.
-    pub fn shutdown(&self) {
+    pub fn close_storage(&self) {
         self.engine.stop_maintenance();
         self.engine.log.close_log();
         let engine = self.engine.clone();
@@ -131,7 +131,7 @@ impl Storage {
     }
 
     /// Appends `batch` to the log without blocking on I/O.
-    pub fn append(&self, repository: &RepositoryId, batch: StateBatch) -> LogPosition {
+    pub fn append_batch(&self, repository: &RepositoryId, batch: StateBatch) -> LogPosition {
         let StateBatch { operations, digest, collection_due_ms } = batch;
         let header = Header::UpdateState { repository: repository.clone(), digest, collection_due_ms };
         self.engine.log.append_record(Record::new(&header, operations.into()))
@@ -198,11 +198,6 @@ impl Storage {
         self.get_backlog_bytes() >= self.engine.options.max_backlog_bytes
     }
 
-    /// Drops the state, digest and objects of `repository`. Blocks until that is indexed.
-    pub fn remove_repository(&self, repository: &RepositoryId) -> io::Result<()> {
-        ObjectStore::remove_repositories(&self.engine, &[self.open_objects(repository)])
-    }
-
     /// Removes every repository of `group`. Blocks; after a crash during the call, call it again.
     pub fn remove_group(&self, group: GroupId) -> io::Result<()> {
         self.engine.block_until_all_indexed()?;
@@ -229,7 +224,7 @@ impl Storage {
 
     /// Returns the objects of `repository` without I/O. Concurrent users share one instance.
     pub fn open_objects(&self, repository: &RepositoryId) -> Arc<ObjectStore> {
-        ObjectStore::open(&self.engine, repository)
+        ObjectStore::open_store(&self.engine, repository)
     }
 
     /// Removes the objects that neither the roots nor a pin reach, and returns their count. Blocks.
@@ -293,7 +288,7 @@ impl Storage {
 
 impl Drop for Storage {
     fn drop(&mut self) {
-        self.shutdown();
+        self.close_storage();
     }
 }
 

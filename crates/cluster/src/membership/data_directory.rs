@@ -20,7 +20,7 @@ const QUARANTINE_PREFIX: &str = "damaged-";
 
 /// Creates the cluster on one founding node. Every founding node runs it once, with the same `peers`.
 pub fn initialize_node(config: &NodeConfig) -> Result<(), StartError> {
-    let storage = Storage::open(build_storage_options(config))?;
+    let storage = Storage::open_directory(build_storage_options(config))?;
     let old_state = State::load_stored(&storage)?;
     if old_state.map.is_some() {
         return Err(StartError::Membership(format!(
@@ -57,14 +57,14 @@ pub fn initialize_node(config: &NodeConfig) -> Result<(), StartError> {
     let state = State { identity, map: Some(Arc::new(map)), occupancies, ..old_state.clone() };
     state.append_changes(&old_state, &storage);
     storage.block_until_indexed(storage.get_last_position())?;
-    storage.shutdown();
+    storage.close_storage();
     Ok(())
 }
 
 /// Opens the storage, or an empty one if it is corrupt. The damaged contents may be the last copy of some
 /// data, so they are kept until the node has been rebuilt.
 pub(crate) fn open_storage(options: StorageOptions) -> Result<Arc<Storage>, StartError> {
-    let detail = match Storage::open(options.clone()) {
+    let detail = match Storage::open_directory(options.clone()) {
         Err(OpenError::Corrupt(detail)) => detail,
         result => return Ok(result?),
     };
@@ -76,7 +76,7 @@ pub(crate) fn open_storage(options: StorageOptions) -> Result<Arc<Storage>, Star
         "the storage is corrupt; moving it aside and rebuilding from the peers"
     );
     Storage::move_contents(&options.data_directory, &directory)?;
-    Ok(Storage::open(options)?)
+    Ok(Storage::open_directory(options)?)
 }
 
 pub(super) fn list_quarantine_directories(data_directory: &Path) -> io::Result<Vec<PathBuf>> {

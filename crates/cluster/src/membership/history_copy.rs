@@ -117,19 +117,19 @@ impl SeatCopier {
             let entry: HistoryEntry = decode_value(value)?;
             old_oids.extend(entry.old_oid);
             times.push(entry.time);
-            batch.put(key, value);
+            batch.put_key(key, value);
         }
         let Some(oldest_time) = times.into_iter().min() else { return Ok(()) };
         self.wait_for_capacity(entries.iter().map(|(key, value)| key.len() + value.len()).sum());
         let handle = self.cluster.runtime.block_on(self.cluster.open_replica(repository))?;
-        let pin = handle.objects.pin(&old_oids)?;
+        let pin = handle.objects.pin_objects(&old_oids)?;
         batch.schedule_collection(oldest_time + shared.config.retention);
         if pin.is_complete() {
-            shared.storage.append(repository, batch);
+            shared.storage.append_batch(repository, batch);
             return Ok(());
         }
         let _pin = self.fetch_pack(&handle, source, pin.get_missing().to_vec(), list_haves(&handle, &[]))?;
         // Only the entries keep the fetched objects, and a collection reads them from the index.
-        Ok(shared.storage.block_until_indexed(shared.storage.append(repository, batch))?)
+        Ok(shared.storage.block_until_indexed(shared.storage.append_batch(repository, batch))?)
     }
 }

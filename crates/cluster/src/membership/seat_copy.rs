@@ -259,7 +259,7 @@ impl SeatCopier {
             known_oids.sort_unstable();
             known_oids.dedup();
             for &(source, _) in sources {
-                let pin = handle.objects.pin(&known_oids)?;
+                let pin = handle.objects.pin_objects(&known_oids)?;
                 let absent: foldhash::HashSet<_> = pin.get_missing().iter().copied().collect();
                 pins.clear();
                 pins.push(pin);

@@ -78,7 +78,7 @@ impl TestNode {
 impl Drop for TestNode {
     /// The storage would end the process if its directory were deleted first.
     fn drop(&mut self) {
-        self.cluster.shared.storage.shutdown();
+        self.cluster.shared.storage.close_storage();
     }
 }
 

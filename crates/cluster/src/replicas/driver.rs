@@ -352,7 +352,7 @@ impl Cluster {
         let objects = get_batch_interval(handle).and_then(|_| {
             let [command] = &request.commands[..] else { return None };
             let oid = command.new.as_ref()?.get_oid()?;
-            let pin = handle.objects.pin(&[oid]).ok().filter(Pin::is_complete)?;
+            let pin = handle.objects.pin_objects(&[oid]).ok().filter(Pin::is_complete)?;
             Some(PinnedObjects { pin, oids: [oid].into() })
         });
         self.submit_events(handle, [Event::Update { request, sender, objects }]);

@@ -135,7 +135,7 @@ impl Host for NodeHost {
         }
         self.shared
             .storage
-            .append(&self.repository, encode_records(&records, digest, self.shared.config.retention))
+            .append_batch(&self.repository, encode_records(&records, digest, self.shared.config.retention))
     }
 
     fn append_ballot_ceiling(&self, round: u64) -> LogPosition {
@@ -153,7 +153,7 @@ impl Host for NodeHost {
 
     fn touch_objects(&mut self, oids: &[ObjectId]) -> bool {
         oids.iter().all(|oid| self.recent_pins.contains_object(oid))
-            || self.objects.touch(oids).unwrap_or_else(|error| {
+            || self.objects.touch_objects(oids).unwrap_or_else(|error| {
                 tracing::error!(repository = ?self.repository, %error, "cannot look up objects");
                 false
             })

@@ -36,8 +36,8 @@ fn append_value(mut buffer: Buffer, value: &impl Serialize) -> Buffer {
 /// Deletes `key` if `value` is `None`.
 fn write_entry(batch: &mut StateBatch, key: Buffer, value: Option<&impl Serialize>) {
     match value {
-        Some(value) => batch.put(&key, &append_value(Buffer::new(), value)),
-        None => batch.delete(&key),
+        Some(value) => batch.put_key(&key, &append_value(Buffer::new(), value)),
+        None => batch.delete_key(&key),
     }
 }
 

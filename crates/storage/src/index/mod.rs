@@ -71,7 +71,7 @@ pub struct Index {
 }
 
 impl Index {
-    pub fn open(
+    pub fn open_directory(
         path: &Path,
         is_new: bool,
         cache_bytes: u64,

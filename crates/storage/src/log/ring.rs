@@ -78,7 +78,7 @@ impl RingState {
 
 impl Ring {
     /// Returns an empty ring and the existing segments, which recovery passes to `restore_segments`.
-    pub fn open(directory: &Path, options: &StorageOptions) -> io::Result<(Self, Vec<Segment>)> {
+    pub fn open_directory(directory: &Path, options: &StorageOptions) -> io::Result<(Self, Vec<Segment>)> {
         let mut segments = Vec::new();
         let mut next_number = 0;
         for entry in fs::read_dir(directory)? {

@@ -141,7 +141,7 @@ pub fn visit_live_entries(
     mut visit_entries: impl FnMut(&Arc<ObjectStore>, &[StoredEntry]) -> io::Result<()>,
 ) -> io::Result<()> {
     visit_extents(engine, file, pacer, |_, Extent { repository, oids }| {
-        let (store, mut entries) = (ObjectStore::open(engine, &repository), Vec::new());
+        let (store, mut entries) = (ObjectStore::open_store(engine, &repository), Vec::new());
         for oid in &oids {
             entries.extend(engine.index.get_entry(&repository, oid)?.filter(|entry| entry.file == file));
             pacer.pace_task();

@@ -61,7 +61,7 @@ struct Usages {
 }
 
 impl DataFiles {
-    pub fn open(directory: &Path, options: &StorageOptions, index: &Index) -> io::Result<Self> {
+    pub fn open_directory(directory: &Path, options: &StorageOptions, index: &Index) -> io::Result<Self> {
         let files = Self {
             directory: directory.into(),
             next_file: AtomicU64::new(0),

@@ -58,7 +58,7 @@ pub struct ObjectStore {
 }
 
 impl ObjectStore {
-    pub(crate) fn open(engine: &Arc<Engine>, repository: &RepositoryId) -> Arc<Self> {
+    pub(crate) fn open_store(engine: &Arc<Engine>, repository: &RepositoryId) -> Arc<Self> {
         engine.stores.open_store(repository, || {
             Arc::new_cyclic(|weak_self| Self {
                 engine: engine.clone(),

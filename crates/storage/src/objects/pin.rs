@@ -73,14 +73,14 @@ impl Drop for Pin {
 
 impl ObjectStore {
     /// Pins `oids` and reports which of them are absent.
-    pub fn pin(&self, oids: &[ObjectId]) -> io::Result<Pin> {
+    pub fn pin_objects(&self, oids: &[ObjectId]) -> io::Result<Pin> {
         let mut pin = self.register_pin(oids.into());
         pin.missing = self.find_missing(oids)?;
         Ok(pin)
     }
 
     /// Returns whether all `oids` are present. A collection in progress treats them as roots.
-    pub fn touch(&self, oids: &[ObjectId]) -> io::Result<bool> {
+    pub fn touch_objects(&self, oids: &[ObjectId]) -> io::Result<bool> {
         if let Some(untraced_roots) = &mut self.pins.lock().untraced_roots {
             untraced_roots.push(oids.into());
         }

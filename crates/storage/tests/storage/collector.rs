@@ -24,23 +24,23 @@ fn keeps_what_roots_pins_and_touches_reach() {
         store.insert_pack(builder.build_pack()).unwrap();
         tree
     });
-    let pin = store.pin(&trees[1..2]).unwrap();
+    let pin = store.pin_objects(&trees[1..2]).unwrap();
     let mut builder = PackBuilder::default();
     let late_tree = builder.add_tree(&[], &trees[3..4]);
     let get_roots = || {
-        assert!(store.touch(&trees[2..3]).unwrap());
+        assert!(store.touch_objects(&trees[2..3]).unwrap());
         store.insert_pack(builder.build_pack()).unwrap();
         Ok(vec![trees[0], hash_blob(b"absent")])
     };
     assert_eq!(storage.collect_garbage(&REPOSITORY, get_roots).unwrap(), 2);
     assert_eq!(assert_closure(&store, &[trees[0], trees[1], trees[2], late_tree]), 9);
-    assert!(!store.touch(&trees[4..]).unwrap());
+    assert!(!store.touch_objects(&trees[4..]).unwrap());
 
     drop(pin);
     assert_eq!(storage.collect_garbage(&REPOSITORY, || Ok(vec![trees[0]])).unwrap(), 7);
     let oid = insert_blob(&store, &generate_bytes(4, 100));
     assert_eq!(read_blob(&store, &oid).unwrap(), generate_bytes(4, 100));
-    storage.shutdown();
+    storage.close_storage();
     let storage = fixture.open_storage();
     assert_eq!(assert_closure(&storage.open_objects(&REPOSITORY), &[trees[0], oid]), 3);
     assert_eq!(storage.get_object_usage(&REPOSITORY).unwrap().object_count, 3);
@@ -57,7 +57,7 @@ fn rewrites_a_delta_whose_base_is_garbage() {
     builder.add_blob_delta(&base, &base[..100_000]);
     let oid = builder.add_blob_delta(&base[..100_000], &base[..5000]);
     store.insert_pack(builder.build_pack()).unwrap();
-    let _pin = store.pin(&[oid]).unwrap();
+    let _pin = store.pin_objects(&[oid]).unwrap();
     let old_entry = store.find_entry(&oid).unwrap().unwrap();
 
     assert_eq!(storage.collect_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap(), 2);
@@ -112,7 +112,7 @@ fn keeps_the_store_closed_between_deletion_batches() {
     let pins = std::thread::scope(|scope| {
         let collector = scope.spawn(|| storage.collect_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap());
         wait_until("the first batch is deleted", || storage.get_statistics().removed_object_count > 0);
-        let pins: Vec<_> = trees.iter().map(|(tree, _)| store.pin(&[*tree]).unwrap()).collect();
+        let pins: Vec<_> = trees.iter().map(|(tree, _)| store.pin_objects(&[*tree]).unwrap()).collect();
         assert!(collector.join().unwrap() > 0);
         pins
     });
@@ -148,7 +148,7 @@ fn keeps_a_collection_scheduled_until_an_unreferenced_pack_is_removed() {
     let storage = fixture.open_storage();
     let store = storage.open_objects(&REPOSITORY);
     let count_due_collections = || storage.list_due_collections(SystemTime::now(), None, 10).unwrap().len();
-    let pin = store.pin(&[insert_blob(&store, b"rejected")]).unwrap();
+    let pin = store.pin_objects(&[insert_blob(&store, b"rejected")]).unwrap();
     index_all(&storage);
     assert_eq!(count_due_collections(), 1);
     assert_eq!(storage.collect_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap(), 0);

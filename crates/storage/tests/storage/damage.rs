@@ -37,7 +37,7 @@ fn detect_damage(fixture: &Fixture) -> bool {
         return false;
     }
     assert!(matches!(fixture.corruptions.lock()[..], [Corruption::Index { .. }]));
-    storage.shutdown();
+    storage.close_storage();
     assert!(matches!(fixture.try_open(), Err(OpenError::Corrupt(_))));
     true
 }
@@ -103,7 +103,7 @@ fn detects_an_index_and_a_log_of_different_ages() {
     let old = fixture.copy_directory();
     let storage = fixture.open_storage();
     (0..50).for_each(|_| write_keys(&storage));
-    storage.shutdown();
+    storage.close_storage();
     for name in ["index", "log"] {
         let copy = fixture.copy_directory();
         fs::remove_dir_all(copy.get_path(name)).unwrap();
@@ -120,7 +120,7 @@ fn finds_and_repairs_damaged_objects() {
     let store = storage.open_objects(&REPOSITORY);
     let oids = contents.each_ref().map(|content| insert_blob(&store, content));
     let entries = oids.map(|oid| store.find_entry(&oid).unwrap().unwrap());
-    storage.shutdown();
+    storage.close_storage();
     entries[..2].iter().for_each(|entry| flip_byte(&fixture.list_files("data")[0], entry.offset + 99));
 
     fixture.options.scrub_interval = Duration::from_millis(10);
@@ -138,7 +138,7 @@ fn finds_and_repairs_damaged_objects() {
     assert_eq!(store.repair_pack(builder.build_pack()).unwrap(), 2);
     assert!(oids.iter().zip(&contents).all(|(oid, content)| read_blob(&store, oid).unwrap() == *content));
 
-    storage.shutdown();
+    storage.close_storage();
     fixture.list_files("data").iter().for_each(|path| fs::remove_file(path).unwrap());
     let storage = fixture.open_storage();
     let store = storage.open_objects(&REPOSITORY);
@@ -165,7 +165,7 @@ fn acknowledges_nothing_after_a_failed_write() {
         storage.notify_when_durable(position, Box::new(move || sender.send(()).unwrap()));
         assert!(receiver.recv().is_err(), "name={name}");
         assert!(storage.get_durable_position() < position);
-        storage.shutdown();
+        storage.close_storage();
         assert_eq!(fixture.fatal_errors.lock().len(), 1);
     }
 }

@@ -66,7 +66,7 @@ impl Fixture {
     }
 
     pub fn try_open(&self) -> Result<Arc<Storage>, OpenError> {
-        Storage::open(self.options.clone())
+        Storage::open_directory(self.options.clone())
     }
 
     pub fn open_storage(&self) -> Arc<Storage> {
@@ -138,8 +138,8 @@ pub fn index_all(storage: &Storage) {
 
 pub fn put_state(storage: &Storage, repository: &RepositoryId, key: &[u8], value: &[u8]) -> LogPosition {
     let mut batch = StateBatch::new();
-    batch.put(key, value);
-    storage.append(repository, batch)
+    batch.put_key(key, value);
+    storage.append_batch(repository, batch)
 }
 
 /// Returns incompressible bytes.
@@ -196,7 +196,7 @@ impl PackBuilder {
         }
     }
 
-    fn add_object(&mut self, kind: ObjectKind, content: &[u8]) -> ObjectId {
+    pub fn add_object(&mut self, kind: ObjectKind, content: &[u8]) -> ObjectId {
         let source = MemorySource::new(FORMAT);
         let oid = source.insert_object(kind, content).unwrap();
         let entry = source.find_entry(&oid).unwrap().unwrap();
@@ -231,7 +231,7 @@ pub fn read_blob(store: &ObjectStore, oid: &ObjectId) -> refquorum_git::Result<V
 
 /// Asserts that `roots` and all that they reach are present, and returns the count of those objects.
 pub fn assert_closure(store: &ObjectStore, roots: &[ObjectId]) -> usize {
-    assert_eq!(store.pin(roots).unwrap().get_missing(), [] as [ObjectId; 0]);
+    assert_eq!(store.pin_objects(roots).unwrap().get_missing(), [] as [ObjectId; 0]);
     let cache = ObjectCache::new(1 << 20);
     let mut reachable = ReachableSet::default();
     reachable.add_roots(&ObjectReader::new(store, &cache, CacheKey(0)), roots.iter().copied()).unwrap();

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use refquorum_git::EntrySource;
+use refquorum_git::{EntrySource, ObjectKind};
 use refquorum_storage::{InsertError, ObjectUsage, StateBatch};
 use refquorum_types::{GroupId, LogPosition};
 
 use crate::fixture::*;
+use crate::recovery::crash_when_idle;
 
 #[test]
 fn serves_objects_at_once_and_after_a_restart() {
@@ -18,14 +19,44 @@ fn serves_objects_at_once_and_after_a_restart() {
     for content in &contents {
         assert_eq!(read_blob(&store, &insert_blob(&store, content)).unwrap(), *content);
     }
-    assert!(!storage.open_objects(&create_repository_id(1, 2)).touch(&[hash_blob(&contents[0])]).unwrap());
-    storage.shutdown();
+    assert!(
+        !storage.open_objects(&create_repository_id(1, 2)).touch_objects(&[hash_blob(&contents[0])]).unwrap()
+    );
+    storage.close_storage();
 
     let storage = fixture.open_storage();
     let store = storage.open_objects(&REPOSITORY);
     assert!(contents.iter().all(|content| read_blob(&store, &hash_blob(content)).unwrap() == *content));
     assert_eq!(storage.get_object_usage(&REPOSITORY).unwrap().object_count, 300);
     fixture.assert_healthy();
+}
+
+#[test]
+fn writes_a_pack_once_above_the_rate_limit() {
+    let fixture = Fixture::new().bypass_log_if(true);
+    let storage = fixture.open_storage();
+    let contents: Vec<_> = (0..20).map(|seed| generate_bytes(seed, 50_000)).collect();
+    contents.iter().for_each(|content| _ = insert_blob(&storage.open_objects(&REPOSITORY), content));
+    let image = crash_when_idle(&fixture, &storage);
+    assert!(storage.get_last_position().0 < 50_000, "{:?}", storage.get_last_position());
+    wait_until("the backlog is empty", || storage.get_backlog_bytes() == 0);
+
+    let storage = image.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    assert!(contents.iter().all(|content| read_blob(&store, &hash_blob(content)).unwrap() == *content));
+    image.assert_healthy();
+}
+
+#[test]
+fn forgets_a_commit_that_leaves_the_overlay_together_with_its_deletion() {
+    let fixture = Fixture::new();
+    let storage = fixture.open_storage();
+    let (store, mut builder) = (storage.open_objects(&REPOSITORY), PackBuilder::default());
+    let oid = builder.add_object(ObjectKind::Commit, b"unreachable");
+    store.insert_pack(builder.build_pack()).unwrap();
+    assert_eq!(storage.collect_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap(), 1);
+    wait_until("the overlay is empty", || Arc::strong_count(&store) == 1);
+    assert_eq!(store.find_entry(&oid).unwrap(), None);
 }
 
 #[test]
@@ -56,7 +87,7 @@ fn rejects_missing_prerequisites_and_invalid_manifests() {
     let mut pack = builder.build_pack();
     pack.manifest.entries.extend_from_within(..);
     assert!(matches!(store.insert_pack(pack), Err(InsertError::InvalidManifest(_))));
-    assert_eq!(store.pin(&[tree]).unwrap().get_missing(), [tree]);
+    assert_eq!(store.pin_objects(&[tree]).unwrap().get_missing(), [tree]);
 }
 
 #[test]
@@ -98,7 +129,7 @@ fn stores_concurrent_duplicates_once() {
         }
     });
     storage.compact_data_files().unwrap();
-    assert!(storage.open_objects(&REPOSITORY).touch(&oids).unwrap());
+    assert!(storage.open_objects(&REPOSITORY).touch_objects(&oids).unwrap());
     assert_eq!(storage.get_object_usage(&REPOSITORY).unwrap().object_count, 5000);
     storage.scrub_all().unwrap();
     fixture.assert_healthy();
@@ -112,9 +143,9 @@ fn removes_a_group_and_frees_its_space() {
     let content = generate_bytes(0, 100_000);
     for repository in [&REPOSITORY, &kept] {
         let mut batch = StateBatch::new();
-        batch.put(b"key", b"value");
+        batch.put_key(b"key", b"value");
         batch.set_digest(1);
-        storage.append(repository, batch);
+        storage.append_batch(repository, batch);
         insert_blob(&storage.open_objects(repository), &content);
     }
     let stateless_store = storage.open_objects(&create_repository_id(1, 2));
@@ -126,7 +157,7 @@ fn removes_a_group_and_frees_its_space() {
     assert_eq!(storage.list_repositories(GroupId(1), None, 10).unwrap(), []);
     assert_eq!(storage.list_changes(LogPosition(0), 10).unwrap().len(), 1);
     assert_eq!(storage.get_object_usage(&REPOSITORY).unwrap(), ObjectUsage::default());
-    assert_eq!(stateless_store.pin(&oids).unwrap().get_missing().len(), oids.len());
+    assert_eq!(stateless_store.pin_objects(&oids).unwrap().get_missing().len(), oids.len());
     wait_until("the data files shrink", || (100_000..110_000).contains(&fixture.get_size("data")));
     assert_eq!(read_blob(&storage.open_objects(&kept), &hash_blob(&content)).unwrap(), content);
 

@@ -145,21 +145,25 @@ fn never_shows_part_of_a_large_pack() {
     let oids: Vec<_> = (0..7000).map(|seed| builder.add_blob(&generate_bytes(seed, 20))).collect();
     storage.open_objects(&REPOSITORY).insert_pack(builder.build_file_pack(&storage)).unwrap();
     let image = crash_when_idle(&fixture, &storage);
-    assert!(image.copy_directory().open_storage().open_objects(&REPOSITORY).touch(&oids).unwrap());
+    assert!(image.copy_directory().open_storage().open_objects(&REPOSITORY).touch_objects(&oids).unwrap());
 
     let block_count = list_log_blocks(&image).len();
     for block_index in [2, block_count / 2, block_count * 9 / 10] {
         let copy = cut_log(&image, block_index, 0);
         let storage = copy.open_storage();
         let store = storage.open_objects(&REPOSITORY);
-        assert_eq!(store.pin(&oids).unwrap().get_missing().len(), oids.len(), "block_index={block_index}");
+        assert_eq!(
+            store.pin_objects(&oids).unwrap().get_missing().len(),
+            oids.len(),
+            "block_index={block_index}"
+        );
         let oid = insert_blob(&store, &generate_bytes(0, 20));
         storage.compact_data_files().unwrap();
         assert_eq!(storage.get_object_usage(&REPOSITORY).unwrap().object_count, 1);
         assert!(copy.get_size("data") < 100);
         assert_eq!(read_blob(&store, &oid).unwrap(), generate_bytes(0, 20));
         store.insert_pack(builder.build_file_pack(&storage)).unwrap();
-        assert!(store.touch(&oids).unwrap());
+        assert!(store.touch_objects(&oids).unwrap());
     }
 }
 
@@ -171,8 +175,8 @@ fn finishes_an_interrupted_removal() {
     (0..10_000).for_each(|seed| _ = builder.add_blob(&generate_bytes(seed, 20)));
     storage.open_objects(&REPOSITORY).insert_pack(builder.build_pack()).unwrap();
     put_state(&storage, &REPOSITORY, b"key", b"value");
-    storage.remove_repository(&REPOSITORY).unwrap();
-    storage.shutdown();
+    storage.remove_group(REPOSITORY.group).unwrap();
+    storage.close_storage();
     // An empty index stands for the last checkpoint before the crash.
     let empty = Fixture::new();
     let _empty_storage = empty.open_storage();
@@ -207,8 +211,8 @@ pub fn advance_head(
         if version.is_multiple_of(7) { builder.build_file_pack(storage) } else { builder.build_pack() };
     let _pin = storage.open_objects(&REPOSITORY).insert_pack(pack).map_err(io::Error::other)?;
     let mut batch = StateBatch::new();
-    batch.put(b"head", &[&version.to_be_bytes(), tree.as_bytes()].concat());
-    let position = storage.append(&REPOSITORY, batch);
+    batch.put_key(b"head", &[&version.to_be_bytes(), tree.as_bytes()].concat());
+    let position = storage.append_batch(&REPOSITORY, batch);
     storage.notify_when_durable(position, Box::new(move || on_durable(position)));
     if version.is_multiple_of(5) {
         storage.collect_garbage(&REPOSITORY, || Ok(vec![tree]))?;
@@ -230,7 +234,7 @@ pub fn assert_head(storage: &Storage, durable_version: u64, durable_position: Lo
 
 /// Replaces the head forever, and prints each durable version.
 fn run_workload(options: StorageOptions) -> ! {
-    let storage = Storage::open(options).unwrap();
+    let storage = Storage::open_directory(options).unwrap();
     let mut version = read_head(&storage).map_or(0, |(version, _)| version);
     loop {
         version += 1;

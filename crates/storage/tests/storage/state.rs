@@ -24,15 +24,15 @@ fn matches_a_model_across_checkpoints_and_restarts() {
             for _ in 0..random.random_range(1..6) {
                 let key = vec![random.random_range(0..3), random.random_range(250..=255)];
                 if random.random_bool(0.3) {
-                    batch.delete(&key);
+                    batch.delete_key(&key);
                     model.remove(&key);
                 } else {
                     let value = generate_bytes(random.random(), random.random_range(0..900));
-                    batch.put(&key, &value);
+                    batch.put_key(&key, &value);
                     model.insert(key, value);
                 }
             }
-            storage.append(&REPOSITORY, batch);
+            storage.append_batch(&REPOSITORY, batch);
         }
         index_all(&storage);
         let starts: [Option<&[u8]>; 5] = [None, Some(&[0]), Some(&[1, 252]), Some(&[1, 255]), Some(&[9])];
@@ -57,8 +57,8 @@ fn scans_never_see_part_of_a_batch() {
         let writer = scope.spawn(|| {
             for version in 0..300_u32 {
                 let mut batch = StateBatch::new();
-                (0..200_u8).for_each(|key| batch.put(&[key], &version.to_be_bytes().repeat(8)));
-                storage.block_until_indexed(storage.append(&REPOSITORY, batch)).unwrap();
+                (0..200_u8).for_each(|key| batch.put_key(&[key], &version.to_be_bytes().repeat(8)));
+                storage.block_until_indexed(storage.append_batch(&REPOSITORY, batch)).unwrap();
             }
         });
         while !writer.is_finished() {
@@ -102,7 +102,7 @@ fn lists_only_the_latest_change_of_each_repository() {
     let positions = [(1, 10), (2, 20), (1, 11), (3, 30)].map(|(serial, digest)| {
         let mut batch = StateBatch::new();
         batch.set_digest(digest);
-        let position = storage.append(&create_repository_id(1, serial), batch);
+        let position = storage.append_batch(&create_repository_id(1, serial), batch);
         index_all(&storage);
         position
     });
@@ -129,7 +129,7 @@ fn keeps_metadata_and_locks_the_directory() {
     storage.put_metadata(b"b", Some(b"z"));
     let position = storage.put_metadata(b"a1", None);
     storage.create_spool_file().unwrap().keep().unwrap();
-    storage.shutdown();
+    storage.close_storage();
     assert!(storage.block_until_indexed(storage.put_metadata(b"late", Some(b""))).is_err());
 
     let storage = fixture.open_storage();
@@ -180,7 +180,7 @@ fn keeps_the_due_times_that_a_collection_does_not_cover() {
     let schedule_collection = |due_time| {
         let mut batch = StateBatch::new();
         batch.schedule_collection(due_time);
-        storage.block_until_indexed(storage.append(&REPOSITORY, batch)).unwrap();
+        storage.block_until_indexed(storage.append_batch(&REPOSITORY, batch)).unwrap();
     };
     let list_due_times = |now| {
         storage

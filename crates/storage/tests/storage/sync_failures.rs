@@ -89,7 +89,7 @@ fn run_with_failure(subdirectory: &str, bypasses_log: bool, sync_index: usize) -
         let durable_version = durable_version.clone();
         advance_head(&storage, version, move |_| durable_version.store(version, Ordering::SeqCst))
     });
-    storage.shutdown();
+    storage.close_storage();
     let Some(failed_path) = DISK.lock().take().unwrap().failed_path else {
         result.unwrap();
         return false;
