@@ -56,10 +56,10 @@ one operation each. Separate machines and power loss were not part of these runs
    before it reads the body, ignored a refusal there, and opened it again; each attempt waited 1.5 s for a
    majority. It now reports the first refusal. The first attempt needs a majority only if the node must resolve
    the name, which did not show on five nodes.
-2. **`Availability`, open.** A node without a seat proxied a push to a replica that had just been paused or cut off.
+2. **`Availability`, fixed later.** A node without a seat proxied a push to a replica that had just been paused or cut off.
    The push ended with an unknown outcome after 1.0 s, while four replicas were up. A second attempt is safe only
    if the origin fixes the transaction's id.
-3. **`Availability`, open.** A push was refused with `no quorum` after 38 ms, as its node adopted a new map during a
+3. **`Availability`, fixed later.** A push was refused with `no quorum` after 38 ms, as its node adopted a new map during a
    rebalance. By the code, a coordinator that loses its seat abandons its proposals, and the push is not then
    forwarded. The cause was not traced in a running node.
 
@@ -70,6 +70,30 @@ The proxy now sends the body of a write only after `100 Continue`, and probes a 
 `Availability` violation: a push through a node without a seat, not answered within 1.1 s of a replica's isolation.
 Closing that window needs a transaction whose id and read set the origin fixes, so that a second replica can propose
 it. A node without a seat has no read set, so that costs a round trip on every proxied push. It was not built.
+
+## The runs at ae5524f
+
+Commit ae5524f, release build, each of the 16 fault kinds once per run. A model that wrote none of the code ran the three
+checks concurrently on one 32-core VM, at load averages of 45 to 49. No run was repeated, and no limit changed.
+
+| Seed | Nodes | Fault count | Operations | Result |
+| --- | --- | --- | --- | --- |
+| 101 | 5 | 16 | 71,345 | pass |
+| 102 | 5 | 16 | 80,260 | pass |
+| 103 | 10 (`--sites east=4,west=4,far=2 --clients-per-node 2`) | 16 | 86,825 | **fail**: findings 2 and 4 |
+
+In 238,430 operations and 48 faults there was no wrong answer, lost write or stuck ref. Seed 103 had two violations
+of one operation each:
+
+- **Finding 2, `Availability`.** A push that `east-1` had proxied to `east-4` was in flight when `east-4` was
+  killed. It ended with an unknown outcome after 21 ms.
+- **Finding 4, `RefusalTime`.** A lookup in a repository of the catalog workload reached `west-1` 20 ms after
+  that node was cut off, and was refused with `no quorum` after 2.03 s. Another lookup there took 1.62 s, and all other
+  requests to that node during the fault at most 1.55 s. The request timeout is 1.5 s, so two consecutive waits, as in
+  finding 1, are a likelier cause than load. This was not traced.
+
+Commit 15a6165 fixed both: a proxying node settles the transaction through another replica, and a request waits only 0.5 s
+while no majority is responsive. Seed 103 then passed.
 
 ## Changed fault tests
 
@@ -88,32 +112,46 @@ fall into the same second as a commit that the server has, Git sends that commit
 ends after one request of 937 bytes. Equal commit dates reproduce this every time. The 40 commits now have a later date, and
 the assertions are unchanged.
 
-## The final code
+## Further promises
 
-Commit ae5524f, release build, each of the 16 fault kinds once per run. A model that wrote none of the code ran the three
-checks concurrently on one 32-core VM, at load averages of 45 to 49. No run was repeated, and no limit changed.
+| Addition | Design | What it showed |
+| --- | --- | --- |
+| Idempotency keys | The oid of a commit is known only from an answer, so a client repeats its request until it has one. All attempts of a key then count as one write in the existing register check. | 66 second commits in 30 s on the code that checked the key only after a failed compare-and-swap, and none with receipts. |
+| Long polls | An answer with the known value is a read that began at the timeout. | A replica that receives SIGTERM ends proxied polls early. That is documented now, and the check skips this rule under external faults. |
+| Fetches by oid and listings of names, during deletions and renames | Reads of the catalog object. A fetch only proves that the name exists, because a push that is retried after a rename can leave its objects in two repositories. | Nothing. |
+| Tombstone purges, shallow fetches, `--retention` | Deletions of absent refs create tombstones and change no value, so they need no model. | Nothing. |
 
-| Seed | Nodes | Fault count | Operations | Result |
+Release builds without link-time optimization, on a shared 32-core VM at load averages of 28 to 107, with the timing checks on.
+Other changes landed between the runs. The additions above are in the runs from seed 202 on, the purges from 204 on.
+
+| Seed | Nodes | Faults | Operations | Result |
 | --- | --- | --- | --- | --- |
-| 101 | 5 | 16 | 71,345 | pass |
-| 102 | 5 | 16 | 80,260 | pass |
-| 103 | 10 (`--sites east=4,west=4,far=2 --clients-per-node 2`) | 16 | 86,825 | **fail**: findings 2 and 4 |
+| 103 | 10 | all | 73,675 | pass |
+| 202 | 5 | all | 89,322 | pass |
+| 203 | 10 | all | 112,134 | pass |
+| 204 | 5 | all | 65,990 | pass |
+| 205 | 10 | 15 of drain, replace, rapid, erase-one, restore | 83,249 | pass |
+| 206 | 10 | external: a dedication that moves all five seats and its end, a 70 s pause, three SIGTERMs | 78,162 | the early long poll above |
+| 207 | 5 | all | 63,642 | pass |
+| 208 | 10 | all | 66,327 | pass |
+| 209 | 7 | 16 of membership, disks, rapid, kill-all; retention 20 s | 90,643 | pass |
+| 210 | 5 | all | 92,247 | pass |
+| 211 | 10 | all; retention 20 s | 103,164 | pass |
 
-In 238,430 operations and 48 faults there was no wrong answer, lost write or stuck ref. Seed 103 had two violations
-of one operation each:
+Reading the code and using it by hand found what these runs did not:
 
-- **Finding 2, `Availability`, still open.** A push that `east-1` had proxied to `east-4` was in flight when `east-4` was
-  killed. It ended with an unknown outcome after 21 ms.
-- **Finding 4, `RefusalTime`, new and open.** A lookup in a repository of the catalog workload reached `west-1` 20 ms after
-  that node was cut off, and was refused with `no quorum` after 2.03 s. Another lookup there took 1.62 s, and all other
-  requests to that node during the fault at most 1.55 s. The request timeout is 1.5 s, so two consecutive waits, as in
-  finding 1, are a likelier cause than load. This was not traced.
+- A node that had missed a forced update, or whose disk was rebuilt, could neither list nor undo it. Moving all five seats lost
+  the old value. The check ran with retention 0 and has no model of the history.
+- A write on a keep-alive connection that had served four reads could abort the node. It needed the body in the same segment as
+  the headers, and the check's HTTP client writes them separately.
+- A token in a malformed JSON body was repeated in the error and in the debug log.
 
 The documents promise more than `refquorum check` tests:
 
 | Promise | Tested by |
 | --- | --- |
-| Power loss, clock jumps, full disks, packet loss, one-way partitions | Only external faults with `--cluster`, on earlier commits; see [separate-machines.md](separate-machines.md) |
-| fsync errors; permanent refusal after three lost disks | Not injected by the check |
-| Shallow and partial fetches, exports, refusal of a token outside its scope | Not sent by the check |
+| Power loss, packet loss, one-way partitions | Only external faults with `--cluster`; see [separate-machines.md](separate-machines.md) |
+| Clock jumps, full and blocked disks, fsync errors | `tests/integration/system_faults.rs` |
+| Ref history, recovery of a group without a majority, partial fetches, exports, token scopes | Other integration tests |
+| The paths above 4,000 writes/s or 40 MiB/s: a replica's own thread, and packs that bypass the log | `refquorum bench` and the tests of `storage` |
 | Latency during a far pause, a bounded queue in a race on `main` | `refquorum bench` |
