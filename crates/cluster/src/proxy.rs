@@ -21,7 +21,7 @@ const ATTEMPT_HEADER: HeaderName = HeaderName::from_static("refquorum-attempt");
 pub(crate) const HOP_COUNT_HEADER: HeaderName = HeaderName::from_static("refquorum-hop-count");
 /// One hop reaches the name's group, one a renamed repository's group, and one a current replica.
 const MAX_HOP_COUNT: u8 = 3;
-/// The wait before a probe, and for its response. Each is extended by four round trips.
+/// The wait before a probe, and for its response. Each is extended by four round trips, and by the write cycles of a read.
 const PROBE_DELAY: Duration = Duration::from_millis(50);
 
 /// A proxied request holds memory, and possibly a peer connection, until its response. Further ones are refused.
@@ -112,8 +112,11 @@ impl Cluster {
 
     /// Returns whether `node` answers a probe in time.
     pub(crate) async fn probe_after_delay(&self, node: NodeId) -> bool {
-        let delay = PROBE_DELAY + 4 * self.shared.transport.get_round_trip(node).unwrap_or_default();
+        let transport = &self.shared.transport;
+        let delay = PROBE_DELAY
+            + 4 * transport.get_round_trip(node).unwrap_or_default()
+            + 2 * transport.get_write_delay();
         tokio::time::sleep(delay).await;
-        self.shared.transport.probe_peer(node, delay).await
+        transport.probe_peer(node, delay).await
     }
 }

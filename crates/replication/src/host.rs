@@ -74,6 +74,11 @@ pub trait Host {
     /// Returns an estimate of the round trip to a peer, or `None` if it is unresponsive.
     fn get_round_trip(&self, peer: NodeId) -> Option<Duration>;
 
+    /// Returns the time that the batching of messages may add to any round trip. It extends only timeouts.
+    fn get_write_delay(&self) -> Duration {
+        Duration::ZERO
+    }
+
     fn get_ballot_clock(&self) -> &BallotClock;
 
     /// Returns a sequence greater than any that this node has allocated for any repository.

@@ -314,7 +314,7 @@ impl<H: Host> Replica<H> {
 
     /// Returns whether the peer in `seat` has sent nothing since a barrier that it should have answered.
     pub(crate) fn is_overdue(&self, seat: usize, round_trip: Duration) -> bool {
-        let timeout = self.settings.barrier_hedge_delay + 2 * round_trip;
+        let timeout = self.settings.barrier_hedge_delay + 2 * (round_trip + self.host.get_write_delay());
         self.catch_up.peers[seat].unanswered_since.is_some_and(|since| self.now >= since + timeout)
     }
 
@@ -330,7 +330,8 @@ impl<H: Host> Replica<H> {
 
     /// Returns `base` plus `round_trip_count` quorum round trips.
     pub(crate) fn add_round_trips(&self, base: Duration, round_trip_count: u32) -> Duration {
-        base + self.get_quorum_round_trip().unwrap_or_default() * round_trip_count
+        base + (self.get_quorum_round_trip().unwrap_or_default() + self.host.get_write_delay())
+            * round_trip_count
     }
 
     /// Returns the time that the processing of `register_count` registers may add to a timeout.

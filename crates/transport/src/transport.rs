@@ -175,12 +175,17 @@ impl Transport {
         self.shared.has_heartbeat_request.store(true, Relaxed);
     }
 
-    /// Returns the recent minimum round trip to `node`, plus the write cycle.
+    /// Returns the recent minimum round trip to `node`.
     ///
     /// Returns `None` if the nodes are disconnected, if either does not list the other, or if `node` has not responded
     /// to a frame, a request or a heartbeat for three intervals and a round trip.
     pub fn get_round_trip(&self, node: NodeId) -> Option<Duration> {
-        Some(self.shared.links.read().get(&node)?.get_round_trip()? + self.shared.pacer.get_cycle())
+        self.shared.links.read().get(&node)?.get_round_trip()
+    }
+
+    /// Returns the time that write cycles may add to a round trip: one cycle at each of the two nodes.
+    pub fn get_write_delay(&self) -> Duration {
+        2 * self.shared.pacer.get_cycle()
     }
 
     /// Returns whether `node` sends a frame or echoes a heartbeat within `timeout` and a quarter of the heartbeat interval.

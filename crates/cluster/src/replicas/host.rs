@@ -113,6 +113,10 @@ impl Host for NodeHost {
         self.shared.transport.get_round_trip(peer)
     }
 
+    fn get_write_delay(&self) -> Duration {
+        self.shared.transport.get_write_delay()
+    }
+
     fn get_ballot_clock(&self) -> &BallotClock {
         &self.shared.ballot_clock
     }
