@@ -51,6 +51,9 @@ pub struct RefTable(Vec<TrackedRef>);
 impl RefTable {
     pub fn new(mut refs: Vec<TrackedRef>) -> Self {
         refs.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+        // Names that are allocated in order let the check of a listing read memory sequentially.
+        let names: Vec<_> = refs.iter().map(|tracked| tracked.name.clone()).collect();
+        refs.iter_mut().zip(names).for_each(|(tracked, name)| tracked.name = name);
         Self(refs)
     }
 

@@ -133,9 +133,11 @@ impl Workload<'_> {
         };
         let has_long_advertisements =
             !options.is_post_only && (options.is_unscoped || !run.target.is_cluster());
-        // Checking a long advertisement blocks its thread for milliseconds.
-        let push_thread_count =
-            count_threads(options.push_rate, if has_long_advertisements { 16.0 } else { 4000.0 });
+        // Decoding a long advertisement blocks its thread for milliseconds, and would delay the other agents on it.
+        let push_thread_count = match has_long_advertisements {
+            true => count_threads(options.push_rate, 16.0) * 4,
+            false => count_threads(options.push_rate, 4000.0),
+        };
         let push_queues = pushes::PushQueues::new(self, options, push_thread_count);
         let git_clients = git_clients::GitClients::set_up(self, options)?;
         let fetch_rate = options.read_rate * options.read_mix.fetch;
@@ -152,7 +154,10 @@ impl Workload<'_> {
                 )
             }),
             Box::new(|stop| {
-                let group = create_group("read", count_threads(ref_read_rate, 45_000.0), 67);
+                // Threads that are rarely idle cost less per read, but each needs slack to recover from a delay.
+                let thread_count =
+                    count_threads(ref_read_rate, 20_000.0).min(2 + count_threads(ref_read_rate, 50_000.0));
+                let group = create_group("read", thread_count, 67);
                 self.send_ref_reads(group, ref_read_rate, options.read_mix, stop)
             }),
             Box::new(|stop| {
