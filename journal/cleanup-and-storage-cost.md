@@ -46,7 +46,7 @@ time, and both were overloaded to about 1,000 answers/s.
 Of the 758, 154 were insertions into the entry cache. Only commits are inserted now; that was not measured by
 itself. Page faults on fresh memory, which are expensive in this VM, were a seventh of both the indexer and
 `insert_pack`. Ingest is inflation (21%), lookups (16%), compression of deep deltas (12%) and SHA-1 (10%), with no
-dominant part, and was left alone. Packs are still written twice.
+dominant part, and was left alone. [write-once.md](write-once.md) removed the second write of each pack.
 
 ## Background writes
 

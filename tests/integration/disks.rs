@@ -54,6 +54,16 @@ fn count_quarantine_directories(cluster: &TestCluster, node_name: &str) -> usize
         .count()
 }
 
+/// Returns a cluster with one pushed repository, its source and its name. A clean stop writes the index files.
+fn create_stopped_cluster(commit_count: usize) -> (TestCluster, GitRepository, String) {
+    let mut cluster = TestCluster::start_private(&ARGUMENTS);
+    let local = GitRepository::create_with_history(commit_count);
+    let name = cluster.create_remote().name.clone();
+    local.run_git(&["push", "--mirror", &cluster.open_remote(&name).get_url(EAST_1)]);
+    cluster.process.stop_cluster().unwrap();
+    (cluster, local, name)
+}
+
 #[test]
 fn rebuilds_two_erased_disks_under_load_until_no_original_disk_remains() {
     let cluster = TestCluster::start_private(&ARGUMENTS);
@@ -145,12 +155,7 @@ fn peers_detect_a_restored_disk_without_its_mark_file_after_repeated_starts() {
 
 #[test]
 fn rebuilds_a_damaged_log_and_a_damaged_index() {
-    let mut cluster = TestCluster::start_private(&ARGUMENTS);
-    let local = GitRepository::create_with_history(30);
-    let name = cluster.create_remote().name.clone();
-    local.run_git(&["push", "--mirror", &cluster.open_remote(&name).get_url(EAST_1)]);
-    // A clean stop writes the index to its files.
-    cluster.process.stop_cluster().unwrap();
+    let (mut cluster, local, name) = create_stopped_cluster(30);
     // Indexed records are not read again, so the stride is short enough to reach every frame header.
     flip_bytes(&cluster, EAST_1, "log", 7);
     flip_bytes(&cluster, WEST_1, "index", 97);
@@ -212,11 +217,7 @@ fn keeps_the_damaged_files_if_all_five_nodes_are_damaged() {
 
 #[test]
 fn repairs_damaged_objects_from_a_peer() {
-    let mut cluster = TestCluster::start_private(&ARGUMENTS);
-    let local = GitRepository::create_with_history(30);
-    let name = cluster.create_remote().name.clone();
-    local.run_git(&["push", "--mirror", &cluster.open_remote(&name).get_url(EAST_1)]);
-    cluster.process.stop_cluster().unwrap();
+    let (mut cluster, local, name) = create_stopped_cluster(30);
     flip_bytes(&cluster, EAST_1, "data", 1999);
     cluster.reopen_cluster();
 
@@ -244,11 +245,7 @@ fn init_refuses_the_erased_disk_of_a_member() {
 
 #[test]
 fn restarts_and_rebuilds_when_the_index_is_damaged_at_run_time() {
-    let mut cluster = TestCluster::start_private(&ARGUMENTS);
-    let local = GitRepository::create_with_history(300);
-    let name = cluster.create_remote().name.clone();
-    local.run_git(&["push", "--mirror", &cluster.open_remote(&name).get_url(EAST_1)]);
-    cluster.process.stop_cluster().unwrap();
+    let (mut cluster, local, name) = create_stopped_cluster(300);
     cluster.reopen_cluster();
     let remote = cluster.open_remote(&name);
     flip_bytes(&cluster, EAST_1, "index", 97);
