@@ -15,6 +15,8 @@ use crate::{Host, Replica, Sequence, Settings, Timestamp, Transaction, Transacti
 
 /// Further reads wait for a reply or a retry when this many barriers are in flight.
 const MAX_BARRIER_COUNT: usize = 128;
+/// After a barrier for this many selectors, the next one waits longest, which leaves more CPU to the reads.
+const MIN_BUSY_SELECTOR_COUNT: usize = 24;
 
 /// The registers that a read covers.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -214,8 +216,12 @@ impl<H: Host> Replica<H> {
         let id = self.send_barrier(asked_seats, self.settings.barrier_hedge_delay);
         let Settings { min_barrier_interval, max_barrier_interval, .. } = *self.settings;
         let round_trip = self.get_quorum_round_trip().unwrap_or_default();
-        self.reads.send_at =
-            Some(self.now + (round_trip / 4).clamp(min_barrier_interval, max_barrier_interval));
+        let selector_count: usize = self.reads.unsent.iter().map(|read| read.selectors.len()).sum();
+        let interval = match selector_count {
+            ..MIN_BUSY_SELECTOR_COUNT => (round_trip / 4).clamp(min_barrier_interval, max_barrier_interval),
+            _ => max_barrier_interval,
+        };
+        self.reads.send_at = Some(self.now + interval);
         let mut sequences = [None; SEAT_COUNT];
         sequences[own_seat] = Some(self.latest_sequence);
         let reads = std::mem::take(&mut self.reads.unsent);

@@ -14,7 +14,7 @@ pub struct Settings {
     pub timeout_per_register: Duration,
     /// Unit of the randomized backoff after a refused ballot, added to the quorum round trip.
     pub backoff_unit: Duration,
-    /// Barriers are spaced by a quarter of the quorum round trip, within these bounds.
+    /// Barriers are spaced by a quarter of the quorum round trip within these bounds, and by the maximum under load.
     pub min_barrier_interval: Duration,
     pub max_barrier_interval: Duration,
     /// A barrier also goes to the remaining peers after this long plus two round trips.

@@ -4,13 +4,10 @@
 //! stay in the cache of one core, and no number of them delays a push. See `journal/read-capacity.md`.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
 
 use futures_util::future::{BoxFuture, join_all};
-use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::mpsc;
 use tokio::task::LocalSet;
@@ -19,11 +16,6 @@ use super::queue_delay::QueueDelay;
 
 pub(crate) const WORKERS_INDEX: usize = 0;
 const WORKERS_PER_READER_THREAD: usize = 2;
-/// A busy reader thread polls its sockets once in this interval.
-const BATCH_INTERVAL: Duration = Duration::from_micros(200);
-/// A reader thread is busy after a window with at least this many reads, which is about two per batch.
-const MIN_BUSY_READ_COUNT: u64 = 160;
-const RATE_WINDOW: Duration = Duration::from_millis(20);
 
 type Task = BoxFuture<'static, ()>;
 
@@ -32,7 +24,7 @@ pub(crate) struct Executors {
     /// Reader thread `n` has the executor index `n + 1`.
     readers: Vec<mpsc::UnboundedSender<Task>>,
     /// By executor index.
-    queue_delays: Vec<Arc<QueueDelay>>,
+    queue_delays: Vec<QueueDelay>,
     moved_connection_count: AtomicUsize,
 }
 
@@ -40,11 +32,10 @@ impl Executors {
     /// Uses the current runtime as the workers.
     pub fn start_readers(worker_count: usize) -> io::Result<Self> {
         let reader_count = worker_count.div_ceil(WORKERS_PER_READER_THREAD);
-        let queue_delays: Vec<_> = (0..=reader_count).map(|_| Arc::default()).collect();
         Ok(Self {
             workers: Handle::current(),
-            readers: queue_delays[1..].iter().map(start_reader).collect::<io::Result<_>>()?,
-            queue_delays,
+            readers: (0..reader_count).map(|_| start_reader()).collect::<io::Result<_>>()?,
+            queue_delays: (0..=reader_count).map(|_| QueueDelay::default()).collect(),
             moved_connection_count: AtomicUsize::new(0),
         })
     }
@@ -74,16 +65,8 @@ impl Executors {
     }
 }
 
-fn start_reader(queue_delay: &Arc<QueueDelay>) -> io::Result<mpsc::UnboundedSender<Task>> {
-    let batcher = Arc::new(Mutex::new(Batcher::new(Instant::now())));
-    let (unpark_batcher, queue_delay) = (batcher.clone(), queue_delay.clone());
-    let runtime = Builder::new_current_thread()
-        .enable_all()
-        .on_thread_park(move || std::thread::sleep(batcher.lock().get_sleep_time(Instant::now())))
-        .on_thread_unpark(move || {
-            unpark_batcher.lock().begin_batch(Instant::now(), queue_delay.get_read_count())
-        })
-        .build()?;
+fn start_reader() -> io::Result<mpsc::UnboundedSender<Task>> {
+    let runtime = Builder::new_current_thread().enable_all().build()?;
     let (sender, mut receiver) = mpsc::unbounded_channel();
     // A barrier wakes many tasks from another thread. A `LocalSet` then wakes its thread once, whereas the
     // runtime would make a system call for each task.
@@ -95,32 +78,4 @@ fn start_reader(queue_delay: &Arc<QueueDelay>) -> io::Result<mpsc::UnboundedSend
     let run_reader = move || LocalSet::new().block_on(&runtime, spawn_tasks);
     std::thread::Builder::new().name("reader".into()).spawn(run_reader)?;
     Ok(sender)
-}
-
-/// Makes a busy thread sleep between batches instead of waiting on its sockets, where each request would cost
-/// an inter-processor interrupt and a context switch.
-struct Batcher {
-    batch_start: Instant,
-    window_start: Instant,
-    /// The read count at `window_start`.
-    read_count: u64,
-    is_busy: bool,
-}
-
-impl Batcher {
-    fn new(now: Instant) -> Self {
-        Self { batch_start: now, window_start: now, read_count: 0, is_busy: false }
-    }
-
-    fn begin_batch(&mut self, now: Instant, read_count: u64) {
-        self.batch_start = now;
-        if now - self.window_start >= RATE_WINDOW {
-            self.is_busy = read_count - self.read_count >= MIN_BUSY_READ_COUNT;
-            (self.window_start, self.read_count) = (now, read_count);
-        }
-    }
-
-    fn get_sleep_time(&self, now: Instant) -> Duration {
-        if self.is_busy { BATCH_INTERVAL.saturating_sub(now - self.batch_start) } else { Duration::ZERO }
-    }
 }

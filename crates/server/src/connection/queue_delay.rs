@@ -18,7 +18,9 @@ const MAX_DELAY: Duration = Duration::from_millis(400);
 const READS_PER_PROBE: u64 = 128;
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 
+/// The alignment gives the counter of each executor its own cache lines.
 #[derive(Default)]
+#[repr(align(128))]
 pub(crate) struct QueueDelay {
     read_count: AtomicU64,
     delay_microseconds: AtomicU64,
@@ -37,7 +39,7 @@ impl QueueDelay {
         Ok(())
     }
 
-    pub(super) fn get_read_count(&self) -> u64 {
+    fn get_read_count(&self) -> u64 {
         self.read_count.load(Relaxed)
     }
 
