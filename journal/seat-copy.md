@@ -15,10 +15,16 @@ repositories are tiny, so a request or a sync per repository would dominate. A f
   disks left two voters and a group that could never recover, although three complete copies existed.
 - **A frame of a newer epoch waits** for the adoption instead of being dropped, and an adoption restarts the affected
   replicas. Otherwise each change would cost the 200 ms attempt timeout. The gain was not measured.
-- **No bulk copy before the epoch rises.** It would shorten the time with four voters, but needs a second kind of seat in
-  the map. Not built.
+- **A pending move in the map.** The first version raised the epoch first, so a group had four voters for the whole copy. The
+  alternative was a plan in the memory of the planning node, without a format change; it would lose hours of copying whenever
+  the planner changes. The destination runs the ordinary copy twice. An incremental second pass would need a list of changes
+  that includes votes; comparing all registers needs nothing new, and costs 4 KiB of `copy_rate` per repository.
+- **The departing node proxies writes while the move is pending**, and reports of the destination say that it does not vote
+  before it has even adopted the epoch. Neither gain was measured alone.
+- **Changes of the local state share a sync**, an empty group records one phase instead of two, and 32 groups are copied at once.
+- **The ref history is copied.** Without it, no replica could undo a forced update after all five seats had moved.
 
-## Measurements
+## Measurements of the first version
 
 Provisional: single runs on a 32-core VM that other builds kept at a load average of 50 to 160. All five or six nodes and the
 load generator ran on it, at a time when the receiver still validated each pack from a peer. No run had a wrong answer.
@@ -31,12 +37,26 @@ load generator ran on it, at a time when the receiver still validated each pack 
 | Add a node and drain another; 100,000 repositories, 400 pushes/s, continuous collection with retention 0 | Settled after 45 s; 13 of 12,000 pushes refused or failed, and p99 reached seconds |
 | Move only the 20,000-branch repository, 400 pushes/s | Settled after 11 s; 1 of 8,300 pushes had an unknown outcome; p99 was 0.9 s for one 3 s interval, against 0.1 to 0.25 s in the others |
 
-The last row includes the repeated copy of busy repositories, which was added because of the row above it. Its own gain is
-not known. A delay remains when the new occupant starts to vote; the probable cause is that proxied requests wait for its
-catch-up.
+The last row includes the repeated copy of busy repositories, which was added because of the row above it.
+
+## Measurements with pending moves
+
+Single runs on the same VM, at a load average of 15 to 60. [performance.md](../docs/performance.md) has those of a quiet machine.
+
+| Case | Result |
+| --- | --- |
+| Erased disk, empty cluster of 256 groups | Ready after 0.24 s near and 0.77 s far |
+| Erased disk, 150,000 repositories and their names | 10.8 s: 13,900 repositories/s, 16 MB/s of packs, 31 s of CPU. `copy_rate` permits 10.5 s, so batching is not the limit. |
+| First pass over the 20,000-branch repository | 1.9 to 3.8 s for the refs and one pack, and 1.0 to 1.4 s for the history |
+| Second pass | 0.1 to 0.4 s, or 2.4 s with three refreshes |
+| Erased disk at 5,000 pushes/s into one repository | Not ready after 27 s with serial refreshes; ready after 11 s with parallel ones that stop when they gain nothing |
+
+So an erased node's time is that of its largest repository, whose pack is one stream. Each refresh also listed all 20,000 refs
+as haves, and took 0.2 to 0.3 s whatever had changed. It now lists the old values of the changed refs and 256 others.
 
 ## What failed
 
+- A wrong guess: that two syncs per group explained the 8 to 11 s of an erased node. That assumed 4,096 groups; the default is 256.
 - Removing a former seat waited for two syncs per repository: 26 of 256 groups in about 45 s. With 128 repositories per pair
   of syncs, the last 87 groups took less than 10 s.
 - Found by reading, not by a test: anti-entropy stopped at the first change of a seat that was still being copied, which
