@@ -32,4 +32,4 @@ A wrong guess: the stalls were first blamed on the mock and on the builds. Rewri
 
 A read costs 30 to 38 µs, against 16.5 µs for closed-loop `wrk` on the same mock. The profile is 76% kernel: `sendto` 45% (on loopback it runs the receiver's TCP input and wakes it), `epoll_wait` 16%, `recvfrom` 7%, `timerfd_settime` 4%. An open loop sleeps and wakes far more often than a saturated closed one. No user-space function has 2%. HTTP pipelining would divide the cost, but no real client does it. For read capacity, put the generator on other machines with `--shard`.
 
-Checking an advertisement of 20,000 refs blocks its thread for some milliseconds. It is done after the acknowledgement, on one thread per 16 pushes/s, so that few other pushes wait for it.
+[read-capacity.md](read-capacity.md) has the later changes to the reads, and [listing-cache.md](listing-cache.md) those to the check of a long advertisement.

@@ -60,7 +60,7 @@ fn closes_idle_connections_to_admit_a_push() {
 }
 
 #[test]
-fn refuses_a_connection_while_all_others_are_in_use() {
+fn refuses_reads_but_not_pushes_while_all_connections_are_in_use() {
     let cluster = start_limited_cluster();
     let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
     let oid = local.commit_file("file", "1");
@@ -71,10 +71,11 @@ fn refuses_a_connection_while_all_others_are_in_use() {
     let response = remote.send_get(WEST_1, "/refs").expect_status(503);
     assert!(response.headers.contains_key("Retry-After"), "{response:?}");
     assert_contains(&response.text, "limit of 16 connections");
+    local.run_git(&["push", &remote.get_url(WEST_1), "main"]);
     for mut upload in uploads {
         assert_contains(&upload.finish_upload(), "ok refs/heads/");
     }
-    assert_eq!(remote.wait_for_refs(WEST_1).len(), MAX_CONNECTION_COUNT);
+    assert_eq!(remote.wait_for_refs(WEST_1).len(), MAX_CONNECTION_COUNT + 1);
 }
 
 #[test]

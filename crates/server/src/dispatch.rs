@@ -137,17 +137,17 @@ async fn serve_route(
     Err(ClusterError::Moved.into())
 }
 
-/// Refuses a request before any work is spent on it.
+/// Refuses a request before any work is spent on it. Writes have their own limits in the cluster.
 fn admit_request(server: &Server, route: Route<'_>, origin: Origin<'_>) -> Result<()> {
     check_running(server)?;
+    if !route.is_read() {
+        return Ok(());
+    }
     if matches!(origin, Origin::Client(connection) if connection.exceeds_limit) {
         let max_count = server.connections.get_max_count();
         return Err(Error::from_overload(format_args!("this node has its limit of {max_count} connections")));
     }
-    if route.is_read() {
-        server.executors.get_queue_delay(origin.get_executor_index()).admit_read()?;
-    }
-    Ok(())
+    server.executors.get_queue_delay(origin.get_executor_index()).admit_read()
 }
 
 fn check_running(server: &Server) -> Result<()> {

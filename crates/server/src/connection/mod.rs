@@ -25,7 +25,7 @@ const MIN_READER_READ_COUNT: u32 = 4;
 pub(crate) struct ConnectionState {
     /// Notifies its waiters whenever everything written so far has reached the socket.
     pub flush_signal: Arc<Notify>,
-    /// The connection opened beyond the limit. Its first request is refused, and it closes afterwards.
+    /// The connection opened beyond the limit. It closes after one request, which is refused if it is a read.
     pub exceeds_limit: bool,
     opened_at: Instant,
     /// From `opened_at` to the last write.

@@ -13,7 +13,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use super::ConnectionState;
 
-/// This fraction of the limit is kept free for new connections. As many more are accepted to be refused.
+/// This fraction of the limit is kept free for new connections. As many more are accepted for one request.
 const HEADROOM_DIVISOR: usize = 8;
 /// A connection is evicted only after this idle time, which spares a push between its two requests.
 const MIN_EVICTION_IDLE_TIME: Duration = Duration::from_secs(1);
