@@ -155,7 +155,14 @@ impl Cluster {
         }
         let handle = self.open_replica(&entry.repository).await?;
         handle.default_branch.get_or_init(|| entry.default_branch.clone());
-        Ok(Repository { cluster: self.clone(), handle, entry, hop_count, proxied_write: None })
+        Ok(Repository {
+            cluster: self.clone(),
+            handle,
+            entry,
+            hop_count,
+            proxied_write: None,
+            has_full_barrier: false,
+        })
     }
 
     async fn resolve_name(self: &Arc<Self>, name: &RepositoryName) -> Result<Option<Resolution>> {

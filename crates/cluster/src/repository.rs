@@ -28,6 +28,8 @@ pub struct Repository {
     pub(crate) entry: Arc<CatalogEntry>,
     pub(crate) hop_count: u8,
     pub(crate) proxied_write: Option<ProxiedWrite>,
+    /// Set by [`Self::confirm_all_refs`].
+    pub(crate) has_full_barrier: bool,
 }
 
 impl Repository {
@@ -111,6 +113,13 @@ impl Repository {
 
     pub async fn read_all_refs(&self) -> Result<RefSnapshot> {
         self.read_refs([Selector::Prefix("".into())]).await
+    }
+
+    /// Reads all refs after a write's request has arrived, so that the write needs no barrier of its own.
+    pub async fn confirm_all_refs(&mut self) -> Result<()> {
+        self.read_all_refs().await?;
+        self.has_full_barrier = true;
+        Ok(())
     }
 
     /// Like [`Self::read_refs`], and meanwhile prepares a ballot for each of `scopes`, so that the push that

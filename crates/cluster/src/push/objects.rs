@@ -79,7 +79,9 @@ impl Push<'_> {
             Some(stored) => stored,
             // This validation is the last, so the barrier for a missing object comes first.
             None => {
-                self.run_barrier(true).await?;
+                if !self.has_full_barrier {
+                    self.run_barrier(true).await?;
+                }
                 let repository = self.repository.clone();
                 let quota = &self.repository.handle.admission.validation_quota;
                 let (permit, _quota_permit) =

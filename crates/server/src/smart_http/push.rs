@@ -185,12 +185,12 @@ async fn open_current_repository(
     section: &CommandSection,
     is_spooled: bool,
 ) -> Result<Repository> {
-    let repository = call.open_repository(name).await?;
+    let mut repository = call.open_repository(name).await?;
     repository.check_current()?;
     let format = repository.get_object_format();
     // Neither a rejection nor a pack that can be used only once may go to an earlier owner of the name.
     if is_spooled || format != section.format {
-        Box::pin(repository.read_refs([])).await?;
+        Box::pin(repository.confirm_all_refs()).await?;
     }
     if format != section.format {
         return Err(Error::from_invalid(format_args!(
