@@ -52,33 +52,45 @@ fn decode_receipts(value: Option<&Value>) -> Result<Vec<Receipt>> {
     Ok(value.and_then(Value::get_data).map(|data| decode_value(data)).transpose()?.unwrap_or_default())
 }
 
-/// Returns the commands that add `receipt`, or `None` if its request already has one.
-fn build_commands(
-    registers: &Registers,
-    ref_name: &RefName,
+/// Iterates over the live registers of receipts, from `name` on.
+fn iterate_registers<'a>(
+    registers: &'a Registers,
+    name: &RefName,
+) -> impl Iterator<Item = (&'a RefName, &'a Value)> + use<'a> {
+    let following = registers.iterate_from(name.as_str());
+    let following = following.take_while(|(name, _)| name.as_str().starts_with(RECEIPT_PREFIX));
+    following.filter_map(|(name, register)| Some((name, register.value.as_ref()?)))
+}
+
+/// Returns the commands that add `receipt` to the register `name`, or `None` if its request already has one.
+/// `registers` is the result of [`iterate_registers`].
+fn build_commands<'a>(
+    name: &RefName,
+    registers: impl Iterator<Item = (&'a RefName, &'a Value)>,
     receipt: Receipt,
 ) -> Result<Option<Vec<Command>>> {
     let is_retained = |other: &Receipt| other.time + RECEIPT_RETENTION > receipt.time;
-    let name = build_register_name(ref_name);
-    let expected = registers.get_value(name.as_str()).cloned();
+    let mut registers = registers.peekable();
+    let expected = registers.next_if(|(other, _)| *other == name).map(|(_, value)| value.clone());
     let earlier = decode_receipts(expected.as_ref())?;
     if earlier.iter().any(|other| other.digest == receipt.digest) {
         return Ok(None);
     }
     let mut commands = Vec::new();
     if expected.is_none() {
-        let is_in_directory = |(name, _): &(&RefName, _)| name.as_str().starts_with(RECEIPT_PREFIX);
-        let following = registers.iterate_from(name.as_str()).take_while(is_in_directory);
-        let live = following.filter(|(_, register)| register.value.is_some());
-        for (name, register) in live.take(SWEPT_REGISTER_COUNT) {
-            if !decode_receipts(register.value.as_ref())?.iter().any(is_retained) {
-                commands.push(Command { name: name.clone(), expected: register.value.clone(), new: None });
+        for (name, value) in registers.take(SWEPT_REGISTER_COUNT) {
+            if !decode_receipts(Some(value))?.iter().any(is_retained) {
+                commands.push(Command { name: name.clone(), expected: Some(value.clone()), new: None });
             }
         }
     }
     let receipts: Vec<_> =
         [receipt].into_iter().chain(earlier).filter(is_retained).take(MAX_RECEIPTS_PER_REF).collect();
-    commands.push(Command { name, expected, new: Some(Value::Data(encode_value(&receipts).into())) });
+    commands.push(Command {
+        name: name.clone(),
+        expected,
+        new: Some(Value::Data(encode_value(&receipts).into())),
+    });
     Ok(Some(commands))
 }
 
@@ -99,8 +111,11 @@ impl Repository {
         pack: Bytes,
         receipt: Receipt,
     ) -> Result<Result<(), RefError>> {
+        let name = build_register_name(&update.name);
         loop {
-            let Some(commands) = build_commands(&self.handle.get_registers(), &update.name, receipt)? else {
+            let commands =
+                build_commands(&name, iterate_registers(&self.handle.get_registers(), &name), receipt)?;
+            let Some(commands) = commands else {
                 return Ok(Err(RefError::Duplicate));
             };
             let (updates, pack) = (std::slice::from_ref(update), Some(PackData::Memory(pack.clone())));
@@ -115,11 +130,36 @@ impl Repository {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use super::*;
 
+    /// Returns false for a duplicate.
+    fn add_receipt(registers: &mut BTreeMap<RefName, Value>, name: &str, request: usize, hours: u64) -> bool {
+        let (name, oid) = (RefName::from_trusted(name), ObjectFormat::Sha1.to_hash_kind().null());
+        let digest = RequestDigest::from_bytes(&request.to_le_bytes());
+        let receipt =
+            Receipt { digest, oid, tree: oid, time: SystemTime::UNIX_EPOCH + Duration::from_hours(hours) };
+        let Some(commands) = build_commands(&name, registers.range(name.clone()..), receipt).unwrap() else {
+            return false;
+        };
+        for Command { name, expected, new } in commands {
+            assert_eq!(registers.remove(&name), expected);
+            registers.extend(new.map(|value| (name, value)));
+        }
+        true
+    }
+
     #[test]
-    fn names_no_register_that_a_client_can_name() {
-        let name = build_register_name(&RefName::from_trusted("refs/heads/main"));
-        assert!(RefName::parse_bytes(name.as_str().as_bytes()).is_err(), "{name}");
+    fn keeps_the_newest_receipts_until_they_expire() {
+        let registers = &mut BTreeMap::new();
+        assert!((0..=MAX_RECEIPTS_PER_REF).all(|request| add_receipt(registers, "c", request, 0)));
+        assert!(!add_receipt(registers, "c", 1, 0));
+        assert!(add_receipt(registers, "c", 0, 0));
+
+        assert!(add_receipt(registers, "b", 0, 23));
+        assert!(!add_receipt(registers, "c", 0, 23));
+        assert!(add_receipt(registers, "a", 0, 24));
+        assert_eq!(registers.keys().map(RefName::as_str).collect::<Vec<_>>(), ["a", "b"]);
     }
 }
