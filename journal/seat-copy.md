@@ -41,7 +41,7 @@ The last row includes the repeated copy of busy repositories, which was added be
 
 ## Measurements with pending moves
 
-Single runs on the same VM, at a load average of 15 to 60. [performance.md](../docs/performance.md) has those of a quiet machine.
+Single runs on the same VM, at a load average of 15 to 60.
 
 | Case | Result |
 | --- | --- |
@@ -53,6 +53,20 @@ Single runs on the same VM, at a load average of 15 to 60. [performance.md](../d
 
 So an erased node's time is that of its largest repository, whose pack is one stream. Each refresh also listed all 20,000 refs
 as haves, and took 0.2 to 0.3 s whatever had changed. It now lists the old values of the changed refs and 256 others.
+
+Two runs on an idle 32-core VM, with ten nodes, 400 pushes/s and 10,000 reads/s on the 20,000-branch repository. Each cell has
+the median and the worst of the per-second p99 of whole pushes at the near sites. No request was refused or failed. The
+first version was not run on that machine, so there is no ratio.
+
+| Phase | Run 1 | Run 2 |
+| --- | --- | --- |
+| Healthy | 8.6 and 15 ms | 8.1 and 8.6 ms |
+| Add a node | 2.5 s; 13 and 14 ms | 2.2 s; 8.3 and 9.9 ms |
+| Drain one of its replicas | 5.4 s; 15 and 53 ms | 4.2 s; 12 and 25 ms |
+| Move all five seats to dedicated nodes | 23 s; 14 and 73 ms | 18 s; 11 and 51 ms |
+
+The durations include one second of waiting. In one run with five nodes and the standard load, an erased node was ready after
+1.9 s near and 2.7 s far.
 
 ## What failed
 
