@@ -139,3 +139,10 @@ The first generator needed more than 40,000 schedules for `older-epoch-accepted`
 per seed brought each below 10,000. It missed `ballots-order-by-round` and `incremental-reply-needs-no-complete-one` in 60,000, so
 they have scripts. The first two versions of `reply-after-restart` passed with the fault in place, because a later complete reply
 repaired the state: a script proves nothing until its mutation fails it.
+
+## Scripts can lose their effect
+
+After barriers began to track overdue peers, `mutate` no longer detected two scripted faults, although both scripts still passed. In
+one, the coordinator now broadcast its votes, so two more nodes learned a commit that the script meant to hide. In the other, the
+first incremental barrier now came after the script's end. The scripts now drop those votes and start a second read. Only `mutate`
+shows such a loss, so it has to run after every change of timing, not only of the safety rules.

@@ -121,10 +121,10 @@ fn run_update_after_supersession(simulation: &mut Simulation) -> Result<(), Viol
     create_refs(simulation, 1, &["refs/d"])?;
     // An update of e commits, and only node 0 applies it.
     allow_messages(simulation, |envelope| {
-        let is_barrier_reply = matches!(envelope.message, Message::BarrierReply(_));
+        let is_report = is_vote(envelope) || matches!(envelope.message, Message::BarrierReply(_));
         is_between(envelope, &[0, 2, 3])
             && !matches!(envelope.message, Message::Commit { .. })
-            && (!is_barrier_reply || envelope.receiver == 0)
+            && (!is_report || envelope.receiver == 0)
     });
     let acknowledged_update = create_refs(simulation, 0, &["refs/e"])?;
     allow_messages(simulation, |envelope| is_between(envelope, &[2, 3, 4]));
@@ -195,6 +195,8 @@ fn run_vote_before_cursor(simulation: &mut Simulation) -> Result<(), Violation> 
         Message::BarrierReply(reply) => reply.is_incremental,
         message => matches!(message, Message::Barrier(_)),
     });
+    // The first barrier asks for complete replies, and the second for incremental ones.
+    simulation.start_read(0, Selector::Prefix("".into()), true);
     let read = read_all_refs(simulation, 0)?;
     expect_outcome(simulation, read, None)
 }
