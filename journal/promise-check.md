@@ -137,6 +137,8 @@ Other changes landed between the runs. The additions above are in the runs from 
 | 209 | 7 | 16 of membership, disks, rapid, kill-all; retention 20 s | 90,643 | pass |
 | 210 | 5 | all | 92,247 | pass |
 | 211 | 10 | all; retention 20 s | 103,164 | pass |
+| 212 | 5 | all | 68,358 | pass |
+| 213 | 10 | all | 95,917 | pass |
 
 Reading the code and using it by hand found what these runs did not:
 
