@@ -20,6 +20,7 @@ use crate::index::run_indexer;
 use crate::log::Callback;
 use crate::objects::{ExternalDataWriter, compact_data_files, purge_data_files, run_data_compactor};
 use crate::pacing::Urgency;
+use crate::priority::{ThreadPriority, set_thread_priority};
 use crate::record::{Header, Record};
 use crate::scrub::{run_scrub, scrub_storage};
 use crate::{ObjectStore, OpenError, Pacer, StateBatch, StorageOptions};
@@ -82,6 +83,7 @@ impl Storage {
 
     fn start_threads(&self, state: ThreadState) -> io::Result<()> {
         self.start_thread("log-writer", |engine| {
+            set_thread_priority(ThreadPriority::High);
             let forward_records = |records| engine.index_queue.push_records(records);
             let delay = engine.options.lazy_sync_delay;
             let mut data_writer = ExternalDataWriter::default();
