@@ -18,6 +18,7 @@ mod guarantees;
 mod harness;
 mod history;
 mod invalid_push;
+mod keep_alive;
 mod limits;
 mod logs;
 mod membership;
