@@ -82,3 +82,20 @@ about 35 GB for five nodes, which was not free.
 `bench churn` with retention 0 took 242 s for a million names. Resident memory of one node was 495, 513, 525 and
 534 MiB after the quarters, and its disk use went from 92 to 138 MB, including the log. The profile is dominated
 by the replication crate's name comparisons, not by the storage.
+
+## CPU after a mass creation
+
+Each node used 1.1 cores for 20 s after the creation of 4 million repositories, and again after a restart. The first guess was
+anti-entropy. `bench fleet --repositories 400000` with `cache.index_size = "8MiB"`, one run at a load average of 50, gave these
+cores for one node in consecutive profiles of 6 s:
+
+| Thread | First | Second | Third | Fourth |
+| --- | --- | --- | --- | --- |
+| Index compactor | 0.68 | 0 | 0 | 0 |
+| Scrub | 0.01 | 0.10 | 0.09 | 0.08 |
+| Timers of the replicas that are still loaded | 0.06 | 0.06 | 0.04 | 0.03 |
+| Peer messages | 0.03 | 0.03 | 0.02 | 0.02 |
+
+Anti-entropy had no samples. The index's one compaction thread lags behind such a creation and then works off its backlog, also
+after a restart. That fits the 1.1 cores, but the length of the backlog at 4 million was not measured, and it was not reduced.
+In a run of 250,000, a node used 0.03 cores a minute after the creation.
