@@ -37,4 +37,27 @@ More than half of each is the kernel. Combining the CRCs is about 8% of the gzip
 With `refquorum bench --unscoped` for 5 s, at 400 whole pushes/s and 4,000 reads/s, each node used 0.75 to 0.87 cores
 in all, and no answer was wrong. The load average of 95 made its latencies meaningless.
 
-Not measured: other chunk sizes and compression levels.
+## The whole unscoped push
+
+Its near p99 was 35 ms against a target of 25, and the generator spent 9 ms of CPU on each advertisement: half in
+zlib-rs, and half to parse it twice and check it. The best of 15 offline runs on 20,000 random oids:
+
+| encoder | refs per chunk | bytes | µs per chunk | ms to inflate: zlib-rs, sirocco |
+| --- | --- | --- | --- | --- |
+| zlib-rs level 2, as used | 128 | 524,815 | 58 | 2.8, 1.4 |
+| zlib-rs level 6 | 128 | 522,098 | 74 | 3.0, 1.5 |
+| sirocco level 1 | 128 | 520,042 | 38 | 3.0, 1.4 |
+| zlib-rs level 2 | 512 | 540,124 | 241 | 2.7, 1.1 |
+
+No encoding makes the client much faster, so the format stayed. zstd was not tried: not every client decodes
+concatenated frames. These changes were measured together only:
+
+- The generator inflates with sirocco. A real `git` uses zlib and is slower than either.
+- It parses and checks all refs once, before the POST. The check used to follow the push, outside its latency.
+- It has one thread per 4 pushes/s instead of 16, because an agent waited whenever another on its thread was decoding.
+- A node encodes up to 12 changed chunks on the request's thread instead of 2. About 5 change between two requests,
+  so most had waited for a low-priority thread.
+
+With `bench --unscoped --duration 5s` on a 32-core VM, the near p99 fell from 39.4 ms (one run) to 24.6, 24.6 and 23.7 ms,
+and the median from 19.7 to 14.6 to 15.0 ms. Without the additional threads it was 25.1 to 26.9 ms. Running them at nice 19
+gained nothing.
