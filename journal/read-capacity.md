@@ -65,6 +65,9 @@ kernel had 13 of the 21 cores that those threads used. No run of `ls-refs` at th
   thread is rarely idle, and its CPU did not change. Opening the generator's connections in advance gained nothing either.
 - **One generator thread per 45,000 reads/s** put the standard load on one thread, whose send lag raised the read p99
   from 2.8 ms to 8 and 84 ms. Low rates keep one thread per 20,000.
+- **The first version of the combined reads aborted the node.** It chose to start a batch before opening the repository.
+  If that waited, the connection could meanwhile move to the workers, where `spawn_local` panics. A write after four
+  reads did it, and so did a read pipelined behind another request. The thread is now checked at the spawn.
 - **A wrong guess:** that contended atomics were most of the user time. After their removal the profile is as flat as
   before, and its largest entries are cache misses: the allocator, the ref's tree node and the token's cache entry.
 

@@ -14,7 +14,6 @@ use refquorum_types::RepositoryName;
 use crate::api::{cluster, commits, contents, openapi, refs, repositories, tokens};
 use crate::body::RequestBody;
 use crate::call::{Call, Origin, RequestId, parse_repository_name};
-use crate::connection::WORKERS_INDEX;
 use crate::error::{Error, Result};
 use crate::metrics::RouteClass;
 use crate::node::Server;
@@ -116,14 +115,12 @@ async fn serve_route(
         (result, _) => result?,
     };
 
-    // A write moves its connection to the workers as soon as it waits.
     let is_read = route.is_read();
     for attempt_index in 0..MAX_ATTEMPT_COUNT {
         let result = match (route, &name) {
             (Route::Repository(_, route), Some(name)) => {
                 // A batch may have opened the repository before the change that failed the first attempt.
-                let is_batched =
-                    is_read && attempt_index == 0 && origin.get_executor_index() != WORKERS_INDEX;
+                let is_batched = is_read && attempt_index == 0;
                 serve_repository_route(&call, name, route, is_batched).await
             }
             (Route::Admin(route), _) => Box::pin(serve_admin_route(&call, route)).await,

@@ -16,6 +16,7 @@ use refquorum_types::RepositoryName;
 use tokio::sync::SetOnce;
 
 use crate::call::Call;
+use crate::connection::is_reader_thread;
 use crate::error::Result;
 
 /// A batch waits for every undecided update of its refs. This bounds the reads that one such update delays.
@@ -48,7 +49,7 @@ impl ReadBatch {
         Ok(Arc::new(Self { repository, selectors: Mutex::new(None), result: SetOnce::new() }))
     }
 
-    /// Joins this thread's batch for the repository, or starts one. Call it on a reader thread only.
+    /// Joins this thread's batch for the repository, or starts one if this is a reader thread.
     pub async fn open_shared(call: &Call<'_>, name: &RepositoryName) -> Result<Arc<Self>> {
         let is_joinable = |batch: &Arc<Self>| {
             call.claims.check_serial(batch.get_id()).is_ok()
@@ -64,10 +65,12 @@ impl ReadBatch {
             return Ok(batch);
         }
         let batch = Self::open_alone(call, name).await?;
-        *batch.selectors.lock() = Some(Vec::with_capacity(MAX_SELECTOR_COUNT / 2));
-        OPEN_BATCHES.with_borrow_mut(|batches| batches.insert(name.clone(), batch.clone()));
-        // The new task runs after those that are ready now.
-        tokio::task::spawn_local(batch.clone().run_read());
+        if is_reader_thread() {
+            *batch.selectors.lock() = Some(Vec::with_capacity(MAX_SELECTOR_COUNT / 2));
+            OPEN_BATCHES.with_borrow_mut(|batches| batches.insert(name.clone(), batch.clone()));
+            // The new task runs after those that are ready now.
+            tokio::task::spawn_local(batch.clone().run_read());
+        }
         Ok(batch)
     }
 

@@ -3,6 +3,7 @@
 //! A connection starts on the workers, and moves to a reader thread while it sends only reads. Reads then
 //! stay in the cache of one core, and no number of them delays a push. See `journal/read-capacity.md`.
 
+use std::cell::Cell;
 use std::io;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,6 +19,15 @@ pub(crate) const WORKERS_INDEX: usize = 0;
 const WORKERS_PER_READER_THREAD: usize = 2;
 
 type Task = BoxFuture<'static, ()>;
+
+thread_local! {
+    static IS_READER_THREAD: Cell<bool> = const { Cell::new(false) };
+}
+
+/// The answer holds only until the next `await`, at which a connection can move to another thread.
+pub(crate) fn is_reader_thread() -> bool {
+    IS_READER_THREAD.get()
+}
 
 pub(crate) struct Executors {
     workers: Handle,
@@ -71,6 +81,7 @@ fn start_reader() -> io::Result<mpsc::UnboundedSender<Task>> {
     // A barrier wakes many tasks from another thread. A `LocalSet` then wakes its thread once, whereas the
     // runtime would make a system call for each task.
     let spawn_tasks = async move {
+        IS_READER_THREAD.set(true);
         while let Some(task) = receiver.recv().await {
             tokio::task::spawn_local(task);
         }

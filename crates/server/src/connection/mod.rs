@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
-pub(crate) use executors::{Executors, WORKERS_INDEX};
+pub(crate) use executors::{Executors, WORKERS_INDEX, is_reader_thread};
 use futures_util::task::AtomicWaker;
 pub(crate) use listener::{accept_connections, bind_listener};
 pub(crate) use table::ConnectionTable;
