@@ -61,3 +61,9 @@ A collection still reads the whole live repository. The growth rule makes its co
 | Paced at the background share, 5 s of baseline, on a host with steal time | 12.6, 13.1 | 21.2, 16.8 | 1.7, 1.3 |
 | The same without the compaction of `POST .../gc` | 7.1, 6.6 | 7.9, 8.1 | 1.1, 1.2 |
 | The same without any collection | 7.0, 7.2 | 8.8, 9.3 | 1.3, 1.3 |
+| Half a core for `POST .../gc` (d708888), run 1 | 11.4, 10.4 | 11.9, 13.2 | 1.0, 1.3 |
+| Run 2 | 6.3, 6.4 | 9.2, 8.1 | 1.5, 1.3 |
+| Run 3 | 6.8, 7.0 | 9.0, 9.1 | 1.3, 1.3 |
+
+The first row is from another host and commit, so it does not show the gain alone. In the last three runs a collection took 7 to 11 s.
+Each node therefore ran only two, and the phase lasted 17 to 21 s, of which only the first 10 have the resumed pushes.

@@ -26,3 +26,9 @@ The storage wrote each pack twice, to the log and to a data file.
 | Through the log | 230 | 11,147 | 696, 303 | 1,303, 1,417 | 5,687 | 0.51, 0.11 |
 | Written once | 167 | 12,057 | 114, 125 | 680, 518 | 2,281 | 0.32, 0.20 |
 | Written once | 172 | 12,422 | 70, 67 | 230, 191 | 534 | 0.30, 0.21 |
+| Through the log, d708888 | 259 | 11,994 | 101, 88 | 967, 338 | 5,130 | 0.51, not recorded |
+| Through the log, d708888 | 262 | 12,281 | 78, 82 | 565, 340 | 2,907 | 0.37, not recorded |
+| Written once, d708888 | 174 | 12,670 | 32, 32 | 79, 81 | 0 | Not recorded |
+
+The first three rows and the last three each ran on one machine. At d708888, all sites together answered 14,620 and 15,220 pushes a
+second through the log, and 16,000 with one write. The p99 still misses its target of 50 ms.
