@@ -1,7 +1,8 @@
 # Separate machines
 
 The aims were to test `fsync` with real power loss, to run the main job for an hour, and to compare 10, 30 and 100 nodes.
-The runs found six defects. Four were fixed here, and other work had fixed one.
+The first series found six defects. Four were fixed here, and other work had fixed one. The [second series](#second-series)
+repeated the runs after the changes that followed, and has the current figures.
 
 ## Setup
 
@@ -111,8 +112,9 @@ all three clusters. Three costs grow with the cluster, and were not separated:
 The monorepo's whole push p99 was 116 and 154 ms at 10 nodes, 463 ms at 30, and 852 and 1,630 ms at 100. Creation ran at 1,200 to 1,440/s on 10
 nodes, 2,860/s on 30 and 4,540 to 6,090/s on 100. Past saturation, most requests time out instead of being refused early.
 
-In the f2ecf1a run at 100 nodes, one generator machine was lost, and two others ended their creation after 60 s of refusals. Every peer had
-to reconnect to one node of their site; the cause is unknown. Those two then reported the repositories that they had never
+In the f2ecf1a run at 100 nodes, one generator machine was lost, and two others ended their creation after 60 s of refusals. The first guess,
+that one node kept reconnecting, was a misreading: the logs of all nodes have two reconnections in all. One node logged a quarter of the
+updates that timed out. The 3,200 creations of the closed loop probably collected there, and waited longer than the 1.5 s of an update. Those two then reported the repositories that they had never
 created as wrong answers. The other 47 reported none. A lost generator machine is also missing from the rows of 30 nodes, and from a
 step of 700 reads per node at 10 nodes, whose lookup p99 was 3 s.
 
@@ -193,3 +195,95 @@ The main job for 30 s on the five 8-core nodes, at f2ecf1a, with no miss. Each r
 | --- | --- | --- | --- | --- |
 | local | 51 ms | 57-71 ms | 30-36 ms | 29-37 ms |
 | remote, two runs | 61-64 ms | 82-100 ms | 39-47 ms | 38-48 ms |
+
+## Second series
+
+The same kind of VMs, with a least round trip of 2 to 3 ms. Builds have thin LTO. [transport.md](transport.md#packets-in-a-large-cluster)
+has the changes that preceded the scale runs, and the gain of each.
+
+### 10, 30 and 100 nodes
+
+2b11654 on 100 four-core nodes and 50 four-core generators. The first series compared different machines. Here the same machines
+ran one cluster of 100, three of 30 and ten of 10 nodes, so all sizes have the same processors and neighbours. Each generator
+has 4,000 repositories, and each row is one run of 15 s. Rates are those of one cluster.
+
+    refquorum bench fleet --cluster cluster.json --site SITE --seed N --repositories 4000 --concurrency 64 --idle 0s --duration 0s
+    refquorum bench fleet ... --skip-creation --start-at T --duration 15s --read-rate 2R --push-rate R/10
+
+| nodes | R, reads per node | reads/s | pushes/s | near lookup p50, p99 (ms) | near POST p99 | far p99: lookup, POST | cores: process, machine | packets/s per node | refused |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 10 | 2,000 | 19,969 | 997 | 12, 30/116 | 42 | 49, 73 | 1.10, 2.26 | 19,100 | 0 |
+| | 3,000 | 29,963 | 1,499 | 15, 40/127 | 57 | 55, 79 | 1.26, 2.43 | 19,800 | 0 |
+| | 3,500 | 34,974 | 1,751 | 16, 51/109 | 64 | 58, 86 | 1.35, 2.53 | 19,600 | 0 |
+| | 4,000 | 39,875 | 1,994 | 18, 72/176 | 94 | 63, 101 | 1.44, 2.63 | 20,200 | 0 |
+| | 4,500 | 44,944 | 2,248 | 19, 108/512 | 114 | 67, 117 | 1.50, 2.71 | 21,600 | 0.01% |
+| | 5,000 | 49,873 | 2,488 | 21, 110/miss | 133 | 80, 141 | 1.54, 2.75 | 23,000 | 0.04% |
+| 30 | 2,000 | 59,942 | 3,010 | 22, 61/80 | 84 | 70, 109 | 1.12, 2.43 | 19,800 | 0 |
+| | 3,000 | 89,744 | 4,504 | 29, 75/150 | 106 | 81, 135 | 1.29, 2.63 | 21,600 | 0 |
+| | 3,500 | 104,723 | 5,244 | 34, 104/198 | 140 | 95, 146 | 1.36, 2.70 | 23,100 | 0.001% |
+| | 4,000 | 119,388 | 5,973 | 42, 155/770 | 186 | 107, 170 | 1.46, 2.80 | 24,900 | 0.1% |
+| | 4,500 | 132,576 | 6,695 | 57, miss | 733 | 144, 243 | 1.55, 2.88 | 27,400 | 1.2% |
+| 100 | 1,000 | 99,771 | 4,976 | 28, 79/93 | 102 | 95, 139 | 0.86, 2.17 | 19,200 | 0 |
+| | 2,000 | 199,058 | 9,901 | 48, 123/141 | 166 | 124, 191 | 1.10, 2.47 | 22,600 | 0 |
+| | 3,000 | 298,246 | 14,885 | 64, 190/227 | 255 | 148, 255 | 1.30, 2.69 | 25,300 | 0.004% |
+| | 3,000 | 298,425 | 14,948 | 65, 200/276 | 260 | 143, 253 | 1.32, 2.72 | 25,300 | 0.004% |
+| | 3,500 | 346,918 | 17,333 | 77, 376/848 | 401 | 184, 340 | 1.40, 2.79 | 26,700 | 0.17% |
+| | 3,500 | 347,180 | 17,374 | 73, 379/729 | 434 | 160, 303 | 1.38, 2.78 | 26,800 | 0.15% |
+
+No answer was wrong. **The target of 80% is still missed.** At a near lookup p99 of 250 ms, a node of 100 serves at most 60% of what a node of 10
+serves, and a node of 30 at most 80%; the clusters of 10 were not driven beyond 5,000. At a p99 of 125 ms the ratios are 40% and 70%.
+Before the changes, 100 nodes served 1,000 reads each at a p99 of 262 ms, on other machines and without LTO.
+
+The process uses the same CPU time per operation at all three sizes, within 5%. What remains is in the network: 1.3 times the
+packets go to eleven times as many peers, and a read waits for up to four write cycles of 14 to 19 ms.
+
+An earlier pass over 100 nodes was worse. Two machines lost 45% and 21% of their time to steal, and a node of a site of 40 receives more than
+1% of its requests. The near lookup p99 was 317 ms at 2,000 reads per node, 328 ms at 3,000 and 443 to 614 ms at 3,500, and 4,000
+was a miss. Both machines were replaced before all rows above; each rebuilt its empty disk in 3 s.
+
+The monorepo ran in every cluster beside 1,000 reads per node, at 400 pushes and 2,000 reads a second. Its whole push p99 at the near
+sites was 36 to 103 ms at 10 nodes, 78 to 169 ms at 30, and 197 and 651 ms at 100, in the pass with the two slow machines. It had no miss.
+Creation ran at about 4,200/s on 10 nodes, 9,000/s on 30 and 17,600/s on 100, with no refusal.
+
+### Membership changes at 100 nodes
+
+200,000 small repositories with 14 GB of objects in all copies, 100,000 reads and 5,000 pushes a second, and the monorepo as above. The p99 is that of
+the worst 10 s. The data is still small, so the times do not show the copy rate.
+
+| event | time to five voters everywhere | moved | near p99: lookup, POST (ms) | misses |
+| --- | --- | --- | --- | --- |
+| none | | | 73-156, 90-223 | 0 |
+| A machine is destroyed, and `replace` is called 10 s later | 2.4 s after the call | 204 seats; 141 MB, where the machine held about 130 MB | 91, 121 | 0 |
+| Ten nodes are added | 24 s | 1,876 seats; 1,938 MB, 1.07 times what they then held | 113, 153 | 0 |
+| The west is cut off from the other nodes for 30 s | `cluster wait` succeeded at its first call, 2 s after the heal | no seat | east: 101, 141 | none outside the west |
+
+The west refused its clients for less than 1 s beyond the heal, and about 200 of its pushes had an unknown outcome. No generator of the fleet saw a wrong answer.
+The three reports of the monorepo were lost with their machines, so its latency during these events is not known.
+Two nodes that gave up seats logged 13 times that a compacted data file still had live bytes, and kept the file; that was not traced.
+
+### The deployment guide
+
+Five 1-core nodes and an operator's machine, with the release archive of 2b56103, HTTPS with a private authority, and `git` 2.47. The commands of
+step 3 were extracted from the guide and run unchanged. The machines have no init system, so systemd 252 ran as PID 1 of a container
+with only this unit, and one drop-in for its log. The guide lacked only the variables for a private authority.
+
+Six `git push` loops and eight checked lookup loops avoided the node whose turn it was, as a load balancer would.
+
+| procedure, on each node in turn | pushes | lookups | failures | restart and `cluster wait` |
+| --- | --- | --- | --- | --- |
+| Restart | 984 | 21,075 | 0 | 0.3-0.6 s |
+| Downgrade to a build of 47ebaff~ | 1,240 | 26,248 | 0 | 0.6-0.7 s |
+| Upgrade to the archive again | 1,265 | 26,936 | 0 | 0.4-0.7 s |
+| Five reloads, on all nodes at once | 465 | 9,381 | 0 | |
+
+The two builds are minutes apart and have the same formats. systemd restarted a node after SIGKILL. `LimitNICE` was added to the unit after this run.
+
+### The promise check
+
+Five 2-core nodes at 3999bfe, with the setup and command of the first series, for 300 s with seed 301. A random schedule had 7 power losses on
+all five nodes, 2 on one, 14 partitions (3 one-way, 3 partial), 4 pauses and 10% packet loss. **219,478 operations had no violation.**
+
+### A slow far replica
+
+The main job on the machines of the next section, at 2b56103, in intervals of 15 s. The near whole push p99 was 53 to 117 ms while healthy, 53 to 90 ms with
+the far disk limited to 20 IOPS, and 38 to 61 ms with the far node's network limited to 5 Mbit/s. No near request was a miss or wrong. The far generator's report was lost.
