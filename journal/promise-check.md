@@ -73,27 +73,10 @@ it. A node without a seat has no read set, so that costs a round trip on every p
 
 ## The runs at ae5524f
 
-Commit ae5524f, release build, each of the 16 fault kinds once per run. A model that wrote none of the code ran the three
-checks concurrently on one 32-core VM, at load averages of 45 to 49. No run was repeated, and no limit changed.
-
-| Seed | Nodes | Fault count | Operations | Result |
-| --- | --- | --- | --- | --- |
-| 101 | 5 | 16 | 71,345 | pass |
-| 102 | 5 | 16 | 80,260 | pass |
-| 103 | 10 (`--sites east=4,west=4,far=2 --clients-per-node 2`) | 16 | 86,825 | **fail**: findings 2 and 4 |
-
-In 238,430 operations and 48 faults there was no wrong answer, lost write or stuck ref. Seed 103 had two violations
-of one operation each:
-
-- **Finding 2, `Availability`.** A push that `east-1` had proxied to `east-4` was in flight when `east-4` was
-  killed. It ended with an unknown outcome after 21 ms.
-- **Finding 4, `RefusalTime`.** A lookup in a repository of the catalog workload reached `west-1` 20 ms after
-  that node was cut off, and was refused with `no quorum` after 2.03 s. Another lookup there took 1.62 s, and all other
-  requests to that node during the fault at most 1.55 s. The request timeout is 1.5 s, so two consecutive waits, as in
-  finding 1, are a likelier cause than load. This was not traced.
-
-Commit 15a6165 fixed both: a proxying node settles the transaction through another replica, and a request waits only 0.5 s
-while no majority is responsive. Seed 103 then passed.
+Seeds 101 and 102 on five nodes passed. Seed 103 on ten had two violations of one operation each: finding 2 again, and a
+`RefusalTime` of 2.03 s (finding 4, not traced). In 238,430 operations and 48 faults there was no wrong answer, lost write or
+stuck ref. Commit 15a6165 fixed both: a proxying node settles the transaction through another replica, and a request waits
+only 0.5 s while no majority is responsive. Seed 103 then passed.
 
 ## Changed fault tests
 
@@ -155,5 +138,54 @@ The documents promise more than `refquorum check` tests:
 | Power loss, packet loss, one-way partitions | Only external faults with `--cluster`; see [separate-machines.md](separate-machines.md) |
 | Clock jumps, full and blocked disks, fsync errors | `tests/integration/system_faults.rs` |
 | Ref history, recovery of a group without a majority, partial fetches, exports, token scopes | Other integration tests |
-| The paths above 4,000 writes/s or 40 MiB/s: a replica's own thread, and packs that bypass the log | `refquorum bench` and the tests of `storage` |
+| The paths above 4,000 writes/s or 40 MiB/s: a replica's own thread, and packs that bypass the log | `refquorum bench`, as in the next section, and the tests of `storage` |
 | Latency during a far pause, a bounded queue in a race on `main` | `refquorum bench` |
+
+## The runs at 3999bfe
+
+A model that wrote none of the code ran these on one 32-core VM, with a release build without link-time optimization. The
+three checks ran concurrently, each with all 16 fault kinds and the timing checks, at load averages of 18 to 32. None was
+repeated, and no limit changed.
+
+| Seed | Nodes | Operations | Result |
+| --- | --- | --- | --- |
+| 301 | 5 | 72,671 | pass |
+| 302 | 5 | 89,097 | pass |
+| 303 | 10 (`--sites east=4,west=4,far=2 --clients-per-node 2`) | 97,525 | pass |
+
+### High write rates
+
+Each run is `refquorum bench --post-only --read-rate 2000` on five nodes, for about 20 s. "Collection" is a loop of `POST .../gc`
+with retention 0 on every node. The mirrors are `git clone --mirror` and `git fsck` through two nodes, whose refs were equal.
+
+| Pushes/s | Faults | Beside it | Wrong answers | Mirrors |
+| --- | --- | --- | --- | --- |
+| 7,000 | One node killed, then one paused | Collection | 0 | 764,903 objects, clean |
+| 8,000 | All five killed at once, twice | Collection | 0 | 675,705 objects, clean |
+| 8,000 | A site cut off, then all five killed at once | Collection | 0 | 542,102 objects, clean |
+| 7,000 | One disk erased; ready after 34 s, about 20 s after the end of the load | Collection | 0 | 718,048 objects, clean by `--connectivity-only`; one through the rebuilt node |
+| 7,000 | A site cut off, then one disk erased; the load continued | `check --cluster`, seed 304, until before the erasure: 12,569 operations, pass | 0 | Not completed; finding 5 |
+
+`bench cleanup --post-only --push-rate 7000 --read-rate 2000` also had no wrong answer. It applied all 10,000 updates, 750 of which reused
+objects of deleted branches, while each node removed 185,000 objects. A first attempt had hit its 100 s timeout in the final checks, which take 93 s.
+
+Both paths were reached. Every node had a thread named `replica`. In the second run, the `log-writer` thread wrote about 230 MB
+in 4 s while the `indexer`, which copies logged packs, wrote 1 MB. Faults lower the rate, so the runs also switched between both modes.
+
+A killed process keeps its unsynced writes, so no run tested power loss. Instead, `strace` followed one `log-writer` for 4 s at
+8,000 pushes/s. Each of 865 frames was written only after the `fdatasync` of all earlier writes to data files, and after the
+sync of the directory for each of three new files. Reading both paths showed no way to lose an acknowledged object: a
+retained pin is an ordinary pin, and a collection copies the existing pins before it takes its roots.
+
+5. **`Recovery`, open.** At 7,000 pushes/s an erased node was not ready after 95 s, when the load was stopped, nor when it was last
+   queried 52 s later. It had copied 1.7 GB during the load (18 MB/s, at load averages up to 65) and 3.7 GB in all (37 MB/s after the load,
+   beside two clones), of a repository that had grown by about 50 MB/s to 5.7 GB. `copy_rate` is 128 MiB/s, so the limit is elsewhere in the copy of
+   a single repository; it was not profiled. During the 95 s, 7.5% of the pushes through the other nodes were refused or failed, with a p90
+   of 2.9 s. The guarantees now state this limit.
+
+### Connections
+
+48 clients sent random sequences of 19 kinds of request on keep-alive connections: reads, pushes, transactions, commits, long polls,
+status routes and invalid requests. Up to 30 were pipelined, and some were chunked, split, or abandoned with a reset. Each client checked
+that it read its own writes. Three nodes were restarted during each 15 s run, so that repositories were cold. There was one run each with
+HTTP, with HTTPS, on ten nodes, and with `max_connection_count = 8`. No node crashed, and all 202,164 answers that were not refusals were right.
