@@ -281,9 +281,33 @@ The two builds are minutes apart and have the same formats. systemd restarted a 
 ### The promise check
 
 Five 2-core nodes at 3999bfe, with the setup and command of the first series, for 300 s with seed 301. A random schedule had 7 power losses on
-all five nodes, 2 on one, 14 partitions (3 one-way, 3 partial), 4 pauses and 10% packet loss. **219,478 operations had no violation.**
+all five nodes, 2 on one, 14 partitions (3 one-way, 3 partial), 4 pauses and 10% packet loss. A second run of 200 s with seed 302 had 4 power losses on all five: at 60 IOPS,
+2 s after two disks were erased, during a partition with a different majority after it, and alone. It also had five full disks and a clock jump of 20 h.
+**The 219,478 and 138,634 operations had no violation,** and every node was ready at the end.
+
+### One hour
+
+1c0e29a, with the setup and command of [the long run](#the-long-run) and `--duration 60m`. Its 146.9 million requests had no miss and no wrong answer.
+The scale runs used other machines of the same virtual network from minute 18 to 45, and the promise check from 45 to 55.
+
+| from minute | 0 | 5 | 10 | 15 | 20 | 25 | 30 | 35 | 40 | 45 | 50 | 55 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| whole push p99, east (ms) | 84 | 77 | 82 | 105 | 96 | 88 | 88 | 77 | 73 | 90 | 94 | 78 |
+| west | 79 | 76 | 68 | 111 | 197 | 246 | 211 | 137 | 103 | 86 | 161 | 133 |
+| far | 80 | 91 | 87 | 96 | 93 | 107 | 107 | 100 | 95 | 84 | 80 | 78 |
+| longest whole push (ms) | 1,095 | 1,090 | 1,098 | 1,173 | 1,194 | 1,263 | 1,265 | 2,050 | 1,086 | 1,097 | 1,695 | 1,270 |
+| longest POST (ms) | 391 | 407 | 382 | 609 | 705 | 590 | 628 | 813 | 891 | 565 | 608 | 605 |
+| most resident memory of a node (MiB) | 884 | 974 | 1,244 | 1,311 | 1,436 | 1,346 | 1,570 | 1,679 | 1,615 | 1,692 | 1,756 | 1,861 |
+| mean disk use (MiB) | 1,265 | 2,234 | 2,709 | 3,577 | 3,916 | 4,324 | 5,303 | 5,645 | 5,269 | 6,106 | 7,060 | 7,368 |
+| mean cores of the process | 1.56 | 1.58 | 1.77 | 1.57 | 1.77 | 1.64 | 1.61 | 1.83 | 1.67 | 1.61 | 1.60 | 1.79 |
+
+- The last interval's p99 is 0.93 times the first in the east, 0.98 at the far site and **1.68 in the west, which misses the target of 1.2.** The west's p99 rose
+  and fell instead of growing, and the other sites did not follow it. That suggests its machines or their neighbours, but the cause was not traced.
+- Memory stayed below 2 GB, at 1.95 GB, but **was still rising** by about 50 MiB per interval, so a longer run would probably exceed it.
+- Each node completed four collections, which removed 4.6 million objects. Disk use was not compared with the live data, which grows throughout.
+- The pushes of just over 1 s fit a lost SYN. No POST took that long, the generators retransmitted 791 SYNs, and no listener dropped one.
 
 ### A slow far replica
 
-The main job on the machines of the next section, at 2b56103, in intervals of 15 s. The near whole push p99 was 53 to 117 ms while healthy, 53 to 90 ms with
+The main job on the machines of the one-hour run, at 2b56103, in intervals of 15 s. The near whole push p99 was 53 to 117 ms while healthy, 53 to 90 ms with
 the far disk limited to 20 IOPS, and 38 to 61 ms with the far node's network limited to 5 Mbit/s. No near request was a miss or wrong. The far generator's report was lost.
