@@ -13,6 +13,9 @@ use crate::name_index::compute_minimal_cover;
 use crate::proposal::{Goal, Phase, Proposal};
 use crate::{Host, Message, Priority, Replica, Transaction};
 
+/// A larger transaction takes longer to process at one more replica than the round trip that it would save.
+const MAX_DELEGATED_REGISTER_COUNT: usize = 512;
+
 impl<H: Host> Replica<H> {
     /// Returns whether the nearest responsive majority is within `near_round_trip`.
     pub(crate) fn has_near_majority(&self) -> bool {
@@ -23,7 +26,10 @@ impl<H: Host> Replica<H> {
     /// which then often holds a ballot.
     pub(crate) fn choose_delegate(&self, proposal: &Proposal<H::UpdateToken>) -> Option<usize> {
         let is_preparing = |other: &Proposal<_>| matches!(other.goal, Goal::Hold);
-        if self.has_near_majority() || self.proposals.iterate_overlapping(&proposal.names).any(is_preparing) {
+        if proposal.register_count > MAX_DELEGATED_REGISTER_COUNT
+            || self.has_near_majority()
+            || self.proposals.iterate_overlapping(&proposal.names).any(is_preparing)
+        {
             return None;
         }
         // A near peer cannot be much closer to a majority than this node, and a farther one saves no time.
