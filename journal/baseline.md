@@ -27,6 +27,25 @@ The POST rates leave out the pushes above 64 KB, about 1.5%.
 The main job's latency did not improve: the baseline was already at two round trips and one sync. The later work
 raised the push capacity by 2.5 times and cut the main job's CPU by 17%.
 
+## Against `5c619a5`
+
+The same method, three alternating runs with the later generator. The host withheld 157 s of CPU in the first `baseline` run and 24 s in the first
+of `5c619a5`. The capacity of `5c619a5` is from the next benchmark on the same kind of machine, with 16,400 offered for 10 s instead of 16,000 for 5 s.
+
+| measure | `baseline` | `5c619a5` |
+| --- | --- | --- |
+| Whole push p50, near | 5.6, 4.7, 4.7 | 5.2, 4.9, 5.0 |
+| Whole push p99, near | 17.3, 6.4, 6.4 | 9.0, 6.4, 6.7 |
+| Whole push p99, far | 67.6, 55.0, 55.0 | 56.6, 55.0, 55.6 |
+| Lookup p99, near | 7.8, 2.5, 2.5 | 3.9, 2.7, 2.8 |
+| Cores of the five nodes | 10.1, 9.6, 9.7 | 8.3, 8.1, 8.2 |
+| POSTs answered per second at overload | 3,300, 4,560, 4,860 | 13,780, 15,920, 15,940 |
+
+The main job's latency is unchanged, at 16% less CPU, and the push capacity is about 3.3 times the baseline's. One figure fell: one-commit fetches
+went from about 5,700 to about 2,000 per core-second after each fetch began to run a barrier. That is the price of not serving a deleted repository; the two
+were not compared in one benchmark. `push-capacity.md`, `write-once.md`, `read-capacity.md`, `maintenance-pacing.md` and `push-round-trips.md` have the
+gains of the later changes.
+
 ## What each change gained by itself
 
 | change | gain | entry |

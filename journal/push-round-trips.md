@@ -58,6 +58,9 @@ The far node must know that the delegate's majority is near: with 25 ms between 
 three far round trips instead of two. Accepts and barrier replies carry that bit. A first version also let a near node delegate while
 its peers' replies were overdue; a scripted schedule stalled on that, and a delegate must now be far from the node and responsive.
 
+Delegation made a far transaction of 5,000 refs slower: a median of 971 ms beside nine other such clients, where it had been 266 ms. A transaction of more than
+256 refs is therefore not delegated, and the median is 387 ms. Each figure is one short run.
+
 ## The first second after a site is lost
 
 With a near site cut off, the p99 over 7 s was 77 to 98 ms at the other near site and 120 to 127 ms at the far one, at a median of
