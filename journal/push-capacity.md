@@ -53,7 +53,7 @@ All runs at 16,000/s, in the order in which they ran, at `b752b33`. No answer wa
 | Shared | 16,000 | 0 | 33 | 102 | 142 | 0.7 |
 | Five per node | 16,000 | 0 | 26 | 126 | 101 | 0.3 |
 
-Of 19,000/s offered, 16,400 were answered. The main job's near p99 was 6.3 ms in the same session. A push costs 1.49 ms: workers 460 µs,
+Of 19,000/s offered, 16,400 were answered. The main job's near p99 was 6.3 ms on the same machine. A push costs 1.49 ms: workers 460 µs,
 frame threads 250, the generator 280, replicas 185, the index 125, the proxy 85, the log 60, and the blocking threads 40. The profile is flat.
 
 A far p99 under 50 ms needs a near p99 under about 20 ms, because the far site adds 25 ms and two more batches. At 8,000/s the near

@@ -1,4 +1,4 @@
-//! Helpers for the unit tests.
+//! Fixtures of the unit tests.
 
 use rand::RngExt;
 use refquorum_types::ObjectId;
