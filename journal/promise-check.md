@@ -189,3 +189,6 @@ retained pin is an ordinary pin, and a collection copies the existing pins befor
 status routes and invalid requests. Up to 30 were pipelined, and some were chunked, split, or abandoned with a reset. Each client checked
 that it read its own writes. Three nodes were restarted during each 15 s run, so that repositories were cold. There was one run each with
 HTTP, with HTTPS, on ten nodes, and with `max_connection_count = 8`. No node crashed, and all 202,164 answers that were not refusals were right.
+
+One change followed those runs: transactions of more than 256 refs are no longer delegated. With it, seed 401 on ten nodes had 0 violations in
+100,758 operations. That run was made by the change's author.
