@@ -24,5 +24,10 @@ inputs at most 1 KiB, so they say nothing about limits; `tests/integration/limit
 - `pack` is the slowest target, at 290 executions per second. Without AddressSanitizer it reached 860. 300 s each
   of `pack` and `object` ran that way, and so without the allocation check.
 - The transport, token and log decoders are private. The targets include their source files by path, which keeps
-  fuzzing hooks out of the crates. CI does not build the targets, so moving such a file breaks them unnoticed.
+  fuzzing hooks out of the crates.
 - Not fuzzed: the bodies of peer RPCs and heartbeats (derived postcard decoders), and log recovery as a whole.
+
+## A later run
+
+45 s per target, after the transport and the peer pack had changed, had one finding. `read_peer_pack` reserved 503 MB for the entry count that
+a 19-byte input declared; the reservation had been added to keep a million-object transfer from doubling its table. It now waits for 1,024 real entries.

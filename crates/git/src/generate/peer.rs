@@ -31,6 +31,8 @@ use crate::{
 const FILE_BUFFER_SIZE: usize = 256 << 10;
 /// A declared entry count reserves address space up to this, because a reallocation doubles the peak memory.
 const MAX_RESERVED_ENTRY_COUNT: usize = 1 << 22;
+/// The declared count is used for that reservation only after this many entries have arrived.
+const CONFIRMING_ENTRY_COUNT: usize = 1024;
 
 /// An object with the parents of a commit or the target of a tag. A tree or blob has no links here.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -202,8 +204,7 @@ pub fn read_peer_pack(
     let prerequisite_count = u32::from_be_bytes(read_bytes(input)?);
     let entry_count = u32::from_be_bytes(read_bytes(input)?);
     let prerequisites = (0..prerequisite_count).map(|_| read_record(input)).collect::<Result<_>>()?;
-    let (mut entries, mut offset) =
-        (Vec::with_capacity(MAX_RESERVED_ENTRY_COUNT.min(entry_count as usize)), 0u64);
+    let (mut entries, mut offset) = (Vec::new(), 0u64);
     let (mut memory, mut file) = (Vec::new(), None);
     for _ in 0..entry_count {
         let (oid, header): (ObjectId, EntryHeader) = read_record(input)?;
@@ -218,6 +219,7 @@ pub fn read_peer_pack(
         if copy_stream(input, header.compressed_size, output)? != header.crc32 {
             return Err(Error::InvalidPack(format!("the entry of {oid} in a peer pack fails its CRC")));
         }
+        reserve_entries(&mut entries, entry_count);
         entries.push(PackEntry { oid, header, offset });
         offset += header.compressed_size;
     }
@@ -230,6 +232,12 @@ pub fn read_peer_pack(
         None => PackData::Memory(memory.into()),
     };
     Ok(IndexedPack { manifest: PackManifest { entries, prerequisites }, data })
+}
+
+fn reserve_entries<T>(entries: &mut Vec<T>, declared_count: u32) {
+    if entries.len() == CONFIRMING_ENTRY_COUNT {
+        entries.reserve_exact(MAX_RESERVED_ENTRY_COUNT.min(declared_count as usize) - entries.len());
+    }
 }
 
 /// Copies exactly `size` bytes and returns their CRC-32.
@@ -247,4 +255,19 @@ fn copy_stream(input: &mut impl BufRead, mut size: u64, output: &mut dyn Write) 
         size -= length as u64;
     }
     Ok(crc.finalize())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reserves_a_declared_count_only_after_entries_have_arrived() {
+        let mut entries = Vec::<u8>::new();
+        reserve_entries(&mut entries, u32::MAX);
+        assert_eq!(entries.capacity(), 0);
+        entries.resize(CONFIRMING_ENTRY_COUNT, 0);
+        reserve_entries(&mut entries, u32::MAX);
+        assert_eq!(entries.capacity(), MAX_RESERVED_ENTRY_COUNT);
+    }
 }
