@@ -94,6 +94,17 @@ fn build_commands<'a>(
     Ok(Some(commands))
 }
 
+/// Returns the result of an update, given that of its ref and then those of the registers of receipts. `None`
+/// means that only such a register was stale. The rejection has then made the local one current.
+fn find_final_result(results: Vec<Result<(), RefError>>) -> Option<Result<(), RefError>> {
+    let is_final = |(index, result): &(usize, Result<(), RefError>)| match result {
+        Err(RefError::AtomicFailure) => false,
+        Err(RefError::Stale { .. }) => *index == 0,
+        _ => true,
+    };
+    results.into_iter().enumerate().find(is_final).map(|(_, result)| result)
+}
+
 impl Repository {
     /// Looks for a receipt without a barrier. A receipt that is found is committed. An absence is current
     /// after [`Self::update_ref_once`] has failed, or after [`Self::read_all_refs`].
@@ -119,9 +130,8 @@ impl Repository {
                 return Ok(Err(RefError::Duplicate));
             };
             let (updates, pack) = (std::slice::from_ref(update), Some(PackData::Memory(pack.clone())));
-            let result = self.update_refs_and_registers(updates, commands, true, pack).await?.swap_remove(0);
-            // Only a register of receipts was stale. The rejection has made the local one current.
-            if result != Err(RefError::AtomicFailure) {
+            let results = self.update_refs_and_registers(updates, commands, true, pack).await?;
+            if let Some(result) = find_final_result(results) {
                 return Ok(result);
             }
         }
@@ -148,6 +158,17 @@ mod tests {
             registers.extend(new.map(|value| (name, value)));
         }
         true
+    }
+
+    #[test]
+    fn repeats_an_update_only_for_a_stale_register_of_receipts() {
+        let (stale, atomic) =
+            (Err(RefError::Stale { expected: None, actual: None }), Err(RefError::AtomicFailure));
+        let full = Err(RefError::TooManyRefs { max_size: 1 });
+        assert_eq!(find_final_result(vec![Ok(()), Ok(())]), Some(Ok(())));
+        assert_eq!(find_final_result(vec![stale.clone(), atomic.clone()]), Some(stale.clone()));
+        assert_eq!(find_final_result(vec![atomic.clone(), stale]), None);
+        assert_eq!(find_final_result(vec![atomic, full.clone()]), Some(full));
     }
 
     #[test]
