@@ -1,7 +1,6 @@
 //! The history of a ref across replicas. A replica that has caught up or was copied lacks the values that it
 //! missed, and their objects, so it asks its peers for them.
 
-use std::cmp::Reverse;
 use std::sync::Arc;
 
 use futures_util::StreamExt;
@@ -40,9 +39,9 @@ impl Rpc for ListRefChanges {
 
 /// Returns the finest sequence of changes that the replicas' `entries` give, newest first.
 fn merge_histories(mut entries: Vec<(u64, HistoryEntry)>) -> Vec<HistoryEntry> {
-    entries.sort_by_key(|(version, entry)| (Reverse(*version), Reverse(entry.time)));
+    entries.sort_by_key(|(version, entry)| (*version, entry.time));
     let mut changes: Vec<HistoryEntry> = Vec::new();
-    for (_, mut entry) in entries.into_iter().rev() {
+    for (_, mut entry) in entries {
         match changes.last() {
             Some(previous) if previous.new_oid == entry.new_oid => continue,
             Some(previous) => entry.old_oid = previous.new_oid,
