@@ -169,6 +169,8 @@ impl ObjectStore {
 
     /// Replaces each of `originals` that is still current with the copy at the same index. They are in one file
     /// and distinct, and were current in the index after `indexed_position`, while this store was open.
+    ///
+    /// Waits for a removal of the repository, during which an entry can neither move nor count as dead.
     pub(super) fn move_entries(
         &self,
         originals: &[StoredEntry],
@@ -176,6 +178,7 @@ impl ObjectStore {
         payload: Payload,
         indexed_position: LogPosition,
     ) -> io::Result<LogPosition> {
+        let _guard = self.removal_lock.read();
         let mut overlay = self.overlay.write();
         if let Some(&StoredEntry { file, .. }) = originals.first()
             && overlay.superseding_position <= indexed_position

@@ -51,7 +51,7 @@ pub struct ObjectStore {
     pins: Mutex<PinTable>,
     /// Held by a collection, a repair or a removal.
     maintenance_lock: Mutex<()>,
-    /// Shared by insertions, so that no removal comes between their prerequisite check and their record.
+    /// Shared by insertions and moves, so that no removal comes between their lookups and their record.
     removal_lock: RwLock<()>,
     bulk_insert_lock: Mutex<()>,
     is_collection_scheduled: AtomicBool,

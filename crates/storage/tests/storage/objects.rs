@@ -165,3 +165,22 @@ fn removes_a_group_and_frees_its_space() {
     assert_eq!(read_blob(&store, &insert_blob(&store, &content)).unwrap(), content);
     fixture.assert_healthy();
 }
+
+/// The removal hides all objects at once, and deletes them a page at a time.
+#[test]
+fn compacts_a_file_whose_repository_is_being_removed() {
+    let fixture = Fixture::new();
+    let storage = fixture.open_storage();
+    let mut builder = PackBuilder::default();
+    (0..60_000).for_each(|seed| _ = builder.add_blob(&generate_bytes(seed, 20)));
+    storage.open_objects(&REPOSITORY).insert_pack(builder.build_file_pack(&storage)).unwrap();
+    std::thread::scope(|scope| {
+        let removal = scope.spawn(|| storage.remove_group(REPOSITORY.group).unwrap());
+        while !removal.is_finished() {
+            storage.compact_data_files().unwrap();
+        }
+    });
+    storage.compact_data_files().unwrap();
+    assert_eq!((storage.get_statistics().data_bytes, fixture.get_size("data")), (0, 0));
+    fixture.assert_healthy();
+}
