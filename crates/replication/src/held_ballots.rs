@@ -16,21 +16,29 @@ pub(crate) struct PreparedBallot {
 /// No two names here overlap, so a ballot that is taken for one transaction cannot be taken for a
 /// conflicting one until it is put back.
 #[derive(Debug, Default)]
-pub(crate) struct HeldBallots(NameMap<(Ballot, Timestamp)>);
+pub(crate) struct HeldBallots {
+    by_name: NameMap<(Ballot, Timestamp)>,
+    /// A peer refuses the rounds up to this one, as after its restart. Using them would cost that peer's vote.
+    floor: u64,
+}
 
 impl HeldBallots {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.by_name.is_empty()
+    }
+
+    pub fn raise_floor(&mut self, floor: u64) {
+        self.floor = self.floor.max(floor);
     }
 
     pub fn insert_ballot(&mut self, prepared: PreparedBallot) {
         for name in prepared.names {
             let overlapping: Vec<RefName> =
-                self.0.iterate_overlapping(&name).map(|(name, _)| name.clone()).collect();
+                self.by_name.iterate_overlapping(&name).map(|(name, _)| name.clone()).collect();
             for other in overlapping {
-                self.0.remove_name(&other);
+                self.by_name.remove_name(&other);
             }
-            self.0.insert_value(name, (prepared.ballot, prepared.expires_at));
+            self.by_name.insert_value(name, (prepared.ballot, prepared.expires_at));
         }
     }
 
@@ -39,9 +47,9 @@ impl HeldBallots {
         let mut found: Option<PreparedBallot> = None;
         for name in names {
             let (held_name, &(ballot, expires_at)) =
-                iterate_covering_names(name.as_str()).find_map(|other| self.0.get_key_value(other))?;
+                iterate_covering_names(name.as_str()).find_map(|other| self.by_name.get_key_value(other))?;
             let prepared = found.get_or_insert(PreparedBallot { ballot, names: Vec::new(), expires_at });
-            if prepared.ballot != ballot || expires_at <= now {
+            if prepared.ballot != ballot || expires_at <= now || ballot.round <= self.floor {
                 return None;
             }
             if prepared.names.last() != Some(held_name) {
@@ -53,11 +61,11 @@ impl HeldBallots {
 
     pub fn remove_ballot(&mut self, prepared: &PreparedBallot) {
         for name in &prepared.names {
-            self.0.remove_name(name);
+            self.by_name.remove_name(name);
         }
     }
 
     pub fn remove_expired(&mut self, now: Timestamp) {
-        self.0.retain_entries(|_, (_, expires_at)| *expires_at > now);
+        self.by_name.retain_entries(|_, (_, expires_at)| *expires_at > now);
     }
 }

@@ -147,14 +147,7 @@ impl<H: Host> Replica<H> {
         });
     }
 
-    pub(crate) fn handle_refusal(
-        &mut self,
-        seat: usize,
-        ballot: Ballot,
-        transaction: Option<TransactionId>,
-        round: u64,
-    ) {
-        self.host.get_ballot_clock().observe_round(round);
+    pub(crate) fn handle_refusal(&mut self, seat: usize, ballot: Ballot, transaction: Option<TransactionId>) {
         let id = match transaction {
             Some(transaction) => self.tallies.get(&(transaction, ballot)).and_then(|tally| tally.proposal),
             None => self.proposals.ids_by_ballot.get(&ballot).copied(),

@@ -210,8 +210,10 @@ impl<H: Host> Replica<H> {
             Message::Promise(promise) => self.handle_promise(seat, promise),
             Message::Accept { vote, broadcast } => self.handle_accept(seat, vote, broadcast),
             Message::Accepted { ballot, transaction } => self.handle_accepted(seat, ballot, transaction),
-            Message::Refusal { ballot, transaction, round } => {
-                self.handle_refusal(seat, ballot, transaction, round)
+            Message::Refusal { ballot, transaction, round, floor } => {
+                self.host.get_ballot_clock().observe_round(round);
+                self.held_ballots.raise_floor(floor);
+                self.handle_refusal(seat, ballot, transaction)
             }
             Message::Delegate { delegate, transaction } if delegate == self.host.get_node_id() => {
                 self.handle_delegation(transaction)
