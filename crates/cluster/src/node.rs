@@ -76,7 +76,7 @@ pub struct Cluster {
     pub(crate) runtime: Handle,
     /// Runs the peers' messages, so that client requests cannot delay a vote or a barrier.
     pub(crate) frame_runtime: BackgroundRuntime,
-    pub(crate) proxy_handler: OnceLock<ProxyHandler>,
+    pub(crate) proxy_handler: OnceLock<Box<dyn ProxyHandler>>,
     pub(crate) attempts: Attempts,
     pub(crate) repairs: Arc<RepairQueue>,
     pub(crate) counters: Counters,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::{Request, Response};
+use http::{Request, Response, Uri};
 use refquorum_transport::{Body, BoxFuture, PeerHandler};
 use refquorum_types::{LogPosition, NodeId};
 use serde::{Deserialize, Serialize};
@@ -85,6 +85,13 @@ impl PeerHandler for PeerEndpoint {
             false => {
                 Box::pin(async move { build_response(cluster.serve_peer_request(caller, request).await) })
             }
+        }
+    }
+
+    fn spawn_short_request(&self, uri: &Uri, task: BoxFuture<'static, ()>) {
+        match self.0.proxy_handler.get() {
+            Some(handler) => handler.spawn_short_request(uri, task),
+            None => drop(self.0.runtime.spawn(task)),
         }
     }
 }

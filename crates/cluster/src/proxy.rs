@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use http::header::RETRY_AFTER;
-use http::{HeaderName, HeaderValue, Request, Response, StatusCode};
+use http::{HeaderName, HeaderValue, Request, Response, StatusCode, Uri};
 use refquorum_transport::body::create_full_body;
 use refquorum_transport::{Body, BoxFuture, ProxiedRequest};
 use refquorum_types::{NodeId, RefName};
@@ -28,8 +28,13 @@ const PROBE_DELAY: Duration = Duration::from_millis(50);
 const MAX_PROXIED_COUNT: usize = 4096;
 static PROXY_PERMITS: Semaphore = Semaphore::const_new(MAX_PROXIED_COUNT);
 
-/// Serves a client request that a peer has proxied, given its hop count.
-pub type ProxyHandler = Box<dyn Fn(Request<Body>, u8) -> BoxFuture<'static, Response<Body>> + Send + Sync>;
+/// Serves the client requests that peers have proxied.
+pub trait ProxyHandler: Send + Sync {
+    fn serve_request(&self, request: Request<Body>, hop_count: u8) -> BoxFuture<'static, Response<Body>>;
+
+    /// Starts the task that serves a ref read for `uri`.
+    fn spawn_short_request(&self, uri: &Uri, task: BoxFuture<'static, ()>);
+}
 
 /// The result of proxying a request.
 pub enum Forwarded {
@@ -44,7 +49,7 @@ fn parse_header<T: std::str::FromStr>(request: &Request<Body>, name: HeaderName)
 
 impl Cluster {
     /// Sets the handler of proxied client requests. Only the first call has an effect.
-    pub fn set_proxy_handler(&self, handler: ProxyHandler) {
+    pub fn set_proxy_handler(&self, handler: Box<dyn ProxyHandler>) {
         self.proxy_handler.get_or_init(|| handler);
     }
 
@@ -63,7 +68,7 @@ impl Cluster {
             request.extensions_mut().insert(ProxiedWrite { sender, attempt_id });
         }
         let hop_count = parse_header(&request, HOP_COUNT_HEADER).unwrap_or(MAX_HOP_COUNT);
-        handler(request, hop_count).await
+        handler.serve_request(request, hop_count).await
     }
 
     /// Proxies a client request, which has passed `hop_count` nodes before this one, to the first of `nodes`.

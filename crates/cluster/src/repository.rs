@@ -38,6 +38,11 @@ impl Repository {
         self.proxied_write = write;
     }
 
+    /// Returns the number of other nodes that the request has passed.
+    pub fn get_hop_count(&self) -> u8 {
+        self.hop_count
+    }
+
     pub fn get_name(&self) -> &RepositoryName {
         &self.entry.name
     }

@@ -13,7 +13,7 @@ use refquorum_cluster::Repository;
 use refquorum_types::RepositoryName;
 use serde::de::DeserializeOwned;
 
-use crate::connection::{ConnectionState, WORKERS_INDEX};
+use crate::connection::ConnectionState;
 use crate::error::{Error, Result};
 use crate::node::Server;
 use crate::route::find_parameter;
@@ -23,15 +23,6 @@ use crate::token::{Claims, redact_tokens};
 pub(crate) enum Origin<'a> {
     Client(&'a ConnectionState),
     Peer { hop_count: u8 },
-}
-
-impl Origin<'_> {
-    pub fn get_executor_index(self) -> usize {
-        match self {
-            Self::Client(connection) => connection.get_executor_index(),
-            Self::Peer { .. } => WORKERS_INDEX,
-        }
-    }
 }
 
 /// Identifies a request in the response headers and in the logs of every node that it passes.

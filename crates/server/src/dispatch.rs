@@ -147,7 +147,7 @@ fn admit_request(server: &Server, route: Route<'_>, origin: Origin<'_>) -> Resul
         let max_count = server.connections.get_max_count();
         return Err(Error::from_overload(format_args!("this node has its limit of {max_count} connections")));
     }
-    server.executors.get_queue_delay(origin.get_executor_index()).admit_read()
+    server.executors.get_queue_delay().admit_read()
 }
 
 fn check_running(server: &Server) -> Result<()> {

@@ -17,7 +17,7 @@ use crate::blocking::BlockingTasks;
 use crate::budget::ByteBudget;
 use crate::connection::{ConnectionTable, Executors, accept_connections, bind_listener};
 use crate::metrics::Metrics;
-use crate::proxy::serve_peer_request;
+use crate::proxy::PeerRequestHandler;
 use crate::tls::load_acceptor;
 use crate::token::TokenAuthority;
 
@@ -149,10 +149,7 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
         budgets,
         shutdown: Shutdown::default(),
     });
-    let proxy_server = server.clone();
-    server.cluster.set_proxy_handler(Box::new(move |request, hop_count| {
-        Box::pin(serve_peer_request(proxy_server.clone(), request, hop_count))
-    }));
+    server.cluster.set_proxy_handler(Box::new(PeerRequestHandler(server.clone())));
     let acceptor = tokio::spawn(accept_connections(server.clone(), listener));
     tracing::info!(%address, is_https = server.tls_acceptor.is_some(), "listening for clients");
 

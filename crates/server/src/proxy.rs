@@ -3,16 +3,17 @@
 use std::sync::Arc;
 
 use http::header::{ACCEPT_ENCODING, AUTHORIZATION, CONNECTION, DATE, TRANSFER_ENCODING};
-use http::{HeaderName, HeaderValue, Request};
+use http::{HeaderName, HeaderValue, Request, Uri};
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
-use refquorum_cluster::{Error as ClusterError, Forwarded, ProxiedWrite};
+use refquorum_cluster::{Error as ClusterError, Forwarded, ProxiedWrite, ProxyHandler};
 use refquorum_transport::body::{box_body, create_full_body};
-use refquorum_transport::{Body, ShortRequest};
+use refquorum_transport::{Body, BoxFuture, ShortRequest};
 use refquorum_types::NodeId;
 
 use crate::api::refs::build_transaction_response;
 use crate::call::{Call, Origin};
+use crate::connection::WORKERS_INDEX;
 use crate::dispatch::{REQUEST_ID_HEADER, handle_request};
 use crate::error::Result;
 use crate::node::Server;
@@ -23,12 +24,22 @@ use crate::smart_http::GIT_PROTOCOL_HEADER;
 /// Marks the refusal of a node that is shutting down, which another replica would not repeat.
 const SHUTDOWN_HEADER: HeaderName = HeaderName::from_static("refquorum-shutdown");
 
-/// Serves a request that a peer has proxied.
-pub(crate) async fn serve_peer_request(
-    server: Arc<Server>,
-    request: Request<Body>,
-    hop_count: u8,
-) -> Response {
+pub(crate) struct PeerRequestHandler(pub Arc<Server>);
+
+impl ProxyHandler for PeerRequestHandler {
+    fn serve_request(&self, request: Request<Body>, hop_count: u8) -> BoxFuture<'static, Response> {
+        Box::pin(serve_peer_request(self.0.clone(), request, hop_count))
+    }
+
+    /// Like those of clients, the reads of peers run on the reader threads, where they cannot delay a push.
+    fn spawn_short_request(&self, uri: &Uri, task: BoxFuture<'static, ()>) {
+        let executors = &self.0.executors;
+        let is_push = find_parameter(uri.query(), "service") == Some("git-receive-pack");
+        executors.spawn_task(if is_push { WORKERS_INDEX } else { executors.select_reader_index() }, task);
+    }
+}
+
+async fn serve_peer_request(server: Arc<Server>, request: Request<Body>, hop_count: u8) -> Response {
     let guard = server.shutdown.create_guard();
     let mut response = handle_request(&server, request, Origin::Peer { hop_count }).await;
     if guard.is_none() {

@@ -53,6 +53,7 @@ impl ReadBatch {
     pub async fn open_shared(call: &Call<'_>, name: &RepositoryName) -> Result<Arc<Self>> {
         let is_joinable = |batch: &Arc<Self>| {
             call.claims.check_serial(batch.get_id()).is_ok()
+                && batch.get_hop_count() == call.hop_count
                 && batch
                     .selectors
                     .lock()

@@ -67,6 +67,14 @@ fn encode_frame(head: &impl Serialize, body: Bytes) -> Frame {
     Frame { header: header.into(), attachment: body }
 }
 
+/// Returns whether the frame was queued. The other ready tasks of the thread run first, and share the write.
+async fn send_frame(shared: &Shared, link: &Arc<Link>, kind: FrameKind, frame: Frame) -> bool {
+    let is_queued = shared.enqueue_frame(link, kind, frame);
+    tokio::task::yield_now().await;
+    shared.pacer.flush();
+    is_queued
+}
+
 /// Returns the content of a short body, and leaves an equal body in its place.
 async fn read_short_body(body: &mut Body) -> Option<Bytes> {
     body.size_hint().exact().filter(|length| *length <= MAX_BODY_LENGTH)?;
@@ -122,11 +130,11 @@ pub(crate) async fn send_short_request(
         encode_frame(&RequestHead { id, method, uri, headers: list_headers(request.headers()) }, body);
     link.pending_requests.0.lock().insert(id, sender);
     let _entry = PendingRequest { requests: &link.pending_requests, id };
-    shared.enqueue_frame(link, FrameKind::Request, frame).then(|| shared.pacer.flush())?;
+    send_frame(shared, link, FrameKind::Request, frame).await.then_some(())?;
     tokio::time::timeout(shared.silence_timeout * TIMEOUT_FACTOR, receiver).await.ok()?.ok()
 }
 
-/// Runs the request in `frame` on the runtime of the HTTP connections. Returns `None` if it is malformed.
+/// Starts the request in `frame`. Returns `None` if it is malformed.
 pub(crate) fn start_short_request(
     shared: &Arc<Shared>,
     link: &Arc<Link>,
@@ -137,15 +145,16 @@ pub(crate) fn start_short_request(
     let mut request =
         Request::builder().method(method).uri(uri).body(create_full_body(frame.attachment)).ok()?;
     *request.headers_mut() = parse_headers(headers)?;
+    let uri = request.uri().clone();
     let response = handler.handle_request(link.node, request);
-    let (task_shared, link) = (shared.clone(), link.clone());
-    shared.tasks.spawn_task(async move {
+    let (shared, link) = (shared.clone(), link.clone());
+    let task = async move {
         let (parts, mut body) = response.await.into_parts();
         let body = read_short_body(&mut body).await;
         let status = body.is_some().then_some(parts.status.as_u16());
         let head = ResponseHead { id, status, headers: list_headers(&parts.headers) };
-        task_shared.enqueue_frame(&link, FrameKind::Response, encode_frame(&head, body.unwrap_or_default()));
-        task_shared.pacer.flush();
-    });
+        send_frame(&shared, &link, FrameKind::Response, encode_frame(&head, body.unwrap_or_default())).await;
+    };
+    handler.spawn_short_request(&uri, Box::pin(task));
     Some(())
 }

@@ -21,12 +21,12 @@ const WORKERS_PER_READER_THREAD: usize = 2;
 type Task = BoxFuture<'static, ()>;
 
 thread_local! {
-    static IS_READER_THREAD: Cell<bool> = const { Cell::new(false) };
+    static EXECUTOR_INDEX: Cell<usize> = const { Cell::new(WORKERS_INDEX) };
 }
 
 /// The answer holds only until the next `await`, at which a connection can move to another thread.
 pub(crate) fn is_reader_thread() -> bool {
-    IS_READER_THREAD.get()
+    EXECUTOR_INDEX.get() != WORKERS_INDEX
 }
 
 pub(crate) struct Executors {
@@ -35,7 +35,7 @@ pub(crate) struct Executors {
     readers: Vec<mpsc::UnboundedSender<Task>>,
     /// By executor index.
     queue_delays: Vec<QueueDelay>,
-    moved_connection_count: AtomicUsize,
+    selection_count: AtomicUsize,
 }
 
 impl Executors {
@@ -44,21 +44,22 @@ impl Executors {
         let reader_count = worker_count.div_ceil(WORKERS_PER_READER_THREAD);
         Ok(Self {
             workers: Handle::current(),
-            readers: (0..reader_count).map(|_| start_reader()).collect::<io::Result<_>>()?,
+            readers: (1..=reader_count).map(start_reader).collect::<io::Result<_>>()?,
             queue_delays: (0..=reader_count).map(|_| QueueDelay::default()).collect(),
-            moved_connection_count: AtomicUsize::new(0),
+            selection_count: AtomicUsize::new(0),
         })
     }
 
-    pub fn get_queue_delay(&self, executor_index: usize) -> &QueueDelay {
-        &self.queue_delays[executor_index]
+    /// Returns the queue delay of the executor that runs the caller.
+    pub fn get_queue_delay(&self) -> &QueueDelay {
+        &self.queue_delays[EXECUTOR_INDEX.get()]
     }
 
-    pub(super) fn select_reader_index(&self) -> usize {
-        1 + self.moved_connection_count.fetch_add(1, Relaxed) % self.readers.len()
+    pub fn select_reader_index(&self) -> usize {
+        1 + self.selection_count.fetch_add(1, Relaxed) % self.readers.len()
     }
 
-    pub(super) fn spawn_task(&self, executor_index: usize, task: Task) {
+    pub fn spawn_task(&self, executor_index: usize, task: Task) {
         match executor_index {
             WORKERS_INDEX => drop(self.workers.spawn(task)),
             _ => drop(self.readers[executor_index - 1].send(task)),
@@ -75,13 +76,13 @@ impl Executors {
     }
 }
 
-fn start_reader() -> io::Result<mpsc::UnboundedSender<Task>> {
+fn start_reader(executor_index: usize) -> io::Result<mpsc::UnboundedSender<Task>> {
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let (sender, mut receiver) = mpsc::unbounded_channel();
     // A barrier wakes many tasks from another thread. A `LocalSet` then wakes its thread once, whereas the
     // runtime would make a system call for each task.
     let spawn_tasks = async move {
-        IS_READER_THREAD.set(true);
+        EXECUTOR_INDEX.set(executor_index);
         while let Some(task) = receiver.recv().await {
             tokio::task::spawn_local(task);
         }
