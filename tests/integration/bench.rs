@@ -33,6 +33,18 @@ fn race_on_main_has_one_winner_in_each_round() {
 }
 
 #[test]
+fn isolation_measures_the_standard_load_beside_each_other_load() {
+    let report = run_bench(
+        &TestCluster::start_private(&[]),
+        "isolation --branches 40 --files 1 --read-rate 200 --push-rate 20 --warm-up 0s --duration 500ms \
+         --large-pushes 1 --large-pack-size 1000000 --clones 2 --hot-read-rate 500 --hot-push-rate 50",
+    );
+    let names: Vec<_> = report["phases"].as_array().unwrap().iter().map(|phase| &phase["name"]).collect();
+    assert_eq!(names, ["healthy", "large pushes", "clones", "hot reads", "hot pushes"]);
+    assert!(report["values"]["hot_reads_answered_per_second"].is_number());
+}
+
+#[test]
 fn churn_creates_and_deletes_every_branch() {
     let report = run_bench(
         &TestCluster::start_private(&[]),

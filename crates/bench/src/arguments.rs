@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use clap::{Args, Subcommand};
 
-use crate::scenario::{api, churn, cleanup, fetch, fleet, main_job, race};
+use crate::scenario::{api, churn, cleanup, fetch, fleet, isolation, main_job, race};
 use crate::target::TargetOptions;
 
 /// Older values must stay in a ref's history for as long as a request can be in flight.
@@ -38,6 +38,8 @@ pub enum Scenario {
     Fetch(fetch::FetchOptions),
     /// Create many repositories, then read and push across them
     Fleet(fleet::FleetOptions),
+    /// Run the standard load beside large pushes, clones and overloads of other repositories
+    Isolation(isolation::IsolationOptions),
     /// Time each JSON route, long polls, and scoped pushes beside many refs
     Api(api::ApiOptions),
 }

@@ -54,6 +54,7 @@ pub fn run_bench(arguments: BenchArguments) -> anyhow::Result<ExitCode> {
         Scenario::Churn(options) => scenario::churn::run_scenario(&run, &options),
         Scenario::Fetch(options) => scenario::fetch::run_scenario(&run, &options),
         Scenario::Fleet(options) => scenario::fleet::run_scenario(&run, &options),
+        Scenario::Isolation(options) => scenario::isolation::run_scenario(&run, &options, &common),
         Scenario::Api(options) => scenario::api::run_scenario(&run, &options),
     };
     // A run that ends early still reports what it measured.

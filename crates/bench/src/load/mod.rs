@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use anyhow::Result;
-pub use options::{LoadOptions, MonorepoOptions, Shard};
+pub use options::{LoadOptions, MonorepoOptions, ReadMix, Shard};
 use parking_lot::Mutex;
 pub use pushes::convert_outcome;
 use refquorum_types::ObjectId;

@@ -6,6 +6,7 @@ pub mod cleanup;
 mod faults;
 pub mod fetch;
 pub mod fleet;
+pub mod isolation;
 pub mod main_job;
 pub mod race;
 mod timing;
