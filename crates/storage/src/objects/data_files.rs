@@ -8,7 +8,6 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
@@ -24,8 +23,6 @@ use crate::index::keys::{FileUsage, Key, Table, decode_number};
 use crate::record::decode_value;
 
 const MAX_OPEN_FILE_COUNT: usize = 256;
-const SPOOL_WRITEBACK_BYTES: u64 = 1 << 20;
-const SPOOL_WRITEBACK_PAUSE: Duration = Duration::from_millis(1);
 /// The background compaction waits until 1 in this many bytes of a file is dead.
 pub const DEAD_SHARE_DIVISOR: u64 = 4;
 /// A file with live entries and fewer dead bytes is never compacted.
@@ -188,16 +185,6 @@ impl DataFiles {
     pub fn get_total_bytes(&self) -> u64 {
         self.usages.lock().total_bytes
     }
-}
-
-/// Starts the writeback of `file` in steps. One sync of all of it would stall the log's syncs.
-pub fn write_back_gradually(file: &File) -> io::Result<()> {
-    let mut cursor = WritebackCursor::default();
-    for chunk_count in 1..=file.metadata()?.len() / SPOOL_WRITEBACK_BYTES {
-        cursor.start_writeback(file, chunk_count * SPOOL_WRITEBACK_BYTES)?;
-        std::thread::sleep(SPOOL_WRITEBACK_PAUSE);
-    }
-    Ok(())
 }
 
 pub fn is_worth_compacting(usage: &FileUsage, dead_share_divisor: u64) -> bool {

@@ -11,9 +11,10 @@ use refquorum_git::{IndexedPack, PackData, PackEntry, SpooledEntries, StoredEntr
 use refquorum_types::{LogPosition, ObjectId};
 use tempfile::NamedTempFile;
 
-use super::data_files::{HiddenState, write_back_gradually};
+use super::data_files::HiddenState;
 use super::overlay::{Overlay, OverlayEntry};
 use super::registry::OverlayChange;
+use super::spool_writeback::write_back_gradually;
 use super::{ObjectStore, OidSet, Pin};
 use crate::InsertError;
 use crate::error::create_stopped_error;
@@ -91,7 +92,7 @@ impl ObjectStore {
             }
             PackData::File(spool_file) => spool_file,
         };
-        write_back_gradually(spool_file.as_file())?;
+        write_back_gradually(spool_file.as_file(), &self.engine.log)?;
         self.adopt_payload(spool_file)
     }
 

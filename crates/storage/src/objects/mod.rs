@@ -16,6 +16,7 @@ mod removal;
 mod repair;
 mod shared_file;
 mod spinning_lock;
+mod spool_writeback;
 
 use std::io;
 use std::sync::atomic::AtomicBool;
