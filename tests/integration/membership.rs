@@ -82,14 +82,14 @@ fn move_resumes_after_a_crash_and_survives_two_lost_disks() {
     let cluster = TestCluster::start_private(&arguments);
     let workload = Workload::create_repositories(&cluster, 2);
     // Each name prolongs both passes of the copy, so that the test observes them.
-    let _remotes = [(); 12].map(|()| cluster.create_remote());
+    let empty_remotes = [(); 12].map(|()| cluster.create_remote());
     let has_seat = |node_name: &&str| cluster.read_node_status(WEST_1, node_name)["seat_count"] == 1;
     let (occupants, spares): (Vec<_>, Vec<_>) = [EAST_1, EAST_2, EAST_3].into_iter().partition(has_seat);
+    let read_copied_count =
+        || cluster.read_node_status(spares[0], spares[0])["copied_repository_count"].as_u64().unwrap();
     workload.run_under_load(&[WEST_1, occupants[0]], || {
         change_node(&cluster, occupants[0], "drain").expect_status(200);
-        wait_until("the copy of the bulk begins", || {
-            cluster.read_node_status(WEST_1, spares[0])["copied_repository_count"].as_u64() > Some(0)
-        });
+        wait_until("the first pass has begun", || read_copied_count() > 0);
         cluster.kill_node(spares[0]).unwrap();
         workload.wait_for_pushes();
         assert_eq!(cluster.read_node_status(WEST_1, occupants[0])["voting_seat_count"], 1);
@@ -97,6 +97,8 @@ fn move_resumes_after_a_crash_and_survives_two_lost_disks() {
         wait_until("the seat has moved", || {
             cluster.read_node_status(WEST_1, spares[0])["joining_seat_count"] == 1
         });
+        let first_pass_count = read_copied_count();
+        wait_until("the second pass has begun", || read_copied_count() > first_pass_count);
         cluster.kill_node(spares[0]).unwrap();
         workload.wait_for_pushes();
     });
@@ -107,8 +109,15 @@ fn move_resumes_after_a_crash_and_survives_two_lost_disks() {
         fs::remove_dir_all(&cluster.get_node(node_name).data_directory).unwrap();
     }
     cluster.restart_nodes(&[spares[0], WEST_1, WEST_2]);
+    // The first pass and the catch-up would hide a node that votes without repeating the interrupted page.
+    // It copies each name, and each repository that has a ref.
+    let (copied_count, min_count) = (read_copied_count(), empty_remotes.len() + 2 * workload.remotes.len());
+    assert!(copied_count >= min_count as u64, "copied_count={copied_count}, min_count={min_count}");
     cluster.kill_nodes(&[occupants[0], occupants[1], FAR_1]);
     workload.assert_complete(spares[0]);
+    for remote in &empty_remotes {
+        assert!(remote.wait_for_refs(spares[0]).is_empty(), "{}", remote.name);
+    }
 }
 
 #[test]
