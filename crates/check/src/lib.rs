@@ -33,7 +33,7 @@ const DEFAULT_EXTERNAL_DURATION: Duration = Duration::from_secs(60);
 #[derive(clap::Args)]
 pub struct CheckArguments {
     /// Check a saved history file instead of recording one
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["cluster", "faults", "sites", "seed", "duration", "dir"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["cluster", "faults", "sites", "retention", "seed", "duration", "dir"])]
     history: Option<PathBuf>,
     /// Use the running cluster in this cluster.json, and inject no faults
     #[arg(long, value_name = "FILE", conflicts_with_all = ["faults", "sites", "retention"])]

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use super::{Guarantee, Violation};
-use crate::history::{Operation, Request, Response};
+use crate::history::{Operation, Rejection, Request, Response};
 use crate::workload::create_transaction;
 
-/// Returns one acknowledged write for each key whose commit is known. The check of the registers then
-/// rejects a second effect.
+/// Returns one acknowledged write for each key whose commit is known, and the rejections of the other keys.
+/// The check of the registers then finds a second effect, or a rejection although the ref had `old_oid`.
 pub fn check_attempts(operations: &[&Operation], violations: &mut Vec<Violation>) -> Vec<Operation> {
     let mut attempts_by_key: BTreeMap<&str, Vec<&Operation>> = BTreeMap::new();
     for operation in operations {
@@ -15,7 +15,28 @@ pub fn check_attempts(operations: &[&Operation], violations: &mut Vec<Violation>
             attempts_by_key.entry(key).or_default().push(operation);
         }
     }
-    attempts_by_key.values().filter_map(|attempts| check_key(attempts, violations)).collect()
+    let mut writes = Vec::new();
+    for attempts in attempts_by_key.values() {
+        match check_key(attempts, violations) {
+            Some(write) => writes.push(write),
+            None => writes.extend(attempts.iter().copied().filter_map(convert_rejection)),
+        }
+    }
+    writes
+}
+
+/// Every request is valid and its parent is `old_oid`, so only another value of the ref justifies a rejection.
+fn convert_rejection(attempt: &Operation) -> Option<Operation> {
+    let (Request::CreateCommit { ref_name, old_oid, .. }, Response::Rejected(_, message)) =
+        (&attempt.request, &attempt.response)
+    else {
+        return None;
+    };
+    Some(Operation {
+        request: Request::UpdateRefs(create_transaction(ref_name, old_oid.clone(), None)),
+        response: Response::Rejected(Rejection::Stale, message.clone()),
+        ..attempt.clone()
+    })
 }
 
 fn is_creation(attempt: &Operation) -> bool {

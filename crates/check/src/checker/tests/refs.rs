@@ -168,6 +168,8 @@ fn rejects_a_second_effect_of_an_idempotency_key() {
         &[create_answer((1, 3), "1", true)],
         &[Idempotency],
     );
+    assert_violations(&[create_write((0, 1), "a:>2", OK)], &[create_attempt((2, 3), STALE)], &[]);
+    assert_violations(&[], &[create_attempt((2, 3), STALE)], &[Linearizability]);
     let refusal = create_attempt((0, 1), create_refusal("no quorum"));
     assert_violations(&[refusal], &[create_answer((2, 3), "1", false)], &[Idempotency]);
 }
