@@ -163,6 +163,34 @@ fn commits_a_keyed_request_once_although_the_ref_returns_to_old_oid() {
 }
 
 #[test]
+fn rejects_a_keyed_commit_in_a_repository_at_its_size_limit() {
+    let cluster = TestCluster::start_private(&["--set=limits.max_refs_size=8MiB"]);
+    let remote = cluster.create_remote();
+    let create_commit = |request: &Value| remote.call_api(EAST_1, "POST", "/commits", request);
+    let oid = get_oid(create_commit(&build_commit_request(None, json!([]))), 201);
+    let mut names = (0..).map(|index| format!("refs/heads/{index}/"));
+    // Ever smaller transactions fill the repository, until less than one short ref fits.
+    for (ref_count, suffix_length) in [(500, 1000), (20, 1000), (1, 1000), (1, 1)] {
+        let response = loop {
+            let names: Vec<_> =
+                names.by_ref().take(ref_count).map(|name| name + &"x".repeat(suffix_length)).collect();
+            let updates: Vec<_> = names.iter().map(|name| (&**name, None, Some(&*oid))).collect();
+            let response = remote.update_refs(EAST_1, &updates);
+            if response.status != 200 {
+                break response;
+            }
+        };
+        assert_eq!(response.expect_error(422), "limit_exceeded");
+    }
+
+    let mut request = build_commit_request(Some(&oid), json!([]));
+    request["idempotency_key"] = json!("key-1");
+    assert_eq!(create_commit(&request).expect_error(422), "limit_exceeded");
+    // Without a key, the update adds nothing.
+    create_commit(&build_commit_request(Some(&oid), json!([]))).expect_status(201);
+}
+
+#[test]
 fn waits_for_a_change_and_lists_the_history() {
     let cluster = TestCluster::get_shared();
     let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());

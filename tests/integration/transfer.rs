@@ -1,4 +1,4 @@
-//! `repo import`, `repo export` and `repo restore`.
+//! `repo import`, `repo export` and `repo restore`, and the progress bars of long commands.
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
@@ -183,4 +183,63 @@ fn restores_an_export_into_a_new_cluster() {
     assert_settings(&cluster, "a/history", ["unborn", "sha1"]);
     assert_settings(&cluster, "b/sha256", ["trunk", "sha256"]);
     assert_settings(&cluster, "b/empty", ["trunk", "sha256"]);
+}
+
+#[test]
+fn exports_one_atomic_view_during_updates() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let oids = ["1", "2"].map(|content| local.commit_file("file", content));
+    local.run_git(&[
+        "push",
+        &remote.get_url(EAST_1),
+        "main:keep",
+        "main~1:refs/heads/main",
+        "main~1:refs/tags/0",
+    ]);
+    let export_repeatedly = || {
+        for _ in 0..10 {
+            let mut command = cluster.create_admin_command(&format!("repo export . {}", remote.name));
+            expect_success(command.current_dir(&directory));
+            let bundle_file = directory.path().join(format!("{}.bundle", remote.name));
+            let refs = GitRepository::clone_remote(&["--mirror", bundle_file.to_str().unwrap()]).list_refs();
+            let tag_count = refs.keys().filter(|name| name.starts_with("refs/tags/")).count();
+            assert_eq!(refs[MAIN], oids[(tag_count - 1) % 2], "tag_count={tag_count}");
+        }
+    };
+    std::thread::scope(|scope| {
+        let exporter = scope.spawn(export_repeatedly);
+        // Each transaction alternates `main` and creates a tag.
+        for index in (1..).take_while(|_| !exporter.is_finished()) {
+            let [old_oid, new_oid] = [index - 1, index].map(|index: usize| Some(&*oids[index % 2]));
+            let updates = [(MAIN, old_oid, new_oid), (&format!("refs/tags/{index}"), None, new_oid)];
+            remote.update_refs(EAST_1, &updates).expect_status(200);
+        }
+    });
+}
+
+#[test]
+fn shows_progress_bars_only_on_a_terminal() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    let local = GitRepository::create_with_history(10);
+    let create_slow_import = |name| {
+        let mut command = create_import(&cluster, name, local.get_path());
+        wrap_git(
+            &mut command,
+            directory.path(),
+            r#"[ "$1" = clone ] && printf 'Counting objects: 7\r' >&2 && sleep 1"#,
+        );
+        command
+    };
+    let output = run_on_terminal(&create_slow_import("progress/a"));
+    for expected in
+        ["0/1 repositories", "progress/a Counting objects: 7", "progress/a  imported", "1 total, 1 imported"]
+    {
+        assert_contains(&output, expected);
+    }
+    let output = create_slow_import("progress/b").output().unwrap();
+    assert_eq!(String::from_utf8_lossy(&output.stderr), "1 total, 1 imported\n");
+
+    let output = run_on_terminal(&cluster.create_admin_command("cluster wait absent --timeout 1s"));
+    assert_contains(&output, "0/0 seats");
 }

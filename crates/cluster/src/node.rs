@@ -148,6 +148,8 @@ impl Cluster {
             capacity_bytes: config.cache.clone_disk_size,
             min_object_count: MIN_BASE_PACK_OBJECT_COUNT,
         };
+        let settings =
+            Settings { max_registers_size: config.limits.max_refs_size as usize, ..Settings::default() };
         let cluster = Arc::new(Self {
             pushed_packs: PushedPacks::default(),
             validation_queue: ValidationQueue::new(config.limits.max_object_count),
@@ -163,7 +165,7 @@ impl Cluster {
                 generation,
                 sequence_counter: AtomicU64::new(1),
             }),
-            settings: Arc::new(Settings::default()),
+            settings: Arc::new(settings),
             replicas: ReplicaTable::default(),
             timers: Timers::default(),
             names: NameCache::default(),

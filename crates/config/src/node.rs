@@ -10,6 +10,9 @@ use serde::Deserialize;
 use crate::units::{GIB, MIB, deserialize_duration, deserialize_size};
 use crate::{ConfigError, file, validation};
 
+/// All refs of a repository must fit in one peer message.
+pub(crate) const MAX_REFS_SIZE: u64 = 192 * MIB;
+
 /// The validated configuration of one node. Every path is absolute and every size is in bytes.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -131,7 +134,7 @@ impl Default for CacheConfig {
             index_size: 256 * MIB,
             object_size: 256 * MIB,
             response_size: 256 * MIB,
-            clone_disk_size: 4096 * MIB,
+            clone_disk_size: 4 * GIB,
         }
     }
 }
@@ -149,6 +152,9 @@ pub struct Limits {
     /// Objects in a pushed pack.
     pub max_object_count: u32,
     pub max_refs_per_push: usize,
+    /// Estimated size of all refs of one repository.
+    #[serde(deserialize_with = "deserialize_size")]
+    pub max_refs_size: u64,
     /// Decompressed size of a request body, not counting a pack.
     #[serde(deserialize_with = "deserialize_size")]
     pub max_request_size: u64,
@@ -166,6 +172,7 @@ impl Default for Limits {
             max_object_size: 512 * MIB,
             max_object_count: 20_000_000,
             max_refs_per_push: 100_000,
+            max_refs_size: MAX_REFS_SIZE,
             max_request_size: 32 * MIB,
             max_connection_count: 100_000,
             slow_client_timeout: Duration::from_secs(60),

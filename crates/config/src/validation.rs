@@ -5,10 +5,14 @@ use std::fmt::Display;
 use std::net::SocketAddr;
 use std::path::{Component, Path, PathBuf};
 
+use crate::node::MAX_REFS_SIZE;
+use crate::units::MIB;
 use crate::{ConfigError, NodeConfig};
 
 const MAX_GROUP_COUNT: u32 = 65_536;
 const MAX_WORKER_THREADS: usize = 1024;
+/// Exceeds the size of the tombstones that a replica keeps without a purge.
+const MIN_REFS_SIZE: u64 = 8 * MIB;
 
 pub(crate) struct Violation {
     key: String,
@@ -100,19 +104,21 @@ pub(crate) fn validate_config(config: &NodeConfig) -> Result<(), Violation> {
 fn check_ranges(config: &NodeConfig) -> Result<(), Violation> {
     let limits = &config.limits;
     let ranges = [
-        ("weight", config.weight.into(), u64::MAX),
-        ("group_count", config.group_count.into(), MAX_GROUP_COUNT.into()),
-        ("worker_threads", config.worker_threads as u64, MAX_WORKER_THREADS as u64),
-        ("copy_rate", config.copy_rate, u64::MAX),
-        ("limits.max_pack_size", limits.max_pack_size, u64::MAX),
-        ("limits.max_object_size", limits.max_object_size, u64::MAX),
-        ("limits.max_object_count", limits.max_object_count.into(), u64::MAX),
-        ("limits.max_connection_count", limits.max_connection_count.into(), u64::MAX),
-        ("limits.max_refs_per_push", limits.max_refs_per_push as u64, u64::MAX),
-        ("limits.max_request_size", limits.max_request_size, u64::MAX),
+        ("weight", config.weight.into(), 1..=u64::MAX),
+        ("group_count", config.group_count.into(), 1..=MAX_GROUP_COUNT.into()),
+        ("worker_threads", config.worker_threads as u64, 1..=MAX_WORKER_THREADS as u64),
+        ("copy_rate", config.copy_rate, 1..=u64::MAX),
+        ("limits.max_pack_size", limits.max_pack_size, 1..=u64::MAX),
+        ("limits.max_object_size", limits.max_object_size, 1..=u64::MAX),
+        ("limits.max_object_count", limits.max_object_count.into(), 1..=u64::MAX),
+        ("limits.max_connection_count", limits.max_connection_count.into(), 1..=u64::MAX),
+        ("limits.max_refs_per_push", limits.max_refs_per_push as u64, 1..=u64::MAX),
+        ("limits.max_refs_size", limits.max_refs_size, MIN_REFS_SIZE..=MAX_REFS_SIZE),
+        ("limits.max_request_size", limits.max_request_size, 1..=u64::MAX),
     ];
-    for (key, value, maximum) in ranges {
-        require_valid(value >= 1, key, value, "must be at least 1")?;
+    for (key, value, range) in ranges {
+        let (minimum, maximum) = range.into_inner();
+        require_valid(value >= minimum, key, value, format_args!("must be at least {minimum}"))?;
         require_valid(value <= maximum, key, value, format_args!("must be at most {maximum}"))?;
     }
     let timeouts = [

@@ -78,3 +78,14 @@ pub fn expect_failure(command: &mut Command) -> String {
     assert!(!output.status.success(), "{:?} succeeded:\n{}", command.get_args(), format_output(&output));
     format_output(&output)
 }
+
+/// Returns all output of `command` on a pseudo-terminal, whatever its exit status is.
+pub fn run_on_terminal(command: &Command) -> String {
+    let words = std::iter::once(command.get_program()).chain(command.get_args());
+    let line: String =
+        words.map(|word| format!("'{}' ", word.to_str().unwrap().replace('\'', r"'\''"))).collect();
+    let mut script = Command::new("script");
+    script.args(["--quiet", "--command", &line, "/dev/null"]).envs([("TERM", "xterm"), ("SHELL", "/bin/sh")]);
+    script.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    format_output(&script.output().unwrap())
+}

@@ -61,7 +61,7 @@ impl GitCommand {
         Self::new("clone", &["--mirror", "--shared", "--template=", "--progress", "--"])
     }
 
-    fn with_setting(mut self, key: &str, value: &str) -> Self {
+    pub fn with_setting(mut self, key: &str, value: &str) -> Self {
         let index = self.setting_count;
         self.setting_count += 1;
         self.command
