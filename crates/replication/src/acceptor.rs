@@ -98,8 +98,8 @@ impl<H: Host> Replica<H> {
         ballot: Ballot,
         transaction: Option<TransactionId>,
     ) {
-        let (round, floor) = (self.host.get_ballot_clock().get_round(), self.promises.get_floor());
-        self.send_message(&[coordinator], Message::Refusal { ballot, transaction, round, floor });
+        let round = self.host.get_ballot_clock().get_round();
+        self.send_message(&[coordinator], Message::Refusal { ballot, transaction, round });
     }
 
     fn raise_ceiling(&self, ballot: Ballot) -> LogPosition {

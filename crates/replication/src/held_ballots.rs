@@ -18,8 +18,7 @@ pub(crate) struct PreparedBallot {
 #[derive(Debug, Default)]
 pub(crate) struct HeldBallots {
     by_name: NameMap<(Ballot, Timestamp)>,
-    /// A peer refuses the rounds up to this one, as after its restart. Using them would cost that peer's vote.
-    floor: u64,
+    max_discarded_round: u64,
 }
 
 impl HeldBallots {
@@ -27,8 +26,9 @@ impl HeldBallots {
         self.by_name.is_empty()
     }
 
-    pub fn raise_floor(&mut self, floor: u64) {
-        self.floor = self.floor.max(floor);
+    /// Discards the ballots up to `max_round`, including those that a transaction puts back later.
+    pub fn discard_rounds(&mut self, max_round: u64) {
+        self.max_discarded_round = max_round;
     }
 
     pub fn insert_ballot(&mut self, prepared: PreparedBallot) {
@@ -49,7 +49,7 @@ impl HeldBallots {
             let (held_name, &(ballot, expires_at)) =
                 iterate_covering_names(name.as_str()).find_map(|other| self.by_name.get_key_value(other))?;
             let prepared = found.get_or_insert(PreparedBallot { ballot, names: Vec::new(), expires_at });
-            if prepared.ballot != ballot || expires_at <= now || ballot.round <= self.floor {
+            if prepared.ballot != ballot || expires_at <= now || ballot.round <= self.max_discarded_round {
                 return None;
             }
             if prepared.names.last() != Some(held_name) {

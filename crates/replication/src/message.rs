@@ -69,13 +69,11 @@ pub enum Message {
         ballot: Ballot,
         transaction: TransactionId,
     },
-    /// Refuses a Prepare, or the Accept of `transaction`. `round` is the sender's ballot clock, and it
-    /// refuses every round up to `floor`.
+    /// Refuses a Prepare, or the Accept of `transaction`. `round` is the sender's ballot clock.
     Refusal {
         ballot: Ballot,
         transaction: Option<TransactionId>,
         round: u64,
-        floor: u64,
     },
     /// Asks `delegate` to propose the transaction. The other receivers only store its objects.
     Delegate {

@@ -147,7 +147,14 @@ impl<H: Host> Replica<H> {
         });
     }
 
-    pub(crate) fn handle_refusal(&mut self, seat: usize, ballot: Ballot, transaction: Option<TransactionId>) {
+    pub(crate) fn handle_refusal(
+        &mut self,
+        seat: usize,
+        ballot: Ballot,
+        transaction: Option<TransactionId>,
+        round: u64,
+    ) {
+        self.host.get_ballot_clock().observe_round(round);
         let id = match transaction {
             Some(transaction) => self.tallies.get(&(transaction, ballot)).and_then(|tally| tally.proposal),
             None => self.proposals.ids_by_ballot.get(&ballot).copied(),

@@ -202,7 +202,11 @@ impl<H: Host> Replica<H> {
     }
 
     fn dispatch_message(&mut self, seat: usize, message: Message) {
-        self.catch_up.peers[seat].unanswered_since = None;
+        let unanswered_since = self.catch_up.peers[seat].unanswered_since.take();
+        if unanswered_since.is_some_and(|since| self.now >= since + self.settings.attempt_timeout) {
+            // The peer may have restarted, or have promised ballots in a partition, and then refuses the held ones.
+            self.held_ballots.discard_rounds(self.host.get_ballot_clock().get_round());
+        }
         match message {
             Message::Prepare { ballot, names, priority, protection } => {
                 self.handle_prepare(seat, ballot, &names, priority, protection);
@@ -210,10 +214,8 @@ impl<H: Host> Replica<H> {
             Message::Promise(promise) => self.handle_promise(seat, promise),
             Message::Accept { vote, broadcast } => self.handle_accept(seat, vote, broadcast),
             Message::Accepted { ballot, transaction } => self.handle_accepted(seat, ballot, transaction),
-            Message::Refusal { ballot, transaction, round, floor } => {
-                self.host.get_ballot_clock().observe_round(round);
-                self.held_ballots.raise_floor(floor);
-                self.handle_refusal(seat, ballot, transaction)
+            Message::Refusal { ballot, transaction, round } => {
+                self.handle_refusal(seat, ballot, transaction, round)
             }
             Message::Delegate { delegate, transaction } if delegate == self.host.get_node_id() => {
                 self.handle_delegation(transaction)

@@ -260,12 +260,12 @@ fn rejects_only_creations_at_the_size_limit() {
 fn replaces_the_held_ballots_that_a_restarted_replica_refuses() {
     let simulation = &mut start_cluster(0, 0);
     measure_push(simulation, 1, "refs/d");
-    measure_push(simulation, 1, "refs/a/c");
     simulation.crash_node(0);
+    measure_read(simulation, 1, "refs/d");
+    simulation.advance_time(Settings::default().attempt_timeout).unwrap();
     simulation.start_node(0);
     simulation.advance_time(4 * FAR_ROUND_TRIP).unwrap();
-    // The other replicas commit this push, and the refusal of node 0 reports its floor.
-    assert_eq!(measure_push(simulation, 1, "refs/a/c"), NEAR_ROUND_TRIP + SYNC_LATENCY);
+    measure_read(simulation, 1, "refs/d");
     simulation.pause_node(2);
     simulation.hold_ballot(1, "refs/d", Priority::Speculative);
     simulation.advance_time(2 * FAR_ROUND_TRIP).unwrap();
