@@ -92,7 +92,7 @@ fn shares_a_monorepo_between_shards_and_refuses_to_reuse_it() {
     let directory = TempDir::new().unwrap();
     let server = StockGit::start(directory.path()).unwrap();
     let arguments = format!(
-        "--url {}/monorepo.git --seed 2 --duration 1s {SMALL_MONOREPO} {SMALL_LOAD}",
+        "--url {}/monorepo.git --seed 2 --duration 1s --prebuild 500ms {SMALL_MONOREPO} {SMALL_LOAD}",
         server.get_url()
     );
     std::thread::scope(|scope| {

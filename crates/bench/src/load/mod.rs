@@ -1,5 +1,6 @@
 //! The standard load: agents push to their own branches of a monorepo while the fleet reads it.
 
+mod agent_pushes;
 mod git_clients;
 mod main_branch;
 mod options;
@@ -138,7 +139,7 @@ impl Workload<'_> {
             true => count_threads(options.push_rate, 16.0) * 4,
             false => count_threads(options.push_rate, 4000.0),
         };
-        let push_queues = pushes::PushQueues::new(self, options, push_thread_count);
+        let push_queues = pushes::PushQueues::new(self, options, push_thread_count)?;
         let git_clients = git_clients::GitClients::set_up(self, options)?;
         let fetch_rate = options.read_rate * options.read_mix.fetch;
         let ref_read_rate = options.read_rate - fetch_rate;

@@ -54,6 +54,10 @@ pub struct LoadOptions {
     /// Send only the POST of each push, on a keep-alive connection
     #[arg(long = "post-only")]
     pub is_post_only: bool,
+    /// Build the pushes of this much time before the load starts, so that the generator needs fewer cores
+    /// during it. Each takes about 12 KB of memory
+    #[arg(long = "prebuild", default_value = "0s", value_parser = humantime::parse_duration, value_name = "DURATION")]
+    pub prebuild_duration: Duration,
     /// Real `git push` clients beside the load, each compared with a server that does no work
     #[arg(long = "git-clients", default_value = "0", value_name = "N")]
     pub git_client_count: usize,

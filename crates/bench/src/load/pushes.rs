@@ -6,17 +6,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use rand::RngExt;
 use rand::rngs::SmallRng;
 
+use super::agent_pushes::{PUSHES_PER_BUILDER_SECOND, PushBuilder, draw_agent};
 use super::{Branch, LoadOptions, Workload};
 use crate::client::limit_duration;
 use crate::failure::Failure;
 use crate::history::{Outcome, RefValue, UpdateTicket};
 use crate::http::Connection;
-use crate::monorepo::{Change, draw_push_size};
 use crate::protocol::{RefUpdate, encode_push, iterate_advertised_refs, parse_push_response};
-use crate::random::{create_random, draw_zipf_rank};
+use crate::random::create_random;
 use crate::recorder::Operation;
 use crate::remote::{Remote, get_body, resolve_outcome};
 use crate::run::count_threads;
@@ -24,17 +23,14 @@ use crate::worker::{Attempt, Worker, WorkerGroup, run_with_background};
 
 /// Only pushes up to this size count toward the push percentiles.
 const MAX_SMALL_PUSH_SIZE: usize = 64 << 10;
-const DELETION_PERCENT: u32 = 2;
-const FORCED_UPDATE_PERCENT: u32 = 5;
 /// How far the builders run ahead of the senders.
 const LOOKAHEAD_SECONDS: f64 = 0.3;
-const PUSHES_PER_BUILDER_SECOND: f64 = 1500.0;
 /// Builders and senders poll the queues, so that sending a push never has to wake a thread.
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub struct PreparedPush {
-    old: RefValue,
-    new: RefValue,
+    pub(super) old: RefValue,
+    pub(super) new: RefValue,
     body: Vec<u8>,
 }
 
@@ -65,39 +61,41 @@ pub fn convert_outcome(outcome: Outcome, is_cluster: bool) -> Result<(), Failure
 pub struct PushQueues<'a> {
     workload: &'a Workload<'a>,
     options: &'a LoadOptions,
+    builder: PushBuilder<'a>,
     queues: Vec<Mutex<VecDeque<(usize, PreparedPush)>>>,
+    max_queue_length: usize,
     /// While a queue is empty, only the oldest scheduled push polls it.
     poll_locks: Vec<tokio::sync::Mutex<()>>,
 }
 
 impl<'a> PushQueues<'a> {
-    pub fn new(workload: &'a Workload<'a>, options: &'a LoadOptions, sender_count: usize) -> Self {
-        let queues = (0..sender_count).map(|_| Mutex::default()).collect();
-        Self {
+    pub fn new(workload: &'a Workload<'a>, options: &'a LoadOptions, sender_count: usize) -> Result<Self> {
+        let total_length =
+            ((options.push_rate * LOOKAHEAD_SECONDS) as usize).max(16).min(workload.agents.len() / 4);
+        let builder = PushBuilder::new(workload, options);
+        builder.prebuild_pushes(total_length)?;
+        Ok(Self {
             workload,
             options,
-            queues,
+            builder,
+            queues: (0..sender_count).map(|_| Mutex::default()).collect(),
+            max_queue_length: total_length.div_ceil(sender_count.max(1)).max(1),
             poll_locks: (0..sender_count).map(|_| Default::default()).collect(),
-        }
+        })
     }
 
     fn build_pushes(&self, is_stopping: &AtomicBool) -> Result<()> {
-        let total_length = (self.options.push_rate * LOOKAHEAD_SECONDS) as usize;
-        let max_length = total_length
-            .max(16)
-            .min(self.workload.agents.len() / 4)
-            .div_ceil(self.queues.len().max(1))
-            .max(1);
         let run_builder = |builder_index: usize| {
             let stream_index = builder_index * self.workload.shard.count + self.workload.shard.index;
             let mut random = create_random(self.workload.run.seed, "builder", stream_index as u64);
             while !is_stopping.load(Ordering::Relaxed) {
                 let shortest =
                     self.queues.iter().map(|queue| (queue.lock().len(), queue)).min_by_key(|entry| entry.0);
-                let queue = shortest.filter(|(length, _)| *length < max_length).map(|(_, queue)| queue);
+                let queue =
+                    shortest.filter(|(length, _)| *length < self.max_queue_length).map(|(_, queue)| queue);
                 match queue.and_then(|queue| Some((queue, self.claim_agent(&mut random)?))) {
                     Some((queue, agent_index)) => {
-                        let push = self.build_push(&self.workload.agents[agent_index], &mut random);
+                        let push = self.builder.take_next_push(agent_index, &mut random);
                         queue.lock().push_back((agent_index, push));
                     }
                     None => std::thread::sleep(QUEUE_POLL_INTERVAL),
@@ -117,32 +115,10 @@ impl<'a> PushQueues<'a> {
     /// Draws an idle agent by Zipf's law and marks it busy.
     fn claim_agent(&self, random: &mut SmallRng) -> Option<usize> {
         let agents = &self.workload.agents;
-        let mut candidates = std::iter::repeat_with(|| draw_zipf_rank(random, agents.len())).take(256);
         // Most candidates are busy, and a load leaves their cache lines shared.
         let try_claim =
             |flag: &AtomicBool| !flag.load(Ordering::Relaxed) && !flag.swap(true, Ordering::Acquire);
-        candidates.find(|index| try_claim(&agents[*index].is_busy))
-    }
-
-    fn build_push(&self, agent: &Branch, random: &mut SmallRng) -> PreparedPush {
-        let workload = self.workload;
-        let (name, old) =
-            (&workload.get_ref(agent).name, workload.get_ref(agent).get_history().get_current());
-        let percentile = random.random_range(0..100);
-        if old.is_some() && percentile < DELETION_PERCENT {
-            return PreparedPush::new(RefUpdate { name, old, new: None }, &[]);
-        }
-        // A forced update and a creation start from main.
-        let is_forced = percentile < DELETION_PERCENT + FORCED_UPDATE_PERCENT;
-        let tip = old.filter(|_| !is_forced).and_then(|oid| agent.find_commit(oid));
-        // An agent works in two directories.
-        let directory_seed = agent.ref_index as u64 + random.random_range(0..2) * 7919;
-        let change = Change { directory_seed, size: draw_push_size(random).min(self.options.max_push_size) };
-        let (commit, pack) =
-            workload.monorepo.build_pack(&tip.unwrap_or_else(|| workload.get_main_tip()), change, random);
-        let new = Some(commit.oid);
-        agent.add_commit(commit);
-        PreparedPush::new(RefUpdate { name, old, new }, &pack)
+        draw_agent(random, agents.len(), |index| try_claim(&agents[*index].is_busy))
     }
 
     /// Builds and sends pushes until `is_stopping`. The builders outlast the last scheduled push.
