@@ -30,6 +30,8 @@ mod repository;
 mod rpc;
 mod runtimes;
 mod snapshot;
+#[cfg(test)]
+mod test_node;
 mod transfer;
 mod transfer_plan;
 mod validation;

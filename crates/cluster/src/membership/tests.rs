@@ -1,22 +1,20 @@
 //! Races and local decisions of one node whose peers never answer.
 
-use std::net::TcpListener;
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use refquorum_config::{CertificateAuthority, NodeConfig};
 use refquorum_replication::{Host, Message, Register, SeatCopy, TransactionId, Value};
 use refquorum_transport::PeerHandler;
 use refquorum_types::{
     Epoch, GroupId, NodeId, ObjectFormat, RefName, RepositoryId, RepositoryKey, RepositoryName,
 };
-use tempfile::TempDir;
 
 use super::marks::Mark;
+use crate::Error;
 use crate::peer::PeerEndpoint;
 use crate::rpc::encode_value;
-use crate::{Cluster, Error, initialize_node};
+use crate::test_node::TestNode;
 
 const GROUP: GroupId = GroupId(0);
 const REPOSITORY: RepositoryId = RepositoryId {
@@ -24,42 +22,8 @@ const REPOSITORY: RepositoryId = RepositoryId {
     key: RepositoryKey::Git { object_format: ObjectFormat::Sha1, serial: [1; 12] },
 };
 
-/// The founder "a" of a cluster with one group. It does not vote until `set_verification` permits it.
-struct TestNode {
-    cluster: Arc<Cluster>,
-    _peer_listeners: [TcpListener; 5],
-    _directory: TempDir,
-}
-
 impl TestNode {
-    async fn start_node() -> Self {
-        let directory = tempfile::tempdir().unwrap();
-        let (path, authority) = (directory.path(), CertificateAuthority::generate_new().unwrap());
-        let authority_files = authority.get_key_and_certificate();
-        authority_files.create_files(&path.join("ca.crt"), &path.join("ca.key")).unwrap();
-        let node_files = authority.issue_node_certificate("a").unwrap();
-        node_files.create_files(&path.join("a.crt"), &path.join("a.key")).unwrap();
-        let listeners = [(); 5].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-        let peers = ('a'..).zip(&listeners).map(|(name, listener)| {
-            format!("{{ name = '{name}', site = 'east', address = '{}' }}", listener.local_addr().unwrap())
-        });
-        let text = format!(
-            "name = 'a'\nsite = 'east'\ndata_directory = 'data'\ntoken_key_file = 'token.key'\n\
-             group_count = 1\nworker_threads = 1\npeers = [{}]\n\
-             [http]\nlisten_address = '127.0.0.1:0'\n\
-             [peer_network]\nlisten_address = '127.0.0.1:0'\n\
-             ca_file = 'ca.crt'\ncertificate_file = 'a.crt'\nkey_file = 'a.key'",
-            peers.collect::<Vec<_>>().join(", ")
-        );
-        let config = NodeConfig::parse_toml(&text, &path.join("node.toml")).unwrap();
-        initialize_node(&config).unwrap();
-        Self {
-            cluster: Cluster::start(config).await.unwrap(),
-            _peer_listeners: listeners,
-            _directory: directory,
-        }
-    }
-
+    /// The node does not vote until this permits it.
     async fn set_verification(&self, is_verified: bool) {
         self.cluster.update_state(move |state| state.is_verified = is_verified).await;
     }
@@ -72,13 +36,6 @@ impl TestNode {
         self.cluster.drive_replica(&handle, |replica| replica.import_seat_copies(&[copy])).unwrap();
         let storage = &self.cluster.shared.storage;
         storage.wait_until_indexed(storage.get_last_position()).await;
-    }
-}
-
-impl Drop for TestNode {
-    /// The storage would end the process if its directory were deleted first.
-    fn drop(&mut self) {
-        self.cluster.shared.storage.close_storage();
     }
 }
 

@@ -370,3 +370,6 @@ fn release_queue(handle: &ReplicaHandle) -> bool {
     queue.is_running = !queue.events.is_empty();
     !queue.is_running
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,102 @@
+//! Runs founders of a cluster with one group inside a test process.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use refquorum_config::{CertificateAuthority, NodeConfig};
+use refquorum_types::SEAT_COUNT;
+use tempfile::TempDir;
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::{Cluster, initialize_node};
+
+const CONDITION_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The advertised addresses of the founders "a" to "e".
+struct Founders {
+    authority: CertificateAuthority,
+    listeners: Vec<TcpListener>,
+}
+
+pub(crate) struct TestNode {
+    pub cluster: Arc<Cluster>,
+    _founders: Arc<Founders>,
+    _directory: TempDir,
+}
+
+impl Founders {
+    async fn bind_listeners() -> Arc<Self> {
+        let listeners = (0..SEAT_COUNT).map(|_| TcpListener::bind("127.0.0.1:0"));
+        let listeners = futures_util::future::try_join_all(listeners).await.unwrap();
+        Arc::new(Self { authority: CertificateAuthority::generate_new().unwrap(), listeners })
+    }
+
+    async fn forward_connections(self: Arc<Self>, index: usize, address: SocketAddr) {
+        while let Ok((mut inbound, _)) = self.listeners[index].accept().await {
+            tokio::spawn(async move {
+                let mut outbound = TcpStream::connect(address).await?;
+                inbound.set_nodelay(true).and(outbound.set_nodelay(true))?;
+                tokio::io::copy_bidirectional(&mut inbound, &mut outbound).await
+            });
+        }
+    }
+}
+
+impl TestNode {
+    /// Starts "a", whose peers never answer.
+    pub async fn start_node() -> Self {
+        Self::start_founder(Founders::bind_listeners().await, 'a').await
+    }
+
+    /// Starts all founders, and waits until they vote.
+    pub async fn start_cluster() -> Vec<Self> {
+        let (founders, mut nodes) = (Founders::bind_listeners().await, Vec::new());
+        for (index, name) in (0..SEAT_COUNT).zip('a'..) {
+            let node = Self::start_founder(founders.clone(), name).await;
+            let address = node.cluster.shared.transport.get_local_address();
+            tokio::spawn(founders.clone().forward_connections(index, address));
+            nodes.push(node);
+        }
+        wait_until("all nodes are ready", || nodes.iter().all(|node| node.cluster.is_ready())).await;
+        nodes
+    }
+
+    async fn start_founder(founders: Arc<Founders>, name: char) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, authority) = (directory.path(), &founders.authority);
+        let authority_files = authority.get_key_and_certificate();
+        authority_files.create_files(&path.join("ca.crt"), &path.join("ca.key")).unwrap();
+        let node_files = authority.issue_node_certificate(&name.to_string()).unwrap();
+        node_files.create_files(&path.join("node.crt"), &path.join("node.key")).unwrap();
+        let peers = ('a'..).zip(&founders.listeners).map(|(name, listener)| {
+            format!("{{ name = '{name}', site = 'east', address = '{}' }}", listener.local_addr().unwrap())
+        });
+        let text = format!(
+            "name = '{name}'\nsite = 'east'\ndata_directory = 'data'\ntoken_key_file = 'token.key'\n\
+             group_count = 1\nworker_threads = 1\npeers = [{}]\n\
+             [http]\nlisten_address = '127.0.0.1:0'\n\
+             [peer_network]\nlisten_address = '127.0.0.1:0'\n\
+             ca_file = 'ca.crt'\ncertificate_file = 'node.crt'\nkey_file = 'node.key'",
+            peers.collect::<Vec<_>>().join(", ")
+        );
+        let config = NodeConfig::parse_toml(&text, &path.join("node.toml")).unwrap();
+        initialize_node(&config).unwrap();
+        Self { cluster: Cluster::start(config).await.unwrap(), _founders: founders, _directory: directory }
+    }
+}
+
+impl Drop for TestNode {
+    /// The storage would end the process if its directory were deleted first.
+    fn drop(&mut self) {
+        self.cluster.shared.storage.close_storage();
+    }
+}
+
+pub(crate) async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + CONDITION_TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "not true after {CONDITION_TIMEOUT:?}: {description}");
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+}
