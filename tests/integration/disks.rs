@@ -5,6 +5,9 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
 use crate::harness::*;
 
 const ARGUMENTS: [&str; 2] = ["--set", "group_count=8"];
@@ -45,6 +48,13 @@ fn flip_bytes(cluster: &TestCluster, node_name: &str, part: &str, stride: usize)
         // A running node must never see the file truncated.
         fs::File::options().write(true).open(path).unwrap().write_all(&bytes).unwrap();
     }
+}
+
+/// Returns the value of the counter whose name ends with `name`.
+fn read_counter(cluster: &TestCluster, node_name: &str, name: &str) -> u64 {
+    let metrics = cluster.send_request(node_name, "GET", "/metrics", &[], &[]).unwrap().text;
+    let mut samples = metrics.lines().filter_map(|line| line.split_once(' '));
+    samples.find(|(key, _)| key.ends_with(name)).unwrap().1.parse().unwrap()
 }
 
 fn count_quarantine_directories(cluster: &TestCluster, node_name: &str) -> usize {
@@ -224,11 +234,37 @@ fn repairs_damaged_objects_from_a_peer() {
     let (url, mirror) = (cluster.open_remote(&name).get_url(EAST_1), create_directory());
     let arguments = ["clone", "--mirror", &url, mirror.path().to_str().unwrap()];
     wait_until("a clone succeeds", || local.create_command(&arguments).output().unwrap().status.success());
-    wait_until("an object is repaired", || {
-        let metrics = cluster.send_request(EAST_1, "GET", "/metrics", &[], &[]).unwrap().text;
-        metrics.lines().any(|line| line.contains("repaired_objects_total ") && !line.ends_with(" 0"))
-    });
+    wait_until("an object is repaired", || read_counter(&cluster, EAST_1, "repaired_objects_total") > 0);
     assert_eq!(cluster.wait_until_settled(EAST_1)["map_version"], 1);
+}
+
+#[test]
+fn scrub_finds_and_repairs_an_object_that_no_request_reads() {
+    let cluster = TestCluster::start_private(&[&ARGUMENTS[..], &["--set", "scrub_interval=500ms"]].concat());
+    let (remote, local, mut content) = (cluster.create_remote(), GitRepository::create_empty(), [0; 100_000]);
+    StdRng::seed_from_u64(1).fill_bytes(&mut content);
+    local.commit_file("file", content);
+    local.run_git(&["push", "--mirror", &remote.get_url(WEST_1)]);
+    remote.wait_until_converged(WEST_1);
+    let read_counters = |node_name| {
+        ["corruptions_total", "repaired_objects_total"].map(|name| read_counter(&cluster, node_name, name))
+    };
+    let data_directory = cluster.get_node(EAST_1).data_directory.join("data");
+    let has_blob = |path: &PathBuf| path.metadata().unwrap().len() > content.len() as u64;
+    wait_until("the blob is in a data file", || list_files(&data_directory).iter().any(has_blob));
+    assert_eq!(read_counters(EAST_1), [0, 0]);
+
+    flip_bytes(&cluster, EAST_1, "data", content.len());
+    wait_until("the blob is repaired", || read_counters(EAST_1)[1] > 0);
+    assert_contains(&read_log(&cluster, EAST_1), local.run_git(&["rev-parse", "main:file"]).trim());
+    let [corruption_count, repaired_count] = read_counters(EAST_1);
+    assert!(corruption_count > 0 && repaired_count == 1, "{corruption_count}, {repaired_count}");
+
+    let read_scrubbed_bytes = || read_counter(&cluster, EAST_1, "scrubbed_bytes_total");
+    let end_bytes = read_scrubbed_bytes() + content.len() as u64;
+    wait_until("the scrub has read the blob again", || read_scrubbed_bytes() > end_bytes);
+    local.assert_mirrored_at(&remote.get_url(EAST_1));
+    assert_eq!((read_counters(EAST_1), read_counters(WEST_1)), ([corruption_count, 1], [0, 0]));
 }
 
 #[test]

@@ -86,6 +86,7 @@ pub(crate) fn build_storage_options(config: &NodeConfig) -> StorageOptions {
     StorageOptions {
         index_cache_bytes: config.cache.index_size,
         unreferenced_object_lifetime: config.retention,
+        scrub_interval: config.scrub_interval,
         ..StorageOptions::new(&config.data_directory)
     }
 }

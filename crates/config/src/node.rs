@@ -39,6 +39,9 @@ pub struct NodeConfig {
     /// How long objects are kept after they become unreachable.
     #[serde(default = "get_default_retention", deserialize_with = "deserialize_duration")]
     pub retention: Duration,
+    /// The pause between two passes that verify all stored data.
+    #[serde(default = "get_default_scrub_interval", deserialize_with = "deserialize_duration")]
+    pub scrub_interval: Duration,
     /// How long a node is unreachable before its seats move to other nodes.
     #[serde(default = "get_default_replacement_timeout", deserialize_with = "deserialize_duration")]
     pub replacement_timeout: Duration,
@@ -131,7 +134,7 @@ pub struct CacheConfig {
 impl Default for CacheConfig {
     fn default() -> Self {
         Self {
-            index_size: 256 * MIB,
+            index_size: 128 * MIB,
             object_size: 256 * MIB,
             response_size: 256 * MIB,
             clone_disk_size: 4 * GIB,
@@ -194,6 +197,10 @@ fn get_default_worker_threads() -> usize {
 
 fn get_default_retention() -> Duration {
     Duration::from_hours(14 * 24)
+}
+
+fn get_default_scrub_interval() -> Duration {
+    Duration::from_hours(6)
 }
 
 fn get_default_replacement_timeout() -> Duration {

@@ -123,6 +123,7 @@ fn check_ranges(config: &NodeConfig) -> Result<(), Violation> {
     }
     let timeouts = [
         ("replacement_timeout", config.replacement_timeout),
+        ("scrub_interval", config.scrub_interval),
         ("limits.slow_client_timeout", limits.slow_client_timeout),
     ];
     for (key, timeout) in timeouts {
