@@ -22,6 +22,18 @@ fn main_job_recovers_from_a_far_pause_a_lost_site_and_an_erased_disk() {
 }
 
 #[test]
+fn main_job_reports_disk_use_per_interval_and_for_the_live_data() {
+    let report = run_bench(
+        &TestCluster::start_private(&["--set=group_count=8"]),
+        "main --branches 40 --files 1 --read-rate 200 --push-rate 20 --warm-up 0s --duration 1s \
+         --report-interval 500ms --collect-afterwards",
+    );
+    for key in ["disk_bytes after 500ms", "disk_bytes after 1s", "disk_bytes_of_live_data"] {
+        assert!(report["values"][key]["far-1"].as_u64() > Some(0), "key={key}: {}", report["values"]);
+    }
+}
+
+#[test]
 fn race_on_main_has_one_winner_in_each_round() {
     let report = run_bench(
         &TestCluster::start_private(&[]),

@@ -33,13 +33,18 @@ impl TimingOptions {
     }
 
     /// Waits for `duration` in the baseline phase `name`, or in one phase per `--report-interval`.
+    /// The disk use is reported after each interval.
     pub fn wait_in_phases(&self, run: &Run, name: &str, duration: Duration) -> Result<()> {
         let Some(interval) = self.report_interval.filter(|interval| !interval.is_zero()) else {
             return run.wait_in_phase(PhaseKind::Baseline, name, duration);
         };
         (0..duration.div_duration_f64(interval).ceil() as u32).try_for_each(|index| {
             let name = format!("{name} from {}", humantime::format_duration(interval * index));
-            run.wait_in_phase(PhaseKind::Baseline, &name, interval.min(duration - interval * index))
+            let length = interval.min(duration - interval * index);
+            run.wait_in_phase(PhaseKind::Baseline, &name, length)?;
+            let key = format!("disk_bytes after {}", humantime::format_duration(interval * index + length));
+            run.report_value(&key, run.target.measure_disk_bytes());
+            Ok(())
         })
     }
 }
