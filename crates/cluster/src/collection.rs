@@ -18,12 +18,14 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const PAGE_SIZE: usize = 4096;
 /// After a background collection, the scheduler pauses for this multiple of its duration.
 const PAUSE_FACTOR: u32 = 2;
+/// A long collection has paced itself. A pause in proportion would let the garbage grow faster than it is removed.
+const MAX_PAUSE: Duration = Duration::from_secs(2);
 /// A repository with this many objects is collected by a second scheduler, so that it delays no small one.
 const LARGE_OBJECT_COUNT: u64 = 50_000;
-/// A collection costs time in proportion to the repository. It waits until this fraction of the repository
+/// A collection costs time in proportion to the repository. It waits until a percentage of the repository
 /// is new, which bounds the cost per new byte, or until it is overdue by `OVERDUE_TIME_PER_OBJECT` for
-/// each object.
-const GROWTH_DIVISOR: u64 = 3;
+/// each object. The percentage is random, because the replicas would otherwise all collect at once.
+const GROWTH_PERCENTS: RangeInclusive<u64> = 20..=40;
 const OVERDUE_TIME_PER_OBJECT: Duration = Duration::from_millis(10);
 /// The minimum time between two background collections of a repository that keeps changing.
 const MIN_OVERDUE_TIME: Duration = Duration::from_secs(10);
@@ -110,7 +112,7 @@ impl Cluster {
 
     /// Cycles through the due collections, and runs those of the repositories in `object_counts`.
     async fn run_scheduler(self: &Arc<Self>, object_counts: RangeInclusive<u64>) {
-        let mut cursor = None;
+        let (mut cursor, mut growth_percent) = (None, rand::random_range(GROWTH_PERCENTS));
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
             let (cluster, object_counts, start_after) = (self.clone(), object_counts.clone(), cursor.take());
@@ -121,7 +123,7 @@ impl Cluster {
                 let next_cursor = page.get(PAGE_SIZE - 1).cloned();
                 page.retain(|collection| {
                     object_counts.contains(&collection.usage.object_count)
-                        && cluster.is_collection_worthwhile(collection)
+                        && cluster.is_collection_worthwhile(collection, growth_percent)
                 });
                 io::Result::Ok((page, next_cursor))
             };
@@ -143,7 +145,8 @@ impl Cluster {
                 if let Err(error) = self.run_background_collection(&repository).await {
                     tracing::warn!(?repository, %error, "background collection failed");
                 }
-                tokio::time::sleep(started_at.elapsed() * PAUSE_FACTOR).await;
+                growth_percent = rand::random_range(GROWTH_PERCENTS);
+                tokio::time::sleep(MAX_PAUSE.min(started_at.elapsed() * PAUSE_FACTOR)).await;
             }
         }
     }
@@ -153,9 +156,9 @@ impl Cluster {
         self.collect_garbage(handle, self.shared.config.retention, Compaction::Background).await
     }
 
-    fn is_collection_worthwhile(&self, collection: &DueCollection) -> bool {
+    fn is_collection_worthwhile(&self, collection: &DueCollection, growth_percent: u64) -> bool {
         let (usage, overdue_time) = (collection.usage, collection.due_time.elapsed().unwrap_or_default());
-        let has_grown = usage.added_bytes >= usage.stored_bytes / GROWTH_DIVISOR;
+        let has_grown = usage.added_bytes * 100 >= usage.stored_bytes * growth_percent;
         let is_overdue =
             overdue_time >= OVERDUE_TIME_PER_OBJECT * u32::try_from(usage.object_count).unwrap_or(u32::MAX);
         (overdue_time >= MIN_OVERDUE_TIME && (has_grown || is_overdue))

@@ -1,33 +1,37 @@
-//! The objects of a repository at one time, as a sorted array. A set of them takes one bit per object.
+//! The objects of a repository at one time, sorted by oid. They take 5 bytes of memory each, and a set of
+//! them one bit each.
 
 use std::io;
+use std::ops::Range;
+use std::sync::OnceLock;
 
 use refquorum_git::{MarkSet, StoredEntry};
 use refquorum_types::ObjectId;
 
 use super::ObjectStore;
-use super::location_list::LocationList;
+use super::entry_list::EntryList;
 use crate::index::keys::{Key, Location, Table, decode_oid};
 use crate::pacing::Pacer;
 use crate::record::decode_value;
 
 const SCAN_PAGE_LENGTH: usize = 1024;
-/// Further locations go to a temporary file.
-const MAX_LOCATION_MEMORY_BYTES: usize = 32 << 20;
-/// The mean number of oids that a lookup searches after the fanout table.
-const BUCKET_LENGTH: usize = 4;
+/// Further entries go to a temporary file.
+const MAX_ENTRY_MEMORY_BYTES: usize = 8 << 20;
+/// The mean number of prefixes that a lookup searches after the fanout table.
+const BUCKET_LENGTH: usize = 16;
 
 /// The index of an object in a [`Census`].
 pub type Rank = u32;
 
 pub struct Census {
-    oid_length: usize,
-    /// The sorted oids, concatenated.
-    oid_bytes: Vec<u8>,
+    /// The first bytes of each oid. A client can choose them, so only the oid in `entries` proves a match.
+    prefixes: Vec<u32>,
     /// The first rank of each bucket, and the object count.
     fanout: Vec<Rank>,
     /// As of the scan. Compaction may have moved an entry since.
-    pub locations: LocationList,
+    pub entries: EntryList,
+    /// The first error of a lookup that could not return it.
+    lookup_error: OnceLock<io::Error>,
 }
 
 impl ObjectStore {
@@ -52,27 +56,28 @@ impl ObjectStore {
 
 impl Census {
     pub fn scan_store(store: &ObjectStore, pacer: &Pacer) -> io::Result<Self> {
-        let oid_length = store.repository.get_object_format().to_hash_kind().len_in_bytes();
         let expected_count = store.engine.index.get_object_usage(&store.repository)?.object_count as usize;
         // The slack is for objects that arrive during the scan: a reallocation would double the peak memory.
-        let mut oid_bytes = Vec::with_capacity((expected_count + expected_count / 8) * oid_length);
-        let mut locations =
-            LocationList::new(store.engine.directory.spool.clone(), MAX_LOCATION_MEMORY_BYTES);
-        store.scan_entries(pacer, |StoredEntry { oid, header, file, offset }| {
-            oid_bytes.extend_from_slice(oid.as_bytes());
-            locations.add_location(&Location { header, file, offset })
+        let mut prefixes = Vec::with_capacity(expected_count + expected_count / 8);
+        let mut entries = EntryList::new(store.engine.directory.spool.clone(), MAX_ENTRY_MEMORY_BYTES);
+        store.scan_entries(pacer, |entry| {
+            prefixes.push(get_prefix(&entry.oid));
+            entries.add_entry(&entry)
         })?;
-        locations.finish_list()?;
-        let count = oid_bytes.len() / oid_length;
-        if Rank::try_from(count).is_err() {
-            return Err(io::Error::other(format!("object_count={count} exceeds the limit of {}", Rank::MAX)));
+        entries.finish_list()?;
+        let object_count = prefixes.len();
+        if Rank::try_from(object_count).is_err() {
+            return Err(io::Error::other(format!(
+                "object_count={object_count} exceeds the limit of {}",
+                Rank::MAX
+            )));
         }
-        let mut census =
-            Self { oid_length, oid_bytes, locations, fanout: vec![0; count / BUCKET_LENGTH + 2] };
-        for rank in 0..count as Rank {
-            let bucket = census.select_bucket(census.get_oid_bytes(rank));
+        let fanout = vec![0; object_count / BUCKET_LENGTH + 2];
+        let mut census = Self { prefixes, fanout, entries, lookup_error: OnceLock::new() };
+        for rank in 0..object_count {
+            let bucket = census.select_bucket(census.prefixes[rank]);
             census.fanout[bucket + 1] += 1;
-            if rank.is_multiple_of(SCAN_PAGE_LENGTH as Rank) {
+            if rank.is_multiple_of(SCAN_PAGE_LENGTH) {
                 pacer.pace_task();
             }
         }
@@ -83,35 +88,51 @@ impl Census {
     }
 
     pub fn count_objects(&self) -> usize {
-        self.oid_bytes.len() / self.oid_length
+        self.prefixes.len()
     }
 
-    pub fn get_oid(&self, rank: Rank) -> ObjectId {
-        ObjectId::from_bytes_or_panic(self.get_oid_bytes(rank))
+    pub fn read_oid(&self, rank: Rank) -> io::Result<ObjectId> {
+        Ok(self.entries.read_entry(rank as usize)?.oid)
     }
 
-    pub fn find_rank(&self, oid: &ObjectId) -> Option<Rank> {
-        let bucket = self.select_bucket(oid.as_bytes());
-        let (mut start, mut end) = (self.fanout[bucket], self.fanout[bucket + 1]);
-        while start < end {
-            let middle = start.midpoint(end);
-            match self.get_oid_bytes(middle).cmp(oid.as_bytes()) {
-                std::cmp::Ordering::Less => start = middle + 1,
-                std::cmp::Ordering::Equal => return Some(middle),
-                std::cmp::Ordering::Greater => end = middle,
+    /// Returns the ranks whose oids start like `oid`, without I/O. They are rarely more than one.
+    pub fn find_candidates(&self, oid: &ObjectId) -> Range<Rank> {
+        let prefix = get_prefix(oid);
+        let bucket = self.select_bucket(prefix);
+        let start = self.fanout[bucket];
+        let prefixes = &self.prefixes[start as usize..self.fanout[bucket + 1] as usize];
+        let smaller_count = prefixes.partition_point(|other| *other < prefix);
+        let equal_count = prefixes[smaller_count..].iter().take_while(|other| **other == prefix).count();
+        start + smaller_count as Rank..start + (smaller_count + equal_count) as Rank
+    }
+
+    /// Returns the one of `candidates` that has `oid`, with its entry.
+    pub fn find_entry(
+        &self,
+        oid: &ObjectId,
+        candidates: impl Iterator<Item = Rank>,
+    ) -> io::Result<Option<(Rank, StoredEntry)>> {
+        for rank in candidates {
+            let entry = self.entries.read_entry(rank as usize)?;
+            if entry.oid == *oid {
+                return Ok(Some((rank, entry)));
             }
         }
-        None
+        Ok(None)
     }
 
-    fn get_oid_bytes(&self, rank: Rank) -> &[u8] {
-        &self.oid_bytes[rank as usize * self.oid_length..][..self.oid_length]
+    /// Fails if a lookup of a mark has failed. The marks are then incomplete, so nothing may be deleted.
+    pub fn check_lookups(&self) -> io::Result<()> {
+        self.lookup_error.get().map_or(Ok(()), |error| Err(io::Error::new(error.kind(), error.to_string())))
     }
 
-    fn select_bucket(&self, oid: &[u8]) -> usize {
-        let prefix = u32::from_be_bytes(*oid.first_chunk().expect("an oid has at least 20 bytes"));
+    fn select_bucket(&self, prefix: u32) -> usize {
         ((u64::from(prefix) * (self.fanout.len() as u64 - 1)) >> u32::BITS) as usize
     }
+}
+
+fn get_prefix(oid: &ObjectId) -> u32 {
+    u32::from_be_bytes(*oid.as_bytes().first_chunk().expect("an oid has at least 20 bytes"))
 }
 
 /// A subset of a census. An object that is newer than the census counts as marked.
@@ -145,14 +166,26 @@ impl<'a> Marks<'a> {
     pub fn iterate_unmarked(&self) -> impl Iterator<Item = Rank> {
         (0..self.census.count_objects() as Rank).filter(|rank| !self.is_marked(*rank))
     }
+
+    /// Returns false only if `oid` is marked. It reads no file.
+    pub fn may_be_unmarked(&self, oid: &ObjectId) -> bool {
+        self.census.find_candidates(oid).any(|rank| !self.is_marked(rank))
+    }
+
+    /// Returns the rank of `oid` unless it is marked. An error is left for [`Census::check_lookups`].
+    pub fn find_unmarked_rank(&self, oid: &ObjectId) -> Option<Rank> {
+        let candidates = self.census.find_candidates(oid).filter(|rank| !self.is_marked(*rank));
+        let result = self.census.find_entry(oid, candidates);
+        result.map_err(|error| self.census.lookup_error.set(error)).ok()?.map(|(rank, _)| rank)
+    }
 }
 
 impl MarkSet for Marks<'_> {
     fn insert_mark(&mut self, oid: ObjectId) -> bool {
-        self.census.find_rank(&oid).is_some_and(|rank| self.mark_rank(rank))
+        self.find_unmarked_rank(&oid).is_some_and(|rank| self.mark_rank(rank))
     }
 
     fn contains_mark(&self, oid: &ObjectId) -> bool {
-        self.census.find_rank(oid).is_none_or(|rank| self.is_marked(rank))
+        self.find_unmarked_rank(oid).is_none()
     }
 }

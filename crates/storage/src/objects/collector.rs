@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime};
 
 use foldhash::HashMap;
+use parking_lot::Mutex;
 use refquorum_git::{
     CacheKey, EntrySource, ObjectCache, ObjectReader, PackData, PackEntry, ReachableSet, StoredEntry,
 };
@@ -27,6 +28,7 @@ const OBJECT_CACHE_BYTES_PER_OBJECT: u64 = 256 << 10;
 const PACED_GROWTH_DIVISOR: u64 = 4;
 /// The most roots that the collector checks while it blocks lookups.
 const MAX_LOCKED_ROOT_COUNT: usize = 1024;
+const LOOKUPS_PER_ROOT_SHRINK: usize = 1024;
 /// Bytes of rewritten entries after which the collector waits for the indexer.
 const REWRITE_BURST_BYTES: u64 = 256 << 10;
 
@@ -46,6 +48,19 @@ struct IndexedSource<'a> {
     /// Set before the first rewrite or deletion, after which a delta of the census may have lost its base.
     is_census_outdated: AtomicBool,
     pacer: &'a Pacer,
+    lookup_count: AtomicUsize,
+    /// The result of `shrink_untraced_roots`.
+    old_roots: Mutex<OidSet>,
+}
+
+impl IndexedSource<'_> {
+    /// Reduces the untraced roots to the distinct ones that may be in the census. They would otherwise grow
+    /// with every request during a trace.
+    fn shrink_untraced_roots(&self) {
+        let roots = self.store.take_untraced_roots();
+        let oids = roots.iter().flat_map(|roots| roots.iter().copied());
+        self.old_roots.lock().extend(oids.filter(|oid| !self.census.find_candidates(oid).is_empty()));
+    }
 }
 
 impl EntrySource for IndexedSource<'_> {
@@ -55,10 +70,15 @@ impl EntrySource for IndexedSource<'_> {
 
     fn find_entry(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
         self.pacer.pace_task();
-        match self.census.find_rank(oid).filter(|_| !self.is_census_outdated.load(Ordering::Relaxed)) {
-            Some(rank) => Ok(Some(self.census.locations.read_location(rank as usize)?.into_entry(*oid))),
-            None => self.store.engine.index.get_entry(&self.store.repository, oid),
+        if self.lookup_count.fetch_add(1, Ordering::Relaxed).is_multiple_of(LOOKUPS_PER_ROOT_SHRINK) {
+            self.shrink_untraced_roots();
         }
+        if !self.is_census_outdated.load(Ordering::Relaxed)
+            && let Some((_, entry)) = self.census.find_entry(oid, self.census.find_candidates(oid))?
+        {
+            return Ok(Some(entry));
+        }
+        self.store.engine.index.get_entry(&self.store.repository, oid)
     }
 
     fn read_entry(&self, entry: &StoredEntry, start: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -130,7 +150,14 @@ impl ObjectStore {
         let census = Census::scan_store(self, pacer)?;
         let cache_bytes = (census.count_objects() as u64 + 1) * OBJECT_CACHE_BYTES_PER_OBJECT;
         let cache = ObjectCache::new(cache_bytes.min(MAX_OBJECT_CACHE_BYTES));
-        let source = IndexedSource { store: self, census: &census, is_census_outdated: false.into(), pacer };
+        let source = IndexedSource {
+            store: self,
+            census: &census,
+            is_census_outdated: false.into(),
+            pacer,
+            lookup_count: 0.into(),
+            old_roots: Mutex::default(),
+        };
         let mut collection = Collection {
             store: self,
             source: &source,
@@ -155,16 +182,13 @@ impl Collection<'_> {
         self.reachable.add_roots(&self.reader, roots).map_err(convert_git_error)
     }
 
-    /// Returns the members of `roots` that are garbage. Any other root is either marked, or newer than the
-    /// census; the pin of its insertion then covers everything old that it reaches.
-    fn find_revived(&self, roots: &[Roots]) -> Vec<ObjectId> {
-        let oids = roots.iter().flat_map(|roots| roots.iter());
-        oids.filter(|oid| !self.reachable.contains_object(oid)).copied().collect()
-    }
-
-    /// Returns whether any of `roots` was garbage.
-    fn revive_roots(&mut self, roots: &[Roots]) -> io::Result<bool> {
-        let revived = self.find_revived(roots);
+    /// Traces the untraced roots that are garbage, and returns whether there were any. Any other root is either
+    /// marked, or newer than the census; the pin of its insertion then covers everything old that it reaches.
+    fn revive_roots(&mut self) -> io::Result<bool> {
+        self.source.shrink_untraced_roots();
+        let old_roots = std::mem::take(&mut *self.source.old_roots.lock());
+        let revived: Vec<_> =
+            old_roots.into_iter().filter(|oid| !self.reachable.contains_object(oid)).collect();
         if revived.is_empty() {
             return Ok(false);
         }
@@ -172,10 +196,19 @@ impl Collection<'_> {
         self.mark_roots(revived).map(|()| true)
     }
 
+    /// Returns whether a short check without I/O shows that no untraced root is garbage.
+    fn are_roots_marked(&self, untraced_roots: &[Roots]) -> bool {
+        let marks = self.reachable.get_marks();
+        let mut oids = untraced_roots.iter().flat_map(|roots| roots.iter());
+        self.source.old_roots.lock().is_empty()
+            && oids.by_ref().take(MAX_LOCKED_ROOT_COUNT).all(|oid| !marks.may_be_unmarked(oid))
+            && oids.next().is_none()
+    }
+
     /// The remaining objects are closed under links and delta bases after each batch.
     fn delete_garbage(mut self) -> io::Result<CollectionResult> {
         // The pins are traced after the census, because an insertion pins its objects before they are stored.
-        self.revive_roots(&self.store.take_untraced_roots())?;
+        self.revive_roots()?;
         let marks = self.reachable.get_marks();
         if marks.iterate_unmarked().next().is_none() {
             return Ok(self.result);
@@ -201,20 +234,21 @@ impl Collection<'_> {
                 return Ok(());
             }
             self.rewrite_endangered_deltas()?;
-            let census = self.reachable.get_marks().census;
-            let oids: OidSet = batch.iter().map(|rank| census.get_oid(*rank)).collect();
+            let census = self.source.census;
+            let oids: OidSet = batch.iter().map(|rank| census.read_oid(*rank)).collect::<io::Result<_>>()?;
             let record = store.encode_deletion(&oids);
             loop {
                 let mut overlay = store.overlay.write();
                 let mut table = store.pins.lock();
-                let roots = table.untraced_roots.as_mut().map(std::mem::take).unwrap_or_default();
-                let root_count: usize = roots.iter().map(|roots| roots.len()).sum();
-                if root_count <= MAX_LOCKED_ROOT_COUNT && self.find_revived(&roots).is_empty() {
+                let roots = table.untraced_roots.get_or_insert_default();
+                if self.are_roots_marked(roots) {
+                    census.check_lookups()?;
+                    roots.clear();
                     // The record follows every state record that `get_roots` saw, so those are durable first.
                     break 'attempt store.delete_entries(&mut overlay, oids, record);
                 }
                 drop((table, overlay));
-                if self.revive_roots(&roots)? {
+                if self.revive_roots()? {
                     continue 'attempt;
                 }
             }
@@ -236,7 +270,8 @@ impl Collection<'_> {
         let (store, marks) = (self.store, self.reachable.get_marks());
         let deltas = self.garbage.deltas.extract_if(.., |(delta, _)| marks.is_marked(*delta));
         let endangered_deltas = deltas.filter(|(_, base)| !marks.is_marked(*base));
-        let oids: Vec<_> = endangered_deltas.map(|(delta, _)| marks.census.get_oid(delta)).collect();
+        let oids: Vec<_> =
+            endangered_deltas.map(|(delta, _)| marks.census.read_oid(delta)).collect::<io::Result<_>>()?;
         if oids.is_empty() {
             return Ok(());
         }

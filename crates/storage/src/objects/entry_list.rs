@@ -6,6 +6,7 @@ use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
+use parking_lot::Mutex;
 use refquorum_git::StoredEntry;
 
 use crate::background::{WRITEBACK_BYTES, WritebackCursor};
@@ -13,6 +14,7 @@ use crate::record::{decode_value, encode_into};
 
 /// Entries per block, which is the unit of a read. Each has a length byte.
 const BLOCK_LENGTH: usize = 16;
+const MAX_RECENT_ENTRY_COUNT: usize = 4096;
 
 pub struct EntryList {
     directory: PathBuf,
@@ -26,6 +28,8 @@ pub struct EntryList {
     checksums: Vec<u32>,
     open_block: Vec<u8>,
     entry_count: usize,
+    /// A direct-mapped cache by index. A trace reads an entry to mark it, and soon again to load its object.
+    recent_entries: Mutex<Vec<Option<(usize, StoredEntry)>>>,
 }
 
 impl EntryList {
@@ -40,6 +44,7 @@ impl EntryList {
             checksums,
             open_block,
             entry_count: 0,
+            recent_entries: Mutex::default(),
         }
     }
 
@@ -56,6 +61,7 @@ impl EntryList {
     /// Must precede every read.
     pub fn finish_list(&mut self) -> io::Result<()> {
         self.close_block()?;
+        self.recent_entries.get_mut().resize(self.entry_count.min(MAX_RECENT_ENTRY_COUNT), None);
         self.file.as_mut().map_or(Ok(()), |(writer, _)| writer.flush())
     }
 
@@ -82,9 +88,15 @@ impl EntryList {
     }
 
     pub fn read_entry(&self, index: usize) -> io::Result<StoredEntry> {
-        self.visit_block(index / BLOCK_LENGTH, |values| {
+        let slot = &mut self.recent_entries.lock()[index % MAX_RECENT_ENTRY_COUNT];
+        if let Some((_, entry)) = slot.filter(|(recent_index, _)| *recent_index == index) {
+            return Ok(entry);
+        }
+        let entry = self.visit_block(index / BLOCK_LENGTH, |values| {
             decode_value(values.nth(index % BLOCK_LENGTH).unwrap_or_default())
-        })
+        })?;
+        *slot = Some((index, entry));
+        Ok(entry)
     }
 
     /// Passes each index and its entry to `visit_entry`, in order.

@@ -21,15 +21,15 @@ pub struct Garbage {
 impl Garbage {
     pub fn from_marks(marks: &Marks<'_>, pacer: &Pacer) -> io::Result<Self> {
         let mut garbage = Self::default();
-        marks.census.locations.visit_locations(|index, entry| {
+        marks.census.entries.visit_entries(|index, entry| {
             let rank = index as Rank;
             pacer.pace_task();
             if !marks.is_marked(rank) {
                 garbage.files.insert(entry.file);
                 garbage.commits.extend((entry.header.kind == ObjectKind::Commit).then_some(rank));
             }
-            let base = entry.header.delta.and_then(|delta| marks.census.find_rank(&delta.base));
-            garbage.deltas.extend(base.filter(|base| !marks.is_marked(*base)).map(|base| (rank, base)));
+            let base = entry.header.delta.and_then(|delta| marks.find_unmarked_rank(&delta.base));
+            garbage.deltas.extend(base.map(|base| (rank, base)));
         })?;
         Ok(garbage)
     }
@@ -68,7 +68,7 @@ impl Garbage {
         // The oldest commit goes first, so that each root adds one commit and not a whole history.
         let mut commits = Vec::with_capacity(self.commits.len());
         for &rank in &self.commits {
-            let data = reader.read_object(&marks.census.get_oid(rank))?.data;
+            let data = reader.read_object(&marks.census.read_oid(rank)?)?.data;
             let commit = Commit::parse_bytes(reader.get_object_format(), &data);
             commits.push((commit.map_or(0, |commit| commit.get_commit_time()), rank));
         }
@@ -78,7 +78,10 @@ impl Garbage {
         for root in commits.into_iter().map(|(_, rank)| rank).chain(marks.iterate_unmarked()) {
             let mut roots = vec![root];
             while !roots.is_empty() {
-                assigned.add_roots(reader, roots.drain(..).map(|rank| marks.census.get_oid(rank)))?;
+                let unassigned = roots.drain(..).filter(|rank| !assigned.get_marks().is_marked(*rank));
+                let oids: Vec<_> =
+                    unassigned.map(|rank| marks.census.read_oid(rank)).collect::<io::Result<_>>()?;
+                assigned.add_roots(reader, oids)?;
                 let batch = assigned.get_marks_mut().journal.get_or_insert_default();
                 roots.extend(batch[traced_count..].iter().filter_map(|rank| self.find_base(*rank)));
                 traced_count = batch.len();

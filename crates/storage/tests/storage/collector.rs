@@ -9,6 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use refquorum_git::EntrySource;
 use refquorum_storage::InsertError;
+use refquorum_types::ObjectId;
 
 use crate::fixture::*;
 
@@ -44,6 +45,26 @@ fn keeps_what_roots_pins_and_touches_reach() {
     let storage = fixture.open_storage();
     assert_eq!(assert_closure(&storage.open_objects(&REPOSITORY), &[trees[0], oid]), 3);
     assert_eq!(storage.get_object_usage(&REPOSITORY).unwrap().object_count, 3);
+}
+
+/// The census keeps 4 bytes of each oid in memory. The oids here are arbitrary, because the storage trusts them.
+#[test]
+fn distinguishes_oids_that_share_their_first_bytes() {
+    let fixture = Fixture::new();
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let oids = [1, 2, 3, 4, 5].map(|byte| ObjectId::from_bytes_or_panic(&[&[7; 19][..], &[byte]].concat()));
+    let insert_object = |oid: ObjectId| {
+        let mut builder = PackBuilder::default();
+        builder.add_blob(oid.as_bytes());
+        let mut pack = builder.build_pack();
+        pack.manifest.entries[0].oid = oid;
+        store.insert_pack(pack).unwrap()
+    };
+    oids[..4].iter().for_each(|oid| drop(insert_object(*oid)));
+    let _pin = store.pin_objects(&[oids[3], oids[4]]).unwrap();
+    assert_eq!(storage.collect_garbage(&REPOSITORY, || Ok(vec![oids[1], oids[4]])).unwrap(), 2);
+    assert_eq!(store.pin_objects(&oids).unwrap().get_missing(), [oids[0], oids[2], oids[4]]);
 }
 
 #[test]
