@@ -78,8 +78,7 @@ fn applies_ref_transactions_atomically() {
     for (update, expected_status) in cases {
         remote.update_refs(WEST_1, &[valid_update, update]).expect_error(expected_status);
     }
-    let response = remote.call_api(WEST_1, "POST", "/ref-transactions", &json!({"updates": 1}));
-    assert!(matches!(response.status, 400 | 422), "{response:?}");
+    remote.call_api(WEST_1, "POST", "/ref-transactions", &json!({"updates": 1})).expect_error(422);
     remote.assert_refs(&[(MAIN, &first_oid), (branch, &second_oid)]);
 
     remote.update_refs(EAST_2, &[valid_update, (branch, second, None)]).expect_status(200);

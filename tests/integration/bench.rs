@@ -11,6 +11,17 @@ fn run_bench(cluster: &TestCluster, arguments: &str) -> Value {
     serde_json::from_str(&expect_success(&mut command)).unwrap()
 }
 
+/// A run in which every request is refused has no wrong answer either.
+#[track_caller]
+fn assert_answered(report: &Value, operations: &[&str]) {
+    let rows =
+        || report["phases"].as_array().unwrap().iter().flat_map(|phase| phase["rows"].as_array().unwrap());
+    for operation in operations {
+        let is_answered = |row: &Value| row["operation"] == *operation && row["p50_ms"].is_number();
+        assert!(rows().any(is_answered), "no answer to {operation}: {}", report["misses"]);
+    }
+}
+
 #[test]
 fn main_job_recovers_from_a_far_pause_a_lost_site_and_an_erased_disk() {
     let report = run_bench(
@@ -19,6 +30,7 @@ fn main_job_recovers_from_a_far_pause_a_lost_site_and_an_erased_disk() {
          --fault pause:far-1@200ms+1500ms --fault partition:west@1s+500ms --fault erase:east-1@2s+200ms",
     );
     assert_eq!(report["values"]["recoveries"].as_array().unwrap().len(), 4, "{}", report["values"]);
+    assert_answered(&report, &["whole_push", "ref_lookup", "no_op_fetch"]);
 }
 
 #[test]
@@ -90,6 +102,7 @@ fn fleet_is_readable_after_a_restart() {
     );
     assert_eq!(report["values"]["repository_count"], 100);
     assert!(report["values"]["restart_to_ready_seconds"].is_number());
+    assert_answered(&report, &["cold_ref_lookup", "ref_lookup", "push_post"]);
 }
 
 #[test]

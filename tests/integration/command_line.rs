@@ -52,7 +52,7 @@ fn init_refuses_a_data_directory_that_has_data() {
     local.commit_file("file", "1");
     local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
     cluster.kill_node(EAST_1).unwrap();
-    let config_file = cluster.get_node(EAST_1).data_directory.with_file_name("node.toml");
+    let config_file = cluster.get_config_file(EAST_1);
     assert_contains(&expect_failure(create_command(&["init", "--config"]).arg(config_file)), "already");
     cluster.restart_nodes(&[EAST_1]);
     local.assert_mirrored_at(&remote.get_url(EAST_1));

@@ -35,8 +35,7 @@ fn compare_scenarios(scenarios: &[&str]) {
     for (scenario, version) in
         scenarios.iter().flat_map(|scenario| VERSIONS.map(|version| (scenario, version)))
     {
-        let clones = [(); 2].map(|()| GitRepository::create_empty());
-        clones.iter().for_each(|clone| std::fs::remove_dir_all(clone.get_path().join(".git")).unwrap());
+        let clones = [(); 2].map(|()| GitRepository::create_uninitialized());
         for command in scenario.split(';') {
             let [actual, expected] = [0, 1].map(|index| {
                 let command =
@@ -252,9 +251,8 @@ fn sha256_repository_survives_catch_up_and_collection() {
     local.commit_file("file", "1");
     assert_contains(&local.run_failing_git(&["push", &url, "main"]), "hash algorithm");
 
-    std::fs::remove_dir_all(local.get_path().join(".git")).unwrap();
-    local.run_git(&["init", "--object-format=sha256", "--initial-branch=main"]);
-    let mut content: Vec<u8> = std::iter::repeat_with(rand::random).take(300_000).collect();
+    let local = GitRepository::create_with_format("sha256");
+    let mut content = generate_random_bytes(300_000);
     local.commit_file("file", &content);
     local.run_git(&["push", &url, "main"]);
     cluster.kill_nodes(&[WEST_1]);

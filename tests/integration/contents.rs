@@ -288,11 +288,10 @@ fn serves_no_object_of_a_repository_whose_deletion_it_missed() {
     let oid = local.commit_file("file", "content");
     local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
     let reader = remote.issue_token(&[], 3600);
-    let authorization = format!("Bearer {}", reader.token);
     let send_fetch = |version: &str, body: String| {
-        let headers = [("Authorization", &*authorization), ("Git-Protocol", version)];
-        let path = format!("/{}.git/git-upload-pack", reader.name);
-        cluster.send_request(WEST_2, "POST", &path, &headers, body.as_bytes()).unwrap()
+        reader
+            .send_git_request(WEST_2, "git-upload-pack", &[("Git-Protocol", version)], body.as_bytes())
+            .unwrap()
     };
     let read_by_oid = || {
         let responses = [

@@ -103,16 +103,13 @@ fn partitioned_node_never_answers_for_a_new_repository_from_the_deleted_one() {
     let remote_with_token = remote.issue_token(&["refs/*"], 3600);
     remote.call_api(EAST_1, "PUT", "", &json!({"default_branch": "trunk"})).expect_status(201);
 
-    let authorization = format!("Bearer {}", remote_with_token.token);
-    let fetch_path = format!("/{}.git/git-upload-pack", remote.name);
     let fetch_body = format!("0032want {oid}\n00000009done\n");
     let commit_request = json!({
         "ref": "refs/heads/new", "old_oid": null, "parent_oid": oid, "message": "Test",
         "author": {"name": "A", "email": "a@example.com"}, "changes": [{"path": "absent", "delete": true}],
     });
-    let headers = [("Authorization", &*authorization)];
     let responses = [
-        cluster.send_request(FAR_1, "POST", &fetch_path, &headers, fetch_body.as_bytes()).unwrap(),
+        remote_with_token.send_git_request(FAR_1, "git-upload-pack", &[], fetch_body.as_bytes()).unwrap(),
         remote_with_token.send_get(FAR_1, &format!("/files/secret?revision={oid}")),
         remote_with_token.call_api(FAR_1, "POST", "/commits", &commit_request),
         remote_with_token.update_refs(FAR_1, &[(MAIN, Some(&oid), None)]),
@@ -165,7 +162,7 @@ fn status_routes_show_a_stopped_node_and_its_rebuild() {
     // At this rate, the copy of the repository outlasts the test.
     let cluster = TestCluster::start_private(&["--set=group_count=1", "--set=copy_rate=4KiB"]);
     let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
-    local.commit_file("file", std::iter::repeat_with(rand::random).take(1 << 20).collect::<Vec<u8>>());
+    local.commit_file("file", generate_random_bytes(1 << 20));
     local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
     remote.wait_until_converged(EAST_1);
     let wait_for_state = |expected: &str| {

@@ -1,4 +1,4 @@
-//! Requests during which a keep-alive connection leaves its reader thread.
+//! Keep-alive connections that move between the reader threads and the workers.
 
 use std::io::{Read, Write};
 
@@ -48,5 +48,22 @@ fn serves_an_unloaded_repository_after_reads() {
             assert_contains(&send_request(&other_read), "200 OK");
         }
         assert_contains(&send_request(&last_request), expected);
+    }
+}
+
+#[test]
+fn serves_runs_of_reads_between_writes_on_one_connection() {
+    let cluster = TestCluster::get_shared();
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let oids = [local.commit_file("file", "1"), local.commit_file("file", "2")];
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    let socket = cluster.connect_socket(WEST_1);
+    for round in 0..8 {
+        let (old_oid, new_oid) = (&oids[(round + 1) % 2], &oids[round % 2]);
+        let body = json!({"updates": [{"name": MAIN, "old_oid": old_oid, "new_oid": new_oid}]}).to_string();
+        assert_contains(&exchange_request(&socket, &remote, "POST", "/ref-transactions", &body), "200 OK");
+        for _ in 0..round {
+            assert_contains(&exchange_request(&socket, &remote, "GET", &format!("/{MAIN}"), ""), new_oid);
+        }
     }
 }

@@ -102,7 +102,7 @@ fn git_shows_which_limit_a_request_exceeds() {
     );
     local.commit_file("file", vec![b'b'; (100 << 10) + 1]);
     assert_refused("push URL main", "max_object_size=102400");
-    local.commit_file("file", std::iter::repeat_with(rand::random).take(3 << 20).collect::<Vec<u8>>());
+    local.commit_file("file", generate_random_bytes(3 << 20));
     assert_refused("push URL main", "max_pack_size=204800");
     for index in 0..4 {
         local.commit_file("file", index.to_string());
@@ -156,16 +156,9 @@ fn refuses_bombs_in_bounded_memory() {
         let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
         let packets = format!("0034shallow {}", "1".repeat(40)).repeat(20_000);
         (0..300).for_each(|_| encoder.write_all(packets.as_bytes()).unwrap());
-        let (body, authorization) = (encoder.finish().unwrap(), format!("Bearer {}", remote.token));
+        let body = encoder.finish().unwrap();
         for service in ["git-upload-pack", "git-receive-pack"] {
-            let headers = [("Authorization", &*authorization), ("Content-Encoding", "gzip")];
-            let response = cluster.send_request(
-                WEST_1,
-                "POST",
-                &format!("/{}.git/{service}", remote.name),
-                &headers,
-                &body,
-            );
+            let response = remote.send_git_request(WEST_1, service, &[("Content-Encoding", "gzip")], &body);
             assert_contains(&response.unwrap().text, "max_request_size");
         }
     });
@@ -195,12 +188,10 @@ fn serves_tree_bombs_built_over_several_pushes() {
         }
         remote.wait_until_converged(EAST_1);
         // Git itself cannot traverse these trees, so the test reads the object count of the pack.
-        let path = format!("/{}.git/git-upload-pack", remote.name);
         let want = format!("0032want {}\n", parent.unwrap());
         for filter in ["", "0017filter tree:100000\n"] {
             let body = format!("{want}{filter}00000009done\n");
-            let headers = [("Authorization", &*format!("Bearer {}", remote.token))];
-            let response = cluster.send_request(FAR_1, "POST", &path, &headers, body.as_bytes()).unwrap();
+            let response = remote.send_git_request(FAR_1, "git-upload-pack", &[], body.as_bytes()).unwrap();
             assert!(
                 response.text.starts_with("0008NAK\nPACK\0\0\0\x02\0\0\x1f\x48"),
                 "filter={filter}: expected 8008 objects"

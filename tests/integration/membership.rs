@@ -1,7 +1,5 @@
 //! Adding, draining, replacing, removing and dedicating nodes while clients write.
 
-use std::fs;
-
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -104,10 +102,7 @@ fn move_resumes_after_a_crash_and_survives_two_lost_disks() {
     });
 
     // Two voters remain, so only the previous occupant can complete the seat.
-    cluster.kill_nodes(&[WEST_1, WEST_2]);
-    for node_name in [WEST_1, WEST_2] {
-        fs::remove_dir_all(&cluster.get_node(node_name).data_directory).unwrap();
-    }
+    cluster.erase_nodes(&[WEST_1, WEST_2]);
     cluster.restart_nodes(&[spares[0], WEST_1, WEST_2]);
     // The first pass and the catch-up would hide a node that votes without repeating the interrupted page.
     // It copies each name, and each repository that has a ref.
@@ -150,10 +145,7 @@ fn deletion_can_be_undone_after_every_replica_was_copied() {
         remote.wait_until_converged(EAST_1);
     }
     for node_names in [&[EAST_1, WEST_1][..], &[EAST_2, FAR_1], &[WEST_2]] {
-        cluster.kill_nodes(node_names);
-        for node_name in node_names {
-            fs::remove_dir_all(&cluster.get_node(node_name).data_directory).unwrap();
-        }
+        cluster.erase_nodes(node_names);
         cluster.restart_nodes(node_names);
     }
     remote.call_api(WEST_2, "POST", "/gc", &json!({})).expect_status(200);

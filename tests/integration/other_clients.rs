@@ -68,8 +68,7 @@ fn check_client(client: Client) {
     };
 
     let [clone, shallow_clone] = ["0", "2"].map(|depth| {
-        let clone = GitRepository::create_empty();
-        std::fs::remove_dir_all(clone.get_path().join(".git")).unwrap();
+        let clone = GitRepository::create_uninitialized();
         run_client("clone", &clone, depth);
         assert_eq!(clone.run_git(&["symbolic-ref", "HEAD"]), MAIN, "depth={depth}");
         assert_eq!(clone.resolve_revision("HEAD"), local.resolve_revision("main"), "depth={depth}");
@@ -96,8 +95,7 @@ fn check_client(client: Client) {
     }
 
     for size in [10, 2 << 20] {
-        let oid =
-            clone.commit_file("file", std::iter::repeat_with(rand::random).take(size).collect::<Vec<u8>>());
+        let oid = clone.commit_file("file", generate_random_bytes(size));
         run_client("push", &clone, "refs/heads/main:refs/heads/new");
         local.run_git(&["fetch", &git_url, "new"]);
         assert_eq!(local.resolve_revision("FETCH_HEAD"), oid, "size={size}");

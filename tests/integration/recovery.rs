@@ -1,17 +1,8 @@
 //! The operator's restart of groups that have lost three disks.
 
-use std::fs;
-
 use serde_json::{Value, json};
 
 use crate::harness::*;
-
-fn erase_nodes(cluster: &TestCluster, node_names: &[&str]) {
-    cluster.kill_nodes(node_names);
-    for node_name in node_names {
-        fs::remove_dir_all(&cluster.get_node(node_name).data_directory).unwrap();
-    }
-}
 
 /// Starts the nodes, and waits until they have the map and `observer_name` reaches them.
 fn start_nodes(cluster: &TestCluster, node_names: &[&str], observer_name: &str) {
@@ -40,11 +31,11 @@ fn recovers_from_two_disks_only_after_confirmation() {
     for remote in &workload.remotes {
         remote.wait_until_converged(EAST_1);
     }
-    // Of the two survivors, only east-1 has this push.
+    // Of the two intact nodes, only east-1 has this push.
     cluster.kill_node(FAR_1).unwrap();
     wait_until("a push is acknowledged", || workload.push_commit(0, WEST_1).is_some());
     workload.assert_complete(EAST_1);
-    erase_nodes(&cluster, &[EAST_2, WEST_1, WEST_2]);
+    cluster.erase_nodes(&[EAST_2, WEST_1, WEST_2]);
     start_nodes(&cluster, &[FAR_1], EAST_1);
     assert_contains(
         &post_recovery(&cluster, EAST_1, &json!({})).expect_status(422).text,
@@ -61,7 +52,7 @@ fn recovers_from_two_disks_only_after_confirmation() {
     cluster.wait_until_settled(EAST_1);
 
     // The register of the map works again, and the new replicas are complete by themselves.
-    erase_nodes(&cluster, &[EAST_1, FAR_1]);
+    cluster.erase_nodes(&[EAST_1, FAR_1]);
     workload.assert_complete(WEST_1);
     cluster.restart_nodes(&[EAST_1, FAR_1]);
     workload.run_under_load(&NODES, || workload.wait_for_pushes());
@@ -78,7 +69,7 @@ fn returning_node_discards_the_updates_that_a_recovery_excluded() {
     cluster.kill_nodes(&[WEST_2, FAR_1]);
     wait_until("a push is acknowledged", || workload.push_commit(0, EAST_1).is_some());
     cluster.kill_node(EAST_1).unwrap();
-    erase_nodes(&cluster, &[EAST_2, WEST_1]);
+    cluster.erase_nodes(&[EAST_2, WEST_1]);
     start_nodes(&cluster, &[FAR_1, WEST_2, EAST_2, WEST_1], FAR_1);
 
     let request = json!({"accept_data_loss": true});
@@ -110,11 +101,11 @@ fn recovers_only_the_blocked_groups_of_a_larger_cluster() {
     }
     let replicas = find_replicas(&workload.remotes[0]);
     let replicas: Vec<&str> = replicas.iter().map(String::as_str).collect();
-    let (lost_nodes, survivor) = (&replicas[..3], replicas[4]);
-    erase_nodes(&cluster, lost_nodes);
-    start_nodes(&cluster, lost_nodes, survivor);
-    let report = post_recovery(&cluster, survivor, &json!({"accept_data_loss": true})).expect_json(200);
+    let (lost_nodes, intact_node) = (&replicas[..3], replicas[4]);
+    cluster.erase_nodes(lost_nodes);
+    start_nodes(&cluster, lost_nodes, intact_node);
+    let report = post_recovery(&cluster, intact_node, &json!({"accept_data_loss": true})).expect_json(200);
     assert!((1..8).contains(&report["groups"].as_array().unwrap().len()), "{report}");
-    cluster.wait_until_settled(survivor);
+    cluster.wait_until_settled(intact_node);
     workload.assert_complete(lost_nodes[0]);
 }

@@ -12,12 +12,8 @@ use crate::harness::*;
 fn accepts_probes_and_compressed_pushes() {
     let cluster = TestCluster::get_shared();
     let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
-    let authorization = format!("Bearer {}", remote.token);
     let send_post = |service: &str, encoding: &str, body: &[u8]| {
-        let headers = [("Authorization", &*authorization), ("Content-Encoding", encoding)];
-        cluster
-            .send_request(WEST_1, "POST", &format!("/{}.git/{service}", remote.name), &headers, body)
-            .unwrap()
+        remote.send_git_request(WEST_1, service, &[("Content-Encoding", encoding)], body).unwrap()
     };
     for service in ["git-upload-pack", "git-receive-pack"] {
         let response = send_post(service, "identity", b"0000").expect_status(200);
@@ -26,8 +22,7 @@ fn accepts_probes_and_compressed_pushes() {
         send_post(service, "br", b"0000").expect_status(415);
         send_post(service, "gzip", b"0000 is not a gzip stream").expect_status(400);
     }
-    let oid =
-        local.commit_file("file", std::iter::repeat_with(rand::random).take(300_000).collect::<Vec<u8>>());
+    let oid = local.commit_file("file", generate_random_bytes(300_000));
     let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
     encoder.write_all(&build_creation(MAIN, &oid, &local.create_pack(&[&oid]))).unwrap();
     assert_contains(
@@ -93,8 +88,7 @@ fn serves_a_sha256_repository() {
         remote.send_raw_push(WEST_1, "", &[(MAIN, None, Some(&sha1_oid))], &local.create_pack(&["main"]));
     assert_contains(&report, "ng refs/heads/main the client uses object format sha1");
 
-    std::fs::remove_dir_all(local.get_path().join(".git")).unwrap();
-    local.run_git(&["init", "--object-format=sha256", "--initial-branch=main"]);
+    let local = GitRepository::create_with_format("sha256");
     local.commit_file("file", "1");
     local.commit_file("file", "2");
     local.run_git(&["push", &remote.get_url(WEST_1), "main"]);
@@ -124,8 +118,7 @@ fn node_without_a_replica_proxies_every_request() {
     let proxy_name = names.find(|name| !replicas.as_array().unwrap().contains(&json!(name))).unwrap();
     let url = remote.get_url(proxy_name);
     local.run_git(&["push", "--mirror", &url]);
-    let oid =
-        local.commit_file("large", std::iter::repeat_with(rand::random).take(2 << 20).collect::<Vec<u8>>());
+    let oid = local.commit_file("large", generate_random_bytes(2 << 20));
     local.run_git(&["push", &url, "main"]);
     local.assert_mirrored_at(&url);
     assert_contains(&local.run_failing_git(&["push", &url, ":main"]), "default branch");

@@ -8,7 +8,7 @@ const DAY_SECONDS: i64 = 86_400;
 
 /// Commits a file whose pack a node spools to its disk, and returns the commit's oid.
 fn commit_large_file(local: &GitRepository) -> String {
-    local.commit_file("file", std::iter::repeat_with(rand::random).take(1 << 20).collect::<Vec<u8>>())
+    local.commit_file("file", generate_random_bytes(1 << 20))
 }
 
 #[test]

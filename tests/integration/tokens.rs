@@ -74,8 +74,7 @@ fn scoped_token_has_no_other_permission() {
     cluster.call_api_with_token(&scoped_remote.token, EAST_1, "POST", "tokens", &request).expect_error(403);
 
     other_remote.token = scoped_remote.token.clone();
-    let response = other_remote.send_get(EAST_1, "/refs");
-    assert!(matches!(response.status, 403 | 404), "{response:?}");
+    other_remote.send_get(EAST_1, "/refs").expect_error(403);
     GitRepository::create_empty().run_failing_git(&["ls-remote", &other_remote.get_url(EAST_1)]);
 }
 

@@ -17,11 +17,7 @@ fn encode_packets(lines: &str) -> String {
 
 /// Sends a GET if `body` is empty.
 fn call_service(remote: &Remote, suffix: &str, version: u8, body: &[u8]) -> Response {
-    let (authorization, version) = (format!("Bearer {}", remote.token), format!("version={version}"));
-    let headers = [("Authorization", &*authorization), ("Git-Protocol", &version)];
-    let (method, path) =
-        (if body.is_empty() { "GET" } else { "POST" }, format!("/{}.git/{suffix}", remote.name));
-    remote.cluster.send_request(WEST_1, method, &path, &headers, body).unwrap()
+    remote.send_git_request(WEST_1, suffix, &[("Git-Protocol", &format!("version={version}"))], body).unwrap()
 }
 
 fn send_fetch(remote: &Remote, version: u8, lines: &str) -> String {

@@ -39,13 +39,13 @@ impl Pool {
     /// Opens a connection that does not return to the pool.
     pub async fn open_connection(&self) -> Result<(Connection, SemaphorePermit<'_>), Failure> {
         let permit = self.acquire_permit().await?;
-        Ok((Connection::open(self.endpoint.address).await?, permit))
+        Ok((Connection::connect_to_address(self.endpoint.address).await?, permit))
     }
 
     /// Opens idle connections until there are `count`, so that no measured request has to.
     pub async fn open_idle_connections(&self, count: usize) -> Result<(), Failure> {
         while self.idle.borrow().len() < count.min(self.permits.available_permits()) {
-            let connection = Connection::open(self.endpoint.address).await?;
+            let connection = Connection::connect_to_address(self.endpoint.address).await?;
             self.idle.borrow_mut().push(connection);
         }
         Ok(())
@@ -82,9 +82,9 @@ impl Pool {
             let mut connection = match idle {
                 Some(connection) => connection,
                 // Boxing the rare path keeps the future of every read small.
-                None => Box::pin(Connection::open(self.endpoint.address)).await?,
+                None => Box::pin(Connection::connect_to_address(self.endpoint.address)).await?,
             };
-            let error = match connection.exchange(&self.endpoint.host, request).await {
+            let error = match connection.exchange_request(&self.endpoint.host, request).await {
                 Ok(response) => {
                     let result = handle_response(response);
                     self.idle.borrow_mut().extend(connection.into_idle());

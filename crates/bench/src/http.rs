@@ -24,7 +24,7 @@ pub struct Request<'a> {
 }
 
 impl Request<'_> {
-    pub fn encode(&self, host: &str, output: &mut Vec<u8>) {
+    pub fn encode_request(&self, host: &str, output: &mut Vec<u8>) {
         let mut append = |parts: &[&str]| parts.iter().for_each(|part| output.extend(part.as_bytes()));
         append(&[self.method, " "]);
         append(&self.path);
@@ -91,7 +91,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub async fn open(address: SocketAddr) -> io::Result<Self> {
+    pub async fn connect_to_address(address: SocketAddr) -> io::Result<Self> {
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
         // Closing with RST leaves no TIME_WAIT entry. At one connection per push, those entries
@@ -109,7 +109,7 @@ impl Connection {
     ) -> io::Result<()> {
         self.is_reusable = false;
         self.buffer.clear();
-        request.encode(host, &mut self.buffer);
+        request.encode_request(host, &mut self.buffer);
         let result = self.stream.write_all(&self.buffer[..self.buffer.len() - withheld_length]).await;
         self.buffer.clear();
         result
@@ -146,7 +146,7 @@ impl Connection {
         Ok(Response { status: head.status, body: &self.buffer[body_range] })
     }
 
-    pub async fn exchange(&mut self, host: &str, request: &Request<'_>) -> io::Result<Response<'_>> {
+    pub async fn exchange_request(&mut self, host: &str, request: &Request<'_>) -> io::Result<Response<'_>> {
         // A server can answer and close before it has read the whole body.
         let send_result = self.send_request(host, request, 0).await;
         self.receive_response().await.map_err(|error| send_result.err().unwrap_or(error))
@@ -217,7 +217,7 @@ mod tests {
         b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nab\r\n3\r\ncde\r\n0\r\n\r\n";
 
     async fn receive_bytes(listener: &TcpListener, bytes: &[u8]) -> io::Result<(u16, Vec<u8>)> {
-        let mut connection = Connection::open(listener.local_addr()?).await?;
+        let mut connection = Connection::connect_to_address(listener.local_addr()?).await?;
         listener.accept().await?.0.write_all(bytes).await?;
         connection.receive_response().await.map(|response| (response.status, response.body.to_vec()))
     }

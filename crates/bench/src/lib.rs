@@ -46,7 +46,7 @@ use crate::target::Target;
 /// Runs one scenario on threads of its own. The exit code is non-zero if any answer was wrong.
 pub fn run_bench(arguments: BenchArguments) -> anyhow::Result<ExitCode> {
     let BenchArguments { common, scenario, main } = arguments;
-    let run = Run::start(Target::open(&common.target)?, &common)?;
+    let run = Run::start_run(Target::open_target(&common.target)?, &common)?;
     let result = match scenario.unwrap_or(Scenario::Main(main)) {
         Scenario::Main(options) => scenario::main_job::run_scenario(&run, &options),
         Scenario::Race(options) => scenario::race::run_scenario(&run, &options),

@@ -175,7 +175,7 @@ pub fn parse_push_response(status: u16, mut body: &[u8], ref_count: usize) -> Re
         (Some(outcome), _) if acknowledged_count == 0 => Ok(outcome),
         (None, _) if acknowledged_count == ref_count => Ok(Outcome::Acknowledged),
         (None, Err(Failure::Failed(message))) => Ok(Outcome::Unknown(message)),
-        _ => Err(Failure::from_malformed("or partly applied push report", &report)),
+        _ => Err(Failure::from_malformed("push report, which may be partly applied", &report)),
     }
 }
 

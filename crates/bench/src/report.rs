@@ -100,7 +100,7 @@ pub fn round_value(value: f64) -> f64 {
 
 impl Report {
     /// The last of `phases` only marks the end of the run.
-    pub fn build(
+    pub fn build_report(
         run: &Run,
         phases: &[Phase],
         values: Vec<(String, Value)>,
@@ -112,8 +112,8 @@ impl Report {
             phase.kind != PhaseKind::Unmeasured
                 && phases[..*index].iter().all(|other| other.name != phase.name)
         };
-        let build_report = |index: usize| build_phase(run, &recorder, phases, &phases[index]);
-        let phase_reports: Vec<_> = (0..phases.len()).filter(is_reported).map(build_report).collect();
+        let build_phase_report = |index: usize| build_phase(run, &recorder, phases, &phases[index]);
+        let phase_reports: Vec<_> = (0..phases.len()).filter(is_reported).map(build_phase_report).collect();
         let intervals = || phase_reports.iter().flat_map(|phase| &phase.intervals);
         let is_measured = |second: f64| intervals().any(|(start, end)| (*start..*end).contains(&second));
         let series: BTreeMap<_, _> = recorder

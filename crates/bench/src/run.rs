@@ -93,7 +93,7 @@ pub struct Run {
 }
 
 impl Run {
-    pub fn start(target: Target, options: &CommonOptions) -> Result<Self> {
+    pub fn start_run(target: Target, options: &CommonOptions) -> Result<Self> {
         let descriptor_limit = refquorum_dev::raise_descriptor_limit()?.min(MAX_DESCRIPTOR_COUNT) as usize;
         let mut site_names: Vec<String> = Vec::new();
         for endpoint in &target.endpoints {
@@ -184,7 +184,7 @@ impl Run {
         self.begin_phase(PhaseKind::Unmeasured, "report");
         self.progress.finish_and_clear();
         let values = std::mem::take(&mut *self.values.lock());
-        Report::build(&self, &self.phases.lock(), values, error)
+        Report::build_report(&self, &self.phases.lock(), values, error)
     }
 }
 

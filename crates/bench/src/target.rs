@@ -64,7 +64,7 @@ fn parse_url(name: &str, site: &str, url: &str) -> Result<(Endpoint, String)> {
 }
 
 impl Target {
-    pub fn open(options: &TargetOptions) -> Result<Self> {
+    pub fn open_target(options: &TargetOptions) -> Result<Self> {
         let mut target = match (&options.directory, &options.cluster, &options.url, &options.stock_git) {
             (Some(directory), None, None, None) => {
                 let cluster = DevCluster::new(directory);
@@ -84,7 +84,7 @@ impl Target {
                 }
             }
             (None, None, None, Some(directory)) => {
-                let server = StockGit::start(directory)?;
+                let server = StockGit::start_server(directory)?;
                 let (endpoint, _) = parse_url("stock-git", "stock-git", &server.get_url())?;
                 let description = server.version.clone();
                 Self {

@@ -90,7 +90,7 @@ fn runs_the_fetch_and_churn_scenarios() {
 #[test]
 fn shares_a_monorepo_between_shards_and_refuses_to_reuse_it() {
     let directory = TempDir::new().unwrap();
-    let server = StockGit::start(directory.path()).unwrap();
+    let server = StockGit::start_server(directory.path()).unwrap();
     let arguments = format!(
         "--url {}/monorepo.git --seed 2 --duration 1s --prebuild 500ms {SMALL_MONOREPO} {SMALL_LOAD}",
         server.get_url()
@@ -107,7 +107,7 @@ fn shares_a_monorepo_between_shards_and_refuses_to_reuse_it() {
 #[test]
 fn fails_on_a_server_that_caches_the_value_of_main() {
     let directory = TempDir::new().unwrap();
-    let server = StockGit::start(directory.path()).unwrap();
+    let server = StockGit::start_server(directory.path()).unwrap();
     let address = server.get_url().trim_start_matches("http://").parse().unwrap();
     let cache = Arc::new(Mutex::new(HashMap::<Bytes, Bytes>::new()));
     let forward_request = move |request: http::Request<Bytes>| {
@@ -129,15 +129,16 @@ fn fails_on_a_server_that_caches_the_value_of_main() {
                 headers: &headers,
                 body: request.body(),
             };
-            let mut connection = Connection::open(address).await?;
-            let mut body = Bytes::copy_from_slice(connection.exchange("localhost", &forwarded).await?.body);
+            let mut connection = Connection::connect_to_address(address).await?;
+            let mut body =
+                Bytes::copy_from_slice(connection.exchange_request("localhost", &forwarded).await?.body);
             if request.body().ends_with(b"ref-prefix refs/heads/main\n0000") {
                 body = cache.lock().entry(request.body().clone()).or_insert(body).clone();
             }
             Ok(http::Response::new(body))
         }
     };
-    let proxy = LocalServer::start(1, forward_request).unwrap();
+    let proxy = LocalServer::start_server(1, forward_request).unwrap();
     let arguments = format!(
         "--url {}/monorepo.git --seed 3 --duration 3s {SMALL_MONOREPO} {SMALL_LOAD}",
         proxy.get_url()

@@ -114,6 +114,14 @@ impl TestCluster {
         node_names.iter().for_each(|node_name| self.kill_node(node_name).unwrap());
     }
 
+    /// Kills the nodes and removes their data directories.
+    pub fn erase_nodes(&self, node_names: &[&str]) {
+        self.kill_nodes(node_names);
+        for node_name in node_names {
+            std::fs::remove_dir_all(&self.get_node(node_name).data_directory).unwrap();
+        }
+    }
+
     /// Starts the nodes and waits until they are ready.
     pub fn restart_nodes(&self, node_names: &[&str]) {
         node_names.iter().for_each(|node_name| self.start_node(node_name).unwrap());

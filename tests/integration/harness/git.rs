@@ -15,16 +15,25 @@ pub struct GitRepository {
 }
 
 impl GitRepository {
-    pub fn create_empty() -> Self {
-        let repository = Self { directory: create_directory() };
-        repository.run_git(&["init", "--initial-branch=main", "--object-format=sha1"]);
+    /// Creates only the directory, for a test that clones into it.
+    pub fn create_uninitialized() -> Self {
+        Self { directory: create_directory() }
+    }
+
+    pub fn create_with_format(object_format: &str) -> Self {
+        let repository = Self::create_uninitialized();
+        repository.run_git(&["init", "--initial-branch=main", "--object-format", object_format]);
         repository
+    }
+
+    pub fn create_empty() -> Self {
+        Self::create_with_format("sha1")
     }
 
     /// Runs `git clone ARGUMENTS`, whose last argument is the URL.
     #[track_caller]
     pub fn clone_remote(arguments: &[&str]) -> Self {
-        let repository = Self { directory: create_directory() };
+        let repository = Self::create_uninitialized();
         repository.run_git(&[&["clone"], arguments, &["."]].concat());
         repository
     }

@@ -52,12 +52,10 @@ impl<'a> Workload<'a> {
                 let remote_index = index / 3 % self.remotes.len();
                 let writer_node = node_names[index / 2 % node_names.len()];
                 let Some((ref_name, oid)) = self.push_commit(remote_index, writer_node) else { continue };
-                let remote = &self.remotes[remote_index];
-                let path = format!("/api/v1/repos/{}/{ref_name}", remote.name);
-                let headers = [("Authorization", &*format!("Bearer {}", remote.token))];
                 for node_name in node_names {
-                    let response = remote.cluster.send_request(node_name, "GET", &path, &headers, &[]);
-                    if let Some(response) = response.ok().filter(|response| !response.is_refused()) {
+                    if let Some(response) =
+                        self.remotes[remote_index].try_get(node_name, &format!("/{ref_name}"))
+                    {
                         assert_eq!(response.expect_json(200)["oid"], oid, "{ref_name} on {node_name}");
                     }
                 }

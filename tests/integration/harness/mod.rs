@@ -4,9 +4,9 @@ mod cluster;
 mod deployment;
 mod git;
 mod http;
-mod https;
 mod load;
 mod preload;
+mod process;
 mod remote;
 mod socket;
 
@@ -17,11 +17,11 @@ pub use cluster::{EAST_1, EAST_2, FAR_1, NODES, TestCluster, WEST_1, WEST_2};
 pub use deployment::Deployment;
 pub use git::GitRepository;
 pub use http::Response;
-pub use https::NodeProcess;
 pub use load::Workload;
 pub use preload::{DiskState, PreloadedNode};
+pub use process::NodeProcess;
 pub use remote::Remote;
-pub use socket::build_creation;
+pub use socket::{build_creation, exchange_request};
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_refquorum");
 /// Bounds every wait. It detects hangs and says nothing about speed.
@@ -30,6 +30,10 @@ pub const MAIN: &str = "refs/heads/main";
 
 pub fn create_directory() -> tempfile::TempDir {
     tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
+}
+
+pub fn generate_random_bytes(length: usize) -> Vec<u8> {
+    std::iter::repeat_with(rand::random).take(length).collect()
 }
 
 pub fn create_command(arguments: &[&str]) -> Command {

@@ -53,6 +53,32 @@ impl Remote<'_> {
         }
     }
 
+    /// Sends a request with the token to a Git route, which is `suffix` below this repository's URL.
+    pub fn send_git_request(
+        &self,
+        node_name: &str,
+        suffix: &str,
+        headers: &[(&str, &str)],
+        body: &[u8],
+    ) -> Result<Response, ureq::Error> {
+        let (method, authorization) =
+            (if body.is_empty() { "GET" } else { "POST" }, self.get_authorization());
+        let headers = [&[("Authorization", &*authorization)], headers].concat();
+        self.cluster.send_request(node_name, method, &format!("/{}.git/{suffix}", self.name), &headers, body)
+    }
+
+    /// Like [`Self::send_get`], but returns `None` if the node is unreachable or refuses the request.
+    pub fn try_get(&self, node_name: &str, suffix: &str) -> Option<Response> {
+        let path = format!("/api/v1/repos/{}{suffix}", self.name);
+        let headers = [("Authorization", &*self.get_authorization())];
+        let response = self.cluster.send_request(node_name, "GET", &path, &headers, &[]);
+        response.ok().filter(|response| !response.is_refused())
+    }
+
+    fn get_authorization(&self) -> String {
+        format!("Bearer {}", self.token)
+    }
+
     /// Calls the JSON API at this repository's path followed by `suffix`.
     pub fn call_api(&self, node_name: &str, method: &str, suffix: &str, body: &Value) -> Response {
         self.cluster.call_api_with_token(
@@ -81,12 +107,10 @@ impl Remote<'_> {
     /// Returns the first answer of a node that may be starting or refusing reads.
     #[track_caller]
     pub fn wait_for_refs(&self, node_name: &str) -> BTreeMap<String, String> {
-        let path = format!("/api/v1/repos/{}/refs", self.name);
-        let headers = [("Authorization", &*format!("Bearer {}", self.token))];
         let mut answer = None;
         wait_until(&format!("{node_name} answers a read"), || {
-            answer = self.cluster.send_request(node_name, "GET", &path, &headers, &[]).ok();
-            answer.as_ref().is_some_and(|response| !response.is_refused())
+            answer = self.try_get(node_name, "/refs");
+            answer.is_some()
         });
         parse_refs(answer.unwrap())
     }
@@ -127,9 +151,8 @@ impl Remote<'_> {
     }
 
     pub fn read_push_advertisement(&self, node_name: &str) -> String {
-        let path = format!("/{}.git/info/refs?service=git-receive-pack", self.name);
-        let headers = [("Authorization", &*format!("Bearer {}", self.token))];
-        self.cluster.send_request(node_name, "GET", &path, &headers, &[]).unwrap().expect_status(200).text
+        let response = self.send_git_request(node_name, "info/refs?service=git-receive-pack", &[], &[]);
+        response.unwrap().expect_status(200).text
     }
 
     /// Sends a push that `git` would not send, and returns the report.
@@ -159,12 +182,13 @@ impl Remote<'_> {
             let (old_oid, new_oid) = (old_oid.unwrap_or(&zero_oid), new_oid.unwrap_or(&zero_oid));
             commands += &format_packet_line(&format!("{old_oid} {new_oid} {name}{suffix}"));
         }
-        let path = format!("/{}.git/git-receive-pack", self.name);
-        let authorization = format!("Bearer {}", self.token);
-        let headers =
-            [("Authorization", &*authorization), ("Content-Type", "application/x-git-receive-pack-request")];
-        let body = [commands.as_bytes(), b"0000", pack].concat();
-        self.cluster.send_request(node_name, "POST", &path, &headers, &body)
+        let headers = [("Content-Type", "application/x-git-receive-pack-request")];
+        self.send_git_request(
+            node_name,
+            "git-receive-pack",
+            &headers,
+            &[commands.as_bytes(), b"0000", pack].concat(),
+        )
     }
 }
 

@@ -1,6 +1,6 @@
 //! Requests on a plain socket, for tests that control when each byte is sent.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 
 use super::{Remote, TIMEOUT, TestCluster, assert_contains};
@@ -72,4 +72,29 @@ impl Upload {
         self.send_last_byte();
         self.read_response()
     }
+}
+
+/// Calls the JSON API on a keep-alive connection, and returns the response with its headers.
+pub fn exchange_request(
+    mut socket: &TcpStream,
+    remote: &Remote,
+    method: &str,
+    suffix: &str,
+    body: &str,
+) -> String {
+    let request = format!(
+        "{method} /api/v1/repos/{}{suffix} HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer {}\r\n\
+         Content-Length: {}\r\n\r\n{body}",
+        remote.name,
+        remote.token,
+        body.len()
+    );
+    socket.write_all(request.as_bytes()).unwrap();
+    let (mut reader, mut response) = (BufReader::new(socket), String::new());
+    while !response.ends_with("\r\n\r\n") {
+        assert_ne!(reader.read_line(&mut response).unwrap(), 0, "closed after {response:?}");
+    }
+    let length = response.lines().find_map(|line| line.strip_prefix("content-length: ")).unwrap();
+    reader.take(length.parse().unwrap()).read_to_string(&mut response).unwrap();
+    response
 }

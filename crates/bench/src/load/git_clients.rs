@@ -75,7 +75,7 @@ impl<'a> GitClients<'a> {
 
     pub fn send_pushes(&self, is_stopping: &AtomicBool) -> Result<()> {
         let Some(first_client) = self.clients.first() else { return Ok(()) };
-        let no_op_server = NoOpServer::start(first_client.main_oid)?;
+        let no_op_server = NoOpServer::start_server(first_client.main_oid)?;
         let text_generator = TextGenerator::new(self.workload.run.seed);
         let run_client = async |worker: &Worker<'_>| {
             let client = &self.clients[worker.index];

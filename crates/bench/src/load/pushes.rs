@@ -221,17 +221,20 @@ impl Workload<'_> {
         }
         let (mut connection, _permit) = remote.pool.open_connection().await?;
         let sent_at = Instant::now();
-        let advertisement =
-            get_body(connection.exchange(&endpoint.host, &remote.build_advertisement_request()).await?, 200)?;
+        let advertisement = get_body(
+            connection.exchange_request(&endpoint.host, &remote.build_advertisement_request()).await?,
+            200,
+        )?;
         if self.check_advertisement(options, branch, advertisement, sent_at)? != push.old {
             return Ok(Outcome::Stale);
         }
         let mut connection = match connection.into_idle() {
             Some(connection) => connection,
-            None => Connection::open(endpoint.address).await?,
+            None => Connection::connect_to_address(endpoint.address).await?,
         };
         *post = begin_post();
-        let response = connection.exchange(&endpoint.host, &remote.build_push_request(&push.body)).await?;
+        let response =
+            connection.exchange_request(&endpoint.host, &remote.build_push_request(&push.body)).await?;
         parse_push_response(response.status, response.body, 1)
     }
 

@@ -114,7 +114,7 @@ pub fn run_scenario(run: &Run, options: &IsolationOptions, common: &CommonOption
     ensure!(run.target.is_cluster(), "isolation needs --dir or --cluster");
     let workload = Workload::set_up(run, WorkloadPlan::from_load(&options.load))?;
     // The hot repository has its own run, so that its requests are not among the measured ones.
-    let mut hot_run = Run::start(Target::open(&common.target)?, common)?;
+    let mut hot_run = Run::start_run(Target::open_target(&common.target)?, common)?;
     hot_run.seed = run.seed.wrapping_add(1);
     let hot_workload = Workload::set_up(&hot_run, WorkloadPlan::from_monorepo(&options.load.monorepo))?;
 

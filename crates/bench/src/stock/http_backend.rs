@@ -38,14 +38,14 @@ impl StockGit {
     pub const REPOSITORY_NAME: &str = "monorepo";
 
     /// Serves a new repository in a temporary directory under `parent_directory`.
-    pub fn start(parent_directory: &Path) -> Result<Self> {
+    pub fn start_server(parent_directory: &Path) -> Result<Self> {
         let root_directory = std::fs::create_dir_all(parent_directory)
             .and_then(|()| TempDir::with_prefix_in("stock-git-", parent_directory))
             .with_context(|| format!("cannot create a directory in {}", parent_directory.display()))?;
         let root = Arc::new(root_directory.path().canonicalize()?);
         let version = run_git(&root, None, &["version"])?;
         let process_permits = Arc::new(Semaphore::new(PROCESSES_PER_CORE * crate::run::get_core_count()));
-        let server = LocalServer::start(4, move |request| {
+        let server = LocalServer::start_server(4, move |request| {
             let (root, process_permits) = (root.clone(), process_permits.clone());
             async move {
                 let permit = process_permits.acquire_owned().await?;

@@ -21,7 +21,7 @@ pub struct LocalServer {
 
 impl LocalServer {
     /// Calls `handle_request` with each complete request. An error becomes status 500.
-    pub fn start<F>(
+    pub fn start_server<F>(
         thread_count: usize,
         handle_request: impl Fn(Request<Bytes>) -> F + Clone + Send + Sync + 'static,
     ) -> Result<Self>

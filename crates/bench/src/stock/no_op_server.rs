@@ -17,10 +17,12 @@ use crate::ref_table::MAIN_REF;
 pub struct NoOpServer(LocalServer);
 
 impl NoOpServer {
-    pub fn start(main_oid: ObjectId) -> Result<Self> {
+    pub fn start_server(main_oid: ObjectId) -> Result<Self> {
         let refs = Arc::new(Mutex::new(BTreeMap::from([(MAIN_REF.to_owned(), main_oid)])));
-        LocalServer::start(1, move |request| std::future::ready(answer_request(&mut refs.lock(), &request)))
-            .map(Self)
+        LocalServer::start_server(1, move |request| {
+            std::future::ready(answer_request(&mut refs.lock(), &request))
+        })
+        .map(Self)
     }
 
     pub fn get_repository_url(&self) -> String {

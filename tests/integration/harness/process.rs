@@ -1,4 +1,4 @@
-//! A node that a test runs by itself, with HTTPS.
+//! A node process that a test starts by itself, with its own environment or with HTTPS.
 
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
