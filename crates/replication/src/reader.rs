@@ -132,6 +132,15 @@ impl<H: Host> Replica<H> {
         self.run_step(|replica| replica.queue_read(selectors, Waiter::Caller { token, waits_while_lagging }));
     }
 
+    /// Sends the barrier of the waiting reads now, instead of after the interval between barriers.
+    pub fn expedite_barrier(&mut self) {
+        self.run_step(|replica| {
+            if !replica.reads.unsent.is_empty() {
+                replica.reads.send_at = None;
+            }
+        });
+    }
+
     pub(crate) fn start_confirmation(&mut self, selectors: SmallVec<[Selector; 2]>, id: ProposalId) {
         self.queue_read(selectors, Waiter::Proposal(id));
     }

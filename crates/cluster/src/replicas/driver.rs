@@ -204,7 +204,7 @@ impl Cluster {
         is_paced: bool,
     ) -> Output {
         let handle_events = |replica: &mut Replica<NodeHost>| {
-            let mut has_synced = false;
+            let (mut has_synced, mut expects_push) = (false, false);
             replica.get_host_mut().effects.reserve(events.len());
             for event in events {
                 match event {
@@ -219,7 +219,10 @@ impl Cluster {
                         replica.get_host_mut().recent_pins.add_objects(objects);
                         replica.start_update(request, sender);
                     }
-                    Event::HoldBallot(name, priority) => replica.hold_ballot(name, priority),
+                    Event::HoldBallot(name, priority) => {
+                        expects_push = true;
+                        replica.hold_ballot(name, priority);
+                    }
                     Event::FetchEnd { kind, _pin } => replica.handle_fetch_end(kind),
                     Event::Sync if std::mem::replace(&mut has_synced, true) => {}
                     Event::Sync => replica.handle_sync(),
@@ -233,6 +236,10 @@ impl Cluster {
                         replica.handle_timeout();
                     }
                 }
+            }
+            // The barrier of a push advertisement shares the packets of its Prepare.
+            if expects_push {
+                replica.expedite_barrier();
             }
             replica.get_host_mut().recent_pins.take_expired(is_paced)
         };

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
 use refquorum_replication::Timestamp;
+use refquorum_storage::{ThreadPriority, set_thread_priority};
 use refquorum_types::RepositoryId;
 
 use crate::Cluster;
@@ -41,6 +42,7 @@ impl Cluster {
     pub(crate) fn start_timer_thread(self: &Arc<Self>) -> io::Result<()> {
         let cluster = self.clone();
         std::thread::Builder::new().name("timers".into()).spawn(move || {
+            set_thread_priority(ThreadPriority::High);
             loop {
                 let repository = cluster.wait_for_deadline();
                 if let Some(handle) = cluster.replicas.find_replica(&repository) {
