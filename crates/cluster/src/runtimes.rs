@@ -1,4 +1,4 @@
-//! The runtimes of a node other than the one that serves clients.
+//! The runtimes of a node other than that of its workers.
 
 use std::io;
 use std::ops::Deref;
@@ -10,22 +10,25 @@ use tokio::runtime::{Builder, Handle, Runtime};
 const MAX_BLOCKING_THREAD_COUNT: usize = 1024;
 
 /// A runtime that may be dropped on a thread of another one.
-pub(crate) struct BackgroundRuntime(Option<Runtime>);
+pub struct BackgroundRuntime(Option<Runtime>);
 
 impl BackgroundRuntime {
-    pub fn new_for_frames(thread_count: usize) -> io::Result<Self> {
-        Ok(Self(Some(
-            Builder::new_multi_thread()
-                .thread_name("frames")
-                .worker_threads(thread_count)
-                .on_thread_start(|| set_thread_priority(ThreadPriority::High))
-                .enable_all()
-                .build()?,
-        )))
+    pub fn start_workers(
+        thread_name: &str,
+        thread_count: usize,
+        initialize_thread: impl Fn() + Send + Sync + 'static,
+    ) -> io::Result<Self> {
+        let mut builder = Builder::new_multi_thread();
+        builder.thread_name(thread_name).worker_threads(thread_count).on_thread_start(initialize_thread);
+        Ok(Self(Some(builder.enable_all().build()?)))
+    }
+
+    pub(crate) fn new_for_frames(thread_count: usize) -> io::Result<Self> {
+        Self::start_workers("frames", thread_count, || set_thread_priority(ThreadPriority::High))
     }
 
     /// Returns a runtime for long computations in `spawn_blocking`, which run at a low priority.
-    pub fn new_for_blocking() -> io::Result<Self> {
+    pub(crate) fn new_for_blocking() -> io::Result<Self> {
         let mut builder = Builder::new_current_thread();
         builder
             .thread_name("blocking")

@@ -97,8 +97,14 @@ async fn serve_route(
     name.as_ref().map_or_else(|| claims.check_admin(), |name| claims.check_repository(name))?;
     route.check_parameters(head.uri.query())?;
     body.select_encoding(&head.headers)?;
+    let is_read = route.is_read();
+    let is_hot =
+        route.get_repository_name().is_some_and(|name| server.hot_repositories.record_request(name, is_read));
     let hop_count = match origin {
-        Origin::Client(_) => 0,
+        Origin::Client(connection) => {
+            connection.classify_request(is_hot);
+            0
+        }
         Origin::Peer { hop_count } => hop_count,
     };
     let mut call = Call { server, head, claims: &claims, request_id, hop_count, body: Bytes::new() };
@@ -115,7 +121,6 @@ async fn serve_route(
         (result, _) => result?,
     };
 
-    let is_read = route.is_read();
     for attempt_index in 0..MAX_ATTEMPT_COUNT {
         let result = match (route, &name) {
             (Route::Repository(_, route), Some(name)) => {

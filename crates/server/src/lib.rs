@@ -11,6 +11,7 @@ mod call;
 mod connection;
 mod dispatch;
 mod error;
+mod hot_repositories;
 mod listing;
 mod metrics;
 mod node;
@@ -19,6 +20,7 @@ mod read_batch;
 mod response;
 mod route;
 mod smart_http;
+mod task_queue;
 mod tls;
 mod token;
 

@@ -16,6 +16,7 @@ use crate::NodeError;
 use crate::blocking::BlockingTasks;
 use crate::budget::ByteBudget;
 use crate::connection::{ConnectionTable, Executors, accept_connections, bind_listener};
+use crate::hot_repositories::HotRepositories;
 use crate::metrics::Metrics;
 use crate::proxy::PeerRequestHandler;
 use crate::tls::load_acceptor;
@@ -31,6 +32,7 @@ pub(crate) struct Server {
     pub tls_acceptor: Option<RwLock<TlsAcceptor>>,
     pub connections: Arc<ConnectionTable>,
     pub executors: Executors,
+    pub hot_repositories: HotRepositories,
     pub budgets: Budgets,
     pub blocking_tasks: BlockingTasks,
     pub metrics: Metrics,
@@ -126,7 +128,7 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     let tls_acceptor = config.http.tls.as_ref().map(load_acceptor).transpose()?.map(RwLock::new);
     let (address, budgets) = (config.http.listen_address, Budgets::new(&config));
     let connections = ConnectionTable::new(&config.limits);
-    let executors = Executors::start_readers(config.worker_threads).map_err(NodeError::Thread)?;
+    let executors = Executors::start_threads(config.worker_threads).map_err(NodeError::Thread)?;
     let cluster = Cluster::start(config).await?;
 
     let (mut terminations, mut interrupts) =
@@ -141,6 +143,7 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     let server = Arc::new(Server {
         metrics: Metrics::new(&cluster),
         blocking_tasks: BlockingTasks::new(cluster.clone()),
+        hot_repositories: HotRepositories::new(cluster.get_config().worker_threads),
         cluster,
         tokens,
         tls_acceptor,

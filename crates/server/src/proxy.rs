@@ -3,17 +3,18 @@
 use std::sync::Arc;
 
 use http::header::{ACCEPT_ENCODING, AUTHORIZATION, CONNECTION, DATE, TRANSFER_ENCODING};
-use http::{HeaderName, HeaderValue, Request, Uri};
+use http::{HeaderName, HeaderValue, Method, Request, Uri};
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use refquorum_cluster::{Error as ClusterError, Forwarded, ProxiedWrite, ProxyHandler};
 use refquorum_transport::body::{box_body, create_full_body};
 use refquorum_transport::{Body, BoxFuture, ShortRequest};
 use refquorum_types::NodeId;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::api::refs::build_transaction_response;
 use crate::call::{Call, Origin};
-use crate::connection::WORKERS_INDEX;
+use crate::connection::{ExecutorKind, get_executor_kind};
 use crate::dispatch::{REQUEST_ID_HEADER, handle_request};
 use crate::error::Result;
 use crate::node::Server;
@@ -23,19 +24,46 @@ use crate::smart_http::GIT_PROTOCOL_HEADER;
 
 /// Marks the refusal of a node that is shutting down, which another replica would not repeat.
 const SHUTDOWN_HEADER: HeaderName = HeaderName::from_static("refquorum-shutdown");
+/// Hot repositories leave the rest of the node's limit on proxied requests to the others.
+const MAX_HOT_PROXIED_COUNT: usize = 3584;
+static HOT_PROXY_PERMITS: Semaphore = Semaphore::const_new(MAX_HOT_PROXIED_COUNT);
 
 pub(crate) struct PeerRequestHandler(pub Arc<Server>);
 
 impl ProxyHandler for PeerRequestHandler {
     fn serve_request(&self, request: Request<Body>, hop_count: u8) -> BoxFuture<'static, Response> {
-        Box::pin(serve_peer_request(self.0.clone(), request, hop_count))
+        let kind = self.select_executor_kind(request.method(), request.uri());
+        let (server, response) = (self.0.clone(), serve_peer_request(self.0.clone(), request, hop_count));
+        Box::pin(async move {
+            if !kind.is_hot || get_executor_kind().is_hot {
+                return response.await;
+            }
+            let (mut sender, receiver) = oneshot::channel();
+            let task = async move {
+                tokio::select! {
+                    response = response => drop(sender.send(response)),
+                    () = sender.closed() => {}
+                }
+            };
+            server.executors.spawn_task(ExecutorKind::HOT_WORKERS, Box::pin(task));
+            receiver.await.expect("the executors outlive the requests")
+        })
     }
 
     /// Like those of clients, the reads of peers run on the reader threads, where they cannot delay a push.
     fn spawn_short_request(&self, uri: &Uri, task: BoxFuture<'static, ()>) {
-        let executors = &self.0.executors;
-        let is_push = find_parameter(uri.query(), "service") == Some("git-receive-pack");
-        executors.spawn_task(if is_push { WORKERS_INDEX } else { executors.select_reader_index() }, task);
+        let method = if uri.path().ends_with("/git-upload-pack") { &Method::POST } else { &Method::GET };
+        self.0.executors.spawn_task(self.select_executor_kind(method, uri), task);
+    }
+}
+
+impl PeerRequestHandler {
+    fn select_executor_kind(&self, method: &Method, uri: &Uri) -> ExecutorKind {
+        let Ok(route) = Route::parse_request(method, uri.path(), uri.query()) else {
+            return ExecutorKind::WORKERS;
+        };
+        let is_hot = |name| self.0.hot_repositories.is_hot(name, route.is_read());
+        ExecutorKind { is_reader: route.is_read(), is_hot: route.get_repository_name().is_some_and(is_hot) }
     }
 }
 
@@ -92,6 +120,12 @@ pub(crate) async fn forward_call(
     is_write: bool,
     mut create_request: impl FnMut() -> Result<Request<Body>>,
 ) -> Result<Forwarded> {
+    let _permit =
+        get_executor_kind().is_hot.then(|| HOT_PROXY_PERMITS.try_acquire()).transpose().map_err(|_| {
+            ClusterError::Overloaded(format!(
+                "this node is already proxying {MAX_HOT_PROXIED_COUNT} requests to hot repositories"
+            ))
+        })?;
     let mut last_error = ClusterError::Elsewhere(Vec::new());
     for index in 0..nodes.len() {
         let mut request = create_request()?;

@@ -16,7 +16,7 @@ use refquorum_types::RepositoryName;
 use tokio::sync::SetOnce;
 
 use crate::call::Call;
-use crate::connection::is_reader_thread;
+use crate::connection::get_executor_kind;
 use crate::error::Result;
 
 /// A batch waits for every undecided update of its refs. This bounds the reads that one such update delays.
@@ -66,7 +66,7 @@ impl ReadBatch {
             return Ok(batch);
         }
         let batch = Self::open_alone(call, name).await?;
-        if is_reader_thread() {
+        if get_executor_kind().is_reader {
             *batch.selectors.lock() = Some(Vec::with_capacity(MAX_SELECTOR_COUNT / 2));
             OPEN_BATCHES.with_borrow_mut(|batches| batches.insert(name.clone(), batch.clone()));
             // The new task runs after those that are ready now.

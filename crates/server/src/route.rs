@@ -87,6 +87,14 @@ impl<'a> Route<'a> {
         }
     }
 
+    /// Returns the name of the repository whose token the route needs.
+    pub fn get_repository_name(self) -> Option<&'a str> {
+        match self {
+            Self::Repository(name, _) | Self::Push(name) => Some(name),
+            Self::Public(_) | Self::Admin(_) => None,
+        }
+    }
+
     /// Returns whether a repeated request can have an effect that the first one did not have.
     pub fn is_write(self) -> bool {
         match self {

@@ -67,10 +67,11 @@ async fn read_at_revision<T: Send + 'static>(
     revision: &str,
     read_objects: impl FnOnce(ObjectReader<'_>, ObjectId) -> Result<T> + Send + 'static,
 ) -> Result<(T, Pin)> {
-    let ((oid, pin), repository) = (resolve_revision(repository, revision).await?, repository.clone());
+    let (oid, pin) = resolve_revision(repository, revision).await?;
+    let (id, repository) = (repository.get_id(), repository.clone());
     call.server
         .blocking_tasks
-        .run_read_task(move || Ok((read_objects(repository.get_reader(), oid)?, pin)))
+        .run_read_task(id, move || Ok((read_objects(repository.get_reader(), oid)?, pin)))
         .await
 }
 
@@ -211,8 +212,8 @@ pub(crate) async fn read_file(call: &Call<'_>, repository: &Repository, path: &s
     };
     let ((oid, size), pin) =
         read_at_revision(call, repository, get_revision_parameter(call), find_blob).await?;
-    let repository = repository.clone();
-    let body = call.server.blocking_tasks.stream_output(call.request_id.as_str(), move |output| {
+    let (id, repository) = (repository.get_id(), repository.clone());
+    let body = call.server.blocking_tasks.stream_output(id, call.request_id.as_str(), move |output| {
         let _pin = pin;
         Ok(repository.get_reader().stream_object(&oid, output)?)
     });

@@ -21,10 +21,10 @@ use refquorum_transport::body::box_body;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
+use super::ConnectionState;
 use super::client_stream::ClientStream;
 use super::movable_socket::MovableSocket;
 use super::table::Registration;
-use super::{ConnectionState, WORKERS_INDEX};
 use crate::call::Origin;
 use crate::dispatch::handle_request;
 use crate::node::Server;
@@ -68,9 +68,7 @@ fn spawn_connection(
     registration: Registration,
     mut exchange: BoxFuture<'static, io::Result<()>>,
 ) {
-    let was_reader = registration.state.is_reader();
-    let executor_index = if was_reader { server.executors.select_reader_index() } else { WORKERS_INDEX };
-    registration.state.executor_index.store(executor_index, Relaxed);
+    let kind = registration.state.select_executor_kind();
     let task_server = server.clone();
     let task = async move {
         let state = &registration.state;
@@ -82,7 +80,7 @@ fn spawn_connection(
                 _ if state.is_closing.load(Relaxed) && !state.has_received_request.load(Relaxed) => {
                     Poll::Ready(Some(Ok(())))
                 }
-                _ if state.is_reader() != was_reader => Poll::Ready(None),
+                _ if state.select_executor_kind() != kind => Poll::Ready(None),
                 Poll::Pending => Poll::Pending,
             }
         });
@@ -92,11 +90,11 @@ fn spawn_connection(
             Some(Ok(())) => {}
         }
     };
-    server.executors.spawn_task(executor_index, task.boxed());
+    server.executors.spawn_task(kind, task.boxed());
 }
 
 async fn serve_socket(server: Arc<Server>, state: Arc<ConnectionState>, stream: TcpStream) -> io::Result<()> {
-    let socket = MovableSocket::new(stream, &state);
+    let socket = MovableSocket::new(stream);
     let Some(handshake) = server.tls_acceptor.as_ref().map(|acceptor| acceptor.read().clone()) else {
         return serve_connection(&server, &state, socket).await;
     };

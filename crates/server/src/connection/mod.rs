@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
-pub(crate) use executors::{Executors, WORKERS_INDEX, is_reader_thread};
+pub(crate) use executors::{ExecutorKind, Executors, get_executor_kind};
 use futures_util::task::AtomicWaker;
 pub(crate) use listener::{accept_connections, bind_listener};
 pub(crate) use table::ConnectionTable;
@@ -20,6 +20,11 @@ use tokio::sync::Notify;
 
 /// A connection moves to a reader thread after this many consecutive reads. One `git fetch` usually has three.
 const MIN_READER_READ_COUNT: u32 = 4;
+/// A connection that has served another repository becomes hot after this many consecutive hot requests.
+/// One that a load balancer shares among repositories thus rarely takes the others to the hot executors.
+const MIN_HOT_REQUEST_COUNT: u32 = 16;
+/// The rest of a larger response is sent by the hot executors.
+const MAX_SMALL_RESPONSE_SIZE: usize = 4 << 20;
 
 /// What a connection shares with its requests and with the [`ConnectionTable`].
 pub(crate) struct ConnectionState {
@@ -33,7 +38,10 @@ pub(crate) struct ConnectionState {
     has_received_request: AtomicBool,
     is_handling_request: AtomicBool,
     consecutive_read_count: AtomicU32,
-    executor_index: AtomicUsize,
+    /// The further hot requests after which the connection is hot.
+    remaining_hot_count: AtomicU32,
+    /// The bytes written since the last request began.
+    response_size: AtomicUsize,
     is_closing: AtomicBool,
     /// Wakes the connection's task when `is_closing` is set.
     waker: AtomicWaker,
@@ -49,7 +57,8 @@ impl ConnectionState {
             has_received_request: AtomicBool::new(false),
             is_handling_request: AtomicBool::new(false),
             consecutive_read_count: AtomicU32::new(0),
-            executor_index: AtomicUsize::new(WORKERS_INDEX),
+            remaining_hot_count: AtomicU32::new(1),
+            response_size: AtomicUsize::new(0),
             is_closing: AtomicBool::new(false),
             waker: AtomicWaker::new(),
         }
@@ -58,6 +67,7 @@ impl ConnectionState {
     pub fn begin_request(&self, is_read: bool) {
         self.has_received_request.store(true, Relaxed);
         self.is_handling_request.store(true, Relaxed);
+        self.response_size.store(0, Relaxed);
         let read_count =
             if is_read { self.consecutive_read_count.load(Relaxed).saturating_add(1) } else { 0 };
         self.consecutive_read_count.store(read_count, Relaxed);
@@ -68,16 +78,28 @@ impl ConnectionState {
         self.is_handling_request.store(false, Relaxed);
     }
 
-    /// Returns the index, in [`Executors`], of the executor that runs the connection.
-    pub fn get_executor_index(&self) -> usize {
-        self.executor_index.load(Relaxed)
+    /// Call it once the current request is authorized.
+    pub fn classify_request(&self, is_hot: bool) {
+        let count = if is_hot {
+            self.remaining_hot_count.load(Relaxed).saturating_sub(1)
+        } else {
+            MIN_HOT_REQUEST_COUNT
+        };
+        self.remaining_hot_count.store(count, Relaxed);
+    }
+
+    fn select_executor_kind(&self) -> ExecutorKind {
+        let is_hot = self.remaining_hot_count.load(Relaxed) == 0
+            || self.response_size.load(Relaxed) > MAX_SMALL_RESPONSE_SIZE;
+        ExecutorKind { is_reader: self.is_reader(), is_hot }
     }
 
     fn is_reader(&self) -> bool {
         self.consecutive_read_count.load(Relaxed) >= MIN_READER_READ_COUNT
     }
 
-    fn record_write(&self) {
+    fn record_write(&self, size: usize) {
+        self.response_size.store(self.response_size.load(Relaxed) + size, Relaxed);
         self.last_write_milliseconds.store(self.opened_at.elapsed().as_millis() as u64, Relaxed);
     }
 
@@ -95,5 +117,33 @@ impl ConnectionState {
     fn start_closing(&self) {
         self.is_closing.store(true, Relaxed);
         self.waker.wake();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn becomes_hot_through_hot_requests_or_a_large_response() {
+        let state = ConnectionState::new(Instant::now(), false);
+        // Each step has a number of requests, whether they are hot, and the size of each response.
+        let steps = [
+            (0, false, 0, false),
+            (1, true, 0, true),
+            (1, false, 0, false),
+            (MIN_HOT_REQUEST_COUNT - 1, true, 0, false),
+            (1, true, 0, true),
+            (1, false, MAX_SMALL_RESPONSE_SIZE + 1, true),
+            (2, false, MAX_SMALL_RESPONSE_SIZE, false),
+        ];
+        for (index, (request_count, is_hot, response_size, expected)) in steps.into_iter().enumerate() {
+            for _ in 0..request_count {
+                state.begin_request(true);
+                state.classify_request(is_hot);
+                state.record_write(response_size);
+            }
+            assert_eq!(state.select_executor_kind().is_hot, expected, "index={index}");
+        }
     }
 }

@@ -8,28 +8,27 @@ use arrayvec::ArrayVec;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use super::ConnectionState;
+use super::executors::{ExecutorId, get_executor_id};
 
 /// Up to this size, a copy and `send` cost less than `writev`.
 const MAX_JOINED_SIZE: usize = 1024;
 
-pub(super) struct MovableSocket<'a> {
+pub(super) struct MovableSocket {
     /// `None` after a failed registration.
     stream: Option<TcpStream>,
     /// The executor whose runtime `stream` is registered with.
-    executor_index: usize,
-    state: &'a ConnectionState,
+    executor_id: ExecutorId,
 }
 
-impl<'a> MovableSocket<'a> {
-    pub fn new(stream: TcpStream, state: &'a ConnectionState) -> Self {
-        Self { stream: Some(stream), executor_index: state.get_executor_index(), state }
+impl MovableSocket {
+    pub fn new(stream: TcpStream) -> Self {
+        Self { stream: Some(stream), executor_id: get_executor_id() }
     }
 
     /// Returns the stream, registered with the current runtime.
     fn get_stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
-        if self.executor_index != self.state.get_executor_index() {
-            self.executor_index = self.state.get_executor_index();
+        if self.executor_id != get_executor_id() {
+            self.executor_id = get_executor_id();
             self.stream =
                 self.stream.take().map(|stream| TcpStream::from_std(stream.into_std()?)).transpose()?;
         }
@@ -37,7 +36,7 @@ impl<'a> MovableSocket<'a> {
     }
 }
 
-impl AsyncRead for MovableSocket<'_> {
+impl AsyncRead for MovableSocket {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -47,7 +46,7 @@ impl AsyncRead for MovableSocket<'_> {
     }
 }
 
-impl AsyncWrite for MovableSocket<'_> {
+impl AsyncWrite for MovableSocket {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,

@@ -147,14 +147,15 @@ async fn generate_body(
         }
         (request.list_pin_oids(&refs), request.is_cheap(&refs))
     };
-    let (pin, repository) = (repository.pin_objects(pin_oids).await?, repository.clone());
+    let (pin, id, repository) =
+        (repository.pin_objects(pin_oids).await?, repository.get_id(), repository.clone());
     let write_response = move |output: &mut dyn Write| {
         let (_pin, reader) = (pin, repository.get_reader());
         let refs = FetchRefs { repository: &repository, snapshot: &snapshot };
         Ok(request.prepare_response(&reader, &refs)?.write_response(&reader, output)?)
     };
     if !is_cheap {
-        return call.server.blocking_tasks.stream_output(call.request_id.as_str(), write_response).await;
+        return call.server.blocking_tasks.stream_output(id, call.request_id.as_str(), write_response).await;
     }
     let mut output = Vec::with_capacity(256);
     write_response(&mut output)?;
