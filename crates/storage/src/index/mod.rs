@@ -147,6 +147,25 @@ impl Index {
         Ok(location.map(|location| location.into_entry(*oid)))
     }
 
+    /// Like `get_entry` for each of `oids`, with one view and one key buffer.
+    pub fn get_entries<'a>(
+        &self,
+        repository: &RepositoryId,
+        oids: impl ExactSizeIterator<Item = &'a ObjectId>,
+    ) -> io::Result<Vec<Option<StoredEntry>>> {
+        let (view, mut entries) = (self.get_view(), Vec::with_capacity(oids.len()));
+        let mut key = Key::for_repository(Table::Object, repository).to_vec();
+        let prefix_length = key.len();
+        for oid in oids {
+            key.truncate(prefix_length);
+            key.extend_from_slice(oid.as_bytes());
+            let value = view.get_value(&key).map_err(|error| self.report_error(error))?;
+            let location: Option<Location> = value.map(|value| decode_value(&value)).transpose()?;
+            entries.push(location.map(|location| location.into_entry(*oid)));
+        }
+        Ok(entries)
+    }
+
     pub fn get_object_usage(&self, repository: &RepositoryId) -> io::Result<ObjectUsage> {
         Ok(self.get_latest(&Key::for_repository(Table::Usage, repository))?.unwrap_or_default())
     }

@@ -12,7 +12,7 @@ use refquorum_types::{LogPosition, ObjectId};
 use tempfile::NamedTempFile;
 
 use super::data_files::HiddenState;
-use super::overlay::{Overlay, OverlayEntry};
+use super::overlay::{Overlay, StoredBatch};
 use super::registry::OverlayChange;
 use super::spool_writeback::write_back_gradually;
 use super::{ObjectStore, OidSet, Pin};
@@ -143,10 +143,8 @@ impl ObjectStore {
     ) -> io::Result<LogPosition> {
         let engine = &self.engine;
         // The lookups run outside the lock. For a new oid they end at the memtable and the Bloom filters.
-        let find_indexed = || {
-            let results = entries.iter().map(|entry| engine.index.get_entry(&self.repository, &entry.oid));
-            results.collect::<io::Result<Vec<_>>>()
-        };
+        let find_indexed =
+            || engine.index.get_entries(&self.repository, entries.iter().map(|entry| &entry.oid));
         let indexed_position = engine.index_queue.get_indexed_position();
         let mut indexed_entries = find_indexed()?;
         let mut overlay = self.overlay.write();
@@ -220,7 +218,7 @@ impl ObjectStore {
             file,
             data_offset,
             added_file_bytes: entries.iter().map(|entry| entry.header.compressed_size).sum(),
-            entries: selected.clone(),
+            entries: selected,
             replaces_entries,
             is_hidden,
         };
@@ -234,21 +232,18 @@ impl ObjectStore {
             }
             data => Record::new(&header, data.unwrap_or_default()),
         };
-        let oids = selected.iter().map(|entry| entry.oid).collect();
-        let change = OverlayChange::Store { oids, is_new: !is_hidden && !replaces_entries };
+        let (Header::StoreObjects(store) | Header::MoveObjects { store, .. }) = header else {
+            unreachable!("the header has entries")
+        };
+        let batch = Arc::new(StoredBatch { file, data_offset, entries: store.entries, data });
+        let change = OverlayChange::Store { batch: batch.clone(), is_new: !is_hidden && !replaces_entries };
         let position = engine.stores.append_change(&engine.log, self.clone_store(), record, change);
         drop(shared_file);
 
         if replaced == Replaced::Unknown {
             overlay.superseding_position = position;
         }
-        for PackEntry { oid, header, offset } in selected {
-            let stream = data
-                .as_ref()
-                .map(|data| data.slice(offset as usize..(offset + header.compressed_size) as usize));
-            let entry = StoredEntry { oid, header, file, offset: data_offset + offset };
-            overlay.entries.insert(oid, OverlayEntry { position, entry, stream });
-        }
+        overlay.add_batch(position, &batch);
         position
     }
 

@@ -107,9 +107,7 @@ impl ObjectStore {
 
     /// Reads from the location of `entry`, which compaction may have deleted.
     fn read_location(&self, entry: &StoredEntry, start: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let stream = (self.overlay.read().entries.get(&entry.oid))
-            .filter(|stored| stored.entry == *entry)
-            .and_then(|stored| stored.stream.clone());
+        let stream = self.overlay.read().find_stream(entry);
         match stream {
             Some(stream) => io::Read::read_exact(&mut &stream[start as usize..], buffer),
             None => self.engine.data_files.read_data(entry.file, entry.offset + start, buffer),

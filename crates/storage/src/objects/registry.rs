@@ -1,7 +1,6 @@
 //! The open object stores of a node, their shared entry cache and the eviction of their overlays.
 
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
@@ -11,6 +10,7 @@ use quick_cache::sync::Cache;
 use refquorum_git::{ObjectKind, StoredEntry};
 use refquorum_types::{LogPosition, ObjectId, RepositoryId};
 
+use super::overlay::StoredBatch;
 use super::{ObjectStore, OidSet};
 use crate::log::Log;
 use crate::record::Record;
@@ -48,7 +48,7 @@ struct Eviction {
 pub enum OverlayChange {
     /// `is_new`: the entries are visible and replace none, so the entry cache has none of the oids.
     Store {
-        oids: Vec<ObjectId>,
+        batch: Arc<StoredBatch>,
         is_new: bool,
     },
     Delete(Arc<OidSet>),
@@ -57,7 +57,7 @@ pub enum OverlayChange {
 impl OverlayChange {
     fn count_oids(&self) -> usize {
         match self {
-            Self::Store { oids, .. } => oids.len(),
+            Self::Store { batch, .. } => batch.entries.len(),
             Self::Delete(oids) => oids.len(),
         }
     }
@@ -124,41 +124,39 @@ impl StoreRegistry {
     /// Removes the indexed records from the overlays, except those of the last `retained_bytes` of log.
     pub fn evict_overlays(&self, indexed_position: LogPosition, retained_bytes: u64) {
         loop {
-            let batch = self.pop_evictions(indexed_position, retained_bytes);
-            let Some(Eviction { store, change, .. }) = batch.first() else { return };
-            let create_key = |oid: &ObjectId| (store.repository.clone(), *oid);
-            if let OverlayChange::Delete(oids) = change {
-                oids.iter().for_each(|oid| _ = self.entry_cache.remove(&create_key(oid)));
-            }
+            let evictions = self.pop_evictions(indexed_position, retained_bytes);
+            let Some(Eviction { store, .. }) = evictions.first() else { return };
+            evictions.iter().for_each(|eviction| self.update_entry_cache(eviction));
             let mut overlay = store.overlay.write();
-            for Eviction { position, change, .. } in &batch {
+            for Eviction { position, change, .. } in &evictions {
                 overlay.evicted_position = *position;
-                let OverlayChange::Store { oids, is_new } = change else {
-                    overlay.deletions.pop_front();
-                    continue;
-                };
-                for oid in oids {
-                    let Entry::Occupied(stored) = overlay.entries.entry(*oid) else { continue };
-                    if stored.get().position != *position {
-                        continue;
-                    }
-                    let entry = stored.remove().entry;
-                    if !is_new {
-                        self.entry_cache.remove(&create_key(oid));
-                    } else if entry.header.kind == ObjectKind::Commit {
-                        // Every replica looks up the parent of the next push, but few need its trees.
-                        self.entry_cache.insert(create_key(oid), entry);
-                    }
+                match change {
+                    OverlayChange::Store { batch, .. } => overlay.remove_batch(*position, batch),
+                    OverlayChange::Delete(_) => _ = overlay.deletions.pop_front(),
                 }
-            }
-            if overlay.entries.is_empty() {
-                overlay.entries.shrink_to_fit();
             }
         }
     }
 
-    /// Returns the next due evictions that belong to one store. Only the first can be a deletion, which
-    /// must leave the entry cache after the earlier insertions have entered it.
+    /// Must be called in log order, while the overlay still shadows the oids of the change.
+    fn update_entry_cache(&self, Eviction { store, change, .. }: &Eviction) {
+        let create_key = |oid: &ObjectId| (store.repository.clone(), *oid);
+        let remove_entry = |oid| _ = self.entry_cache.remove(&create_key(oid));
+        match change {
+            OverlayChange::Delete(oids) => oids.iter().for_each(remove_entry),
+            OverlayChange::Store { batch, is_new: false } => {
+                batch.entries.iter().map(|entry| &entry.oid).for_each(remove_entry)
+            }
+            // Every replica looks up the parent of the next push, but few need its trees.
+            OverlayChange::Store { batch, is_new: true } => {
+                for entry in batch.entries.iter().filter(|entry| entry.header.kind == ObjectKind::Commit) {
+                    self.entry_cache.insert(create_key(&entry.oid), batch.locate_entry(entry));
+                }
+            }
+        }
+    }
+
+    /// Returns the next due evictions that belong to one store.
     fn pop_evictions(&self, indexed_position: LogPosition, retained_bytes: u64) -> Vec<Eviction> {
         let (mut batch, mut oid_count) = (Vec::<Eviction>::new(), 0);
         let mut evictions = self.evictions.lock();
@@ -168,11 +166,8 @@ impl StoreRegistry {
         while oid_count < EVICTION_BATCH_OID_COUNT
             && let Some(evictions) = &mut *evictions
             && let Some(eviction) = evictions.pop_front_if(|eviction| {
-                let is_deletion = matches!(eviction.change, OverlayChange::Delete(_));
                 eviction.position.0 <= limit
-                    && batch
-                        .first()
-                        .is_none_or(|first| !is_deletion && Arc::ptr_eq(&first.store, &eviction.store))
+                    && batch.first().is_none_or(|first| Arc::ptr_eq(&first.store, &eviction.store))
             })
         {
             oid_count += eviction.change.count_oids();
