@@ -18,6 +18,7 @@ mod priority;
 mod queries;
 mod record;
 mod scrub;
+mod spinning_lock;
 mod storage;
 
 pub use batch::{MAX_KEY_LENGTH, StateBatch};
@@ -27,4 +28,5 @@ pub use options::{CorruptionCallback, FatalErrorCallback, StorageOptions};
 pub use pacing::Pacer;
 pub use priority::{ThreadPriority, set_thread_priority};
 pub use queries::{Change, DueCollection, KeyValue, ObjectUsage};
+pub use spinning_lock::SpinningMutex;
 pub use storage::{Statistics, Storage};

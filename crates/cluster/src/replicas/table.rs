@@ -12,7 +12,7 @@ use foldhash::fast::RandomState;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use refquorum_git::CacheKey;
 use refquorum_replication::{Registers, Replica};
-use refquorum_storage::ObjectStore;
+use refquorum_storage::{ObjectStore, SpinningMutex};
 use refquorum_types::{GroupId, RefName, RepositoryId};
 
 use super::driver::{EventQueue, ReplicaView};
@@ -44,7 +44,7 @@ pub(crate) struct ReplicaHandle {
     /// Known once a client has opened the repository on this node.
     pub default_branch: OnceLock<RefName>,
     pub caller_cache: OnceLock<Box<dyn Any + Send + Sync>>,
-    pub(super) queue: Mutex<EventQueue>,
+    pub(super) queue: SpinningMutex<EventQueue>,
     pub(super) view: RwLock<ReplicaView>,
     replica: OnceLock<Mutex<Replica<NodeHost>>>,
     load_lock: tokio::sync::Mutex<()>,
@@ -124,7 +124,7 @@ impl Cluster {
                 deferred_attachments: DeferredAttachments::default(),
                 default_branch: OnceLock::new(),
                 caller_cache: OnceLock::new(),
-                queue: Mutex::default(),
+                queue: SpinningMutex::default(),
                 view: RwLock::default(),
                 replica: OnceLock::new(),
                 load_lock: tokio::sync::Mutex::new(()),

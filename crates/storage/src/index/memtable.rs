@@ -8,11 +8,12 @@ use lsm_tree::merge::Merger;
 use lsm_tree::mvcc_stream::MvccStream;
 use lsm_tree::table::filter::standard_bloom::Builder;
 use lsm_tree::{BoxedIterator, InternalValue, Memtable, MemtableId, SeqNo, Slice, ValueType};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 
 use super::keys::Table;
 use super::object_buffer::{EntryIndex, ObjectBuffer};
 use crate::pacing::Pacer;
+use crate::spinning_lock::SpinningLock;
 
 /// 1 MiB, which gives about 30 bits per key of a full memtable.
 const FILTER_WORD_COUNT: usize = 1 << 17;
@@ -20,7 +21,7 @@ const FILTER_WORD_COUNT: usize = 1 << 17;
 pub struct BufferedMemtable {
     skip_list: Arc<Memtable>,
     filter: Box<[AtomicU64]>,
-    objects: RwLock<ObjectBuffer>,
+    objects: SpinningLock<ObjectBuffer>,
     /// The last entry of `objects` that a scan has copied to the skip list, by key prefix.
     exposed_entries: Mutex<HashMap<Box<[u8]>, EntryIndex>>,
 }
@@ -38,7 +39,7 @@ impl BufferedMemtable {
     /// `skip_list` must be empty.
     pub fn new(skip_list: Arc<Memtable>) -> Arc<Self> {
         let filter = (0..FILTER_WORD_COUNT).map(|_| AtomicU64::new(0)).collect();
-        let objects = RwLock::new(ObjectBuffer::new());
+        let objects = SpinningLock::new(ObjectBuffer::new());
         Arc::new(Self { skip_list, filter, objects, exposed_entries: Mutex::default() })
     }
 

@@ -15,7 +15,6 @@ mod registry;
 mod removal;
 mod repair;
 mod shared_file;
-mod spinning_lock;
 mod spool_writeback;
 
 use std::io;
@@ -34,10 +33,10 @@ pub(crate) use shared_file::ExternalDataWriter;
 
 use self::overlay::Overlay;
 use self::pin::PinTable;
-use self::spinning_lock::SpinningLock;
 use crate::Corruption;
 use crate::engine::Engine;
 use crate::pacing::Urgency;
+use crate::spinning_lock::{SpinningLock, SpinningMutex};
 
 const COPY_CHUNK_BYTES: u64 = 256 << 10;
 
@@ -49,7 +48,7 @@ pub struct ObjectStore {
     repository: RepositoryId,
     weak_self: Weak<Self>,
     overlay: SpinningLock<Overlay>,
-    pins: Mutex<PinTable>,
+    pins: SpinningMutex<PinTable>,
     /// Held by a collection, a repair or a removal.
     maintenance_lock: Mutex<()>,
     /// Shared by insertions and moves, so that no removal comes between their lookups and their record.
@@ -66,7 +65,7 @@ impl ObjectStore {
                 repository: repository.clone(),
                 weak_self: weak_self.clone(),
                 overlay: SpinningLock::default(),
-                pins: Mutex::default(),
+                pins: SpinningMutex::default(),
                 maintenance_lock: Mutex::default(),
                 removal_lock: RwLock::default(),
                 bulk_insert_lock: Mutex::default(),
@@ -85,24 +84,21 @@ impl ObjectStore {
 
     /// Returns the current entry of `oid`, even a hidden one.
     fn find_any_entry(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
-        let cache = &self.engine.stores.entry_cache;
-        let cache_key = (self.repository.clone(), *oid);
-        loop {
-            let indexed_position = self.engine.index_queue.get_indexed_position();
-            let overlay = self.overlay.read();
-            if let Some(entry) = overlay.find_change(oid).or_else(|| cache.get(&cache_key).map(Some)) {
-                return Ok(entry);
-            }
-            drop(overlay);
-            let entry = self.engine.index.get_entry(&self.repository, oid)?;
-            let overlay = self.overlay.read();
-            if let Some(entry) = overlay.find_change(oid) {
-                return Ok(entry);
-            }
-            if overlay.evicted_position <= indexed_position {
-                return Ok(entry.inspect(|entry| cache.insert(cache_key, *entry)));
-            }
+        let indexed_position = self.engine.index_queue.get_indexed_position();
+        if let Some(entry) = self.overlay.read().find_change(oid) {
+            return Ok(entry);
         }
+        // The cache and the index were current for `oid` at that check, and reflect only later changes since.
+        let (cache, cache_key) = (&self.engine.stores.entry_cache, (self.repository.clone(), *oid));
+        if let Some(entry) = cache.get(&cache_key) {
+            return Ok(Some(entry));
+        }
+        let Some(entry) = self.engine.index.get_entry(&self.repository, oid)? else { return Ok(None) };
+        let overlay = self.overlay.read();
+        if overlay.evicted_position <= indexed_position && overlay.find_change(oid).is_none() {
+            cache.insert(cache_key, entry);
+        }
+        Ok(Some(entry))
     }
 
     /// Reads from the location of `entry`, which compaction may have deleted.
