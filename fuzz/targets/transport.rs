@@ -20,9 +20,9 @@ fn decode_messages(stream: &[u8], chunk_size: usize) -> Vec<frame::Message> {
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     if let Some(bytes) = input.first_chunk()
-        && let Ok(preamble) = preamble::Preamble::parse(bytes)
+        && let Ok(preamble) = preamble::Preamble::parse_bytes(bytes)
     {
-        assert_eq!(&preamble.encode(), bytes);
+        assert_eq!(&preamble.encode_bytes(), bytes);
     }
     let [chunk_size, stream @ ..] = input else { return };
     assert_eq!(decode_messages(stream, usize::from(*chunk_size) + 1), decode_messages(stream, usize::MAX));

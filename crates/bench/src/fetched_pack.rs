@@ -129,7 +129,7 @@ mod tests {
 
     #[test]
     fn accepts_a_complete_pack_and_rejects_incomplete_and_corrupt_ones() {
-        let (monorepo, pack, tip) = Monorepo::generate(3, 1, 20);
+        let (monorepo, pack, tip) = Monorepo::generate_repository(3, 1, 20);
         let fetched = FetchedPack::decode_pack(&pack).unwrap();
         fetched.check_closure(tip.oid, false).unwrap();
         fetched.check_objects(&tip.new_oids).unwrap();

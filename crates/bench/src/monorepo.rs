@@ -120,7 +120,11 @@ pub struct Monorepo {
 
 impl Monorepo {
     /// Returns a repository of about `file_count` files, the pack of its history, and its tip.
-    pub fn generate(seed: u64, file_count: usize, commit_count: usize) -> (Self, Vec<u8>, Arc<Commit>) {
+    pub fn generate_repository(
+        seed: u64,
+        file_count: usize,
+        commit_count: usize,
+    ) -> (Self, Vec<u8>, Arc<Commit>) {
         let mut monorepo = Self { text_generator: TextGenerator::new(seed), original_texts: Vec::new() };
         let (mut random, mut writer) = (create_random(seed, "monorepo", 0), create_pack_writer());
         let top_fanout =
@@ -320,7 +324,7 @@ mod tests {
 
     #[test]
     fn builds_packs_near_the_requested_size() {
-        let (monorepo, _, tip) = Monorepo::generate(5, 1, 1);
+        let (monorepo, _, tip) = Monorepo::generate_repository(5, 1, 1);
         let mut random = create_random(5, "sizes", 0);
         for size in [1_000, 4_000, 20_000, 300_000] {
             let build_pack =

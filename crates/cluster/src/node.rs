@@ -128,7 +128,7 @@ impl Cluster {
                 read_credentials(&config)?,
             )
         };
-        let transport = Transport::bind(options).await?;
+        let transport = Transport::bind_listener(options).await?;
 
         // The wall clock makes a repeated generation unlikely even on a disk that was restored unnoticed.
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
@@ -182,7 +182,7 @@ impl Cluster {
             counters: Counters::default(),
         });
         cluster.start_timer_thread()?;
-        cluster.shared.transport.start(Arc::new(PeerEndpoint(cluster.clone())));
+        cluster.shared.transport.start_serving(Arc::new(PeerEndpoint(cluster.clone())));
         cluster.start_membership();
         tokio::spawn(cluster.clone().run_repairs());
         tokio::spawn(cluster.clone().run_eviction());

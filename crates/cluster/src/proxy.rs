@@ -98,7 +98,7 @@ impl Cluster {
         }
         let reason = tokio::select! {
             biased;
-            result = self.shared.transport.request(node, request) => match result {
+            result = self.shared.transport.send_request(node, request) => match result {
                 Ok(response) => return Ok(Forwarded::Response(response)),
                 Err(error) => error.to_string(),
             },

@@ -71,7 +71,7 @@ impl Cluster {
     ) -> Result<Body, RequestError> {
         let request =
             Request::post(path).body(create_full_body(encode_value(value))).expect("the path is valid");
-        let response = self.shared.transport.request(node, request).await?;
+        let response = self.shared.transport.send_request(node, request).await?;
         if response.status() == StatusCode::OK {
             return Ok(response.into_body());
         }

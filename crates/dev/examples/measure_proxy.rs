@@ -42,7 +42,7 @@ fn start_echo_server() -> io::Result<SocketAddr> {
 fn open_connection(source: &str, address: SocketAddr, kind: ConnectionKind) -> io::Result<TcpStream> {
     let mut stream = TcpStream::connect(address)?;
     stream.set_nodelay(true)?;
-    stream.write_all(&Preamble { kind, source: NodeId::from_name(source) }.encode())?;
+    stream.write_all(&Preamble { kind, source: NodeId::from_name(source) }.encode_bytes())?;
     Ok(stream)
 }
 

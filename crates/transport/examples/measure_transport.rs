@@ -32,7 +32,7 @@ struct ReplyHandler {
 impl PeerHandler for ReplyHandler {
     fn handle_frame(&self, from: NodeId, header: Bytes, _: Bytes) {
         if header[0] == 0 {
-            self.transport.enqueue(from, Frame::from_header([&[1], &header[1..]].concat()));
+            self.transport.enqueue_frame(from, Frame::from_header([&[1], &header[1..]].concat()));
         } else {
             let send_time = Duration::from_nanos(u64::from_le_bytes(*header[1..].first_chunk().unwrap()));
             self.round_trips.lock().push(self.start_time.elapsed() - send_time);
@@ -63,11 +63,11 @@ fn start_node(
     let mut options = TransportOptions::new(&name, ([127, 0, 0, 1], 0).into(), credentials);
     options.heartbeat_interval *= interval_factor;
     options.silence_timeout *= interval_factor;
-    let transport = runtime.block_on(Transport::bind(options)).unwrap();
+    let transport = runtime.block_on(Transport::bind_listener(options)).unwrap();
     let peer = Peer { name, address: transport.get_local_address().to_string() };
     let (round_trips, reply_count) = Default::default();
     let handler = Arc::new(ReplyHandler { transport, start_time: Instant::now(), round_trips, reply_count });
-    handler.transport.start(handler.clone());
+    handler.transport.start_serving(handler.clone());
     (peer, handler)
 }
 
@@ -128,7 +128,7 @@ fn measure_round_trips(handler: &ReplyHandler, nodes: &[NodeId], load: (usize, u
         let header = Bytes::from([&[0][..], &(send_time.as_nanos() as u64).to_le_bytes(), &[0; 91]].concat());
         for &node in nodes.iter().cycle().take(burst_length * nodes.len()) {
             let frame = Frame { header: header.clone(), attachment: attachment.clone() };
-            frame_count += u64::from(handler.transport.enqueue(node, frame));
+            frame_count += u64::from(handler.transport.enqueue_frame(node, frame));
         }
         handler.transport.flush();
         call_time += handler.start_time.elapsed() - send_time;

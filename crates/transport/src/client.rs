@@ -69,7 +69,7 @@ impl ConnectionPool {
     }
 
     /// Removes all connections, including those that are waiting for a response.
-    pub fn clear(&self) {
+    pub fn remove_connections(&self) {
         let mut state = self.state.lock();
         state.senders.clear();
         state.last_clear_time = Instant::now();

@@ -62,7 +62,7 @@ pub(crate) async fn perform_handshake<S: AsyncRead + AsyncWrite + Unpin>(
         .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
     let contexts = shared.tls.subscribe();
     let connector = contexts.borrow().connector.clone();
-    socket.write_all(&Preamble { kind, source: shared.node }.encode()).await?;
+    socket.write_all(&Preamble { kind, source: shared.node }.encode_bytes()).await?;
     let stream = connector.connect(server_name, socket).await?;
     shared.counters.opened_connections.fetch_add(1, Relaxed);
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();

@@ -12,7 +12,7 @@ pub trait PeerHandler: Send + Sync + 'static {
     /// Handles one frame from a node in the peer list, in sending order.
     ///
     /// `header` and `attachment` keep only this frame in memory. The transport calls `Transport::flush` after each
-    /// batch of frames, so a reply needs only `Transport::enqueue`.
+    /// batch of frames, so a reply needs only `Transport::enqueue_frame`.
     fn handle_frame(&self, from: NodeId, header: Bytes, attachment: Bytes);
 
     /// Returns the payload of the next heartbeat to `to`.

@@ -94,7 +94,7 @@ impl Link {
     }
 
     /// Fails the requests of a link that has left the peer list.
-    pub fn close(&self) {
+    pub fn fail_requests(&self) {
         self.is_silent.store(true, Relaxed);
         self.silence_signal.notify_waiters();
     }

@@ -137,7 +137,7 @@ impl Outbox {
     }
 
     /// Replaces the connection. The batch that the previous one was writing is lost.
-    pub fn connect(&self, socket: Arc<OwnedWriteHalf>, tls: SharedTls) {
+    pub fn set_connection(&self, socket: Arc<OwnedWriteHalf>, tls: SharedTls) {
         // `Stream::encrypt_batch` limits the buffer.
         tls.lock().set_buffer_limit(None);
         let mut stream = self.stream.lock();
@@ -154,7 +154,7 @@ impl Outbox {
         queue.batch_memory = 0;
     }
 
-    pub fn disconnect(&self) {
+    pub fn drop_connection(&self) {
         self.queue.lock().is_connected = false;
         *self.stream.lock() = None;
         self.drop_queued_frames();

@@ -31,7 +31,7 @@ pub enum PreambleError {
 impl Preamble {
     pub const LENGTH: usize = 16;
 
-    pub fn encode(&self) -> [u8; Self::LENGTH] {
+    pub fn encode_bytes(&self) -> [u8; Self::LENGTH] {
         let mut bytes = [0; Self::LENGTH];
         bytes[..5].copy_from_slice(&MAGIC);
         bytes[5..7].copy_from_slice(&FORMAT_VERSION.to_be_bytes());
@@ -40,7 +40,7 @@ impl Preamble {
         bytes
     }
 
-    pub fn parse(bytes: &[u8; Self::LENGTH]) -> Result<Self, PreambleError> {
+    pub fn parse_bytes(bytes: &[u8; Self::LENGTH]) -> Result<Self, PreambleError> {
         let [magic @ .., version_high, version_low, kind, _, _, _, _, _, _, _, _] = *bytes;
         let [_, _, _, _, _, _, _, _, source @ ..] = *bytes;
         if magic != MAGIC {
@@ -66,13 +66,13 @@ mod tests {
     #[test]
     fn parses_only_canonical_encodings() {
         let preamble = Preamble { kind: ConnectionKind::Http, source: NodeId::from_name("east-1") };
-        assert_eq!(Preamble::parse(&preamble.encode()), Ok(preamble));
+        assert_eq!(Preamble::parse_bytes(&preamble.encode_bytes()), Ok(preamble));
         for index in 0..Preamble::LENGTH {
             for value in 0..=u8::MAX {
-                let mut bytes = preamble.encode();
+                let mut bytes = preamble.encode_bytes();
                 bytes[index] = value;
-                match Preamble::parse(&bytes) {
-                    Ok(parsed) => assert_eq!(parsed.encode(), bytes, "index={index}, value={value}"),
+                match Preamble::parse_bytes(&bytes) {
+                    Ok(parsed) => assert_eq!(parsed.encode_bytes(), bytes, "index={index}, value={value}"),
                     Err(error) => assert!(index < 8, "index={index}, value={value}: {error}"),
                 }
             }

@@ -60,7 +60,7 @@ async fn read_preamble(mut socket: TcpStream) -> io::Result<(Preamble, std::net:
     let mut bytes = [0; Preamble::LENGTH];
     socket.read_exact(&mut bytes).await?;
     let preamble =
-        Preamble::parse(&bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+        Preamble::parse_bytes(&bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
     Ok((preamble, socket.into_std()?))
 }
 

@@ -102,7 +102,7 @@ pub(crate) async fn run_link(
             },
             Ok(()) = contexts.changed() => {
                 attempt = None;
-                link.pool.clear();
+                link.pool.remove_connections();
                 session.iter_mut().for_each(|session| session.is_outdated = true);
             }
         }
@@ -118,7 +118,7 @@ impl LinkTask<'_> {
     ) -> Session {
         let (read_half, write_half) = connection.socket.into_split();
         let (write_half, tls) = (Arc::new(write_half), Arc::new(Mutex::new(connection.tls)));
-        self.link.outbox.connect(write_half.clone(), tls.clone());
+        self.link.outbox.set_connection(write_half.clone(), tls.clone());
         self.link.update_liveness(Liveness::handle_connection);
         self.link.pending_requests.abandon_requests();
         self.send_heartbeat();
@@ -140,7 +140,7 @@ impl LinkTask<'_> {
     fn handle_disconnection(&self, error: &io::Error) {
         tracing::info!(peer = self.link.peer.name, %error, "peer disconnected");
         self.link.update_liveness(Liveness::handle_disconnection);
-        self.link.outbox.disconnect();
+        self.link.outbox.drop_connection();
         self.link.pending_requests.abandon_requests();
     }
 

@@ -31,7 +31,7 @@ const LISTEN_BACKLOG: u32 = 4096;
 
 /// A node's connections to its peers. Clones share the same connections. Every method may be called from any thread.
 ///
-/// After `start`, the connections stay open until `shutdown`, even if every clone is dropped.
+/// After `start_serving`, the connections stay open until `shutdown`, even if every clone is dropped.
 #[derive(Clone)]
 pub struct Transport {
     shared: Arc<Shared>,
@@ -52,7 +52,7 @@ enum Lifecycle {
 
 impl Transport {
     /// Validates the credentials and binds the peer port. HTTP connections run on the current runtime.
-    pub async fn bind(options: TransportOptions) -> Result<Self, TransportError> {
+    pub async fn bind_listener(options: TransportOptions) -> Result<Self, TransportError> {
         let TransportOptions {
             node_name, listen_address: address, heartbeat_interval, silence_timeout, ..
         } = options;
@@ -84,7 +84,7 @@ impl Transport {
     }
 
     /// Starts to accept and open connections. Panics if it is called twice or after `shutdown`.
-    pub fn start(&self, handler: Arc<dyn PeerHandler>) {
+    pub fn start_serving(&self, handler: Arc<dyn PeerHandler>) {
         let mut lifecycle = self.control.lifecycle.lock();
         let started = Lifecycle::Started { handler: handler.clone(), link_tasks: HashMap::default() };
         let Lifecycle::Bound { listener, peers } = std::mem::replace(&mut *lifecycle, started) else {
@@ -97,7 +97,7 @@ impl Transport {
         self.shared.tasks.spawn_task(run_server(self.shared.clone(), listener, handler));
     }
 
-    /// Replaces the peer list, before or after `start`. An entry for this node is ignored.
+    /// Replaces the peer list, before or after `start_serving`. An entry for this node is ignored.
     ///
     /// A peer whose entry is unchanged keeps its connections.
     pub fn set_peers(&self, peers: Vec<Peer>) {
@@ -119,7 +119,7 @@ impl Transport {
             let silence_timeout = self.shared.silence_timeout;
             self.shared.tasks.spawn_task(async move {
                 tokio::time::sleep(silence_timeout).await;
-                link.close();
+                link.fail_requests();
             });
         }
         for (node, peer) in peers {
@@ -158,7 +158,7 @@ impl Transport {
     ///
     /// Returns false if the frame was dropped: `to` is not a connected peer, it is silent, its queue is full, or the
     /// frame exceeds `MAX_FRAME_LENGTH`. A queued frame is still lost if the connection fails.
-    pub fn enqueue(&self, to: NodeId, frame: Frame) -> bool {
+    pub fn enqueue_frame(&self, to: NodeId, frame: Frame) -> bool {
         let links = self.shared.links.read();
         links.get(&to).is_some_and(|link| self.shared.enqueue_frame(link, FrameKind::Protocol, frame))
     }
@@ -200,7 +200,11 @@ impl Transport {
     ///
     /// The request and both bodies fail when the peer is unresponsive for the silence timeout. There is no other
     /// timeout, so a responsive peer may take any time to answer.
-    pub async fn request(&self, to: NodeId, request: Request<Body>) -> Result<Response<Body>, RequestError> {
+    pub async fn send_request(
+        &self,
+        to: NodeId,
+        request: Request<Body>,
+    ) -> Result<Response<Body>, RequestError> {
         let Some(link) = self.shared.get_link(to) else {
             let reason = "the node is not in the peer list, or the transport is not running".to_owned();
             return Err(RequestError::NotSent { node: to, reason });
@@ -220,7 +224,7 @@ impl Transport {
         self.shared.tasks.shutdown().await;
         self.shared.frame_tasks.shutdown().await;
         for link in links.values() {
-            link.outbox.disconnect();
+            link.outbox.drop_connection();
         }
     }
 }

@@ -79,7 +79,8 @@ impl<'a> Workload<'a> {
         );
         // Shards have the same seed, but must not send the same traffic.
         run.next_stream_index.fetch_add((shard.index as u64) << 32, Ordering::Relaxed);
-        let (monorepo, pack, tip) = Monorepo::generate(run.seed, options.file_count, options.commit_count);
+        let (monorepo, pack, tip) =
+            Monorepo::generate_repository(run.seed, options.file_count, options.commit_count);
         let format_agent_ref = |number: usize| format!("refs/heads/agents/{number}/work");
         let describe_ref = |name: String, number: usize| match number % shard.count == shard.index {
             true => TrackedRef::new(name, None),

@@ -215,7 +215,8 @@ impl Fleet<'_> {
         }
         let (file_count, commit_count) =
             (draw_log_uniform(&mut random, 100, 3000), draw_log_uniform(&mut random, 10, 300));
-        let (_, pack, tip) = Monorepo::generate(self.run.seed ^ index as u64, file_count, commit_count);
+        let (_, pack, tip) =
+            Monorepo::generate_repository(self.run.seed ^ index as u64, file_count, commit_count);
         (tip.oid, pack)
     }
 

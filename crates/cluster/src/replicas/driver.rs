@@ -315,7 +315,7 @@ impl Cluster {
                 let header = Bytes::from(encode_value(&(&handle.id, epoch, message, position)));
                 let frame = Frame { header, attachment };
                 for peer in peers {
-                    self.shared.transport.enqueue(peer, frame.clone());
+                    self.shared.transport.enqueue_frame(peer, frame.clone());
                 }
             }
             Effect::Fetch(request) => {

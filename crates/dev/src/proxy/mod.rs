@@ -141,7 +141,7 @@ impl Network {
     ) -> io::Result<()> {
         let mut bytes = [0; Preamble::LENGTH];
         stream.read_exact(&mut bytes).await?;
-        let Preamble { kind, source } = Preamble::parse(&bytes).map_err(io::Error::other)?;
+        let Preamble { kind, source } = Preamble::parse_bytes(&bytes).map_err(io::Error::other)?;
         let round_trip = self.find_round_trip(source, destination).ok_or(io::ErrorKind::NotFound)?;
         let route = Route { source, destination, node_address, round_trip };
         let connection = Connection::new(mio::net::TcpStream::from_std(stream.into_std()?), route, &bytes);

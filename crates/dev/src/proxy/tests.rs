@@ -47,7 +47,7 @@ impl Fixture {
         server.set_read_timeout(Some(IO_TIMEOUT)).unwrap();
         let mut bytes = [0; Preamble::LENGTH];
         server.read_exact(&mut bytes).unwrap();
-        assert_eq!(Preamble::parse(&bytes).unwrap().source, NodeId::from_name(source));
+        assert_eq!(Preamble::parse_bytes(&bytes).unwrap().source, NodeId::from_name(source));
         (client, server)
     }
 }
@@ -56,7 +56,9 @@ fn open_connection(source: &str, proxy_address: SocketAddr) -> TcpStream {
     let mut client = TcpStream::connect(proxy_address).unwrap();
     client.set_read_timeout(Some(IO_TIMEOUT)).unwrap();
     client
-        .write_all(&Preamble { kind: ConnectionKind::Frames, source: NodeId::from_name(source) }.encode())
+        .write_all(
+            &Preamble { kind: ConnectionKind::Frames, source: NodeId::from_name(source) }.encode_bytes(),
+        )
         .unwrap();
     client
 }

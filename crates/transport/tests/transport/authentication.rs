@@ -23,7 +23,10 @@ async fn rejects_invalid_credentials() {
         (other_authority.issue_credentials("east-1", &[&authority]), "invalid node certificate"),
     ];
     for (credentials, expected) in cases {
-        let error = Transport::bind(TransportOptions { credentials, ..options.clone() }).await.err().unwrap();
+        let error = Transport::bind_listener(TransportOptions { credentials, ..options.clone() })
+            .await
+            .err()
+            .unwrap();
         assert!(error.to_string().contains(expected), "expected={expected}, actual={error}");
     }
 }
@@ -31,18 +34,19 @@ async fn rejects_invalid_credentials() {
 #[tokio::test]
 async fn rejects_a_client_of_another_authority() {
     let (authority, other_authority) = (Authority::new("ca"), Authority::new("other"));
-    let server = Node::start(create_options(&authority, "east-1")).await;
+    let server = Node::start_node(create_options(&authority, "east-1")).await;
     let credentials = other_authority.issue_credentials("west-1", &[&authority, &other_authority]);
-    let client = Node::start(TransportOptions { credentials, ..create_options(&authority, "west-1") }).await;
+    let client =
+        Node::start_node(TransportOptions { credentials, ..create_options(&authority, "west-1") }).await;
     client.transport.set_peers(vec![server.peer.clone()]);
-    assert!(client.post(&server, "/echo", create_empty_body()).await.is_err());
+    assert!(client.post_body(&server, "/echo", create_empty_body()).await.is_err());
 }
 
 #[tokio::test]
 async fn rejects_a_source_that_differs_from_the_certificate() {
     let (east, west, proxy) = start_pair(&Authority::new("ca")).await;
     *proxy.source_override.lock() = Some(NodeId::from_name("far-1"));
-    assert!(east.post(&west, "/echo", create_empty_body()).await.is_err());
+    assert!(east.post_body(&west, "/echo", create_empty_body()).await.is_err());
     *proxy.source_override.lock() = None;
     east.assert_echo(&west).await;
 }
@@ -52,7 +56,7 @@ async fn rejects_a_server_with_another_name() {
     let (east, west, _proxy) = start_pair(&Authority::new("ca")).await;
     east.transport.set_peers(vec![Peer { name: "far-1".into(), ..west.peer.clone() }]);
     let request = http::Request::new(create_empty_body());
-    let error = east.transport.request(NodeId::from_name("far-1"), request).await.unwrap_err();
+    let error = east.transport.send_request(NodeId::from_name("far-1"), request).await.unwrap_err();
     assert!(!error.may_have_been_sent() && error.to_string().contains("certificate"), "{error}");
 }
 
@@ -82,7 +86,7 @@ async fn closes_connections_of_a_removed_authority() {
     let (old, new) = (Authority::new("old"), Authority::new("new"));
     let (east, west, _proxy) = start_pair(&old).await;
     let (_writer, body) = create_channel_body();
-    let response = east.post(&west, "/echo", body).await.unwrap();
+    let response = east.post_body(&west, "/echo", body).await.unwrap();
     west.transport.reload_credentials(&new.issue_credentials("west-1", &[&new])).unwrap();
     assert!(response.into_body().collect().await.is_err());
     wait_until("both nodes are disconnected", || !east.can_reach(&west) && !west.can_reach(&east)).await;

@@ -67,11 +67,11 @@ pub fn create_options(authority: &Authority, name: &str) -> TransportOptions {
 }
 
 impl Node {
-    pub async fn start(options: TransportOptions) -> Self {
+    pub async fn start_node(options: TransportOptions) -> Self {
         let name = options.node_name.clone();
-        let transport = Transport::bind(options).await.unwrap();
+        let transport = Transport::bind_listener(options).await.unwrap();
         let handler = Arc::new(RecordingHandler::default());
-        transport.start(handler.clone());
+        transport.start_serving(handler.clone());
         let address = transport.get_local_address().to_string();
         Self { id: NodeId::from_name(&name), peer: Peer { name, address }, transport, handler }
     }
@@ -81,7 +81,7 @@ impl Node {
     }
 
     pub fn send_frame(&self, to: NodeId, frame: Frame) -> bool {
-        let is_queued = self.transport.enqueue(to, frame);
+        let is_queued = self.transport.enqueue_frame(to, frame);
         self.transport.flush();
         is_queued
     }
@@ -96,8 +96,13 @@ impl Node {
         .await;
     }
 
-    pub async fn post(&self, other: &Self, path: &str, body: Body) -> Result<Response<Body>, RequestError> {
-        self.transport.request(other.id, Request::post(path).body(body).unwrap()).await
+    pub async fn post_body(
+        &self,
+        other: &Self,
+        path: &str,
+        body: Body,
+    ) -> Result<Response<Body>, RequestError> {
+        self.transport.send_request(other.id, Request::post(path).body(body).unwrap()).await
     }
 
     pub async fn post_short(
@@ -107,11 +112,11 @@ impl Node {
         content: Bytes,
     ) -> Result<Response<Body>, RequestError> {
         let request = Request::post(path).extension(ShortRequest).body(create_full_body(content));
-        self.transport.request(other.id, request.unwrap()).await
+        self.transport.send_request(other.id, request.unwrap()).await
     }
 
     pub async fn assert_echo(&self, other: &Self) {
-        let response = self.post(other, "/echo", create_full_body("content")).await.unwrap();
+        let response = self.post_body(other, "/echo", create_full_body("content")).await.unwrap();
         assert_eq!(response.headers()["source"], self.id.to_string());
         assert_eq!(response.into_body().collect().await.unwrap().to_bytes(), "content");
     }
@@ -119,10 +124,12 @@ impl Node {
 
 /// Starts two connected nodes. Both reach each other through the proxy.
 pub async fn start_pair(authority: &Authority) -> (Node, Node, Arc<Proxy>) {
-    let east =
-        Node::start(TransportOptions { max_queue_bytes: 4 << 20, ..create_options(authority, "east-1") })
-            .await;
-    let west = Node::start(create_options(authority, "west-1")).await;
+    let east = Node::start_node(TransportOptions {
+        max_queue_bytes: 4 << 20,
+        ..create_options(authority, "east-1")
+    })
+    .await;
+    let west = Node::start_node(create_options(authority, "west-1")).await;
     let proxy = Arc::new(Proxy::default());
     // `west` connects last, and only once, so no attempt is in progress after the return.
     east.transport.set_peers(vec![east.peer.clone(), proxy.listen_for(&west).await]);
@@ -177,10 +184,10 @@ impl Proxy {
         let index = self.connection_count.fetch_add(1, SeqCst);
         let mut bytes = [0; Preamble::LENGTH];
         client.read_exact(&mut bytes).await?;
-        let mut preamble = Preamble::parse(&bytes).unwrap();
+        let mut preamble = Preamble::parse_bytes(&bytes).unwrap();
         preamble.source = self.source_override.lock().unwrap_or(preamble.source);
         let mut server = TcpStream::connect(target).await?;
-        server.write_all(&preamble.encode()).await?;
+        server.write_all(&preamble.encode_bytes()).await?;
         let ((client_reader, client_writer), (server_reader, server_writer)) =
             (client.into_split(), server.into_split());
         tokio::select! {

@@ -70,7 +70,7 @@ async fn bounds_the_queue_and_the_connections_of_a_paused_peer() {
     let initial_count = proxy.connection_count.load(SeqCst);
     proxy.is_paused.send_replace(true);
     let frame = Frame::from_header(vec![0; 1 << 20]);
-    let accepted_count = (0..100).filter(|_| east.transport.enqueue(west.id, frame.clone())).count();
+    let accepted_count = (0..100).filter(|_| east.transport.enqueue_frame(west.id, frame.clone())).count();
     east.transport.flush();
     assert_eq!(accepted_count, 4);
     assert_eq!(east.transport.get_statistics().dropped_frames, 96);
@@ -115,7 +115,8 @@ async fn reconnects_to_a_restarted_peer() {
     wait_until("frames are dropped", || !east.send_frame(west.id, Frame::default())).await;
     assert!(!east.can_reach(&west));
     let listen_address = west.transport.get_local_address();
-    let west = Node::start(TransportOptions { listen_address, ..create_options(&authority, "west-1") }).await;
+    let west =
+        Node::start_node(TransportOptions { listen_address, ..create_options(&authority, "west-1") }).await;
     west.transport.set_peers(vec![east.peer.clone()]);
     east.deliver_frame(&west, "to the restarted node").await;
     west.deliver_frame(&east, "from the restarted node").await;
@@ -141,7 +142,7 @@ async fn follows_changes_of_the_peer_list() {
 async fn settles_on_one_connection_when_all_nodes_connect_at_once() {
     let authority = Authority::new("ca");
     let options = (0..8).map(|index| create_options(&authority, &format!("east-{index}")));
-    let nodes = futures_util::future::join_all(options.map(Node::start)).await;
+    let nodes = futures_util::future::join_all(options.map(Node::start_node)).await;
     for node in &nodes {
         node.transport.set_peers(nodes.iter().map(|node| node.peer.clone()).collect());
     }
@@ -161,8 +162,8 @@ async fn settles_on_one_connection_when_all_nodes_connect_at_once() {
 /// Like `start_pair`, and gives the first node 99 further peers, which point at a listener that never accepts.
 async fn start_large_cluster() -> (Node, Node, Arc<Proxy>, TcpListener) {
     let authority = Authority::new("ca");
-    let east = Node::start(create_options(&authority, "east-1")).await;
-    let west = Node::start(create_options(&authority, "west-1")).await;
+    let east = Node::start_node(create_options(&authority, "east-1")).await;
+    let west = Node::start_node(create_options(&authority, "west-1")).await;
     let (proxy, listener) = (Arc::new(Proxy::default()), TcpListener::bind("127.0.0.1:0").await.unwrap());
     let idle_address = listener.local_addr().unwrap().to_string();
     let idle_peers =

@@ -20,7 +20,7 @@ async fn streams_both_bodies_and_reuses_connections() {
     let (mut writer, body) = create_channel_body();
     let content = expected.clone();
     let upload = spawn_blocking(move || writer.write_all(&content).and_then(|()| writer.finish()));
-    let mut reader = BodyReader::new(east.post(&west, "/echo", body).await.unwrap().into_body());
+    let mut reader = BodyReader::new(east.post_body(&west, "/echo", body).await.unwrap().into_body());
     let download = spawn_blocking(move || {
         let mut content = Vec::new();
         reader.read_to_end(&mut content).map(|_| content)
@@ -37,7 +37,7 @@ async fn streams_both_bodies_and_reuses_connections() {
 async fn fails_a_body_whose_writer_is_dropped() {
     let (east, west, _proxy) = start_pair(&Authority::new("ca")).await;
     let (writer, body) = create_channel_body();
-    let response = east.post(&west, "/echo", body).await.unwrap();
+    let response = east.post_body(&west, "/echo", body).await.unwrap();
     drop(writer);
     assert!(response.into_body().collect().await.is_err());
 }
@@ -46,18 +46,18 @@ async fn fails_a_body_whose_writer_is_dropped() {
 async fn fails_requests_and_bodies_when_the_peer_is_unresponsive() {
     let (east, west, proxy) = start_pair(&Authority::new("ca")).await;
     let (_echo_writer, body) = create_channel_body();
-    let response = east.post(&west, "/echo", body).await.unwrap();
+    let response = east.post_body(&west, "/echo", body).await.unwrap();
     let (_held_writer, body) = create_channel_body();
     let pause = async {
         wait_until("the request arrives", || west.handler.held_body.lock().is_some()).await;
         proxy.is_paused.send_replace(true);
     };
-    let (result, ()) = tokio::join!(east.post(&west, "/hold", body), pause);
+    let (result, ()) = tokio::join!(east.post_body(&west, "/hold", body), pause);
     assert!(result.unwrap_err().may_have_been_sent());
     assert!(response.into_body().collect().await.is_err());
     let held_body = west.handler.held_body.lock().take().unwrap();
     assert!(held_body.collect().await.is_err());
-    assert!(!east.post(&west, "/echo", create_empty_body()).await.unwrap_err().may_have_been_sent());
+    assert!(!east.post_body(&west, "/echo", create_empty_body()).await.unwrap_err().may_have_been_sent());
 
     proxy.is_paused.send_replace(false);
     wait_until("the peer is responsive", || east.can_reach(&west)).await;
@@ -68,25 +68,25 @@ async fn fails_requests_and_bodies_when_the_peer_is_unresponsive() {
 async fn reports_a_request_to_an_unknown_or_stopped_node_as_not_sent() {
     let authority = Authority::new("ca");
     let (east, west, _proxy) = start_pair(&authority).await;
-    let far = Node::start(create_options(&authority, "far-1")).await;
-    assert!(!east.post(&far, "/echo", create_empty_body()).await.unwrap_err().may_have_been_sent());
+    let far = Node::start_node(create_options(&authority, "far-1")).await;
+    assert!(!east.post_body(&far, "/echo", create_empty_body()).await.unwrap_err().may_have_been_sent());
     west.transport.shutdown().await;
-    let task = tokio::spawn(async move { east.post(&west, "/echo", create_empty_body()).await });
+    let task = tokio::spawn(async move { east.post_body(&west, "/echo", create_empty_body()).await });
     assert!(!task.await.unwrap().unwrap_err().may_have_been_sent());
 }
 
 #[tokio::test]
 async fn accepts_requests_but_no_frames_from_a_joining_node() {
     let authority = Authority::new("ca");
-    let member = Node::start(create_options(&authority, "east-1")).await;
-    let joining = Node::start(create_options(&authority, "east-2")).await;
+    let member = Node::start_node(create_options(&authority, "east-1")).await;
+    let joining = Node::start_node(create_options(&authority, "east-2")).await;
     joining.transport.set_peers(vec![member.peer.clone()]);
     joining.assert_echo(&member).await;
     wait_until("a frame is queued", || joining.send_frame(member.id, Frame::default())).await;
 
     // The request outlasts the silence timeout.
     let (writer, body) = create_channel_body();
-    let response = joining.post(&member, "/echo", body).await.unwrap();
+    let response = joining.post_body(&member, "/echo", body).await.unwrap();
     tokio::time::sleep(Duration::from_millis(1500)).await;
     spawn_blocking(|| writer.finish()).await.unwrap().unwrap();
     assert!(response.into_body().collect().await.is_ok());
@@ -115,7 +115,9 @@ async fn completes_the_handshake_of_a_cancelled_request() {
     let (east, west, _proxy) = start_pair(&Authority::new("ca")).await;
     let get_connection_count = || east.transport.get_statistics().opened_connections;
     let initial_count = get_connection_count();
-    assert!(futures_util::FutureExt::now_or_never(east.post(&west, "/echo", create_empty_body())).is_none());
+    assert!(
+        futures_util::FutureExt::now_or_never(east.post_body(&west, "/echo", create_empty_body())).is_none()
+    );
     wait_until("the connection is open", || get_connection_count() > initial_count).await;
 }
 
