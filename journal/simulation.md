@@ -34,7 +34,7 @@ Left as they are, with 30% jitter on all delays:
 - A reservation still loses if a near node outbids it between its arrivals at two acceptors. It can also leave a near transaction with
   a minority of votes, which blocks reads of that ref until it is settled. Near pushes of the ref then waited up to 137 ms.
 - A rename by the far node held up near pushes for up to 103 ms.
-- A listing waits 88 ms if a coordinator dies during an Accept, because of `settle_grace`.
+- A listing waits 88 ms if a coordinator dies during an Accept, because of `settle_timeout`.
 - The far replica refuses most reads as lagging while one ref gets a push without an attachment every 3 ms.
 
 Wrong guesses: jitter that reorders one link made far reads look three times slower than they are over TCP, so the latency tests keep

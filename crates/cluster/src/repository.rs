@@ -7,7 +7,7 @@ use std::time::Duration;
 use refquorum_git::ObjectReader;
 use refquorum_replication::{Priority, ReadError, Registers, Selector, Value};
 use refquorum_storage::Pin;
-use refquorum_types::{ObjectFormat, ObjectId, RefName, RefTarget, RepositoryId, RepositoryName};
+use refquorum_types::{NodeId, ObjectFormat, ObjectId, RefName, RefTarget, RepositoryId, RepositoryName};
 use smallvec::SmallVec;
 
 use crate::catalog::{CatalogEntry, ROOT_NAME};
@@ -87,13 +87,21 @@ impl Repository {
     pub fn check_current(&self) -> Result<()> {
         let is_leaving =
             self.hop_count == 0 && self.cluster.shared.membership.is_leaving_seat(self.handle.id.group);
-        if is_leaving || (!self.waits_while_lagging() && self.handle.is_far_behind()) {
-            let nodes = self.cluster.list_responsive_replicas(self.handle.id.group);
+        if is_leaving || (!self.waits_while_lagging() && !self.handle.list_ahead_peers().is_empty()) {
+            let nodes = self.list_proxy_targets();
             if !nodes.is_empty() {
                 return Err(Error::Elsewhere(nodes));
             }
         }
         Ok(())
+    }
+
+    /// Returns the responsive replicas, nearest first, except that those known to be far ahead precede the others.
+    fn list_proxy_targets(&self) -> Vec<NodeId> {
+        let ahead_peers = self.handle.list_ahead_peers();
+        let mut nodes = self.cluster.list_responsive_replicas(self.handle.id.group);
+        nodes.sort_by_key(|node| !ahead_peers.contains(node));
+        nodes
     }
 
     /// A node without a seat does not know which replica is current, so the second node may still proxy.
@@ -163,7 +171,7 @@ impl Repository {
         match self.cluster.read_registers(&self.handle, selectors, waits_while_lagging, holds).await {
             Ok(registers) => self.check_root(&registers).map(|()| RefSnapshot(registers)),
             Err(ReadError::Lagging | ReadError::NotVoter) if !waits_while_lagging => {
-                Err(self.cluster.build_elsewhere_error(self.handle.id.group))
+                Err(Error::Elsewhere(self.list_proxy_targets()))
             }
             Err(error) => Err(Error::NoQuorum(error.to_string())),
         }

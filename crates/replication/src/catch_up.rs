@@ -10,9 +10,6 @@ use crate::{
     Cursor, FetchKind, FetchRequest, Host, Message, Record, Registers, Replica, Sequence, Timestamp,
 };
 
-/// A replica that lacks more registers of one peer than this is lagging at once.
-const MAX_MISSING_COUNT: usize = 256;
-
 /// What this replica knows of the occupant of another seat.
 #[derive(Debug, Default)]
 pub(crate) struct Peer {
@@ -132,8 +129,21 @@ impl<H: Host> Replica<H> {
     }
 
     /// Returns whether this replica lacks so many updates that it probably lacks the objects that a push needs.
-    pub fn is_far_behind(&self) -> bool {
-        self.catch_up.peers.iter().any(|peer| peer.missing_registers.count_registers() > MAX_MISSING_COUNT)
+    fn is_far_behind(&self) -> bool {
+        self.get_max_missing_count() > self.settings.max_missing_count
+    }
+
+    fn get_max_missing_count(&self) -> usize {
+        self.catch_up.peers.iter().map(|peer| peer.missing_registers.count_registers()).max().unwrap_or(0)
+    }
+
+    /// Returns the peers that should serve requests instead of this replica, or none unless it is far behind.
+    /// It omits a peer that has missed most of the same updates, such as one at the same site.
+    pub fn list_ahead_peers(&self) -> Vec<NodeId> {
+        let min_count = if self.is_far_behind() { self.get_max_missing_count() / 2 } else { usize::MAX };
+        let is_ahead =
+            |seat: &usize| self.catch_up.peers[*seat].missing_registers.count_registers() > min_count;
+        self.iterate_peer_seats().filter(is_ahead).map(|seat| self.group.seats[seat].node).collect()
     }
 
     pub fn handle_fetch_end(&mut self, kind: FetchKind) {

@@ -59,11 +59,11 @@ impl<H: Host> Replica<H> {
         self.purge_tombstones();
     }
 
-    /// Starts to settle a transaction that has been undecided for `grace`, unless that is in progress.
-    pub(crate) fn settle_transaction(&mut self, transaction: &Arc<Transaction>, grace: Duration) {
-        let grace = grace + self.get_size_allowance(transaction.count_registers());
+    /// Starts to settle a transaction that has been undecided for `timeout`, unless that is in progress.
+    pub(crate) fn settle_transaction(&mut self, transaction: &Arc<Transaction>, timeout: Duration) {
+        let timeout = timeout + self.get_size_allowance(transaction.count_registers());
         let is_due = match self.pending.by_id.get(&transaction.id) {
-            Some(pending) => !pending.is_committed && self.now >= pending.first_seen_at + grace,
+            Some(pending) => !pending.is_committed && self.now >= pending.first_seen_at + timeout,
             None => transaction.get_status(&self.committed.registers) != Status::Superseded,
         };
         if !is_due || self.proposals.settle_count >= MAX_SETTLE_COUNT {

@@ -391,7 +391,7 @@ impl<H: Host> Replica<H> {
                 blocked.check_at = self.now + interval;
                 self.request_changes();
                 for transaction in &blocked.transactions {
-                    self.settle_transaction(transaction, self.settings.settle_grace);
+                    self.settle_transaction(transaction, self.settings.settle_timeout);
                 }
             }
             // Checks are at least a quarter of the interval apart, so that each handles many reads.

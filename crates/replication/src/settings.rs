@@ -23,8 +23,10 @@ pub struct Settings {
     pub catch_up_delay: Duration,
     /// A replica that is behind a peer for this long plus two round trips is lagging.
     pub lag_timeout: Duration,
+    /// A replica that lacks more registers of one peer than this is lagging at once.
+    pub max_missing_count: usize,
     /// A transaction that blocks a read is settled once it has been undecided for this long.
-    pub settle_grace: Duration,
+    pub settle_timeout: Duration,
     /// A coordinator whose quorum round trip exceeds this delegates its transactions if it holds no ballot, and
     /// otherwise has the acceptors send their votes to all replicas.
     pub near_round_trip: Duration,
@@ -51,7 +53,8 @@ impl Default for Settings {
             barrier_hedge_delay: Duration::from_millis(5),
             catch_up_delay: Duration::from_millis(3),
             lag_timeout: Duration::from_millis(40),
-            settle_grace: Duration::from_millis(75),
+            max_missing_count: 256,
+            settle_timeout: Duration::from_millis(75),
             near_round_trip: Duration::from_millis(5),
             ballot_lifetime: Duration::from_secs(15),
             maintenance_interval: Duration::from_secs(1),

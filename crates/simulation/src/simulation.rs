@@ -92,6 +92,11 @@ impl Simulation {
         self.now
     }
 
+    /// Returns the result of [`Replica::list_ahead_peers`](refquorum_replication::Replica::list_ahead_peers).
+    pub fn list_ahead_peers(&self, node: usize) -> Vec<NodeId> {
+        self.nodes[node].get_replica().map(|replica| replica.list_ahead_peers()).unwrap_or_default()
+    }
+
     pub fn get_operation(&self, id: OperationId) -> &Operation {
         &self.checker.operations[id]
     }

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use refquorum_replication::{Command, Priority, Rejection, Selector, Settings, UpdateOutcome, UpdateRequest};
+use refquorum_replication::{
+    Command, Priority, ReadError, Rejection, Selector, Settings, UpdateOutcome, UpdateRequest,
+};
 use refquorum_simulation::{Operation, OperationId, Outcome, Scenario, Simulation};
-use refquorum_types::{RefName, SEAT_COUNT};
+use refquorum_types::{NodeId, RefName, SEAT_COUNT};
 
 const NEAR_ROUND_TRIP: Duration = Duration::from_millis(1);
 const FAR_ROUND_TRIP: Duration = Duration::from_millis(25);
@@ -270,4 +272,26 @@ fn replaces_the_held_ballots_that_a_restarted_replica_refuses() {
     simulation.hold_ballot(1, "refs/d", Priority::Speculative);
     simulation.advance_time(2 * FAR_ROUND_TRIP).unwrap();
     assert_eq!(measure_push(simulation, 1, "refs/d"), NEAR_ROUND_TRIP + SYNC_LATENCY);
+}
+
+#[test]
+fn does_not_refer_requests_to_a_peer_that_has_missed_the_same_updates() {
+    let mut scenario = Scenario::build_realistic();
+    scenario.jitter_percent = 0;
+    scenario.settings = Settings { max_missing_count: 2, ..Settings::default() }.into();
+    let (simulation, returning_nodes) = (&mut Simulation::new(scenario, 0, false), [2, 3]);
+    measure_push(simulation, 0, "refs/a/c");
+    simulation.crash_node(2);
+    measure_push(simulation, 0, "refs/d");
+    simulation.crash_node(3);
+    for name in ["refs/a/b", "refs/a/c", "refs/e"] {
+        measure_push(simulation, 0, name);
+    }
+    returning_nodes.into_iter().for_each(|node| simulation.start_node(node));
+    let id = simulation.start_read(2, Selector::Prefix("refs/".into()), false);
+    assert_eq!(simulation.await_operation(id).unwrap().outcome, Some(Outcome::Read(Err(ReadError::Lagging))));
+    simulation.advance_time(NEAR_ROUND_TRIP).unwrap();
+    assert_eq!(simulation.list_ahead_peers(2), [NodeId(0), NodeId(1)]);
+    simulation.advance_time(8 * FAR_ROUND_TRIP).unwrap();
+    assert_eq!(simulation.list_ahead_peers(2), []);
 }

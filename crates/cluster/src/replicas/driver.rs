@@ -72,7 +72,7 @@ impl Event {
 #[derive(Clone, Default)]
 pub(super) struct ReplicaView {
     pub registers: Registers,
-    pub is_far_behind: bool,
+    pub ahead_peers: Vec<NodeId>,
 }
 
 /// What remains to do for a batch once the replica's lock is released.
@@ -266,12 +266,12 @@ impl Cluster {
         action: impl FnOnce(&mut Replica<NodeHost>) -> T,
     ) -> (T, Output) {
         let mut replica = handle.lock_replica();
-        let previous_state = (replica.get_digest(), replica.is_far_behind());
+        let (previous_digest, previous_ahead_peers) = (replica.get_digest(), replica.list_ahead_peers());
         let result = action(&mut replica);
-        let is_far_behind = replica.is_far_behind();
+        let (digest, ahead_peers) = (replica.get_digest(), replica.list_ahead_peers());
         let mut outdated_view = None;
-        if previous_state != (replica.get_digest(), is_far_behind) {
-            let view = ReplicaView { registers: replica.get_registers().clone(), is_far_behind };
+        if previous_digest != digest || previous_ahead_peers != ahead_peers {
+            let view = ReplicaView { registers: replica.get_registers().clone(), ahead_peers };
             outdated_view = Some(std::mem::replace(&mut *handle.view.write(), view));
         }
         let deadline = replica.get_next_deadline();

@@ -13,7 +13,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use refquorum_git::CacheKey;
 use refquorum_replication::{Registers, Replica};
 use refquorum_storage::{ObjectStore, SpinningMutex};
-use refquorum_types::{GroupId, RefName, RepositoryId};
+use refquorum_types::{GroupId, NodeId, RefName, RepositoryId};
 
 use super::driver::{EventQueue, ReplicaView};
 use super::host::NodeHost;
@@ -62,8 +62,9 @@ impl ReplicaHandle {
         self.view.read().registers.clone()
     }
 
-    pub fn is_far_behind(&self) -> bool {
-        self.view.read().is_far_behind
+    /// See [`Replica::list_ahead_peers`].
+    pub fn list_ahead_peers(&self) -> Vec<NodeId> {
+        self.view.read().ahead_peers.clone()
     }
 
     fn is_loaded(&self) -> bool {
