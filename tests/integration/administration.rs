@@ -103,6 +103,9 @@ fn reports_a_stopped_node_through_the_next_url() {
         command
     };
     expect_success(&mut create_url_command(&["repo", "create", "a/c"]));
+    let report = expect_failure(&mut create_url_command(&["repo", "gc", "a/c"]));
+    assert_contains(&report, &format!("cannot collect at {}", cluster.get_node(EAST_1).url));
+    assert_eq!(find_row(&report, &cluster.get_node(WEST_1).url)[1], "0");
     let status = expect_success(&mut create_url_command(&["cluster", "status"]));
     assert_eq!(find_row(&status, EAST_1)[1..5], ["east", "active", "unreachable", "-/256"]);
     assert_eq!(find_row(&status, WEST_1)[1..5], ["west", "active", "ready", "256/256"]);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail, ensure};
 use indicatif::ProgressBar;
 use refquorum_types::{ObjectFormat, RepositoryName};
 use serde::{Deserialize, Serialize};
@@ -143,15 +143,23 @@ fn collect_garbage(
     let request = json!({"retention_seconds": retention.map(|retention| retention.as_secs())});
     let spinner = ProgressBar::new_spinner();
     spinner.enable_steady_tick(TICK_INTERVAL);
-    let collect_at_url = |url: &String| {
+    let (mut collections, mut messages) = (Vec::new(), Vec::new());
+    for url in &client.urls {
         spinner.set_message(format!("collecting at {url}"));
         // A collection takes time in proportion to the repository, so it has no timeout.
-        let response = client.send_request(url, &Method::POST, &path, &request, None);
-        Ok(Collection { url: url.clone(), ..response.with_context(|| format!("cannot collect at {url}"))? })
-    };
-    let collections: Result<Vec<_>> = client.urls.iter().map(collect_at_url).collect();
+        match client.send_request(url, &Method::POST, &path, &request, None) {
+            Ok(collection) => collections.push(Collection { url: url.clone(), ..collection }),
+            Err(error) => messages.push(format!("cannot collect at {url}: {error:#}")),
+        }
+    }
     spinner.finish_and_clear();
-    let collections = collections?;
-    let rows = collections.iter().map(|row| [row.url.clone(), row.removed_object_count.to_string()]);
-    output.print_result(&json!({"collections": collections}), format_table(["URL", "REMOVED OBJECTS"], rows))
+    if !collections.is_empty() {
+        let rows = collections.iter().map(|row| [row.url.clone(), row.removed_object_count.to_string()]);
+        output.print_result(
+            &json!({"collections": collections}),
+            format_table(["URL", "REMOVED OBJECTS"], rows),
+        )?;
+    }
+    ensure!(messages.is_empty(), messages.join("\n"));
+    Ok(())
 }
