@@ -35,9 +35,4 @@ impl RefSnapshot {
     pub fn iterate_differences<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a RefName> {
         self.0.iterate_differences(&other.0)
     }
-
-    /// Returns an upper bound on the number of refs.
-    pub fn estimate_ref_count(&self) -> usize {
-        self.0.count_registers()
-    }
 }
