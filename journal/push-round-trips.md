@@ -73,3 +73,16 @@ With a near site cut off, the p99 over 7 s was 77 to 98 ms at the other near sit
 | A replica runs one fetch for its votes at a time, and one from a dead peer blocked the others. This probably caused a push of 737 ms. | The fetch ends when the peer does not answer a probe. |
 
 The first and third alone left the p99 at 87 to 96 ms and 122 to 126 ms on the idle VM; `docs/performance.md` has the figures with all three.
+
+## The advertisement's barrier
+
+Barriers are spaced by 0.5 ms, or 1 ms at the far site, so an advertisement waited half of that on average while its Prepare had already
+left. It now sends its barrier at once, in the same packets, and the timer thread has the frame threads' priority. In the main job on an idle
+32-core VM, the median whole push minus the median POST was:
+
+| site | before, six runs | after, six runs |
+| --- | --- | --- |
+| Near | 2.27 to 2.48 ms | 1.99 to 2.27 ms |
+| Far | 26.7 to 26.9 ms | 26.1 to 26.6 ms |
+
+Half of those runs were unprivileged, so without nice -10. Their near p99 was 6.4 to 9.1 ms, and that of root 6.8 to 13.4 ms.

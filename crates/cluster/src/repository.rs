@@ -82,8 +82,7 @@ impl Repository {
         RefSnapshot(self.handle.get_registers())
     }
 
-    /// Fails with [`Error::Elsewhere`] if another replica would serve a write sooner. Call it before
-    /// reading a request body, because [`Self::update_refs`] never asks for a request to be proxied.
+    /// Fails with [`Error::Elsewhere`] if another replica would serve a write sooner.
     pub fn check_current(&self) -> Result<()> {
         let is_leaving =
             self.hop_count == 0 && self.cluster.shared.membership.is_leaving_seat(self.handle.id.group);
@@ -105,7 +104,7 @@ impl Repository {
     }
 
     /// A node without a seat does not know which replica is current, so the second node may still proxy.
-    fn waits_while_lagging(&self) -> bool {
+    pub(crate) fn waits_while_lagging(&self) -> bool {
         self.hop_count >= 2
     }
 
@@ -128,7 +127,8 @@ impl Repository {
         self.read_refs([Selector::Prefix("".into())]).await
     }
 
-    /// Reads all refs after a write's request has arrived, so that the write needs no barrier of its own.
+    /// Reads all refs after a write's request has arrived, so that the write needs no barrier of its own,
+    /// and does not fail with [`Error::Elsewhere`].
     pub async fn confirm_all_refs(&mut self) -> Result<()> {
         self.read_all_refs().await?;
         self.has_full_barrier = true;

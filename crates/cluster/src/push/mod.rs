@@ -268,7 +268,9 @@ impl<'a> Push<'a> {
             true => [Selector::Prefix("".into())].into_iter().collect(),
             false => self.commands.iter().map(|(_, command)| Selector::Name(command.name.clone())).collect(),
         };
-        self.repository.run_read(selectors, &[], true).await?;
+        // Nothing has been proposed yet, so another replica can take the push unless it has a spooled pack.
+        let waits_while_lagging = self.repository.has_full_barrier || self.repository.waits_while_lagging();
+        self.repository.run_read(selectors, &[], waits_while_lagging).await?;
         self.has_barrier = true;
         self.has_full_barrier |= covers_all_refs;
         Ok(())

@@ -155,12 +155,6 @@ async fn complete_push(
         let is_spooled = upload.is_spooled();
         let result = match open_current_repository(call, name, section, is_spooled).await {
             Ok(repository) => apply_commands(call, &repository, request, &mut upload).await,
-            Err(Error::Cluster(ClusterError::Elsewhere(nodes))) => {
-                match Box::pin(forward_push(call, &nodes, request, &upload)).await {
-                    Ok(report) => return report,
-                    Err(error) => break error,
-                }
-            }
             Err(error) => Err(error),
         };
         match result {
@@ -170,6 +164,12 @@ async fn complete_push(
                 call.server.metrics.record_push(outcome, started_at.elapsed());
                 let results = results.iter().map(|result| result.as_ref().copied().map_err(String::as_str));
                 return build_report(request, Ok(()), results);
+            }
+            Err(Error::Cluster(ClusterError::Elsewhere(nodes))) if upload.is_spooled() == is_spooled => {
+                match Box::pin(forward_push(call, &nodes, request, &upload)).await {
+                    Ok(report) => return report,
+                    Err(error) => break error,
+                }
             }
             Err(Error::Cluster(ClusterError::Moved))
                 if attempt_count < MAX_ATTEMPT_COUNT && upload.is_spooled() == is_spooled => {}
