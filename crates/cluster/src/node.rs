@@ -113,7 +113,7 @@ fn read_credentials(config: &NodeConfig) -> Result<Credentials, StartError> {
 
 impl Cluster {
     /// Opens the storage and connects to the peers. [`Self::is_ready`] tells when the node votes.
-    pub async fn start(config: NodeConfig) -> Result<Arc<Self>, StartError> {
+    pub async fn start_node(config: NodeConfig) -> Result<Arc<Self>, StartError> {
         let repairs = Arc::new(RepairQueue::default());
         let storage = open_storage(repairs.install_callbacks(build_storage_options(&config)))?;
         let node_id = NodeId::from_name(&config.name);
@@ -192,7 +192,7 @@ impl Cluster {
     }
 
     /// Closes the peer connections and checkpoints the storage. The process exits afterwards.
-    pub async fn shutdown(&self) {
+    pub async fn stop_node(&self) {
         self.shared.transport.shutdown().await;
         let storage = self.shared.storage.clone();
         self.run_blocking(move || storage.close_storage()).await;

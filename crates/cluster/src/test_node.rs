@@ -82,7 +82,11 @@ impl TestNode {
         );
         let config = NodeConfig::parse_toml(&text, &path.join("node.toml")).unwrap();
         initialize_node(&config).unwrap();
-        Self { cluster: Cluster::start(config).await.unwrap(), _founders: founders, _directory: directory }
+        Self {
+            cluster: Cluster::start_node(config).await.unwrap(),
+            _founders: founders,
+            _directory: directory,
+        }
     }
 }
 

@@ -129,7 +129,7 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     let (address, budgets) = (config.http.listen_address, Budgets::new(&config));
     let connections = ConnectionTable::new(&config.limits);
     let executors = Executors::start_threads(config.worker_threads).map_err(NodeError::Thread)?;
-    let cluster = Cluster::start(config).await?;
+    let cluster = Cluster::start_node(config).await?;
 
     let (mut terminations, mut interrupts) =
         (listen_for(SignalKind::terminate())?, listen_for(SignalKind::interrupt())?);
@@ -182,6 +182,6 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
         }
     }
     acceptor.abort();
-    server.cluster.shutdown().await;
+    server.cluster.stop_node().await;
     Ok(())
 }
