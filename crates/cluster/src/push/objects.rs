@@ -106,6 +106,8 @@ impl Push<'_> {
             self.pins.push(std::mem::replace(&mut pin, self.repository.pin_objects(oids.clone()).await?));
         }
         if !pin.is_complete() {
+            // The push is probably invalid, so the other pushes of its ref must not wait for the peers' answers.
+            self.turn = None;
             self.pins.extend(Box::pin(self.repository.restore_objects(pin.get_missing())).await);
             self.pins.push(std::mem::replace(&mut pin, self.repository.pin_objects(oids.clone()).await?));
         }
