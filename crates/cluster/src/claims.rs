@@ -99,8 +99,8 @@ impl Rpc for SettleTransaction {
 
     async fn execute(self, cluster: &Arc<Cluster>, _caller: NodeId) -> RpcResult<Option<bool>> {
         let Claim { repository, transaction } = self.0;
-        cluster.shared.membership.get_voting_group(repository.group).ok_or("the node is not a voter")?;
-        let (handle, (sender, receiver)) = (cluster.open_replica(&repository).await?, oneshot::channel());
+        let (handle, (sender, receiver)) =
+            (cluster.open_voting_replica(&repository).await?, oneshot::channel());
         cluster.drive_replica(&handle, |replica| replica.start_settlement(transaction, sender));
         Ok(match receiver.await? {
             UpdateOutcome::Committed => Some(true),

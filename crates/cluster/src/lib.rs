@@ -33,6 +33,7 @@ mod snapshot;
 #[cfg(test)]
 mod test_node;
 mod transfer;
+mod transfer_division;
 mod transfer_plan;
 mod validation;
 

@@ -31,8 +31,7 @@ impl Rpc for ListRefChanges {
     type Response = Vec<(u64, HistoryEntry)>;
 
     async fn execute(self, cluster: &Arc<Cluster>, _caller: NodeId) -> RpcResult<Self::Response> {
-        cluster.shared.membership.get_voting_group(self.repository.group).ok_or("the node is not a voter")?;
-        let handle = cluster.open_replica(&self.repository).await?;
+        let handle = cluster.open_voting_replica(&self.repository).await?;
         Ok(scan_history(&cluster.shared.storage, &handle, &self.name, self.limit).await?)
     }
 }

@@ -27,8 +27,7 @@ impl Rpc for ReadRegister {
     type Response = Result<Option<Bytes>, String>;
 
     async fn execute(self, cluster: &Arc<Cluster>, _caller: NodeId) -> RpcResult<Self::Response> {
-        cluster.shared.membership.get_voting_group(self.repository.group).ok_or("the node is not a voter")?;
-        let handle = cluster.open_replica(&self.repository).await?;
+        let handle = cluster.open_voting_replica(&self.repository).await?;
         let result =
             cluster.read_registers(&handle, smallvec![select_register(&self.name)], true, Vec::new()).await;
         if matches!(result, Err(ReadError::NotVoter)) {

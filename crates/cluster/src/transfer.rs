@@ -1,12 +1,12 @@
-//! Fetches objects from another replica: for large pushes, missed attachments and catch-up.
+//! Fetches objects from another replica: for large pushes, missed attachments, catch-up and seat copies.
 
-use std::io::{self, BufRead, BufReader, Read, Write};
+use std::io::{self, BufRead, Write};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use refquorum_git::{
     CacheKey, IndexedPack, ObjectCache, ObjectReader, list_history, read_peer_pack, write_peer_pack,
@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::attachment::retry_attachments;
+use crate::membership::MeteredReader;
 use crate::replicas::ReplicaHandle;
 use crate::rpc::{Rpc, RpcResult, read_value};
 use crate::{Cluster, Error, Result};
@@ -32,11 +33,18 @@ const MAX_SHORT_HISTORY_LENGTH: usize = 16;
 const MAX_LOGGED_PACK_SIZE: usize = 512 << 10;
 /// A fetch pauses while the index is this far behind the log.
 const MAX_BACKLOG_BYTES: u64 = 32 << 20;
-const READ_BUFFER_SIZE: usize = 64 << 10;
 
 /// The objects that a replica is fetching. The channel of each closes when its fetch ends.
 #[derive(Default)]
 pub(crate) struct Transfers(Mutex<HashMap<ObjectId, watch::Receiver<()>>>);
+
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    /// A voter needs the objects, and clients may be waiting.
+    CatchUp,
+    /// A seat copy, which counts against `copy_rate` if `is_throttled`.
+    Copy { is_throttled: bool },
+}
 
 /// What the requester of a pack knows about its haves.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -100,8 +108,7 @@ impl Rpc for PullObjects {
 
     async fn execute(self, cluster: &Arc<Cluster>, caller: NodeId) -> RpcResult<bool> {
         let Self { repository, wants, haves } = self;
-        cluster.shared.membership.get_voting_group(repository.group).ok_or("the node is not a voter")?;
-        let (cluster, handle) = (cluster.clone(), cluster.open_replica(&repository).await?);
+        let (cluster, handle) = (cluster.clone(), cluster.open_voting_replica(&repository).await?);
         // The task continues when the caller has enough copies and disconnects.
         let pin =
             tokio::spawn(async move { cluster.fetch_objects(&handle, caller, wants, haves, true).await })
@@ -198,6 +205,18 @@ impl Cluster {
         self.run_blocking(move || objects.pin_objects(&oids)).await
     }
 
+    /// Removes the absent objects from `oids`, and pins the others.
+    async fn retain_stored_objects(
+        &self,
+        handle: &ReplicaHandle,
+        oids: &mut Vec<ObjectId>,
+    ) -> io::Result<Pin> {
+        let pin = self.pin_objects(handle, oids.clone()).await?;
+        let absent_oids: foldhash::HashSet<_> = pin.get_missing().iter().collect();
+        oids.retain(|oid| !absent_oids.contains(oid));
+        Ok(pin)
+    }
+
     /// Fetches those of the absent `wants` that `source` has. The caller pins them.
     async fn fetch_absent_objects(
         self: &Arc<Self>,
@@ -208,9 +227,7 @@ impl Cluster {
         is_push: bool,
     ) -> RpcResult<()> {
         haves.extend(list_common_tips(handle));
-        let haves_pin = self.pin_objects(handle, haves.clone()).await?;
-        let absent_haves: foldhash::HashSet<_> = haves_pin.get_missing().iter().collect();
-        haves.retain(|oid| !absent_haves.contains(oid));
+        let _haves_pin = self.retain_stored_objects(handle, &mut haves).await?;
         let build_request =
             |wants, haves, boundary| PackRequest { repository: handle.id.clone(), wants, haves, boundary };
         if is_push || wants.len() <= MAX_SHORT_HISTORY_LENGTH {
@@ -222,21 +239,58 @@ impl Cluster {
                 body = request => body?,
                 false = self.probe_after_delay(source), if !is_push => return Err("the peer does not answer".into()),
             };
-            self.store_fetched_pack(handle, body, Vec::new()).await?;
+            self.store_fetched_pack(handle, body, Vec::new(), Purpose::CatchUp).await?;
             wants = self.pin_objects(handle, wants).await?.get_missing().to_vec();
             if wants.is_empty() {
                 return Ok(());
             }
         }
-        let (packs, _pins) = self.plan_packs(handle, source, &wants, &haves).await?;
+        self.fetch_history(handle, source, &wants, haves, Purpose::CatchUp).await
+    }
+
+    /// Fetches in parallel those of the absent `wants` that `source` has. The caller pins them.
+    /// `haves` are likely ancestors. A failure keeps the complete packs, so the next call continues after them.
+    pub(crate) async fn fetch_history(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+        source: NodeId,
+        wants: &[ObjectId],
+        mut haves: Vec<ObjectId>,
+        purpose: Purpose,
+    ) -> RpcResult<()> {
+        let _haves_pin = self.retain_stored_objects(handle, &mut haves).await?;
+        let (packs, _pins) = self.plan_packs(handle, source, wants, &haves).await?;
+        let sources = match purpose {
+            Purpose::CatchUp => vec![source],
+            Purpose::Copy { .. } => self.list_pack_sources(handle.id.group, source),
+        };
         // The channel of each pack closes when its fetch ends.
         let (senders, receivers): (Vec<_>, Vec<_>) = packs.iter().map(|_| watch::channel(())).unzip();
-        let fetches = stream::iter(packs.into_iter().zip(senders)).map(|(pack, sender)| {
-            let dependencies = pack.dependencies.iter().map(|index| receivers[*index].clone()).collect();
-            let request = build_request(pack.wants, pack.boundary, Boundary::Exact);
-            self.request_pack(source, request)
-                .and_then(|body| self.store_fetched_pack(handle, body, dependencies))
-                .inspect(|_| drop(sender))
+        let assignments = packs.into_iter().zip(senders).enumerate();
+        let fetches = stream::iter(assignments).map(|(pack_index, (pack, sender))| {
+            let dependencies: Vec<_> =
+                pack.dependencies.iter().map(|index| receivers[*index].clone()).collect();
+            let assigned_source = sources[pack_index % sources.len()];
+            async move {
+                let fetch_pack = |node, wants| {
+                    let (repository, haves) = (handle.id.clone(), pack.boundary.clone());
+                    self.request_pack(
+                        node,
+                        PackRequest { repository, wants, haves, boundary: Boundary::Exact },
+                    )
+                    .and_then(|body| self.store_fetched_pack(handle, body, dependencies.clone(), purpose))
+                };
+                let mut wants = pack.wants.clone();
+                // Only `source` is known to have the wants, so it sends those that another replica does not.
+                if assigned_source != source && fetch_pack(assigned_source, wants.clone()).await.is_ok() {
+                    wants = self.pin_objects(handle, wants).await?.get_missing().to_vec();
+                }
+                if !wants.is_empty() {
+                    fetch_pack(source, wants).await?;
+                }
+                drop(sender);
+                RpcResult::Ok(())
+            }
         });
         fetches.buffer_unordered(MAX_PARALLEL_REQUEST_COUNT).try_collect().await
     }
@@ -255,10 +309,11 @@ impl Cluster {
         handle: &Arc<ReplicaHandle>,
         body: Body,
         dependencies: Vec<watch::Receiver<()>>,
+        purpose: Purpose,
     ) -> RpcResult<()> {
         let (cluster, handle) = (self.clone(), handle.clone());
         let store_pack = move || {
-            let pack = cluster.receive_pack(BodyReader::new(body))?;
+            let pack = cluster.receive_pack(BodyReader::new(body), purpose)?;
             for mut dependency in dependencies {
                 cluster.runtime.block_on(dependency.changed()).ok();
             }
@@ -268,14 +323,15 @@ impl Cluster {
         self.run_blocking(store_pack).await
     }
 
-    /// Reads and stores a peer pack. Blocks.
-    pub(crate) fn store_peer_pack(&self, handle: &ReplicaHandle, reader: impl Read) -> RpcResult<Pin> {
-        Ok(handle
-            .objects
-            .insert_pack(self.receive_pack(BufReader::with_capacity(READ_BUFFER_SIZE, reader))?)?)
-    }
-
-    fn receive_pack(&self, reader: impl BufRead) -> RpcResult<IndexedPack> {
+    /// Reads a peer pack. Blocks.
+    pub(crate) fn receive_pack(&self, reader: impl BufRead, purpose: Purpose) -> RpcResult<IndexedPack> {
+        let record_bytes = |byte_count| {
+            if let Purpose::Copy { is_throttled } = purpose {
+                self.counters.copied_bytes.inc_by(byte_count as u64);
+                self.wait_for_copy_capacity(if is_throttled { byte_count } else { 0 });
+            }
+        };
+        let reader = MeteredReader::new(reader, record_bytes);
         let pack = read_peer_pack(reader, MAX_LOGGED_PACK_SIZE, &self.pack_limits.temporary_directory)?;
         self.counters.fetched_packs.inc();
         self.counters

@@ -120,7 +120,7 @@ impl SeatCopier {
             batch.put_key(key, value);
         }
         let Some(oldest_time) = times.into_iter().min() else { return Ok(()) };
-        self.wait_for_capacity(entries.iter().map(|(key, value)| key.len() + value.len()).sum());
+        self.cluster.wait_for_copy_capacity(entries.iter().map(|(key, value)| key.len() + value.len()).sum());
         let handle = self.cluster.runtime.block_on(self.cluster.open_replica(repository))?;
         let pin = handle.objects.pin_objects(&old_oids)?;
         batch.schedule_collection(oldest_time + shared.config.retention);
@@ -128,7 +128,7 @@ impl SeatCopier {
             shared.storage.append_batch(repository, batch);
             return Ok(());
         }
-        let _pin = self.fetch_pack(&handle, source, pin.get_missing().to_vec(), list_haves(&handle, &[]))?;
+        let _pin = self.fetch_objects(&handle, source, pin.get_missing(), list_haves(&handle, &[]), true)?;
         // Only the entries keep the fetched objects, and a collection reads them from the index.
         Ok(shared.storage.block_until_indexed(shared.storage.append_batch(repository, batch))?)
     }

@@ -48,6 +48,7 @@ pub(crate) use registration::RegisterNode;
 pub(crate) use seat_export::{ExportPacks, ExportSeat};
 use state::QueuedEdit;
 pub(crate) use synchronization::{FetchState, OfferState};
+pub(crate) use throttle::MeteredReader;
 use throttle::Throttle;
 use view::View;
 

@@ -4,7 +4,6 @@
 //! pass finds few objects missing.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::io::Read;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,18 +11,17 @@ use futures_util::future::try_join_all;
 use rand::seq::SliceRandom;
 use refquorum_replication::SeatCopy;
 use refquorum_storage::Pin;
-use refquorum_transport::body::BodyReader;
 use refquorum_types::{Epoch, GroupId, NodeId, ObjectId, QUORUM_SIZE, RepositoryId};
 
 use super::seat_export::{ExportPacks, ExportSeat, Selection, SourceRole};
 use super::state::put_value;
-use super::throttle::MeteredReader;
 use super::view::{Occupancy, Phase};
 use crate::Cluster;
 use crate::node::read_metadata;
 use crate::replicas::ReplicaHandle;
 use crate::rpc::{RpcResult, encode_value};
-use crate::transfer::{Boundary, PACK_PATH, PackRequest, list_common_tips};
+use crate::transfer::{Boundary, PackRequest, Purpose, list_common_tips};
+use crate::transfer_division::remove_duplicates;
 
 const CURSOR_KEY_PREFIX: &[u8] = b"seat_cursor/";
 /// Sources whose round trips differ by less than this share the load evenly.
@@ -37,7 +35,7 @@ const MAX_SNAPSHOT_COUNT: usize = 16;
 /// A busy repository is copied again before the node votes, so that clients do not wait for its catch-up.
 /// These bound the number of such repositories, and the repetitions that take longer than `MAX_LAG`.
 const MAX_BUSY_REPOSITORY_COUNT: usize = 64;
-const MAX_REFRESH_COUNT: usize = 4;
+const MAX_REFRESH_COUNT: usize = 16;
 const MAX_LAG: Duration = Duration::from_millis(200);
 /// The source reads the commit of each have, so a request lists only this many beside those of the changed refs.
 const UNRELATED_HAVE_COUNT: usize = 256;
@@ -95,6 +93,27 @@ impl Cluster {
         });
         let predecessor = rand::seq::IteratorRandom::choose(predecessors, &mut rand::rng())?;
         Some(vec![(predecessor, SourceRole::Predecessor)])
+    }
+
+    /// Returns `source`, and the other voters of `group` that are about as near.
+    pub(crate) fn list_pack_sources(&self, group: GroupId, source: NodeId) -> Vec<NodeId> {
+        let get_round_trip = |node| self.shared.transport.get_round_trip(node);
+        let max_round_trip = get_round_trip(source).unwrap_or_default() + ROUND_TRIP_RESOLUTION;
+        let mut sources = self.list_responsive_replicas(group);
+        sources.retain(|node| *node != source && get_round_trip(*node) <= Some(max_round_trip));
+        sources.insert(0, source);
+        sources
+    }
+
+    /// Blocks until `copy_rate` permits `byte_count` more bytes, and the index has no long backlog.
+    pub(crate) fn wait_for_copy_capacity(&self, byte_count: usize) {
+        let storage = &self.shared.storage;
+        if byte_count > 0 {
+            self.shared.membership.copy_throttle.consume_bytes(byte_count);
+        }
+        if storage.get_backlog_bytes() > MAX_BACKLOG_BYTES {
+            self.runtime.block_on(storage.wait_until_indexed(storage.get_last_position()));
+        }
     }
 }
 
@@ -162,7 +181,7 @@ impl SeatCopier {
         Ok(())
     }
 
-    /// Fetches in parallel and without the throttle, as a voter's catch-up does, to outpace the writers.
+    /// Fetches without the throttle, as a voter's catch-up does, to outpace the writers.
     fn refresh_repository(&self, sources: &Sources, repository: &RepositoryId) -> RpcResult<()> {
         let cluster = &self.cluster;
         let (mut repositories, _) = self.fetch_copies(sources, Selection::Repository(repository.clone()))?;
@@ -171,8 +190,7 @@ impl SeatCopier {
             self.try_import(handle, repositories.remove(repository).unwrap_or_default())
         {
             let haves = list_haves(&handle, &copies);
-            let _pin =
-                cluster.runtime.block_on(cluster.fetch_objects(&handle, sources[0].0, wants, haves, false));
+            let _pin = self.fetch_objects(&handle, sources[0].0, &wants, haves, false)?;
             self.try_import(handle, copies);
         }
         Ok(())
@@ -216,7 +234,7 @@ impl SeatCopier {
     fn import_page(&self, sources: &Sources, repositories: BTreeMap<RepositoryId, Copies>) -> RpcResult<()> {
         let (mut pending_imports, mut separate_imports) = (VecDeque::new(), Vec::new());
         for (repository, copies) in repositories {
-            self.wait_for_capacity(REPOSITORY_COST_BYTES);
+            self.cluster.wait_for_copy_capacity(REPOSITORY_COST_BYTES);
             let handle = self.cluster.runtime.block_on(self.cluster.open_replica(&repository))?;
             pending_imports.extend(self.try_import(handle, copies));
         }
@@ -230,7 +248,7 @@ impl SeatCopier {
             let request = ExportPacks(pending_imports.iter().map(build_request).collect());
             let packs = self.cluster.runtime.block_on(self.cluster.call_node(sources[0].0, request))?;
             for (pack, import) in packs.into_iter().zip(std::iter::from_fn(|| pending_imports.pop_front())) {
-                match pack.and_then(|pack| self.store_pack(&import.handle, &pack[..]).ok()) {
+                match pack.and_then(|pack| self.store_pack(&import.handle, &pack).ok()) {
                     Some(_pin) => separate_imports.extend(self.try_import(import.handle, import.copies)),
                     None => separate_imports.push(import),
                 }
@@ -252,30 +270,21 @@ impl SeatCopier {
     /// new snapshot, for which it fetches only the difference.
     fn import_repository(&self, sources: &Sources, mut import: PendingImport) -> RpcResult<()> {
         let handle = import.handle.clone();
-        let (mut pins, mut known_oids) = (Vec::new(), list_haves(&handle, &import.copies));
+        let (mut pins, mut haves) = (Vec::new(), list_haves(&handle, &import.copies));
         for _ in 0..MAX_SNAPSHOT_COUNT {
+            pins.push(handle.objects.pin_objects(&import.wants)?);
             let mut failure_count = 0;
-            known_oids.extend(&import.wants);
-            known_oids.sort_unstable();
-            known_oids.dedup();
             for &(source, _) in sources {
-                let pin = handle.objects.pin_objects(&known_oids)?;
-                let absent: foldhash::HashSet<_> = pin.get_missing().iter().copied().collect();
-                pins.clear();
-                pins.push(pin);
-                let wants: Vec<_> = import.wants.iter().copied().filter(|oid| absent.contains(oid)).collect();
-                if wants.is_empty() {
-                    break;
-                }
-                let haves = known_oids.iter().copied().filter(|oid| !absent.contains(oid)).collect();
-                match self.fetch_pack(&handle, source, wants, haves) {
-                    Ok(pin) => pins.push(pin),
+                match self.fetch_objects(&handle, source, &import.wants, haves.clone(), true) {
+                    Ok(pin) if pin.is_complete() => break,
+                    Ok(_) => {}
                     Err(error) if failure_count + 1 == sources.len() => {
                         return Err(format!("cannot fetch the objects of {:?}: {error}", handle.id).into());
                     }
                     Err(_) => failure_count += 1,
                 }
             }
+            haves = import.wants;
             if self.try_import(handle.clone(), import.copies).is_none() {
                 return Ok(());
             }
@@ -289,33 +298,27 @@ impl SeatCopier {
         Err(format!("the sources lacked objects of {MAX_SNAPSHOT_COUNT} snapshots of {:?}", handle.id).into())
     }
 
-    pub(super) fn fetch_pack(
+    /// Fetches those of `wants` that are absent and that `source` has, and pins all. `haves` are likely ancestors.
+    pub(super) fn fetch_objects(
         &self,
-        handle: &ReplicaHandle,
+        handle: &Arc<ReplicaHandle>,
         source: NodeId,
-        wants: Vec<ObjectId>,
+        wants: &[ObjectId],
         haves: Vec<ObjectId>,
+        is_throttled: bool,
     ) -> RpcResult<Pin> {
-        let request =
-            PackRequest { repository: handle.id.clone(), wants, haves, boundary: Boundary::Unknown };
-        let body = self.cluster.runtime.block_on(self.cluster.post_value(source, PACK_PATH, &request))?;
-        self.store_pack(handle, BodyReader::new(body))
-    }
-
-    fn store_pack(&self, handle: &ReplicaHandle, reader: impl Read) -> RpcResult<Pin> {
-        let record_bytes = |byte_count| {
-            self.cluster.counters.copied_bytes.inc_by(byte_count as u64);
-            self.wait_for_capacity(byte_count);
-        };
-        self.cluster.store_peer_pack(handle, MeteredReader { reader, record_bytes })
-    }
-
-    pub(super) fn wait_for_capacity(&self, byte_count: usize) {
-        let (storage, membership) = (&self.cluster.shared.storage, &self.cluster.shared.membership);
-        membership.copy_throttle.consume_bytes(byte_count);
-        if storage.get_backlog_bytes() > MAX_BACKLOG_BYTES {
-            self.cluster.runtime.block_on(storage.wait_until_indexed(storage.get_last_position()));
+        let (pin, purpose) = (handle.objects.pin_objects(wants)?, Purpose::Copy { is_throttled });
+        if pin.is_complete() {
+            return Ok(pin);
         }
+        let fetch = self.cluster.fetch_history(handle, source, pin.get_missing(), haves, purpose);
+        self.cluster.runtime.block_on(fetch)?;
+        Ok(handle.objects.pin_objects(wants)?)
+    }
+
+    fn store_pack(&self, handle: &ReplicaHandle, pack: &[u8]) -> RpcResult<Pin> {
+        let pack = self.cluster.receive_pack(pack, Purpose::Copy { is_throttled: true })?;
+        Ok(handle.objects.insert_pack(pack)?)
     }
 }
 
@@ -335,8 +338,7 @@ pub(super) fn list_haves(handle: &ReplicaHandle, copies: &[SeatCopy]) -> Vec<Obj
         let local = registers.get_register(name.as_str()).filter(|local| local.version < register.version);
         haves.extend(local.and_then(|local| local.get_oid()));
     }
-    haves.sort_unstable();
-    haves.dedup();
+    remove_duplicates(&mut haves);
     haves
 }
 

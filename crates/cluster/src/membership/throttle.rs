@@ -1,6 +1,6 @@
 //! Limits the rate at which all seat copies of a node receive data.
 
-use std::io::{self, Read};
+use std::io::{self, BufRead, Read};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -32,14 +32,40 @@ impl Throttle {
     }
 }
 
-/// Passes the length of each read to `record_bytes`.
-pub(super) struct MeteredReader<R, F> {
-    pub reader: R,
-    pub record_bytes: F,
+/// Passes the length of each new buffer of `reader` to `record_bytes`.
+pub(crate) struct MeteredReader<R, F> {
+    reader: R,
+    record_bytes: F,
+    /// The bytes of the current buffer that are recorded and not yet consumed.
+    recorded_count: usize,
 }
 
-impl<R: Read, F: Fn(usize)> Read for MeteredReader<R, F> {
+impl<R, F> MeteredReader<R, F> {
+    pub fn new(reader: R, record_bytes: F) -> Self {
+        Self { reader, record_bytes, recorded_count: 0 }
+    }
+}
+
+impl<R: BufRead, F: Fn(usize)> BufRead for MeteredReader<R, F> {
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        let buffer = self.reader.fill_buf()?;
+        if buffer.len() > self.recorded_count {
+            (self.record_bytes)(buffer.len() - self.recorded_count);
+            self.recorded_count = buffer.len();
+        }
+        Ok(buffer)
+    }
+
+    fn consume(&mut self, length: usize) {
+        self.recorded_count -= length;
+        self.reader.consume(length);
+    }
+}
+
+impl<R: BufRead, F: Fn(usize)> Read for MeteredReader<R, F> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.reader.read(buffer).inspect(|length| (self.record_bytes)(*length))
+        let length = self.fill_buf()?.read(buffer)?;
+        self.consume(length);
+        Ok(length)
     }
 }

@@ -21,6 +21,7 @@ use super::records::load_state;
 use crate::Cluster;
 use crate::admission::Admission;
 use crate::attachment::DeferredAttachments;
+use crate::rpc::RpcResult;
 use crate::transfer::Transfers;
 
 const SHARD_COUNT: usize = 64;
@@ -177,6 +178,18 @@ impl Cluster {
         }
         drop(load_guard);
         Ok(handle)
+    }
+
+    /// Opens the replica for a peer's request that only a voter may answer.
+    pub(crate) async fn open_voting_replica(
+        self: &Arc<Self>,
+        repository: &RepositoryId,
+    ) -> RpcResult<Arc<ReplicaHandle>> {
+        let group = repository.group;
+        if self.shared.membership.get_voting_group(group).is_none() {
+            return Err(format!("the node is not a voter of {group:?}").into());
+        }
+        Ok(self.open_replica(repository).await?)
     }
 
     pub(crate) async fn run_eviction(self: Arc<Self>) {

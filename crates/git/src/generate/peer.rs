@@ -11,6 +11,7 @@
 //! A record is a length byte and a postcard value.
 
 use std::io::{self, BufRead, BufWriter, Write};
+use std::ops::Range;
 use std::path::Path;
 
 use refquorum_types::ObjectId;
@@ -25,7 +26,7 @@ use crate::content::Content;
 use crate::object::visit_links;
 use crate::{
     EntryHeader, Error, IndexedPack, ObjectKind, ObjectReader, OidSet, PackData, PackEntry, PackManifest,
-    Result,
+    Result, StoredEntry,
 };
 
 const FILE_BUFFER_SIZE: usize = 256 << 10;
@@ -39,6 +40,9 @@ const CONFIRMING_ENTRY_COUNT: usize = 1024;
 pub struct HistoryNode {
     pub oid: ObjectId,
     pub links: SmallVec<[ObjectId; 1]>,
+    /// The location of the entry in the store that listed it.
+    pub file: u64,
+    pub range: Range<u64>,
 }
 
 /// Lists the stored `tips` and their history breadth first, without passing `boundary`, until it has
@@ -68,7 +72,8 @@ pub fn list_history(
                 })
                 .map_err(|error| error.attach_object(&oid, kind))?;
             }
-            nodes.push(HistoryNode { oid, links });
+            let StoredEntry { header, file, offset, .. } = reader.get_entry(&oid)?;
+            nodes.push(HistoryNode { oid, links, file, range: offset..offset + header.compressed_size });
         }
         if level.is_empty() {
             break;
