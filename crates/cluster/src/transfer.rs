@@ -10,6 +10,7 @@ use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use refquorum_git::{
     CacheKey, IndexedPack, ObjectCache, ObjectReader, list_history, read_peer_pack, write_peer_pack,
+    write_scanned_peer_pack,
 };
 use refquorum_storage::{Pin, Storage};
 use refquorum_transport::Body;
@@ -29,6 +30,8 @@ pub(crate) const PACK_PATH: &str = "/pack";
 pub(crate) const MAX_PARALLEL_REQUEST_COUNT: usize = 8;
 /// A fetch of at most this many commits needs one round trip.
 const MAX_SHORT_HISTORY_LENGTH: usize = 16;
+/// A scan of the store replaces the walk of a history if it visits at most this many objects per commit.
+const MAX_SCANNED_OBJECTS_PER_NODE: u64 = 64;
 /// A pack up to this size shares the next sync of the log. A larger one needs two syncs for its own file.
 const MAX_LOGGED_PACK_SIZE: usize = 512 << 10;
 /// A fetch pauses while the index is this far behind the log.
@@ -51,6 +54,8 @@ pub(crate) enum Purpose {
 pub(crate) enum Boundary {
     /// The requester lacks every commit between the wants and the haves.
     Exact,
+    /// The requester lacks the whole history of the wants, which has `node_count` commits and tags.
+    Empty { node_count: usize },
     /// The pack is empty unless a short history, or a push in progress, leads from the wants to the haves.
     Guessed,
     /// The pack omits what the haves reach, and has any size.
@@ -82,6 +87,12 @@ impl PackRequest {
         wants.retain(|oid| !absent.contains(oid));
         haves.retain(|oid| !absent.contains(oid));
         let reader = ObjectReader::new(&*objects, cache, CacheKey::from_repository(&repository));
+        if let Boundary::Empty { node_count } = boundary
+            && (cache.min_inventory_object_count..=node_count as u64 * MAX_SCANNED_OBJECTS_PER_NODE)
+                .contains(&storage.get_object_usage(&repository)?.object_count)
+        {
+            return Ok(write_scanned_peer_pack(&reader, &wants, output)?);
+        }
         if matches!(boundary, Boundary::Guessed) {
             let nodes = list_history(&reader, &wants, &haves, usize::MAX, MAX_SHORT_HISTORY_LENGTH + 1)?;
             let has_root = nodes.iter().any(|node| node.links.is_empty());
@@ -272,13 +283,14 @@ impl Cluster {
                 pack.dependencies.iter().map(|index| receivers[*index].clone()).collect();
             let assigned_source = sources[pack_index % sources.len()];
             async move {
+                let boundary = match pack.boundary.is_empty() {
+                    true => Boundary::Empty { node_count: pack.node_count },
+                    false => Boundary::Exact,
+                };
                 let fetch_pack = |node, wants| {
                     let (repository, haves) = (handle.id.clone(), pack.boundary.clone());
-                    self.request_pack(
-                        node,
-                        PackRequest { repository, wants, haves, boundary: Boundary::Exact },
-                    )
-                    .and_then(|body| self.store_fetched_pack(handle, body, dependencies.clone(), purpose))
+                    self.request_pack(node, PackRequest { repository, wants, haves, boundary })
+                        .and_then(|body| self.store_fetched_pack(handle, body, dependencies.clone(), purpose))
                 };
                 let mut wants = pack.wants.clone();
                 // Only `source` is known to have the wants, so it sends those that another replica does not.

@@ -18,7 +18,7 @@ const MAX_ENTRY_GAP: u64 = 42;
 /// A run that is alone in its file is probably a large push. A pack has at most this many of them.
 const MAX_LARGE_RUN_COUNT: usize = 4;
 
-#[derive(Debug, Default, PartialEq, Eq)]
+#[derive(Default)]
 pub(crate) struct PlannedPack {
     /// Includes the nodes that later packs link to, because the source may collect the others meanwhile.
     pub wants: Vec<ObjectId>,
@@ -26,6 +26,7 @@ pub(crate) struct PlannedPack {
     pub boundary: Vec<ObjectId>,
     /// Indexes of earlier packs.
     pub dependencies: Vec<usize>,
+    pub node_count: usize,
 }
 
 struct History {
@@ -92,7 +93,7 @@ impl History {
 
     fn build_packs(&self, wants: &[ObjectId], nodes_per_pack: usize) -> Vec<PlannedPack> {
         let (mut packs, mut pack_indexes) = (Vec::<PlannedPack>::new(), vec![None; self.nodes.len()]);
-        let (mut pack, mut node_count, mut large_run_count) = (PlannedPack::default(), 0, 0);
+        let (mut pack, mut large_run_count) = (PlannedPack::default(), 0);
         for run in self.sort_runs(wants) {
             large_run_count += usize::from(self.is_alone_in_file(&run));
             let unassigned = run.filter(|index| pack_indexes[*index].is_none());
@@ -105,7 +106,7 @@ impl History {
                 match pack_indexes[index] {
                     None => {
                         pack_indexes[index] = Some(packs.len());
-                        node_count += 1;
+                        pack.node_count += 1;
                         pending.extend_from_slice(&self.nodes[index].links);
                     }
                     Some(pack_index) if pack_index == packs.len() => {}
@@ -116,12 +117,14 @@ impl History {
                     }
                 }
             }
-            if node_count >= nodes_per_pack || (node_count > 0 && large_run_count >= MAX_LARGE_RUN_COUNT) {
+            if pack.node_count >= nodes_per_pack
+                || (pack.node_count > 0 && large_run_count >= MAX_LARGE_RUN_COUNT)
+            {
                 packs.push(std::mem::take(&mut pack));
-                (node_count, large_run_count) = (0, 0);
+                large_run_count = 0;
             }
         }
-        packs.extend((node_count > 0).then_some(pack));
+        packs.extend((pack.node_count > 0).then_some(pack));
         for want in wants {
             if let Some(pack_index) = self.node_indexes.get(want).and_then(|index| pack_indexes[*index]) {
                 packs[pack_index].wants.push(*want);
@@ -162,14 +165,14 @@ mod tests {
             file,
             range: offset..offset + 100,
         };
-        let create_pack = |&(wants, boundary, dependencies): &Pack<'_>| PlannedPack {
-            wants: create_oids(wants),
-            boundary: create_oids(boundary),
-            dependencies: dependencies.to_vec(),
-        };
-        let history = History::new(commits.iter().map(create_node).collect());
-        let expected: Vec<_> = expected.iter().map(create_pack).collect();
-        assert_eq!(history.build_packs(&create_oids(wants), nodes_per_pack), expected);
+        let packs = History::new(commits.iter().map(create_node).collect())
+            .build_packs(&create_oids(wants), nodes_per_pack);
+        assert_eq!(packs.iter().map(|pack| pack.node_count).sum::<usize>(), commits.len());
+        let actual = packs.into_iter().map(|pack| (pack.wants, pack.boundary, pack.dependencies));
+        let expected = expected.iter().map(|(wants, boundary, dependencies)| {
+            (create_oids(wants), create_oids(boundary), dependencies.to_vec())
+        });
+        assert_eq!(actual.collect::<Vec<_>>(), expected.collect::<Vec<_>>());
     }
 
     #[test]

@@ -31,7 +31,7 @@ pub use entry::{
 pub use error::{Error, Result, SyntaxError};
 pub use generate::{
     BasePackOptions, Filter, HistoryNode, PackOptions, SpooledEntries, SpooledPeerPack, list_history,
-    read_peer_pack, write_pack, write_peer_pack,
+    read_peer_pack, write_pack, write_peer_pack, write_scanned_peer_pack,
 };
 pub use ingest::{Limits, index_pack};
 pub use memory_source::MemorySource;

@@ -14,7 +14,9 @@ use crate::history::{HISTORY_PREFIX, build_key_prefix};
 use crate::rpc::{Rpc, RpcResult, decode_value};
 use crate::{Cluster, HistoryEntry};
 
-const MAX_ENTRY_COUNT: usize = 4096;
+/// The objects of one response are fetched together, so a larger one has more parallel packs.
+const MAX_ENTRY_COUNT: usize = 32_768;
+const MAX_ENTRIES_PER_RECORD: usize = 4096;
 const MAX_RANGE_COUNT: usize = 1024;
 
 /// The keys and values of entries of one repository.
@@ -111,25 +113,28 @@ impl SeatCopier {
     }
 
     fn store_entries(&self, source: NodeId, repository: &RepositoryId, entries: &Entries) -> RpcResult<()> {
-        let (shared, mut batch) = (&self.cluster.shared, StateBatch::new());
-        let (mut old_oids, mut times) = (Vec::<ObjectId>::new(), Vec::new());
-        for (key, value) in entries {
-            let entry: HistoryEntry = decode_value(value)?;
-            old_oids.extend(entry.old_oid);
-            times.push(entry.time);
-            batch.put_key(key, value);
-        }
-        let Some(oldest_time) = times.into_iter().min() else { return Ok(()) };
-        self.cluster.wait_for_copy_capacity(entries.iter().map(|(key, value)| key.len() + value.len()).sum());
+        let (storage, retention) = (&self.cluster.shared.storage, self.cluster.shared.config.retention);
+        let decoded: Vec<HistoryEntry> =
+            entries.iter().map(|(_, value)| decode_value(value)).collect::<Result<_, _>>()?;
+        let Some(oldest_time) = decoded.iter().map(|entry| entry.time).min() else { return Ok(()) };
+        let old_oids: Vec<ObjectId> = decoded.iter().filter_map(|entry| entry.old_oid).collect();
         let handle = self.cluster.runtime.block_on(self.cluster.open_replica(repository))?;
         let pin = handle.objects.pin_objects(&old_oids)?;
-        batch.schedule_collection(oldest_time + shared.config.retention);
-        if pin.is_complete() {
-            shared.storage.append_batch(repository, batch);
-            return Ok(());
+        if !pin.is_complete() {
+            self.fetch_objects(&handle, source, pin.get_missing(), list_haves(&handle, &[]), true)?;
         }
-        let _pin = self.fetch_objects(&handle, source, pin.get_missing(), list_haves(&handle, &[]), true)?;
-        // Only the entries keep the fetched objects, and a collection reads them from the index.
-        Ok(shared.storage.block_until_indexed(shared.storage.append_batch(repository, batch))?)
+        for entries in entries.chunks(MAX_ENTRIES_PER_RECORD) {
+            self.cluster
+                .wait_for_copy_capacity(entries.iter().map(|(key, value)| key.len() + value.len()).sum());
+            let mut batch = StateBatch::new();
+            entries.iter().for_each(|(key, value)| batch.put_key(key, value));
+            batch.schedule_collection(oldest_time + retention);
+            storage.append_batch(repository, batch);
+        }
+        if !pin.is_complete() {
+            // Only the entries keep the fetched objects, and a collection reads them from the index.
+            storage.block_until_indexed(storage.get_last_position())?;
+        }
+        Ok(())
     }
 }

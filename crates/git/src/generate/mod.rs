@@ -28,7 +28,10 @@ pub(crate) use entries::{EntryVariant, LoadedEntry, cache_stored_entry};
 pub use filter::Filter;
 use inventory::{Inventory, WorkBudget};
 use objects::{ObjectList, list_objects};
-pub use peer::{HistoryNode, SpooledEntries, SpooledPeerPack, list_history, read_peer_pack, write_peer_pack};
+pub use peer::{
+    HistoryNode, SpooledEntries, SpooledPeerPack, list_history, read_peer_pack, write_peer_pack,
+    write_scanned_peer_pack,
+};
 use refquorum_types::ObjectId;
 pub(crate) use sharing::write_shared_pack;
 use writer::{EntryFormat, PackOutput, write_entries};

@@ -21,7 +21,9 @@ use smallvec::{SmallVec, smallvec};
 use tempfile::NamedTempFile;
 
 use super::writer::{EntryFormat, PackOutput, write_entries};
-use super::{PackOptions, PackSpecification, list_objects, look_up_haves, look_up_wants};
+use super::{
+    Inventory, PackOptions, PackPrefix, PackSpecification, list_objects, look_up_haves, look_up_wants,
+};
 use crate::content::Content;
 use crate::object::visit_links;
 use crate::{
@@ -104,6 +106,21 @@ pub fn write_peer_pack(
     let prerequisites: Vec<_> = specification.haves.iter().map(|(oid, _)| *oid).collect();
     output.write_bytes(&encode_header(&prerequisites, list.objects.len()))?;
     write_entries(reader, &list, &specification.options, EntryFormat::Peer, &mut output)?;
+    output.finish_pack()
+}
+
+/// Writes a peer pack of all that the pinned `wants` reach, from a scan of the store, which needs a scanner.
+/// The cost follows the size of the store, and is far lower per object than that of [`write_peer_pack`].
+pub fn write_scanned_peer_pack(
+    reader: &ObjectReader<'_>,
+    wants: &[ObjectId],
+    output: &mut dyn Write,
+) -> Result<()> {
+    let mut output = PackOutput::new(None, output);
+    let inventory =
+        Inventory::scan_store(reader, &look_up_wants(reader, wants, |_| None)?, true, &mut output)?;
+    output.write_bytes(&encode_header(&[], inventory.count_objects()))?;
+    inventory.write_peer_entries(&mut output)?;
     output.finish_pack()
 }
 

@@ -87,6 +87,10 @@ impl<'a> PackOutput<'a> {
         encode_entry_header(&mut self.buffer, entry_type, size);
     }
 
+    pub(super) fn write_peer_header(&mut self, oid: &ObjectId, header: &EntryHeader) {
+        encode_entry_record(&mut self.buffer, oid, header);
+    }
+
     pub(super) fn copy_stream(&mut self, stream: &mut dyn Read) -> Result<()> {
         let mut chunk = vec![0; CHUNK_SIZE];
         while let length @ 1.. = stream.read(&mut chunk)? {
@@ -146,10 +150,10 @@ pub(super) fn write_entries(
         states: vec![WriteState::Unvisited; list.objects.len()],
         output,
     };
-    let mut chain = Vec::new();
+    let (mut chain, max_cached_size) = (Vec::new(), reader.cache.entries.capacity() / 4);
     for first_index in 0..list.objects.len() {
         // The rest of a pack that is too large for the cache would only evict reusable entries.
-        writer.reader.caches_entries &= writer.output.get_offset() < reader.cache.entries.capacity() / 4;
+        writer.reader.caches_entries &= writer.output.get_offset() < max_cached_size;
         let mut next_index = Some(first_index);
         while let Some(index) = next_index.filter(|index| writer.states[*index] == WriteState::Unvisited) {
             writer.states[index] = WriteState::Waiting;
@@ -273,7 +277,7 @@ impl EntryWriter<'_, '_> {
             EntryFormat::Peer => {
                 let header =
                     EntryHeader { delta: header.delta.map(|delta| Delta { depth, ..delta }), ..*header };
-                encode_entry_record(&mut self.output.buffer, &self.list.objects[index].oid, &header);
+                self.output.write_peer_header(&self.list.objects[index].oid, &header);
             }
         }
         self.states[index] = WriteState::Written { offset, depth };

@@ -1,10 +1,11 @@
-//! Full clones that are generated from a scan of the store.
+//! Full clones and peer packs that are generated from a scan of the store.
 
 use std::io;
 
 use refquorum_git::*;
 use refquorum_types::{ObjectFormat, ObjectId};
 
+use crate::peer::check_objects;
 use crate::support::*;
 
 /// A store that changes during the scan: it misses some entries, and some reads of files fail.
@@ -85,6 +86,12 @@ fn sends_exactly_the_reachable_objects() {
                 let options = PackOptions { use_offset_deltas, ..PackOptions::default() };
                 write_pack(&reader, &wants, &[], &options, &mut pack).unwrap();
                 origin.check_full_pack(names, &pack);
+
+                let (replica, mut pack) = (Repository::new(SHA1), Vec::new());
+                write_scanned_peer_pack(&reader, &wants, &mut pack).unwrap();
+                let pack = read_peer_pack(&pack[..], usize::MAX, &std::env::temp_dir()).unwrap();
+                replica.source.insert_pack(&pack).unwrap();
+                check_objects(&replica, SHA1, &origin, names);
             }
         }
     }

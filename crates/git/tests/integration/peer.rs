@@ -18,6 +18,17 @@ fn decode_pack(pack: &[u8], max_memory_size: usize) -> Result<IndexedPack> {
     read_peer_pack(pack, max_memory_size, &std::env::temp_dir())
 }
 
+/// Checks that `replica` has exactly the objects that `names` reach in `origin`, with the right content.
+pub fn check_objects(replica: &Repository, format: ObjectFormat, origin: &GitDirectory, names: &str) {
+    let expected = origin.run_git(&format!("rev-list --objects --no-object-names {names}"));
+    let actual: BTreeSet<_> = replica.source.list_objects().iter().map(ObjectId::to_string).collect();
+    assert_eq!(actual, expected.lines().map(String::from).collect(), "names={names}");
+    for oid in replica.source.list_objects() {
+        let Object { kind, data } = replica.get_reader().read_object(&oid).unwrap();
+        assert_eq!(hash_object(format, kind, &data).unwrap(), oid);
+    }
+}
+
 #[test]
 fn copies_history_in_steps() {
     for (format, is_exact, max_memory_size) in [(SHA1, true, 1 << 20), (ObjectFormat::Sha256, false, 1000)] {
@@ -43,13 +54,7 @@ fn copies_history_in_steps() {
             replica.source.insert_pack(&pack).unwrap();
             haves.push(want);
             names += &format!(" {name}");
-            let expected = origin.run_git(&format!("rev-list --objects --no-object-names {names}"));
-            let actual: BTreeSet<_> = replica.source.list_objects().iter().map(ObjectId::to_string).collect();
-            assert_eq!(actual, expected.lines().map(String::from).collect(), "name={name}");
-        }
-        for oid in replica.source.list_objects() {
-            let Object { kind, data } = replica.get_reader().read_object(&oid).unwrap();
-            assert_eq!(hash_object(format, kind, &data).unwrap(), oid);
+            check_objects(&replica, format, &origin, &names);
         }
     }
 }

@@ -8,6 +8,7 @@
 //! that it needs a significant part of it.
 
 mod marking;
+mod peer_writer;
 mod table;
 mod window;
 mod writer;
