@@ -116,6 +116,28 @@ fn move_resumes_after_a_crash_and_survives_two_lost_disks() {
 }
 
 #[test]
+fn rebuild_of_one_repository_resumes_after_its_complete_packs() {
+    let cluster = TestCluster::start_private(&["--set", "group_count=1", "--set", "copy_rate=2MiB"]);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    // Four large pushes form a pack. The two packs share the rate, so the first is complete after 4.8 MB.
+    for size in [[600_000; 4], [2_000_000; 4]].concat() {
+        local.commit_file("file", (0..size).map(|_| rand::random()).collect::<Vec<u8>>());
+        local.run_git(&["push", &remote.get_url(WEST_1), "main"]);
+    }
+    remote.wait_until_converged(WEST_1);
+    let read_copied_bytes = || cluster.read_node_status(WEST_1, EAST_1)["copied_bytes"].as_u64();
+    cluster.kill_node(EAST_1).unwrap();
+    fs::remove_dir_all(&cluster.get_node(EAST_1).data_directory).unwrap();
+    cluster.start_node(EAST_1).unwrap();
+    wait_until("the first pack is stored", || read_copied_bytes() > Some(7_500_000));
+    cluster.kill_node(EAST_1).unwrap();
+    cluster.restart_nodes(&[EAST_1]);
+    let copied_bytes = read_copied_bytes().unwrap();
+    assert!(copied_bytes < 9_000_000, "copied_bytes={copied_bytes}");
+    local.assert_mirrored_at(&remote.get_url(EAST_1));
+}
+
+#[test]
 fn dedicates_nodes_to_a_repository() {
     let cluster = TestCluster::start_private(&["--sites=east=4,west=4,far=2", "--set", "group_count=8"]);
     let workload = Workload::create_repositories(&cluster, 1);
