@@ -1,5 +1,7 @@
-//! Finds the repositories in which this node missed an update, at a cost that follows the change rate.
+//! Finds the repositories in which this node missed an update, at a cost that follows the change rate of its groups.
 
+use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,12 +13,15 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 
 use crate::Cluster;
+use crate::change_feed::{ChangeFeed, FeedPage};
 use crate::node::read_metadata;
 use crate::rpc::{Rpc, RpcResult, encode_value};
 
 const CURSOR_KEY_PREFIX: &[u8] = b"change_cursor/";
-const PAGE_SIZE: usize = 4096;
-/// The peers are polled in turn at this interval, and each at most once per `MIN_PEER_INTERVAL`.
+/// The feed holds this many changes per node of the cluster, because a round of polls takes longer with more nodes.
+const FEED_CAPACITY_PER_NODE: usize = 4096;
+const MAX_FEED_CAPACITY: usize = 1 << 19;
+/// The peers that share a group are polled in turn at this interval, and each at most once per `MIN_PEER_INTERVAL`.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_PEER_INTERVAL: Duration = Duration::from_millis(500);
 const CONCURRENT_REPOSITORY_COUNT: usize = 64;
@@ -25,13 +30,17 @@ const REPOSITORY_TIMEOUT: Duration = Duration::from_secs(10);
 /// While seats are being copied, the skipped changes are read again at this interval.
 const REWIND_INTERVAL: Duration = Duration::from_mins(1);
 
-/// The log position that each peer last announced in a heartbeat.
 #[derive(Default)]
-pub(crate) struct AntiEntropy(Mutex<HashMap<NodeId, LogPosition>>);
+pub(crate) struct AntiEntropy {
+    /// The log position that each peer last announced in a heartbeat.
+    positions: Mutex<HashMap<NodeId, LogPosition>>,
+    /// Begins at the first request of a peer.
+    feed: Mutex<Option<ChangeFeed>>,
+}
 
 impl AntiEntropy {
     pub fn record_position(&self, peer: NodeId, position: LogPosition) {
-        self.0.lock().insert(peer, position);
+        self.positions.lock().insert(peer, position);
     }
 }
 
@@ -62,8 +71,9 @@ pub(crate) struct ListChanges {
 pub(crate) struct ChangePage {
     digests: Vec<(RepositoryId, u128)>,
     next_cursor: ChangeCursor,
-    /// Includes the changes of groups that the caller does not share.
-    scanned_count: usize,
+    /// Whether the cursor has passed a change, even one of a group that the caller does not share.
+    has_changes: bool,
+    is_last: bool,
 }
 
 impl Rpc for ListChanges {
@@ -71,46 +81,58 @@ impl Rpc for ListChanges {
     type Response = ChangePage;
 
     async fn execute(self, cluster: &Arc<Cluster>, caller: NodeId) -> RpcResult<ChangePage> {
-        let membership = &cluster.shared.membership;
-        let storage_id = membership.get_storage_id();
-        let start =
-            if self.cursor.storage_id == storage_id { self.cursor.position } else { LogPosition::default() };
-        let storage = cluster.shared.storage.clone();
-        let indexed_position = storage.get_indexed_position();
-        let changes = cluster.run_blocking(move || storage.list_changes(start, PAGE_SIZE)).await?;
-        // The map is read after the changes, so it includes every seat whose copy may predate one of them.
-        let map = membership
-            .get_map()
-            .filter(|map| map.version >= self.map_version && membership.can_vote())
-            .ok_or("the cluster map is outdated, or the node does not vote")?;
-        let scanned_count = changes.len();
-        let last_position = changes.last().map_or(start, |change| change.position);
-        let position =
-            if scanned_count == PAGE_SIZE { last_position } else { last_position.max(indexed_position) };
-        // The changes of a seat that is being copied come from its sources, which list them as well.
-        let is_shared = |id: &RepositoryId| {
-            membership.get_voting_group(id.group).is_some()
-                && map.get_group(id.group).is_some_and(|group| group.find_seat(caller).is_some())
-        };
-        let digests = changes
-            .into_iter()
-            .map(|change| (change.repository, change.digest))
-            .filter(|(id, _)| is_shared(id));
-        Ok(ChangePage {
-            digests: digests.collect(),
-            next_cursor: ChangeCursor { storage_id, position },
-            scanned_count,
-        })
+        let source = cluster.clone();
+        Ok(cluster.run_blocking(move || source.list_shared_changes(&self, caller)).await?)
     }
 }
 
 impl Cluster {
+    fn list_shared_changes(&self, request: &ListChanges, caller: NodeId) -> io::Result<ChangePage> {
+        let (membership, storage) = (&self.shared.membership, &*self.shared.storage);
+        let (storage_id, cursor) = (membership.get_storage_id(), request.cursor);
+        let start = if cursor.storage_id == storage_id { cursor.position } else { LogPosition::default() };
+        let node_count = membership.get_map().map_or(0, |map| map.nodes.len());
+        let capacity = MAX_FEED_CAPACITY.min(node_count * FEED_CAPACITY_PER_NODE);
+        // The map is read after the changes, so it includes every seat whose copy may predate one of them.
+        let create_filter = || {
+            let map = membership
+                .get_map()
+                .filter(|map| map.version >= request.map_version && membership.can_vote())
+                .ok_or_else(|| io::Error::other("the cluster map is outdated, or the node does not vote"))?;
+            // The changes of a seat that is being copied come from its sources, which list them as well.
+            Ok(move |group| {
+                map.get_group(group).is_some_and(|group| group.find_seat(caller).is_some())
+                    && membership.get_voting_group(group).is_some()
+            })
+        };
+        let mut feed = self.anti_entropy.feed.lock();
+        let feed = feed.get_or_insert_with(|| ChangeFeed::new(storage.get_indexed_position()));
+        let FeedPage { changes, end, has_changes, is_last } =
+            feed.read_page(storage, start, capacity, create_filter)?;
+        Ok(ChangePage {
+            digests: changes.into_iter().map(|change| (change.repository, change.digest)).collect(),
+            next_cursor: ChangeCursor { storage_id, position: end },
+            has_changes,
+            is_last,
+        })
+    }
+
+    /// Returns the other nodes that have a seat in one of this node's groups.
+    fn list_sharing_peers(&self) -> BTreeSet<NodeId> {
+        let (map, own_id) = (self.shared.membership.get_map(), self.shared.node_id);
+        let groups = map.iter().flat_map(|map| map.iterate_groups_of_node(own_id));
+        groups
+            .flat_map(|(_, group)| group.seats)
+            .map(|seat| seat.node)
+            .filter(|node| *node != own_id)
+            .collect()
+    }
+
     pub(crate) async fn run_anti_entropy(self: Arc<Self>) {
         let mut polls: HashMap<NodeId, JoinHandle<Option<PollState>>> = HashMap::default();
         loop {
             let round_end = tokio::time::Instant::now() + MIN_PEER_INTERVAL;
-            let peers: Vec<NodeId> = self.anti_entropy.0.lock().keys().copied().collect();
-            for peer in peers {
+            for peer in self.list_sharing_peers() {
                 if polls.get(&peer).is_some_and(|poll| !poll.is_finished()) {
                     continue;
                 }
@@ -133,8 +155,9 @@ impl Cluster {
         {
             state = Some(PollState { cursor, skipped: None });
         }
-        let announced_position = self.anti_entropy.0.lock().get(&peer).copied();
-        if state.map(|state| state.cursor.position) == announced_position
+        let announced_position = self.anti_entropy.positions.lock().get(&peer).copied();
+        if announced_position
+            .is_none_or(|position| state.is_some_and(|state| state.cursor.position == position))
             || self.shared.transport.get_round_trip(peer).is_none()
             || !membership.can_vote()
         {
@@ -177,10 +200,10 @@ impl Cluster {
                 results.into_iter().collect::<RpcResult<()>>()?;
             }
             // Each record makes the peers poll again, so an idle cluster would never stop if every poll were logged.
-            if page.scanned_count > 0 && skipped.is_none() {
+            if page.has_changes && skipped.is_none() {
                 self.shared.storage.put_metadata(&key, Some(&encode_value(&cursor)));
             }
-            if page.scanned_count < PAGE_SIZE {
+            if page.is_last {
                 return Ok(PollState { cursor, skipped });
             }
         }
@@ -189,7 +212,7 @@ impl Cluster {
     fn select_different_repositories(
         &self,
         digests: Vec<(RepositoryId, u128)>,
-    ) -> std::io::Result<Vec<RepositoryId>> {
+    ) -> io::Result<Vec<RepositoryId>> {
         let mut different = Vec::new();
         for (repository, digest) in digests {
             if self.get_local_digest(&repository)? != digest {
@@ -199,7 +222,7 @@ impl Cluster {
         Ok(different)
     }
 
-    pub(crate) fn get_local_digest(&self, repository: &RepositoryId) -> std::io::Result<u128> {
+    pub(crate) fn get_local_digest(&self, repository: &RepositoryId) -> io::Result<u128> {
         match self.replicas.find_replica(repository) {
             Some(handle) => Ok(handle.lock_replica().get_digest()),
             None => Ok(self.shared.storage.get_digest(repository)?.unwrap_or(0)),

@@ -7,6 +7,7 @@ mod admission;
 mod anti_entropy;
 mod attachment;
 mod catalog;
+mod change_feed;
 mod claims;
 mod clone_tips;
 mod collection;
