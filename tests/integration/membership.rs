@@ -138,6 +138,19 @@ fn rebuild_of_one_repository_resumes_after_its_complete_packs() {
 }
 
 #[test]
+fn erased_node_joins_although_its_configured_peers_are_gone() {
+    let cluster = TestCluster::start_private(&["--set", "group_count=1"]);
+    cluster.kill_nodes(&[EAST_1, WEST_1]);
+    fs::remove_dir_all(&cluster.get_node(EAST_1).data_directory).unwrap();
+    let config_file = cluster.get_config_file(EAST_1);
+    let mut config: toml::Table = fs::read_to_string(&config_file).unwrap().parse().unwrap();
+    config["peers"].as_array_mut().unwrap().retain(|peer| peer["name"].as_str() == Some(WEST_1));
+    fs::write(&config_file, config.to_string()).unwrap();
+    cluster.restart_nodes(&[EAST_1]);
+    assert_eq!(cluster.read_node_status(EAST_2, EAST_1)["voting_seat_count"], 1);
+}
+
+#[test]
 fn dedicates_nodes_to_a_repository() {
     let cluster = TestCluster::start_private(&["--sites=east=4,west=4,far=2", "--set", "group_count=8"]);
     let workload = Workload::create_repositories(&cluster, 1);

@@ -149,6 +149,7 @@ impl Cluster {
         tokio::spawn(self.clone().run_mark_sync());
         tokio::spawn(self.clone().run_registration());
         tokio::spawn(self.clone().run_state_fetches());
+        tokio::spawn(self.clone().run_state_offers());
         tokio::spawn(self.clone().run_register_polls());
         tokio::spawn(self.clone().run_seat_tasks());
         tokio::spawn(self.clone().run_rebalancer());

@@ -22,6 +22,7 @@ const MAP_REGISTER: &str = "map";
 pub(super) const REVOCATION_REGISTER: &str = "revocations";
 const MAX_ATTEMPT_COUNT: usize = 32;
 const REGISTER_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const OFFER_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Committed values of the system registers. `None` means that the receiver already has the value.
 #[derive(Clone, Serialize, Deserialize)]
@@ -130,6 +131,29 @@ impl Cluster {
                 tracing::debug!(%peer, %error, "cannot fetch the cluster map");
             }
             newer_peer.changed().await.ok();
+        }
+    }
+
+    /// Offers the state to the members that answer but do not list this node. Such a node has no map or an old one,
+    /// and the `peers` of its configuration may all have been replaced.
+    pub(super) async fn run_state_offers(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(OFFER_INTERVAL).await;
+            let view = self.shared.membership.view.load_full();
+            let is_system_voter = view.voting_groups.contains_group(RepositoryId::SYSTEM.group);
+            let Some(map) = view.state.map.as_ref().filter(|_| is_system_voter) else { continue };
+            let offer_state = async |node| {
+                if self.shared.transport.probe_peer(node, OFFER_INTERVAL / 2).await
+                    && !self.is_node_responsive(node)
+                {
+                    let revocations = Some(view.state.revocations.clone());
+                    let update =
+                        StateUpdate { cluster_id: map.cluster_id, map: Some(map.clone()), revocations };
+                    self.call_node(node, OfferState(update)).await.ok();
+                }
+            };
+            let nodes = map.nodes.iter().map(|node| node.id);
+            join_all(nodes.filter(|node| !self.is_node_responsive(*node)).map(offer_state)).await;
         }
     }
 
