@@ -1,5 +1,7 @@
 //! Adding, draining, replacing, removing and dedicating nodes while clients write.
 
+use std::fs;
+
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -126,8 +128,7 @@ fn rebuild_of_one_repository_resumes_after_its_complete_packs() {
     }
     remote.wait_until_converged(WEST_1);
     let read_copied_bytes = || cluster.read_node_status(WEST_1, EAST_1)["copied_bytes"].as_u64();
-    cluster.kill_node(EAST_1).unwrap();
-    fs::remove_dir_all(&cluster.get_node(EAST_1).data_directory).unwrap();
+    cluster.erase_nodes(&[EAST_1]);
     cluster.start_node(EAST_1).unwrap();
     wait_until("the first pack is stored", || read_copied_bytes() > Some(7_500_000));
     cluster.kill_node(EAST_1).unwrap();
@@ -140,8 +141,8 @@ fn rebuild_of_one_repository_resumes_after_its_complete_packs() {
 #[test]
 fn erased_node_joins_although_its_configured_peers_are_gone() {
     let cluster = TestCluster::start_private(&["--set", "group_count=1"]);
-    cluster.kill_nodes(&[EAST_1, WEST_1]);
-    fs::remove_dir_all(&cluster.get_node(EAST_1).data_directory).unwrap();
+    cluster.kill_nodes(&[WEST_1]);
+    cluster.erase_nodes(&[EAST_1]);
     let config_file = cluster.get_config_file(EAST_1);
     let mut config: toml::Table = fs::read_to_string(&config_file).unwrap().parse().unwrap();
     config["peers"].as_array_mut().unwrap().retain(|peer| peer["name"].as_str() == Some(WEST_1));

@@ -96,7 +96,7 @@ pub struct ClusterMap {
     pub groups: Vec<Group>,
     /// The nodes that are reserved for a group. Its seats may not have moved to them yet.
     pub dedicated_groups: BTreeMap<GroupId, [NodeId; SEAT_COUNT]>,
-    /// The moves whose destinations copy the bulk of the group. They have not changed a seat yet.
+    /// The moves whose destinations make a first copy of the group. They have not changed a seat yet.
     pub pending_moves: BTreeMap<GroupId, Move>,
     /// The latest recovery of each group that has had one.
     pub recoveries: BTreeMap<GroupId, Recovery>,

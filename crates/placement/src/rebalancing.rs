@@ -1,6 +1,6 @@
 //! Advances the moves of a map by one step.
 //!
-//! A repair takes effect at once. Any other move is first pending: its destination copies the bulk of the group
+//! A repair takes effect at once. Any other move is first pending: its destination makes a first copy of the group
 //! while the group still has five voters, and only then does the epoch increase.
 
 use std::collections::BTreeMap;
@@ -14,7 +14,7 @@ pub trait ClusterObserver {
     fn is_responsive(&self, node: NodeId) -> bool;
     /// Returns whether `node` votes in its seat of `group`.
     fn is_voting(&self, group: GroupId, node: NodeId) -> bool;
-    /// Returns whether `node` has copied the bulk of `group` for a pending move.
+    /// Returns whether `node` has made the first copy of `group` for a pending move.
     fn is_prepared(&self, group: GroupId, node: NodeId) -> bool;
 }
 

@@ -5,27 +5,27 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-/// Unused time that later work may spend at once. It also keeps each sleep longer than the timer's resolution.
+/// A shorter delay is postponed, so that each sleep is longer than the timer's resolution.
 const MAX_BURST: Duration = Duration::from_millis(5);
 
 pub(super) struct Throttle {
     bytes_per_second: u64,
-    /// The time by which the rate has paid for all bytes so far.
-    paid_at: Mutex<Instant>,
+    /// The time at which `bytes_per_second` permits all bytes so far.
+    next_allowed_at: Mutex<Instant>,
 }
 
 impl Throttle {
     pub fn new(bytes_per_second: u64) -> Self {
-        Self { bytes_per_second, paid_at: Mutex::new(Instant::now()) }
+        Self { bytes_per_second, next_allowed_at: Mutex::new(Instant::now()) }
     }
 
     /// Blocks until the rate permits `byte_count` more bytes.
     pub fn consume_bytes(&self, byte_count: usize) {
         let cost = Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second as f64);
-        let (mut paid_at, now) = (self.paid_at.lock(), Instant::now());
-        *paid_at = now.max(*paid_at) + cost;
-        let delay = *paid_at - now;
-        drop(paid_at);
+        let (mut next_allowed_at, now) = (self.next_allowed_at.lock(), Instant::now());
+        *next_allowed_at = now.max(*next_allowed_at) + cost;
+        let delay = *next_allowed_at - now;
+        drop(next_allowed_at);
         if delay > MAX_BURST {
             std::thread::sleep(delay);
         }

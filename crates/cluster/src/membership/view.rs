@@ -34,7 +34,7 @@ pub(super) enum Phase {
     Released {
         successor_epoch: Epoch,
     },
-    /// The bulk of the data was copied for a pending move.
+    /// The first pass of a pending move is complete.
     Prepared,
 }
 
@@ -152,7 +152,7 @@ pub(super) struct View {
     pub joining_groups: GroupSet,
     /// The groups in which this node can supply its successor by itself.
     pub released_groups: GroupSet,
-    /// The groups in which this node is the destination of a pending move, before and after it has copied the bulk.
+    /// The groups in which this node is the destination of a pending move, before and after its first pass.
     pub preparing_groups: GroupSet,
     pub prepared_groups: GroupSet,
 }

@@ -78,10 +78,10 @@ fn creates_a_fixed_map_from_nodes_in_any_order() {
     for seed in 0..10 {
         nodes.shuffle(&mut StdRng::seed_from_u64(seed));
         let map = ClusterMap::create_initial(nodes.clone(), 256).unwrap();
-        let group = map.get_group_for_name(&RepositoryName::parse_str("gimlet/monorepo").unwrap());
+        let group = map.get_group_for_name(&RepositoryName::parse_str("acme/monorepo").unwrap());
         assert_eq!(
             (xxhash_rust::xxh3::xxh3_64(&map.encode_bytes()), group),
-            (15_723_196_826_329_502_734, GroupId(14)),
+            (15_723_196_826_329_502_734, GroupId(195)),
             "seed={seed}"
         );
     }
