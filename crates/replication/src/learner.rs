@@ -117,8 +117,10 @@ impl<H: Host> Replica<H> {
         applied_id: Option<TransactionId>,
     ) {
         let names: Vec<RefName> = registers.iter().map(|(name, _)| name.clone()).collect();
+        let mut deleted_names = Vec::new();
         for (name, register) in &registers {
             self.promises.end_protection(name, register.transaction.proposer);
+            deleted_names.extend(register.value.is_none().then(|| name.clone()));
         }
         let allocate_sequence = || {
             self.latest_sequence = self.host.allocate_sequence();
@@ -130,5 +132,8 @@ impl<H: Host> Replica<H> {
         self.proposals.handle_change(&names, &self.committed.registers, applied_id);
         self.prune_missing_registers(&names);
         self.reads.should_check_blocked = true;
+        if applied_id.is_some() {
+            self.purge_early(&deleted_names);
+        }
     }
 }

@@ -281,7 +281,9 @@ impl<H: Host> Replica<H> {
             {
                 Some(UpdateOutcome::Committed)
             }
-            Goal::Purge(_) if !self.needs_purge() => Some(UpdateOutcome::Committed),
+            Goal::Purge(directory) if !self.needs_purge() && !self.allows_early_purge(directory) => {
+                Some(UpdateOutcome::Committed)
+            }
             Goal::Update { request, has_barrier, .. }
                 if proposal.transaction.is_none() && !matches!(proposal.phase, Phase::Confirming) =>
             {

@@ -34,7 +34,8 @@ pub struct Settings {
     pub ballot_lifetime: Duration,
     /// Interval of the maintenance pass, while the replica has transient state.
     pub maintenance_interval: Duration,
-    /// Tombstones are purged when they outnumber both this count and the live refs. At least 1.
+    /// Tombstones are purged when they outnumber both this count and the live refs, in the repository or in a
+    /// small directory. At least 1.
     pub min_purge_count: usize,
     /// Limit on the estimated encoded size of all registers, which must fit in one message.
     pub max_registers_size: usize,
@@ -58,7 +59,7 @@ impl Default for Settings {
             near_round_trip: Duration::from_millis(5),
             ballot_lifetime: Duration::from_secs(15),
             maintenance_interval: Duration::from_secs(1),
-            min_purge_count: 4096,
+            min_purge_count: 2048,
             max_registers_size: 192 << 20,
         }
     }

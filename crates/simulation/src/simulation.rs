@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
-use refquorum_replication::{FetchKind, FetchRequest, Replica};
+use refquorum_replication::{FetchKind, FetchRequest, Registers, Replica};
 use refquorum_types::{Epoch, Group, LogPosition, NodeId, Seat};
 
 use crate::checker::Checker;
@@ -99,6 +99,11 @@ impl Simulation {
 
     pub fn get_operation(&self, id: OperationId) -> &Operation {
         &self.checker.operations[id]
+    }
+
+    /// Returns `None` if `node` is stopped.
+    pub fn get_registers(&self, node: usize) -> Option<&Registers> {
+        Some(self.nodes[node].get_replica()?.get_registers())
     }
 
     /// Runs the events of the next `duration`.

@@ -1,0 +1,40 @@
+//! The conditions under which tombstones are purged.
+
+use std::time::Duration;
+
+use refquorum_replication::{Command, Settings, UpdateRequest};
+use refquorum_simulation::{Scenario, Simulation};
+use refquorum_types::RefName;
+
+/// A replica starts a purge at random, so the refs are created and deleted this many times.
+const ROUND_COUNT: usize = 20;
+
+/// Returns whether `deleted_names` lose their tombstones, which never outnumber the live refs of the repository.
+fn is_purged(deleted_names: [&str; 2], live_names: [&str; 2]) -> bool {
+    let mut scenario = Scenario::build_realistic();
+    scenario.settings = Settings { min_purge_count: 1, ..Settings::default() }.into();
+    let mut simulation = Simulation::new(scenario, 1, false);
+    simulation.start_push(0, &live_names);
+    (0..ROUND_COUNT).any(|_| {
+        let id = simulation.start_push(0, &deleted_names);
+        simulation.await_operation(id).unwrap();
+        let commands = deleted_names.map(|name| Command {
+            name: RefName::from_trusted(name),
+            expected: simulation.get_chosen_value(name),
+            new: None,
+        });
+        simulation.start_update(
+            0,
+            UpdateRequest { commands: commands.into(), ..UpdateRequest::default() },
+            true,
+        );
+        simulation.advance_time(Duration::from_secs(2)).unwrap();
+        simulation.get_registers(0).unwrap().get_register(deleted_names[0]).is_none()
+    })
+}
+
+#[test]
+fn purges_early_only_a_directory_that_is_mostly_tombstones() {
+    assert!(is_purged(["refs/a/b", "refs/a/c"], ["refs/d", "refs/e"]));
+    assert!(!is_purged(["refs/a/b", "refs/d"], ["refs/a/c", "refs/e"]));
+}
