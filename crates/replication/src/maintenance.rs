@@ -132,7 +132,7 @@ impl<H: Host> Replica<H> {
             return;
         }
         // The chance per tombstone is low, so that usually one replica starts the purge.
-        let odds = self.get_purge_odds() * min_count.div_ceil(EARLY_PURGE_SIZE_FACTOR) as u64;
+        let odds = self.get_purge_odds() * min_count.div_ceil(2) as u64;
         if self.host.generate_random() % odds >= deleted_names.len() as u64 {
             return;
         }

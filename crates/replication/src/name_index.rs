@@ -90,6 +90,14 @@ impl<V> NameMap<V> {
         self.entries.remove(name);
     }
 
+    pub fn remove_descendants(&mut self, name: &RefName) {
+        let descendants =
+            self.iterate_overlapping(name).filter(|(other, _)| other.as_str().len() > name.as_str().len());
+        for descendant in descendants.map(|(other, _)| other.clone()).collect::<Vec<_>>() {
+            self.entries.remove(&descendant);
+        }
+    }
+
     pub fn retain_entries(&mut self, predicate: impl FnMut(&RefName, &mut V) -> bool) {
         self.entries.retain(predicate);
     }

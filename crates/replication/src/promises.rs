@@ -83,6 +83,10 @@ impl Promises {
             (new.protected_until, new.contested_protection) =
                 (now + protection * RESERVATION_FACTOR, Some(protection));
         }
+        if priority == Priority::Exclusive {
+            // This promise implies the lower ones in its directory, which every later purge would scan again.
+            self.by_name.remove_descendants(name);
+        }
         match self.by_name.get_value_mut(name) {
             Some(promise) if promise.protected_until > now && promise.priority > priority => {
                 (promise.ballot, promise.updated_at) = (ballot, now);
@@ -155,6 +159,19 @@ mod tests {
         for (name, _) in cases {
             assert!(!allows(&promises, name, 5) && allows(&promises, name, 6), "name={name}");
         }
+    }
+
+    #[test]
+    fn replaces_the_promises_in_a_directory_by_its_exclusive_promise() {
+        let mut promises = Promises::new(0);
+        let [inside, outside, directory] = ["a/b", "a-b", "a"].map(RefName::from_trusted);
+        for name in [&inside, &outside] {
+            promises.raise_promise(name, build_ballot(5, 1), Priority::Normal, NOW, NOW);
+        }
+        promises.raise_promise(&directory, build_ballot(6, 1), Priority::Exclusive, NOW, NOW);
+        assert_eq!(promises.by_name.iterate_overlapping(&directory).count(), 1);
+        assert!(!promises.allows_ballot([&inside], build_ballot(5, 1)));
+        assert!(!promises.allows_ballot([&outside], build_ballot(4, 1)));
     }
 
     #[test]
