@@ -3,6 +3,7 @@
 mod keys;
 mod node;
 
+use std::ffi::c_long;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -10,6 +11,9 @@ use clap::Parser;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+/// A freed block of this size returns to the kernel at once instead of after 4 s. The tables of a large push grow
+/// by doubling, so their old copies would otherwise stay resident. See `journal/push-memory.md`.
+const IMMEDIATE_PURGE_KIB: c_long = 4096;
 
 /// Replicated Git storage with per-ref quorum commit
 #[derive(Parser)]
@@ -52,6 +56,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
 }
 
 fn main() -> ExitCode {
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, IMMEDIATE_PURGE_KIB);
     run_command(Command::parse()).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
