@@ -2,7 +2,8 @@
 
 The aims were to test `fsync` with real power loss, to run the main job for an hour, and to compare 10, 30 and 100 nodes.
 The first series found six defects. Four were fixed here, and other work had fixed one. The [second series](#second-series)
-repeated the runs after the changes that followed, and has the current figures.
+repeated the runs after the changes that followed. The [third series](#third-series) added power loss at a high push rate and timed
+faults, drove each cluster size to saturation, and has the current figures.
 
 ## Setup
 
@@ -311,3 +312,60 @@ The scale runs used other machines of the same virtual network from minute 18 to
 
 The main job on the machines of the one-hour run, at 2b56103, in intervals of 15 s. The near whole push p99 was 53 to 117 ms while healthy, 53 to 90 ms with
 the far disk limited to 20 IOPS, and 38 to 61 ms with the far node's network limited to 5 Mbit/s. No near request was a miss or wrong. The far generator's report was lost.
+
+## Third series
+
+The same kind of VMs, with a least round trip of 3 ms.
+
+### Power loss at 7,500 pushes a second
+
+Two paths had never seen a power loss, because only a high rate reaches them: [write-once packs](write-once.md) and the replica thread.
+Five 8-core nodes received 7,500 POSTs a second for 85 s from five generators, and `refquorum check --ignore-timing --clients-per-node 2` ran beside them.
+
+    refquorum bench main --cluster cluster.json --site SITE --seed N --shard I/5 --start-at T --duration 85s --post-only \
+        --branches 60000 --push-rate 1500 --read-rate 200 --full-listing-rate 0 --clone-rate 0 --max-push-size 100000
+
+No metric shows either path, so a script sampled `/proc`. The `replica` thread used CPU time, and the `log-writer` thread was in a
+write or sync of a data file in a third to a half of the samples. Only write-once packs cause that below 128 KiB. The load ended during the last
+power loss, so that no later push could hide a lost one. Afterwards `git clone --mirror` with `transfer.fsckObjects` ran against each node, which proxied nothing.
+
+| commit | power losses | acknowledged pushes | wrong answers | `check`: operations, violations | objects in each of five clones |
+| --- | --- | --- | --- | --- | --- |
+| 6f4195d | 3 on all five, 1 on one, 1 on the west | 512,720 | 0 | 37,823, 0 | 2,051,093 |
+| 6f4195d | 4 on all five, one of them with a restart of only three; 1 on three | 470,634 | 0 | 28,942, 0 | 1,893,656 |
+
+The five clones of each run had equal refs, `repo verify` found every repository consistent, and no node reported a corruption. A node
+was ready 1 to 2 s after its start. In the first run the script sampled the wrong thread, so only the rate shows write-once packs there:
+44 to 47 MiB/s, and about 30 before the last loss. In the second, one node had fallen to 31 MiB/s before the loss on three.
+
+**Two nodes that returned together caught up slowly.** After 4 s without the west, its nodes answered 7 to 50% of their pushes for the remaining 15 s,
+and their memory rose from 0.9 to 1.7 GB. After 7 s without the east it took 14 s. One node alone recovered at once.
+
+### What limits a large cluster
+
+6f4195d on 30 four-core nodes, as one cluster and as three of 10, with 15 generators, in steps of 12 s. A p99 is now that of all requests of
+the near sites. It is interpolated from each generator's percentiles, because the median generator hides the small clusters that have a slow machine.
+
+| nodes | offered reads per node | reads/s per node | near lookup p50, p99 (ms) | misses | proxied | frames/s | packets/s | MB/s | cores: process, machine, steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 10 | 2,000 | 1,995 | 11, 29 | 0 | 50% | 16,600 | 21,100 | 6.6 | 1.08, 2.37, 0.10 |
+| | 3,500 | 3,497 | 15, 52 | 0 | 50% | 28,900 | 20,300 | 10.5 | 1.31, 2.60, 0.08 |
+| | 4,500 | 4,487 | 20, 134 | 0 | 50% | 37,200 | 21,400 | 13.1 | 1.45, 2.74, 0.09 |
+| | 5,500 | 5,446 | 37, 670 | 0.4% | 50% | 47,100 | 25,600 | 16.2 | 1.60, 2.88, 0.16 |
+| | 6,500 | 6,129 | 84, miss | 3.3% | 49% | 60,300 | 30,800 | 19.8 | 1.77, 3.05, 0.21 |
+| 30 | 2,000 | 1,996 | 20, 49 | 0 | 83% | 17,900 | 22,100 | 7.5 | 1.11, 2.57, 0.08 |
+| | 3,500 | 3,489 | 31, 107 | 0 | 83% | 31,000 | 23,200 | 11.9 | 1.35, 2.79, 0.10 |
+| | 4,500 | 4,460 | 50, 542 | 0.4% | 83% | 40,200 | 27,300 | 15.2 | 1.50, 2.91, 0.15 |
+| | 5,500 | 5,119 | 128, miss | 4.9% | 82% | 49,800 | 32,100 | 18.6 | 1.65, 3.07, 0.28 |
+
+- **Both sizes saturate at about 2.9 busy cores of 4,** as 100 nodes did in the second series. No thread used more than a third of a core. The threads waited
+  for a core instead: up to 0.64 s per second, although the machine was 15 to 30% idle. The cause of those waits was not found.
+- **The marginal cost is small, so a fixed cost weighs much.** Batches grow with the load, and 1,000 more reads a second cost 0.14 cores. The 0.19 cores that a node of 30 needs
+  more at the same rate are therefore worth over 1,000 reads a second. Only 0.04 of them are in the process.
+- **Proxying is not the main cost,** as had been guessed: two thirds more proxied requests add 3% to the process and 13% to the bytes.
+- **The generators are not the limit.** The p99 of their send lag was at most 12 ms, and their machines had a core to spare.
+- **Pinning the process to one core,** to leave the others to the tunnel, failed to make the network irrelevant. At 1,500, 2,500, 3,200 and 4,000 offered reads, a node
+  of 10 answered 1,499, 2,390, 2,592 and 2,563, and a node of 30 answered 1,494, 1,913, 2,075 and 1,453. That is the same 80%, since the process pays for each packet's system call too.
+
+No change was made. A read without the spare barrier would be cheaper at every size. Only a placement on a bounded set of peers would reduce the packets of a large
+cluster, at the cost of slower rebuilds.
