@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::net::ToSocketAddrs;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use refquorum_dev::{ClusterDescription, DevCluster};
 
+use crate::arguments::BULK_TIMEOUT;
 use crate::client::Endpoint;
 use crate::remote::Repository;
 use crate::stock::StockGit;
@@ -122,6 +124,21 @@ impl Target {
 
     pub fn is_url(&self) -> bool {
         matches!(self.kind, TargetKind::Url(_))
+    }
+
+    pub fn is_stock_git(&self) -> bool {
+        matches!(self.kind, TargetKind::StockGit(_))
+    }
+
+    /// Kills and starts all nodes, and returns the time from the start until they are ready.
+    pub fn restart_nodes(&self) -> Result<Duration> {
+        let (cluster, node_names) =
+            (self.get_dev_cluster()?, || self.endpoints.iter().map(|node| &node.name));
+        node_names().try_for_each(|name| cluster.kill_node(name))?;
+        let start = Instant::now();
+        node_names().try_for_each(|name| cluster.start_node(name))?;
+        node_names().try_for_each(|name| cluster.wait_until_ready(name, BULK_TIMEOUT))?;
+        Ok(start.elapsed())
     }
 
     pub fn get_dev_cluster(&self) -> Result<&DevCluster> {

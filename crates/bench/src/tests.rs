@@ -79,8 +79,7 @@ fn finds_one_winner_in_each_round_of_a_race() {
 
 #[test]
 fn runs_the_fetch_and_churn_scenarios() {
-    let arguments =
-        "fetch --stock-git DIR --duration 100ms --concurrency 2 --simultaneous-clients 3 --rounds 2";
+    let arguments = "fetch --stock-git DIR --duration 100ms --concurrency 2 --simultaneous-clients 3 --rounds 2 --pushes 2";
     let operations = ["no_op_fetch", "one_commit_fetch", "shallow_clone", "full_clone", "simultaneous_fetch"];
     check_scenario(&format!("{arguments} {SMALL_MONOREPO}"), &operations);
     let arguments = format!("churn --stock-git DIR --names 45 --concurrency 2 {SMALL_MONOREPO}");

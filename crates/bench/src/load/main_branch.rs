@@ -16,7 +16,7 @@ use crate::protocol::RefUpdate;
 use crate::random::{create_random, draw_log_uniform};
 use crate::recorder::Operation;
 use crate::ref_table::MAIN_REF;
-use crate::worker::{Worker, WorkerGroup};
+use crate::worker::{Worker, WorkerGroup, run_on_worker};
 
 /// How many commits of main a shard that does not push them computes in advance.
 pub const LOOKAHEAD_COMMIT_COUNT: u64 = 512;
@@ -49,6 +49,19 @@ impl Workload<'_> {
             worker.follow_schedule(schedule, is_stopping, |time| push_commit(worker, time)).await
         };
         group.run_threads(self.run, push_commits).map(drop)
+    }
+
+    /// Applies `push_count` unmeasured pushes of one commit each.
+    pub fn push_main_commits(&self, push_count: usize) -> Result<()> {
+        run_on_worker(self.run, async |worker| {
+            for _ in 0..push_count {
+                let (commit, pack) = self.build_main_commit(&self.get_main_tip());
+                let values = [(self.main.ref_index, Some(commit.oid))];
+                self.main.add_commit(commit);
+                self.set_refs(worker.get_remote(0, &self.repository), &values, &pack).await?;
+            }
+            Ok(())
+        })
     }
 
     /// Registers the next commits of main as pushes with an unknown outcome.

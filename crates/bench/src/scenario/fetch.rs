@@ -13,6 +13,7 @@ use refquorum_git::object::{FileMode, TreeEntry, TreeIterator, encode_tree};
 use refquorum_types::{ObjectFormat, ObjectId};
 use serde_json::json;
 
+use super::main_job::collect_on_every_node;
 use crate::arguments::{BULK_TIMEOUT, parse_count};
 use crate::client::{limit_duration, retry_step};
 use crate::failure::Failure;
@@ -59,6 +60,9 @@ pub struct FetchOptions {
     /// New commits for those clients, pushed to a temporary branch. With 0, nothing is written
     #[arg(long = "rounds", default_value = "20", value_name = "N")]
     round_count: usize,
+    /// Push this many commits to the generated main, one at a time. Measure then, and again after a compaction
+    #[arg(long = "pushes", value_parser = parse_count, value_name = "N", conflicts_with_all = ["repository", "import"])]
+    push_count: Option<usize>,
     #[command(flatten)]
     monorepo: MonorepoOptions,
 }
@@ -69,6 +73,8 @@ struct FetchBenchmark<'a> {
     run: &'a Run,
     options: &'a FetchOptions,
     repository: Repository,
+    /// Starts the name of each phase.
+    phase_prefix: &'a str,
     tip: ObjectId,
     /// `tip`, then the other distinct values of the branches.
     branch_tips: Vec<ObjectId>,
@@ -81,9 +87,33 @@ struct FetchBenchmark<'a> {
 }
 
 pub fn run_scenario(run: &Run, options: &FetchOptions) -> Result<()> {
-    let repository = prepare_repository(run, options)?;
+    let Some(push_count) = options.push_count else {
+        return measure_fetches(run, options, &prepare_repository(run, options)?, "");
+    };
+    let dev_cluster = run.target.get_dev_cluster().ok();
+    ensure!(dev_cluster.is_some() || run.target.is_stock_git(), "--pushes needs --dir or --stock-git");
+    let workload = Workload::set_up(run, WorkloadPlan::from_monorepo(&options.monorepo))?;
+    workload.push_main_commits(push_count).context("cannot push to main")?;
+    measure_fetches(run, options, &workload.repository, "pushed_")?;
+
+    run.begin_phase(PhaseKind::Unmeasured, "compaction");
+    run.target.finish_setup()?;
+    if dev_cluster.is_some() {
+        collect_on_every_node(&workload)?;
+        // The base packs and caches of the first measurement must not serve the second.
+        run.target.restart_nodes()?;
+    }
+    measure_fetches(run, options, &workload.repository, "compacted_")
+}
+
+fn measure_fetches(
+    run: &Run,
+    options: &FetchOptions,
+    repository: &Repository,
+    phase_prefix: &str,
+) -> Result<()> {
     let mut benchmark = run_on_worker(run, async |worker| {
-        FetchBenchmark::list_branches(run, worker, options, &repository).await
+        FetchBenchmark::list_branches(run, worker, options, repository, phase_prefix).await
     })?;
     let tip = [benchmark.tip];
     let full_clone = FetchRequest { wants: &tip, ..FetchRequest::default() };
@@ -93,7 +123,7 @@ pub fn run_scenario(run: &Run, options: &FetchOptions) -> Result<()> {
 
     benchmark.measure_throughput("no_op_fetch", options.concurrency, async |worker| {
         let attempt = worker.begin_attempt_now();
-        let listing = worker.get_remote(attempt.node_index, &repository);
+        let listing = worker.get_remote(attempt.node_index, repository);
         let result =
             limit_duration(run.timeout, listing.list_ref(&options.ref_name)).await.and_then(|value| {
                 let describe = || {
@@ -150,6 +180,7 @@ impl<'a> FetchBenchmark<'a> {
         worker: &Worker<'_>,
         options: &'a FetchOptions,
         repository: &Repository,
+        phase_prefix: &'a str,
     ) -> Result<Self> {
         let remote = worker.draw_remote(repository);
         let tip = retry_step(async || remote.list_ref(&options.ref_name).await).await?;
@@ -161,7 +192,18 @@ impl<'a> FetchBenchmark<'a> {
         let branch_tips = [tip].into_iter().chain(other_tips.into_iter().filter(|oid| *oid != tip)).collect();
         let (tree, recent_commits, pack_count, pack_bytes) = Default::default();
         let repository = repository.clone();
-        Ok(Self { run, options, repository, tip, branch_tips, tree, recent_commits, pack_count, pack_bytes })
+        Ok(Self {
+            run,
+            options,
+            repository,
+            phase_prefix,
+            tip,
+            branch_tips,
+            tree,
+            recent_commits,
+            pack_count,
+            pack_bytes,
+        })
     }
 
     /// Clones the branch, shallow and in full, and checks both packs completely. Returns the root tree and the
@@ -220,7 +262,7 @@ impl<'a> FetchBenchmark<'a> {
 
     /// Reports the cost of `send_requests`, which gets the start time and returns the number of answers.
     fn measure_phase(&self, name: &str, send_requests: impl FnOnce(Instant) -> Result<u64>) -> Result<()> {
-        let run = self.run;
+        let (run, name) = (self.run, &format!("{}{name}", self.phase_prefix));
         run.begin_phase(PhaseKind::Baseline, name);
         let (usage_before, start) = (run.target.sample_usage(), Instant::now());
         let answer_count = send_requests(start)? as f64;
@@ -295,8 +337,10 @@ impl<'a> FetchBenchmark<'a> {
             })?;
             run.check_interrupt()
         };
-        run.begin_phase(PhaseKind::Baseline, "simultaneous_fetch");
-        let result = (0..self.options.round_count).try_for_each(|_| run_round());
+        let result = self.measure_phase("simultaneous_fetch", |_| {
+            (0..self.options.round_count).try_for_each(|_| run_round())?;
+            Ok(self.pack_count.load(Ordering::Relaxed))
+        });
         run.begin_final_checks();
         if value.is_some() {
             let deletion = RefUpdate { name, old: value, new: None };

@@ -12,7 +12,7 @@ use refquorum_git::object::{FileMode, TreeEntry, encode_tree};
 use refquorum_types::ObjectId;
 
 use super::timing::TimingOptions;
-use crate::arguments::{BULK_TIMEOUT, parse_count, parse_rate};
+use crate::arguments::{parse_count, parse_rate};
 use crate::client::{limit_duration, retry_step};
 use crate::failure::Failure;
 use crate::fetched_pack::FetchedPack;
@@ -88,7 +88,7 @@ struct Fleet<'a> {
 
 pub fn run_scenario(run: &Run, options: &FleetOptions) -> Result<()> {
     ensure!(run.target.is_cluster(), "fleet needs --dir or --cluster");
-    let dev_cluster = options.restart.then(|| run.target.get_dev_cluster()).transpose()?;
+    options.restart.then(|| run.target.get_dev_cluster()).transpose()?;
     let count = options.repository_count;
     let fleet = Fleet {
         run,
@@ -121,13 +121,8 @@ pub fn run_scenario(run: &Run, options: &FleetOptions) -> Result<()> {
     run.wait_in_phase(PhaseKind::Baseline, "idle", options.idle)?;
     run.begin_phase(PhaseKind::Unmeasured, "before the cold reads");
     run.report_value("disk_bytes", run.target.measure_disk_bytes());
-    if let Some(cluster) = dev_cluster {
-        let node_names = || run.target.endpoints.iter().map(|endpoint| &endpoint.name);
-        node_names().try_for_each(|name| cluster.kill_node(name))?;
-        let start = Instant::now();
-        node_names().try_for_each(|name| cluster.start_node(name))?;
-        node_names().try_for_each(|name| cluster.wait_until_ready(name, BULK_TIMEOUT))?;
-        run.report_value("restart_to_ready_seconds", round_value(start.elapsed().as_secs_f64()));
+    if options.restart {
+        run.report_value("restart_to_ready_seconds", round_value(run.target.restart_nodes()?.as_secs_f64()));
     }
 
     run.begin_phase(PhaseKind::Baseline, "cold reads");

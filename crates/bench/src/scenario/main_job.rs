@@ -60,7 +60,7 @@ pub fn run_scenario(run: &Run, options: &MainOptions) -> Result<()> {
 }
 
 /// Has no timeout, because a collection takes time in proportion to the repository.
-fn collect_on_every_node(workload: &Workload<'_>) -> Result<()> {
+pub(super) fn collect_on_every_node(workload: &Workload<'_>) -> Result<()> {
     run_on_worker(workload.run, async |worker| {
         let remotes = (0..worker.pools.len()).map(|index| worker.get_remote(index, &workload.repository));
         try_join_all(remotes.map(async |remote| remote.collect_garbage().await)).await?;
