@@ -120,3 +120,39 @@ pub fn visit_links(
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+    use std::process::Command;
+
+    use super::*;
+
+    /// The colliding messages are those of "SHA-1 is a Shambles", from the package of the `sha1dc` dependency.
+    /// No published collision starts with an object header, so they are hashed without one.
+    #[test]
+    fn rejects_sha1_collision_attacks() {
+        let arguments = ["metadata", "--offline", "--format-version=1", "--filter-platform=host-tuple"];
+        let output = Command::new(env!("CARGO")).args(arguments).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        let metadata: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        let package =
+            metadata["packages"].as_array().unwrap().iter().find(|package| package["name"] == "sha1dc");
+        let data_directory =
+            Path::new(package.unwrap()["manifest_path"].as_str().unwrap()).with_file_name("tests/data");
+        for file_name in ["sha-mbles-1.bin", "sha-mbles-2.bin"] {
+            let message = std::fs::read(data_directory.join(file_name)).unwrap();
+            let hash_bytes = |data: &[u8]| {
+                let mut hasher = Hasher::new(ObjectFormat::Sha1);
+                data.chunks(100).for_each(|chunk| hasher.update(chunk));
+                hasher.finish_hash()
+            };
+            let error = hash_bytes(&message).unwrap_err();
+            assert!(
+                error.is_client_error() && error.to_string().contains("collision attack"),
+                "{file_name}: {error}"
+            );
+            assert!(hash_bytes(&message[1..]).is_ok(), "{file_name}");
+        }
+    }
+}
