@@ -112,6 +112,28 @@ fn clones_while_branches_are_deleted() {
 }
 
 #[test]
+fn sends_a_deleted_branch_through_a_node_that_missed_it() {
+    let cluster = TestCluster::start_private(&[]);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let main_oid = local.commit_file("base", "base");
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    remote.wait_until_converged(EAST_1);
+    cluster.kill_nodes(&[WEST_1]);
+    let listed_oid = local.commit_file("file", "listed");
+    for refspec in ["main:refs/heads/deleted", ":refs/heads/deleted"] {
+        local.run_git(&["push", &remote.get_url(EAST_1), refspec]);
+    }
+    cluster.restart_nodes(&[WEST_1]);
+    remote.wait_until_converged(EAST_1);
+
+    let lines = format!("command=fetch|0001|want-ref {MAIN}|want-ref refs/heads/deleted|done|0000");
+    let text = send_fetch(&remote, 2, &lines);
+    assert_contains(&text, &format!("{main_oid} {MAIN}\n0001000dpackfile\n"));
+    // Two commits with a tree and a blob each.
+    assert!(text.contains("PACK\0\0\0\x02\0\0\0\x06"), "the pack lacks {listed_oid}: {text:?}");
+}
+
+#[test]
 fn sends_only_the_requested_kinds_of_deltas() {
     let cluster = TestCluster::get_shared();
     let (remote, local) = (cluster.create_remote(), GitRepository::create_with_history(3000));

@@ -75,7 +75,7 @@ impl Repository {
     }
 
     /// Fetches the absent `oids` from the peers that retain them as earlier values of refs. The pins keep them.
-    pub(crate) async fn restore_objects(&self, oids: &[ObjectId]) -> Vec<Pin> {
+    pub async fn restore_objects(&self, oids: &[ObjectId]) -> Vec<Pin> {
         let (mut pins, mut missing_oids) = (Vec::new(), oids.to_vec());
         if self.cluster.shared.config.retention.is_zero() || oids.len() > MAX_RESTORED_OBJECT_COUNT {
             return pins;

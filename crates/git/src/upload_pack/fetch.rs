@@ -2,6 +2,7 @@
 
 use std::io::Write;
 
+use foldhash::HashSet;
 use refquorum_types::{ObjectId, RefTarget};
 
 use super::negotiation::is_ready;
@@ -93,16 +94,16 @@ impl FetchRequest {
         }
     }
 
-    /// Returns the `want-ref` names that `refs` lacks, unless those are all that the request wants.
-    pub fn list_absent_refs(&self, refs: &dyn RefSnapshot) -> Vec<String> {
-        let names: Vec<_> =
-            self.want_refs.iter().filter(|name| find_ref(refs, name).is_none()).cloned().collect();
-        if names.len() < self.want_refs.len() + self.wants.len() { names } else { Vec::new() }
+    /// Returns the distinct `want-ref` names that `refs` lacks, unless those are all that the request wants.
+    pub fn list_absent_refs(&self, refs: &dyn RefSnapshot) -> HashSet<String> {
+        let is_absent = |name: &&String| find_ref(refs, name).is_none();
+        let has_other_want = !self.wants.is_empty() || !self.want_refs.iter().all(|name| is_absent(&name));
+        self.want_refs.iter().filter(|name| has_other_want && is_absent(name)).cloned().collect()
     }
 
-    /// Wants `oids` instead of the ref `name`, which the response then does not mention.
-    pub fn replace_wanted_ref(&mut self, name: &str, oids: &[ObjectId]) {
-        self.want_refs.retain(|other| other != name);
+    /// Wants `oids` instead of the refs `names`, which the response then does not mention.
+    pub fn replace_wanted_refs(&mut self, names: &HashSet<String>, oids: &[ObjectId]) {
+        self.want_refs.retain(|name| !names.contains(name));
         self.wants.extend_from_slice(oids);
     }
 

@@ -4,6 +4,8 @@ use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashSet;
+use futures_util::{StreamExt, stream};
 use http::{HeaderValue, StatusCode};
 use refquorum_cluster::{Error as ClusterError, Pin, ReceivedTip, RefSnapshot, Repository, Selector};
 use refquorum_git::Error as GitError;
@@ -11,7 +13,7 @@ use refquorum_git::pkt_line::{encode_error, encode_flush};
 use refquorum_git::upload_pack::{FetchRequest, ListRefsRequest, RefSelection, Request, parse_request};
 use refquorum_transport::Body;
 use refquorum_transport::body::create_full_body;
-use refquorum_types::{RefName, RefTarget};
+use refquorum_types::{ObjectId, RefName, RefTarget};
 use smallvec::SmallVec;
 
 use super::{FetchRefs, get_protocol_version};
@@ -24,8 +26,9 @@ use crate::response::{Response, build_ok_response, build_response};
 const RESULT_TYPE: HeaderValue = HeaderValue::from_static("application/x-git-upload-pack-result");
 /// A request that names more refs and prefixes reads all refs.
 const MAX_SELECTOR_COUNT: usize = 64;
-/// Bounds on the refs that a fetch names although they were deleted after its listing.
-const MAX_DELETED_REF_COUNT: usize = 4096;
+/// Each history costs a barrier, and a call to the peers if it has a gap.
+const CONCURRENT_HISTORY_COUNT: usize = 32;
+/// Bounds on the values of a ref that a fetch names although it was deleted after its listing.
 const MAX_DELETED_VALUE_COUNT: usize = 16;
 const MAX_LISTING_AGE: Duration = Duration::from_mins(10);
 
@@ -92,7 +95,7 @@ async fn serve_fetch(
 ) -> Result<Response> {
     // Even a fetch that selects no ref needs a barrier: this node may have missed the repository's deletion.
     let snapshot = repository.read_refs(build_selectors(repository, &request.get_ref_selection())).await?;
-    let _pins = replace_deleted_refs(repository, &mut request, &snapshot).await?;
+    let _pins = Box::pin(replace_deleted_refs(repository, &mut request, &snapshot)).await?;
     let request = Arc::new(request);
     let body = match generate_body(call, repository, request.clone(), snapshot).await {
         Err(Error::Cluster(ClusterError::Git(
@@ -111,24 +114,40 @@ async fn replace_deleted_refs(
     request: &mut FetchRequest,
     snapshot: &RefSnapshot,
 ) -> Result<Vec<Pin>> {
-    let mut pins = Vec::new();
-    for name in
-        request.list_absent_refs(&FetchRefs { repository, snapshot }).iter().take(MAX_DELETED_REF_COUNT)
-    {
-        let Ok(ref_name) = RefName::parse_bytes(name.as_bytes()) else { break };
-        let history = repository.list_local_history(&ref_name, MAX_DELETED_VALUE_COUNT).await?;
-        let recent =
-            history.iter().filter(|entry| entry.time.elapsed().unwrap_or_default() < MAX_LISTING_AGE);
-        let mut oids: Vec<_> = recent.filter_map(|entry| entry.old_oid).collect();
-        let pin = repository.pin_objects(oids.clone()).await?;
-        oids.retain(|oid| !pin.get_missing().contains(oid));
+    let names = request.list_absent_refs(&FetchRefs { repository, snapshot });
+    let mut results = stream::iter(names)
+        .map(async |name| (pin_recent_values(repository, &name).await, name))
+        .buffer_unordered(CONCURRENT_HISTORY_COUNT);
+    let (mut pins, mut replaced_names, mut all_oids) = (Vec::new(), HashSet::default(), Vec::new());
+    while let Some((result, name)) = results.next().await {
+        let (oids, pin) = result?;
         if oids.is_empty() {
             break;
         }
-        request.replace_wanted_ref(name, &oids);
+        all_oids.extend(oids);
+        replaced_names.insert(name);
         pins.push(pin);
     }
+    request.replace_wanted_refs(&replaced_names, &all_oids);
     Ok(pins)
+}
+
+/// Returns the retained values that `name` has lost within [`MAX_LISTING_AGE`]. The listing may have come from
+/// another replica, so they include those that this one missed.
+async fn pin_recent_values(repository: &Repository, name: &str) -> Result<(Vec<ObjectId>, Pin)> {
+    let history = match RefName::parse_bytes(name.as_bytes()) {
+        Ok(name) => repository.list_history(&name, MAX_DELETED_VALUE_COUNT).await?,
+        Err(_) => Vec::new(),
+    };
+    let recent = history.iter().filter(|entry| entry.time.elapsed().unwrap_or_default() < MAX_LISTING_AGE);
+    let mut oids: Vec<_> = recent.filter_map(|entry| entry.old_oid).collect();
+    let mut pin = repository.pin_objects(oids.clone()).await?;
+    if !pin.is_complete() {
+        let _restored_pins = repository.restore_objects(pin.get_missing()).await;
+        pin = repository.pin_objects(oids.clone()).await?;
+    }
+    oids.retain(|oid| !pin.get_missing().contains(oid));
+    Ok((oids, pin))
 }
 
 async fn generate_body(
