@@ -10,6 +10,8 @@ const PREFIX_LENGTH: usize = 4;
 const MAX_PACKET_LENGTH: usize = 65520;
 /// Maximum payload of one packet.
 pub const MAX_DATA_LENGTH: usize = MAX_PACKET_LENGTH - PREFIX_LENGTH;
+/// Side-band data of at least this length is framed without a copy.
+const MIN_UNBUFFERED_LENGTH: usize = 16 << 10;
 /// An empty side-band 1 packet, which clients ignore.
 pub const KEEPALIVE_PACKET: &[u8] = b"0005\x01";
 
@@ -122,21 +124,33 @@ impl<W: Write> SideBandWriter<W> {
     }
 
     fn write_packet(&mut self) -> io::Result<()> {
-        let prefix = encode_prefix(self.packet.len());
+        self.write_packet_with(&[])
+    }
+
+    /// Writes the buffered data and `suffix` as one packet.
+    fn write_packet_with(&mut self, suffix: &[u8]) -> io::Result<()> {
+        let prefix = encode_prefix(self.packet.len() + suffix.len());
         self.packet[..PREFIX_LENGTH].copy_from_slice(&prefix);
         self.output.write_all(&self.packet)?;
         self.packet.truncate(KEEPALIVE_PACKET.len());
-        Ok(())
+        self.output.write_all(suffix)
     }
 }
 
 impl<W: Write> Write for SideBandWriter<W> {
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
-        if self.packet.len() == MAX_PACKET_LENGTH {
+        let is_unbuffered = data.len() >= MIN_UNBUFFERED_LENGTH;
+        if self.packet.len() == MAX_PACKET_LENGTH
+            || is_unbuffered && self.packet.len() > KEEPALIVE_PACKET.len()
+        {
             self.write_packet()?;
         }
         let length = data.len().min(MAX_PACKET_LENGTH - self.packet.len());
-        self.packet.extend_from_slice(&data[..length]);
+        if is_unbuffered {
+            self.write_packet_with(&data[..length])?;
+        } else {
+            self.packet.extend_from_slice(&data[..length]);
+        }
         Ok(length)
     }
 

@@ -74,7 +74,11 @@ impl BlockWriter<'_> {
         write_entries(&mut output)?;
         output.finish_pack()?;
         self.finish_entry_block()?;
-        oids.sort_unstable();
+        // Comparisons of cached prefixes have no cache misses.
+        let get_prefix =
+            |oid: &ObjectId| oid.as_bytes().first_chunk().copied().map(u32::from_be_bytes).unwrap_or(0);
+        oids.sort_by_cached_key(|oid| get_prefix(oid));
+        oids.chunk_by_mut(|left, right| get_prefix(left) == get_prefix(right)).for_each(<[_]>::sort_unstable);
         let write_oid_block = |oids: &[&ObjectId]| {
             oids.iter().for_each(|oid| self.buffer.extend_from_slice(oid.as_bytes()));
             Ok((*oids[0], self.write_block()?))

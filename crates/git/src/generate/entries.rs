@@ -97,6 +97,7 @@ pub(super) fn load_new_delta(
     reader: &ObjectReader<'_>,
     oid: &ObjectId,
     base: &ObjectId,
+    level: Compression,
 ) -> Result<Option<Arc<LoadedEntry>>> {
     let has_same_base = |entry: &LoadedEntry| entry.header.delta.is_some_and(|delta| delta.base == *base);
     let entry = load_variant(reader, oid, EntryVariant::NewDelta, has_same_base, || {
@@ -111,8 +112,8 @@ pub(super) fn load_new_delta(
             },
         };
         let instructions = create_delta(&base_data, &object.data);
-        let stream = (instructions.len() <= object.data.len() / 2)
-            .then(|| deflate_bytes(&instructions, Compression::DEFAULT));
+        let stream =
+            (instructions.len() <= object.data.len() / 2).then(|| deflate_bytes(&instructions, level));
         let mut header = EntryHeader::describe_whole(
             object.kind,
             object.data.len(),

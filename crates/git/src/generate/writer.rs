@@ -4,6 +4,7 @@ use std::io::{Read, Write};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use gix_zlib::Compression;
 use refquorum_types::{ObjectFormat, ObjectId};
 
 use super::PackOptions;
@@ -234,7 +235,7 @@ impl EntryWriter<'_, '_> {
             && let Some(base) = self.find_usable_base(&previous, previous_index, header.kind)?
             && let base = self.find_stored_depth(&previous, base)?
             && base.depth < MAX_NEW_DELTA_DEPTH
-            && let Some(entry) = load_new_delta(&self.reader, &object.oid, &previous)?
+            && let Some(entry) = load_new_delta(&self.reader, &object.oid, &previous, Compression::DEFAULT)?
         {
             return self.write_entry(index, &entry, Some(base));
         }

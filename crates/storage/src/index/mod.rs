@@ -9,6 +9,7 @@ mod indexer;
 pub mod keys;
 mod memtable;
 mod object_buffer;
+mod object_scan;
 mod verify;
 mod view;
 mod writeback;
@@ -198,11 +199,22 @@ impl Index {
         prefix: &[u8],
         page_length: usize,
         pacer: &Pacer,
-        mut visit_page: impl FnMut(&[KvPair]) -> io::Result<()>,
+        visit_page: impl FnMut(&[KvPair]) -> io::Result<()>,
     ) -> io::Result<()> {
         if is_object_key(prefix) {
             self.get_view().iterate_memtables().for_each(|memtable| memtable.expose_objects(prefix, pacer));
         }
+        self.visit_sorted_pages(prefix, page_length, pacer, visit_page)
+    }
+
+    /// Like [`Self::visit_pages`], without the object keys that only a memtable's buffer has.
+    fn visit_sorted_pages(
+        &self,
+        prefix: &[u8],
+        page_length: usize,
+        pacer: &Pacer,
+        mut visit_page: impl FnMut(&[KvPair]) -> io::Result<()>,
+    ) -> io::Result<()> {
         let mut start_after = None;
         loop {
             let page: Vec<_> = self

@@ -43,14 +43,28 @@ impl ObjectStore {
     ) -> io::Result<()> {
         let prefix = Key::for_repository(Table::Object, &self.repository);
         self.engine.index.visit_pages(&prefix, SCAN_PAGE_LENGTH, pacer, |page| {
-            for (key, value) in page {
-                let entry = decode_value::<Location>(value)?.into_entry(decode_oid(&key[prefix.len()..])?);
-                if self.is_visible(&entry) {
-                    visit_entry(entry)?;
-                }
-            }
+            page.iter().try_for_each(|(key, value)| {
+                self.decode_visible_entry(&key[prefix.len()..], value)?.map_or(Ok(()), &mut visit_entry)
+            })
+        })
+    }
+
+    /// Like [`Self::scan_entries`], in no particular order, which is faster for recent entries.
+    pub(super) fn scan_unordered_entries(
+        &self,
+        pacer: &Pacer,
+        visit_entry: &mut dyn FnMut(StoredEntry),
+    ) -> io::Result<()> {
+        let prefix = Key::for_repository(Table::Object, &self.repository);
+        self.engine.index.visit_objects(&prefix, SCAN_PAGE_LENGTH, pacer, |key, value| {
+            self.decode_visible_entry(&key[prefix.len()..], value)?.into_iter().for_each(&mut *visit_entry);
             Ok(())
         })
+    }
+
+    fn decode_visible_entry(&self, oid: &[u8], location: &[u8]) -> io::Result<Option<StoredEntry>> {
+        let entry = decode_value::<Location>(location)?.into_entry(decode_oid(oid)?);
+        Ok(self.is_visible(&entry).then_some(entry))
     }
 }
 

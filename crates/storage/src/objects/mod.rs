@@ -201,10 +201,7 @@ impl EntryScanner for ObjectStore {
     }
 
     fn scan_entries(&self, visit_entry: &mut dyn FnMut(StoredEntry)) -> io::Result<()> {
-        ObjectStore::scan_entries(self, &self.engine.write_load.create_pacer(Urgency::Immediate), |entry| {
-            visit_entry(entry);
-            Ok(())
-        })
+        self.scan_unordered_entries(&self.engine.write_load.create_pacer(Urgency::Immediate), visit_entry)
     }
 
     fn read_file(&self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {

@@ -42,6 +42,12 @@ struct Node {
     links: u32,
 }
 
+struct ResolvedObject {
+    data: Vec<u8>,
+    /// See [`TreeDiff::track_boundaries`].
+    entry_boundaries: Vec<u32>,
+}
+
 pub(super) struct Marker<'a, 'b> {
     reader: ObjectReader<'a>,
     table: &'a mut EntryTable,
@@ -165,22 +171,23 @@ impl<'a, 'b> Marker<'a, 'b> {
     /// Skips what it cannot read, because the collector may be removing the unreachable members.
     fn resolve_family(&mut self, root: u32) -> Result<()> {
         // Each base with its next delta.
-        let mut bases: Vec<(Vec<u8>, u32)> = Vec::new();
+        let mut bases: Vec<(ResolvedObject, u32)> = Vec::new();
         let (mut waiting_size, mut row) = (0, root);
         loop {
             self.output.keep_alive()?;
-            let data = self.resolve_row(row, bases.last().map(|(data, _)| &data[..]));
+            let object = self.resolve_row(row, bases.last().map(|(base, _)| base));
             let Node { first_delta, next_sibling, .. } = self.nodes[row as usize];
             if let Some((_, next_delta)) = bases.last_mut() {
                 *next_delta = next_sibling;
             }
             if let Some((base, _)) = bases.pop_if(|(_, next_delta)| *next_delta == NO_ROW) {
-                waiting_size -= base.len();
+                waiting_size -= base.data.len();
             }
-            if let Some(data) = data.filter(|_| first_delta != NO_ROW && waiting_size < MAX_WAITING_BASE_SIZE)
+            if let Some(object) =
+                object.filter(|_| first_delta != NO_ROW && waiting_size < MAX_WAITING_BASE_SIZE)
             {
-                waiting_size += data.len();
-                bases.push((data, first_delta));
+                waiting_size += object.data.len();
+                bases.push((object, first_delta));
             }
             let Some((_, next_delta)) = bases.last() else { return Ok(()) };
             row = *next_delta;
@@ -188,26 +195,36 @@ impl<'a, 'b> Marker<'a, 'b> {
     }
 
     /// Returns the content of `row`, and records its links.
-    fn resolve_row(&mut self, row: u32, base: Option<&[u8]>) -> Option<Vec<u8>> {
+    fn resolve_row(&mut self, row: u32, base: Option<&ResolvedObject>) -> Option<ResolvedObject> {
         let stored = self.table.get_row(row);
         let (kind, start) = (stored.kind, self.link_targets.len());
         let (mut data, _) = inflate_bytes(self.window.read_stream(stored)?, stored.inflated_size.into())?;
         if let Some(base) = base {
-            data = apply_delta(base, &data).ok()?;
+            data = apply_delta(&base.data, &data).ok()?;
         }
+        let base =
+            base.unwrap_or(const { &ResolvedObject { data: Vec::new(), entry_boundaries: Vec::new() } });
+        let entry_boundaries = Vec::with_capacity(base.entry_boundaries.len() * 9 / 8);
+        let mut object = ResolvedObject { data, entry_boundaries };
         let is_within_limit = start < (MAX_LINKS_PER_ROW * self.nodes.len()).min(i32::MAX as usize);
         self.link_targets.push(0);
-        if is_within_limit && self.record_links(kind, &data, base.unwrap_or_default()).is_some() {
+        if is_within_limit && self.record_links(kind, &mut object, base).is_some() {
             self.link_targets[start] = (self.link_targets.len() - start - 1) as u32;
             self.nodes[row as usize].links = start as u32;
         } else {
             self.link_targets.truncate(start);
         }
-        Some(data)
+        Some(object)
     }
 
     /// Fails if a target has no scanned row. A commit links to its tree first, and then to its parents.
-    fn record_links(&mut self, kind: ObjectKind, data: &[u8], base: &[u8]) -> Option<()> {
+    fn record_links(
+        &mut self,
+        kind: ObjectKind,
+        object: &mut ResolvedObject,
+        base: &ResolvedObject,
+    ) -> Option<()> {
+        let ResolvedObject { data, entry_boundaries } = object;
         let (format, row_count) = (self.reader.get_object_format(), self.nodes.len());
         let find_row = |table: &EntryTable, oid: &ObjectId| {
             table.find_row(oid).filter(|row| (*row as usize) < row_count)
@@ -218,7 +235,9 @@ impl<'a, 'b> Marker<'a, 'b> {
             visit_links(format, kind, data, add_link).ok()?;
             return (!self.link_targets[start..].contains(&NO_ROW)).then_some(());
         }
-        for change in TreeDiff::new(format, base, data) {
+        for change in
+            TreeDiff::new(format, &base.data, data).track_boundaries(&base.entry_boundaries, entry_boundaries)
+        {
             let change = change.ok()?;
             let Some(entry) = change.new.filter(|entry| entry.mode.get_link_kind().is_some()) else {
                 continue;

@@ -3,7 +3,6 @@
 use std::hash::BuildHasher;
 
 use foldhash::fast::RandomState;
-use hashbrown::HashTable;
 use refquorum_types::ObjectId;
 
 use crate::generate::writer::PackOutput;
@@ -54,7 +53,9 @@ impl Row {
 pub(super) struct EntryTable {
     /// The scanned entries by file and offset, then those that were stored too recently for the scan.
     pub(super) rows: Vec<Row>,
-    indexes: HashTable<u32>,
+    /// An open-addressed table of each row with 32 bits of its hash. A lookup has one cache miss before the row,
+    /// whereas a table with separate control bytes has two.
+    slots: Vec<(u32, u32)>,
     hasher: RandomState,
 }
 
@@ -74,9 +75,8 @@ impl EntryTable {
         })?;
         keepalive_result?;
         rows.sort_unstable_by_key(|row| (row.file, row.offset));
-        let mut table =
-            Self { rows, indexes: HashTable::with_capacity(capacity), hasher: RandomState::default() };
-        (0..table.rows.len() as u32).for_each(|row| table.index_row(row));
+        let mut table = Self { rows, slots: Vec::new(), hasher: RandomState::default() };
+        table.rebuild_slots();
         for index in 0..table.rows.len() {
             if let Some(base_oid) = base_oids.get(table.rows[index].base as usize) {
                 table.rows[index].base = table.find_row(base_oid).unwrap_or(NO_ROW);
@@ -85,9 +85,27 @@ impl EntryTable {
         Ok(table)
     }
 
+    fn rebuild_slots(&mut self) {
+        self.slots = vec![(0, NO_ROW); 3 * self.rows.len() / 2 + 2];
+        (0..self.rows.len() as u32).for_each(|row| self.index_row(row));
+    }
+
+    /// Returns the tag of `oid`, and the index of the slot that has it or of the empty one that ends its search.
+    fn find_slot(&self, oid: &ObjectId) -> (u32, usize) {
+        let hash = self.hasher.hash_one(oid.as_bytes().first_chunk().copied().map_or(0, u128::from_le_bytes));
+        let (tag, mut index) = (hash as u32, (((hash >> 32) * self.slots.len() as u64) >> 32) as usize);
+        loop {
+            let (slot_tag, row) = self.slots[index];
+            if row == NO_ROW || slot_tag == tag && self.get_row(row).oid == *oid {
+                return (tag, index);
+            }
+            index = if index + 1 == self.slots.len() { 0 } else { index + 1 };
+        }
+    }
+
     fn index_row(&mut self, row: u32) {
-        let hash_row = |row: &u32| self.hasher.hash_one(self.rows[*row as usize].oid);
-        self.indexes.insert_unique(hash_row(&row), row, hash_row);
+        let (tag, index) = self.find_slot(&self.get_row(row).oid);
+        self.slots[index] = (tag, row);
     }
 
     pub(super) fn get_row(&self, row: u32) -> &Row {
@@ -95,7 +113,7 @@ impl EntryTable {
     }
 
     pub(super) fn find_row(&self, oid: &ObjectId) -> Option<u32> {
-        self.indexes.find(self.hasher.hash_one(oid), |row| self.get_row(*row).oid == *oid).copied()
+        Some(self.slots[self.find_slot(oid).1].1).filter(|row| *row != NO_ROW)
     }
 
     /// Returns the row of a stored object, and adds one if the scan missed it.
@@ -106,7 +124,11 @@ impl EntryTable {
         let (entry, row) = (reader.get_entry(oid)?, self.rows.len() as u32);
         let base = entry.header.delta.and_then(|delta| self.find_row(&delta.base));
         self.rows.push(Row::from_entry(&entry, base.unwrap_or(NO_ROW)));
-        self.index_row(row);
+        if 4 * self.rows.len() > 3 * self.slots.len() {
+            self.rebuild_slots()
+        } else {
+            self.index_row(row)
+        }
         Ok(row)
     }
 }

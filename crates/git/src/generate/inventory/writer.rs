@@ -1,6 +1,7 @@
 //! Writes the marked rows in storage order, each base before its deltas.
 
 use foldhash::HashMap;
+use gix_zlib::Compression;
 
 use super::Inventory;
 use super::table::{NO_ROW, Row};
@@ -73,7 +74,12 @@ impl<'a> RowWriter<'a, '_> {
             false => self.find_substitute_base(row),
         };
         if let Some(base) = new_base.filter(|base| self.depths[*base as usize] < MAX_NEW_DELTA_DEPTH)
-            && let Some(entry) = load_new_delta(&self.inventory.reader, &stored.oid, &self.get_row(base).oid)?
+            && let Some(entry) = load_new_delta(
+                &self.inventory.reader,
+                &stored.oid,
+                &self.get_row(base).oid,
+                Compression::BEST_SPEED,
+            )?
         {
             return self.write_loaded_entry(row, &entry, base);
         }
