@@ -5,14 +5,13 @@ use std::io::{self, Write};
 
 use bytes::Bytes;
 use quick_cache::sync::GuardResult;
-use refquorum_types::ObjectFormat;
+use refquorum_types::{ObjectFormat, ObjectId};
 
 use super::writer::KEEPALIVE_INTERVAL;
 use super::{PackSpecification, generate_pack};
-use crate::{ObjectKind, ObjectReader, Result, hash_object};
+use crate::{CacheKey, ObjectKind, ObjectReader, Result, hash_object};
 
 /// Collects the bytes that `Hash` produces, so that they can be hashed with a collision-resistant function.
-#[derive(Default)]
 struct HashInput(Vec<u8>);
 
 impl std::hash::Hasher for HashInput {
@@ -50,14 +49,26 @@ impl<F: FnOnce(Option<Bytes>)> Write for PackCapture<'_, F> {
     }
 }
 
+fn compute_key(reader: &ObjectReader<'_>, specification: &PackSpecification) -> Result<(CacheKey, ObjectId)> {
+    let mut hash_input = HashInput(Vec::with_capacity(256));
+    specification.hash(&mut hash_input);
+    Ok((reader.cache_key, hash_object(ObjectFormat::Sha256, ObjectKind::Blob, &hash_input.0)?))
+}
+
+/// Returns the pack if an identical request has generated it. Does not wait for one in progress.
+pub(crate) fn find_shared_pack(
+    reader: &ObjectReader<'_>,
+    specification: &PackSpecification,
+) -> Option<Bytes> {
+    reader.cache.packs.get(&compute_key(reader, specification).ok()?)?
+}
+
 pub(crate) fn write_shared_pack(
     reader: &ObjectReader<'_>,
     specification: &PackSpecification,
     output: &mut dyn Write,
 ) -> Result<()> {
-    let mut hash_input = HashInput::default();
-    specification.hash(&mut hash_input);
-    let key = (reader.cache_key, hash_object(ObjectFormat::Sha256, ObjectKind::Blob, &hash_input.0)?);
+    let key = compute_key(reader, specification)?;
     let guard = loop {
         match reader.cache.packs.get_value_or_guard(&key, Some(KEEPALIVE_INTERVAL)) {
             GuardResult::Value(Some(pack)) => return Ok(output.write_all(&pack)?),

@@ -1,19 +1,15 @@
 //! Answers one round of a fetch.
 
-use std::io::Write;
-
 use foldhash::HashSet;
 use refquorum_types::{ObjectId, RefTarget};
 
 use super::negotiation::is_ready;
 use super::refs::{ALL_REFS_PREFIX, HEAD};
 use super::shallow::{Deepen, ShallowUpdate};
-use super::{ProtocolVersion, RefSelection, RefSnapshot};
+use super::{FetchResponse, ProtocolVersion, RefSelection, RefSnapshot};
 use crate::advertisement::{append_oid, encode_ref_line};
-use crate::generate::{
-    PackSpecification, TypedOid, look_up_haves, look_up_wants, peel_to_commits, write_shared_pack,
-};
-use crate::pkt_line::{SideBandWriter, encode_delimiter, encode_flush, encode_line, encode_packet};
+use crate::generate::{PackSpecification, TypedOid, look_up_haves, look_up_wants, peel_to_commits};
+use crate::pkt_line::{encode_delimiter, encode_flush, encode_line, encode_packet};
 use crate::{Error, ObjectKind, ObjectReader, OidMap, OidSet, PackOptions, Result};
 
 const TAGS_PREFIX: &str = "refs/tags/";
@@ -45,13 +41,6 @@ pub struct FetchRequest {
     pub(super) has_negotiation: bool,
     pub(super) allows_pack_without_done: bool,
     pub(super) is_done: bool,
-}
-
-pub struct FetchResponse {
-    /// The packets before the pack, or the whole response if there is no pack.
-    preamble: Vec<u8>,
-    pack: Option<PackSpecification>,
-    uses_side_band: bool,
 }
 
 fn find_ref(refs: &dyn RefSnapshot, name: &str) -> Option<RefTarget> {
@@ -120,9 +109,8 @@ impl FetchRequest {
 
     /// Returns the first want, if the request can end with a pack and has a depth or no haves.
     pub fn find_clone_tip(&self, refs: &dyn RefSnapshot) -> Option<ObjectId> {
-        let ref_oids = self.want_refs.iter().filter_map(|name| Some(find_ref(refs, name)?.oid));
         let is_clone = (self.deepen.is_requested() || self.haves.is_empty()) && self.can_send_pack();
-        is_clone.then(|| ref_oids.chain(self.wants.iter().copied()).next()).flatten()
+        is_clone.then(|| self.iterate_wants(refs).next()).flatten()
     }
 
     /// Returns the value of the default branch, if the request can end with a pack that adds it.
@@ -135,13 +123,36 @@ impl FetchRequest {
 
     /// Returns whether the whole response costs only a few object lookups and is small.
     pub fn is_cheap(&self, refs: &dyn RefSnapshot) -> bool {
-        let oid_count = self.wants.len() + self.want_refs.len() + self.haves.len() + self.shallow_oids.len();
-        if oid_count > MAX_CHEAP_OID_COUNT || self.deepen.is_requested() {
-            return false;
+        self.is_small()
+            && (self.iterate_wants(refs).all(|want| self.haves.contains(&want))
+                || !(self.can_send_pack() || self.reports_readiness()))
+    }
+
+    /// Returns the response if that costs a few object lookups, a pass over the tags, and the copy of a small
+    /// cached pack. [`Self::prepare_response`] reports any error.
+    pub fn find_cached_response(&self, reader: &ObjectReader<'_>, refs: &dyn RefSnapshot) -> Option<Vec<u8>> {
+        // The search for a common commit follows first parents first, so it ends at once.
+        let is_near_have = |want: ObjectId| {
+            self.haves.contains(&want)
+                || reader
+                    .load_commit(&want, |commit| commit.parents.first().copied())
+                    .is_ok_and(|parent| parent.is_some_and(|parent| self.haves.contains(&parent)))
+        };
+        if !self.is_small() || self.reports_readiness() && !self.iterate_wants(refs).all(is_near_have) {
+            return None;
         }
+        self.prepare_response(reader, refs).ok()?.encode_from_cache(reader)
+    }
+
+    fn is_small(&self) -> bool {
+        let oid_count = self.wants.len() + self.want_refs.len() + self.haves.len() + self.shallow_oids.len();
+        oid_count <= MAX_CHEAP_OID_COUNT && !self.deepen.is_requested()
+    }
+
+    /// Iterates over the values of the requested refs that exist, and then over the requested oids.
+    fn iterate_wants(&self, refs: &dyn RefSnapshot) -> impl Iterator<Item = ObjectId> {
         let ref_oids = self.want_refs.iter().filter_map(|name| Some(find_ref(refs, name)?.oid));
-        let is_up_to_date = self.wants.iter().copied().chain(ref_oids).all(|want| self.haves.contains(&want));
-        is_up_to_date || !(self.can_send_pack() || self.reports_readiness())
+        ref_oids.chain(self.wants.iter().copied())
     }
 
     fn reports_readiness(&self) -> bool {
@@ -349,31 +360,6 @@ fn encode_shallow_update(output: &mut Vec<u8>, update: &ShallowUpdate) {
                 payload.extend_from_slice(keyword.as_bytes());
                 append_oid(payload, oid);
             });
-        }
-    }
-}
-
-impl FetchResponse {
-    pub fn has_pack(&self) -> bool {
-        self.pack.is_some()
-    }
-
-    /// Streams the response. A failure is sent on side-band 3 if possible, and returned for logging.
-    /// `output` is flushed only for keepalives.
-    pub fn write_response(&self, reader: &ObjectReader<'_>, output: &mut dyn Write) -> Result<()> {
-        output.write_all(&self.preamble)?;
-        let Some(specification) = &self.pack else { return Ok(()) };
-        if !self.uses_side_band {
-            return write_shared_pack(reader, specification, output);
-        }
-        let mut side_band = SideBandWriter::new(output);
-        match write_shared_pack(reader, specification, &mut side_band) {
-            Ok(()) => Ok(side_band.finish_stream()?),
-            Err(error) => {
-                // The first error is the cause; a failure to report it adds nothing.
-                _ = side_band.abort_stream(&error);
-                Err(error)
-            }
         }
     }
 }

@@ -6,14 +6,16 @@ mod fetch;
 mod negotiation;
 mod refs;
 mod request;
+mod response;
 mod shallow;
 
-pub use fetch::{FetchRequest, FetchResponse};
+pub use fetch::FetchRequest;
 pub use refs::{
     ListRefsRequest, RefSelection, RefSnapshot, encode_peeled_ref, encode_v0_advertisement,
     encode_v0_advertisement_start, encode_v0_ref, encode_v2_advertisement,
 };
 pub use request::{Request, parse_request};
+pub use response::FetchResponse;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ProtocolVersion {

@@ -26,6 +26,8 @@ use crate::response::{Response, build_ok_response, build_response};
 const RESULT_TYPE: HeaderValue = HeaderValue::from_static("application/x-git-upload-pack-result");
 /// A request that names more refs and prefixes reads all refs.
 const MAX_SELECTOR_COUNT: usize = 64;
+/// The key of a cached pack can cover every tag. With more tags, a blocking thread computes it.
+const MAX_INLINE_TAG_COUNT: usize = 512;
 /// Each history costs a barrier, and a call to the peers if it has a gap.
 const CONCURRENT_HISTORY_COUNT: usize = 32;
 /// Bounds on the values of a ref that a fetch names although it was deleted after its listing.
@@ -168,6 +170,14 @@ async fn generate_body(
     };
     let (pin, id, repository) =
         (repository.pin_objects(pin_oids).await?, repository.get_id(), repository.clone());
+    // The handover to a blocking thread and back costs more than the rest of a small fetch.
+    if !is_cheap
+        && snapshot.iterate_prefix("refs/tags/").nth(MAX_INLINE_TAG_COUNT).is_none()
+        && let refs = (FetchRefs { repository: &repository, snapshot: &snapshot })
+        && let Some(response) = request.find_cached_response(&repository.get_reader(), &refs)
+    {
+        return Ok(create_full_body(response));
+    }
     let write_response = move |output: &mut dyn Write| {
         let (_pin, reader) = (pin, repository.get_reader());
         let refs = FetchRefs { repository: &repository, snapshot: &snapshot };
