@@ -4,14 +4,13 @@ use std::hash::Hash;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use foldhash::fast::RandomState;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use refquorum_types::{ObjectId, RepositoryId};
 
 use crate::Object;
-use crate::generate::{BasePackCache, BasePackOptions, CommitChanges, EntryVariant, LoadedEntry};
+use crate::generate::{BasePackCache, BasePackOptions, CommitChanges, EntryVariant, LoadedEntry, SharedPack};
 
 /// Approximate bytes of bookkeeping per item, in addition to the inline size of its key and value.
 const ITEM_OVERHEAD: usize = 96;
@@ -49,12 +48,6 @@ impl HeapSize for CachedObject {
     }
 }
 
-impl HeapSize for Option<Bytes> {
-    fn get_heap_size(&self) -> usize {
-        self.as_ref().map_or(0, Bytes::len)
-    }
-}
-
 #[derive(Clone)]
 pub(crate) struct ByteWeighter;
 
@@ -85,7 +78,7 @@ pub struct ObjectCache {
     pub(crate) entries: ByteCache<(CacheKey, ObjectId, EntryVariant), Arc<LoadedEntry>>,
     pub(crate) commit_changes: ByteCache<(CacheKey, ObjectId), Arc<CommitChanges>>,
     /// Generated packs by the digest of their parameters. `None` marks a pack that is too large.
-    pub(crate) packs: ByteCache<(CacheKey, ObjectId), Option<Bytes>>,
+    pub(crate) packs: ByteCache<(CacheKey, ObjectId), Option<Arc<SharedPack>>>,
     pub(crate) max_shared_pack_size: usize,
     pub(crate) base_packs: Option<BasePackCache>,
     /// A full clone of a smaller store is never generated from a scan.

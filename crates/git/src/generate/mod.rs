@@ -33,7 +33,7 @@ pub use peer::{
     write_scanned_peer_pack,
 };
 use refquorum_types::ObjectId;
-pub(crate) use sharing::{find_shared_pack, write_shared_pack};
+pub(crate) use sharing::{SharedPack, find_shared_pack, write_shared_pack};
 use writer::{EntryFormat, PackOutput, write_entries};
 
 use crate::pack::encode_pack_header;

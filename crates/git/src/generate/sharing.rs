@@ -2,13 +2,15 @@
 
 use std::hash::Hash;
 use std::io::{self, Write};
+use std::sync::Arc;
 
-use bytes::Bytes;
 use quick_cache::sync::GuardResult;
 use refquorum_types::{ObjectFormat, ObjectId};
 
 use super::writer::KEEPALIVE_INTERVAL;
 use super::{PackSpecification, generate_pack};
+use crate::cache::HeapSize;
+use crate::zlib::CHUNK_SIZE;
 use crate::{CacheKey, ObjectKind, ObjectReader, Result, hash_object};
 
 /// Collects the bytes that `Hash` produces, so that they can be hashed with a collision-resistant function.
@@ -24,24 +26,57 @@ impl std::hash::Hasher for HashInput {
     }
 }
 
+/// A pack in chunks. One growing buffer would touch three times as much new memory, which the kernel has to clear.
+#[derive(Default)]
+pub(crate) struct SharedPack {
+    chunks: Vec<Vec<u8>>,
+    pub(crate) size: usize,
+}
+
+impl SharedPack {
+    fn append_bytes(&mut self, mut data: &[u8]) {
+        while !data.is_empty() {
+            if self.size.is_multiple_of(CHUNK_SIZE) {
+                self.chunks.push(Vec::with_capacity(if self.size == 0 { 0 } else { CHUNK_SIZE }));
+            }
+            let (part, remainder) = data.split_at(data.len().min(CHUNK_SIZE - self.size % CHUNK_SIZE));
+            self.chunks[self.size / CHUNK_SIZE].extend_from_slice(part);
+            (self.size, data) = (self.size + part.len(), remainder);
+        }
+    }
+
+    pub(crate) fn write_chunks(&self, output: &mut dyn Write) -> io::Result<()> {
+        self.chunks.iter().try_for_each(|chunk| output.write_all(chunk))
+    }
+}
+
+impl HeapSize for Option<Arc<SharedPack>> {
+    fn get_heap_size(&self) -> usize {
+        self.as_ref().map_or(0, |pack| size_of::<SharedPack>() + size_of_val(&pack.chunks[..]) + pack.size)
+    }
+}
+
 /// Holds a pack back until it is complete or too large, so that a slow client never delays the others.
 struct PackCapture<'a, F> {
     output: &'a mut dyn Write,
-    buffer: Vec<u8>,
+    pack: SharedPack,
     max_size: usize,
     /// Passes the result to the waiting requests. `None` once that has happened.
     publish_pack: Option<F>,
 }
 
-impl<F: FnOnce(Option<Bytes>)> Write for PackCapture<'_, F> {
+impl<F: FnOnce(Option<Arc<SharedPack>>)> Write for PackCapture<'_, F> {
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
-        if let Some(publish_pack) =
-            self.publish_pack.take_if(|_| self.buffer.len() + data.len() > self.max_size)
+        if let Some(publish_pack) = self.publish_pack.take_if(|_| self.pack.size + data.len() > self.max_size)
         {
             publish_pack(None);
-            self.output.write_all(&std::mem::take(&mut self.buffer))?;
+            std::mem::take(&mut self.pack).write_chunks(self.output)?;
         }
-        if self.publish_pack.is_some() { self.buffer.write(data) } else { self.output.write(data) }
+        if self.publish_pack.is_none() {
+            return self.output.write(data);
+        }
+        self.pack.append_bytes(data);
+        Ok(data.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -59,7 +94,7 @@ fn compute_key(reader: &ObjectReader<'_>, specification: &PackSpecification) -> 
 pub(crate) fn find_shared_pack(
     reader: &ObjectReader<'_>,
     specification: &PackSpecification,
-) -> Option<Bytes> {
+) -> Option<Arc<SharedPack>> {
     reader.cache.packs.get(&compute_key(reader, specification).ok()?)?
 }
 
@@ -71,20 +106,25 @@ pub(crate) fn write_shared_pack(
     let key = compute_key(reader, specification)?;
     let guard = loop {
         match reader.cache.packs.get_value_or_guard(&key, Some(KEEPALIVE_INTERVAL)) {
-            GuardResult::Value(Some(pack)) => return Ok(output.write_all(&pack)?),
+            GuardResult::Value(Some(pack)) => return Ok(pack.write_chunks(output)?),
             GuardResult::Value(None) => return generate_pack(reader, specification, output),
             GuardResult::Guard(guard) => break guard,
             GuardResult::Timeout => output.flush()?,
         }
     };
-    let publish_pack = Some(|pack: Option<Bytes>| _ = guard.insert(pack));
-    let mut capture =
-        PackCapture { output, buffer: Vec::new(), max_size: reader.cache.max_shared_pack_size, publish_pack };
+    let publish_pack = Some(|pack: Option<Arc<SharedPack>>| _ = guard.insert(pack));
+    let mut capture = PackCapture {
+        output,
+        pack: SharedPack::default(),
+        max_size: reader.cache.max_shared_pack_size,
+        publish_pack,
+    };
     generate_pack(reader, specification, &mut capture)?;
     if let Some(publish_pack) = capture.publish_pack {
-        let pack = Bytes::from(capture.buffer.into_boxed_slice());
+        capture.pack.chunks.iter_mut().for_each(Vec::shrink_to_fit);
+        let pack = Arc::new(capture.pack);
         publish_pack(Some(pack.clone()));
-        capture.output.write_all(&pack)?;
+        pack.write_chunks(capture.output)?;
     }
     Ok(())
 }

@@ -31,11 +31,11 @@ impl FetchResponse {
 
     /// Returns the whole response if its pack is small and cached.
     pub(super) fn encode_from_cache(&self, reader: &ObjectReader<'_>) -> Option<Vec<u8>> {
-        let pack = find_shared_pack(reader, self.pack.as_ref()?)
-            .filter(|pack| pack.len() <= MAX_COPIED_PACK_SIZE)?;
-        let mut output = Vec::with_capacity(self.preamble.len() + pack.len() + 32);
+        let pack =
+            find_shared_pack(reader, self.pack.as_ref()?).filter(|pack| pack.size <= MAX_COPIED_PACK_SIZE)?;
+        let mut output = Vec::with_capacity(self.preamble.len() + pack.size + 32);
         output.extend_from_slice(&self.preamble);
-        self.frame_pack(&mut output, |output| Ok(output.write_all(&pack)?)).ok()?;
+        self.frame_pack(&mut output, |output| Ok(pack.write_chunks(output)?)).ok()?;
         Some(output)
     }
 
