@@ -18,6 +18,8 @@ use crate::run::{PhaseKind, count_threads};
 
 const DELETION_PERCENT: u32 = 2;
 const FORCED_UPDATE_PERCENT: u32 = 5;
+/// The expected push count of an agent is the mean of this many simulated runs.
+const SIMULATED_RUN_COUNT: usize = 16;
 const MAX_AGENT_DRAW_COUNT: usize = 256;
 pub(super) const PUSHES_PER_BUILDER_SECOND: f64 = 1500.0;
 
@@ -31,20 +33,22 @@ pub(super) fn draw_agent(
 }
 
 /// Estimates each agent's share of `push_count` pushes, if an agent is busy for `busy_count` pushes.
+/// Each estimate is one standard deviation above the mean, so that few agents exceed theirs.
 fn estimate_push_counts(
     random: &mut SmallRng,
     agent_count: usize,
     push_count: usize,
     busy_count: usize,
 ) -> Vec<usize> {
-    let (mut push_counts, mut idle_indexes) = (vec![0; agent_count], vec![0; agent_count]);
-    for push_index in 0..push_count {
+    let (mut push_counts, mut idle_indexes) = (vec![0usize; agent_count], vec![0; agent_count]);
+    for push_index in 0..push_count * SIMULATED_RUN_COUNT {
         if let Some(agent) = draw_agent(random, agent_count, |agent| idle_indexes[*agent] <= push_index) {
             push_counts[agent] += 1;
             idle_indexes[agent] = push_index + busy_count;
         }
     }
-    push_counts
+    let means = push_counts.into_iter().map(|count| count as f64 / SIMULATED_RUN_COUNT as f64);
+    means.map(|mean| (mean + mean.sqrt()).round() as usize).collect()
 }
 
 /// A push, and its commit unless it is a deletion.
@@ -147,7 +151,7 @@ mod tests {
     #[test]
     fn limits_the_estimate_of_an_agent_by_its_busy_time() {
         let push_counts = estimate_push_counts(&mut create_random(3, "counts", 0), 1000, 10_000, 100);
-        assert_eq!(push_counts.iter().sum::<usize>(), 10_000);
-        assert!((90..=100).contains(&push_counts[0]) && push_counts[999] < 20, "{push_counts:?}");
+        assert!((12_000..14_000).contains(&push_counts.iter().sum::<usize>()), "{push_counts:?}");
+        assert!((100..=110).contains(&push_counts[0]) && push_counts[999] < 20, "{push_counts:?}");
     }
 }

@@ -55,7 +55,7 @@ pub struct LoadOptions {
     #[arg(long = "post-only")]
     pub is_post_only: bool,
     /// Build the pushes of this much time before the load starts, so that the generator needs fewer cores
-    /// during it. Each takes about 12 KB of memory
+    /// during it. It takes about 15 KB of memory per push
     #[arg(long = "prebuild", default_value = "0s", value_parser = humantime::parse_duration, value_name = "DURATION")]
     pub prebuild_duration: Duration,
     /// Real `git push` clients beside the load, each compared with a server that does no work

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use crate::catalog::is_deletion_marker;
 use crate::history::put_history_entry;
-use crate::rpc::decode_value;
+use crate::rpc::{decode_value, encode_value};
 
 /// Starts every key that a load reads. The second byte is one of the tags below.
 const STATE_PREFIX: u8 = b's';
@@ -19,7 +19,7 @@ const REGISTER_TAG: u8 = b'r';
 const VOTE_TAG: u8 = b'v';
 const CURSOR_TAG: u8 = b'c';
 
-/// Holds a usual key or value without an allocation.
+/// Holds a usual key without an allocation.
 type Buffer = SmallVec<[u8; 256]>;
 
 fn build_key(tag: u8, suffix: &[u8]) -> Buffer {
@@ -28,15 +28,10 @@ fn build_key(tag: u8, suffix: &[u8]) -> Buffer {
     key
 }
 
-fn append_value(mut buffer: Buffer, value: &impl Serialize) -> Buffer {
-    postcard::to_extend(value, &mut buffer).expect("encoding into memory cannot fail");
-    buffer
-}
-
 /// Deletes `key` if `value` is `None`.
 fn write_entry(batch: &mut StateBatch, key: Buffer, value: Option<&impl Serialize>) {
     match value {
-        Some(value) => batch.put_key(&key, &append_value(Buffer::new(), value)),
+        Some(value) => batch.put_key(&key, &encode_value(value)),
         None => batch.delete_key(&key),
     }
 }
@@ -49,7 +44,7 @@ pub(super) fn encode_records(records: &[Record], digest: Option<u128>, retention
                 write_entry(&mut batch, build_key(REGISTER_TAG, name.as_str().as_bytes()), new.as_ref());
             }
             Record::Vote { transaction, vote } => {
-                write_entry(&mut batch, append_value(build_key(VOTE_TAG, &[]), transaction), vote.as_ref());
+                write_entry(&mut batch, build_key(VOTE_TAG, &encode_value(transaction)), vote.as_ref());
             }
             Record::Cursor { seat, cursor } => {
                 write_entry(&mut batch, build_key(CURSOR_TAG, &[*seat as u8]), Some(cursor));
