@@ -38,7 +38,7 @@ pub struct DueCollection {
 pub struct ObjectUsage {
     pub object_count: u64,
     pub stored_bytes: u64,
-    /// Bytes stored since the last collection.
+    /// Bytes stored since the start of the last collection.
     pub added_bytes: u64,
 }
 

@@ -63,6 +63,10 @@ pub enum Header {
         source_file: u64,
         store: StoreObjects,
     },
+    /// Restarts the count of the bytes that no collection has examined.
+    BeginCollection {
+        repository: RepositoryId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

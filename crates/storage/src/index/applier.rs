@@ -98,8 +98,8 @@ impl<'a> Applier<'a> {
                     }
                 }
             }
+            Header::BeginCollection { repository } => self.get_object_usage(&repository)?.added_bytes = 0,
             Header::FinishCollection { repository, start_position, start_ms } => {
-                self.get_object_usage(&repository)?.added_bytes = 0;
                 self.update_schedule(&repository, |old| {
                     old.filter(|old| old.position > start_position || old.latest_due_ms > start_ms)
                         .map(|old| Schedule { earliest_due_ms: old.latest_due_ms, ..old })

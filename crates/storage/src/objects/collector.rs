@@ -110,7 +110,8 @@ impl ObjectStore {
     ) -> io::Result<CollectionResult> {
         let _guard = self.maintenance_lock.lock();
         let start_ms = to_unix_ms(SystemTime::now());
-        let start_position = self.engine.log.get_last_position();
+        let start_position =
+            self.engine.append_header(&Header::BeginCollection { repository: self.repository.clone() });
         self.is_collection_scheduled.store(false, Ordering::SeqCst);
         let mut table = self.pins.lock();
         table.untraced_roots = Some(table.pins.values().cloned().collect());

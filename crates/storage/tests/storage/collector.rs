@@ -47,6 +47,18 @@ fn keeps_what_roots_pins_and_touches_reach() {
     assert_eq!(storage.get_object_usage(&REPOSITORY).unwrap().object_count, 3);
 }
 
+#[test]
+fn counts_the_bytes_stored_during_a_collection_towards_the_next() {
+    let fixture = Fixture::new();
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let old_oid = insert_blob(&store, &generate_bytes(1, 10_000));
+    let get_roots = || Ok(vec![old_oid, insert_blob(&store, &generate_bytes(2, 1000))]);
+    assert_eq!(storage.collect_garbage(&REPOSITORY, get_roots).unwrap(), 0);
+    let added_bytes = storage.get_object_usage(&REPOSITORY).unwrap().added_bytes;
+    assert!((1000..1100).contains(&added_bytes), "added_bytes={added_bytes}");
+}
+
 /// The census keeps 4 bytes of each oid in memory. The oids here are arbitrary, because the storage trusts them.
 #[test]
 fn distinguishes_oids_that_share_their_first_bytes() {
