@@ -13,8 +13,8 @@ const WINDOW_LENGTH: Duration = Duration::from_millis(50);
 const START_RATE: f64 = 4000.0;
 const STOP_RATE: f64 = 3000.0;
 /// The interval is proportional to the rate, up to `MAX_INTERVAL` at this rate.
-const MAX_INTERVAL_RATE: f64 = 16_000.0;
-const MAX_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_INTERVAL_RATE: f64 = 8000.0;
+const MAX_INTERVAL: Duration = Duration::from_micros(500);
 
 #[derive(Default)]
 pub(super) struct Pacing {
@@ -49,14 +49,8 @@ mod tests {
     #[test]
     fn spaces_batches_only_at_a_high_write_rate() {
         let (mut pacing, mut now) = (Pacing::default(), Timestamp::ZERO);
-        let cases = [
-            (400, None),
-            (3200, None),
-            (8000, Some(500)),
-            (3200, Some(200)),
-            (64_000, Some(1000)),
-            (0, None),
-        ];
+        let cases =
+            [(400, None), (3200, None), (8000, Some(500)), (3200, Some(200)), (64_000, Some(500)), (0, None)];
         for (rate, expected) in cases {
             now += Duration::from_secs(1);
             pacing.record_batch(rate, now);
