@@ -35,6 +35,18 @@ the clone server. The rows below are single runs of a release build with blobs o
 A manifest has 120 bytes per entry, and the memtables add about 100 MB while it is inserted. Neither became smaller: they
 no longer exist at the same time. With blobs of 1 KiB, the test measured 215 MB, 178 to 188 MB and 235 MB.
 
+The margin was too small: the test later failed once in four runs. A heap profile of the coordinator showed much less than
+its resident memory. mimalloc returns a freed range under 32 MiB only after 4 s, and only when the process allocates again. Single runs of a
+release build on a loaded machine, with blobs of 1 KiB, in MB:
+
+| mimalloc option | Coordinator | Replicas, push | Clone server |
+| --- | --- | --- | --- |
+| Defaults, with the heap profiler on | 225 | 187 to 213 | 230 |
+| A purge delay of 100 ms | 215 | 171 to 186 | 237 |
+| Purges that split huge pages | 216 | 183 to 208 | 213 |
+| Immediate purges from 2 MiB | 179 | 169 to 173 | 207 |
+| Immediate purges from 4 MiB (chosen; two runs) | 188, 184 | 167 to 173 | 220, 204 |
+
 ## Concurrency
 
 Validation had no bound on concurrency. One semaphore weighted by object count would put a 200 KiB push behind an

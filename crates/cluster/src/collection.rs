@@ -58,7 +58,7 @@ impl Cluster {
         let collect = move || {
             let (storage, get_roots) = (&cluster.shared.storage, || cluster.list_roots(&handle, retention));
             let removed_count = match compaction {
-                Compaction::Immediate => storage.purge_garbage(&handle.id, get_roots)?,
+                Compaction::Immediate => storage.collect_and_compact_garbage(&handle.id, get_roots)?,
                 Compaction::Background => storage.collect_garbage(&handle.id, get_roots)?,
             };
             cluster.counters.collections.inc();
@@ -123,7 +123,7 @@ impl Cluster {
                 let next_cursor = page.get(PAGE_SIZE - 1).cloned();
                 page.retain(|collection| {
                     object_counts.contains(&collection.usage.object_count)
-                        && cluster.is_collection_worthwhile(collection, growth_percent)
+                        && cluster.should_run_collection(collection, growth_percent)
                 });
                 io::Result::Ok((page, next_cursor))
             };
@@ -156,7 +156,7 @@ impl Cluster {
         self.collect_garbage(handle, self.shared.config.retention, Compaction::Background).await
     }
 
-    fn is_collection_worthwhile(&self, collection: &DueCollection, growth_percent: u64) -> bool {
+    fn should_run_collection(&self, collection: &DueCollection, growth_percent: u64) -> bool {
         let (usage, overdue_time) = (collection.usage, collection.due_time.elapsed().unwrap_or_default());
         let has_grown = usage.added_bytes * 100 >= usage.stored_bytes * growth_percent;
         let is_overdue =

@@ -135,9 +135,11 @@ impl Cluster {
                     Err(error) => tracing::debug!(?object, %error, "cannot repair an object yet"),
                 }
             }
-            match objects.is_empty() {
-                true => self.repairs.additions.notified().await,
-                false => drop(tokio::time::timeout(RETRY_DELAY, self.repairs.additions.notified()).await),
+            let addition = self.repairs.additions.notified();
+            if objects.is_empty() {
+                addition.await;
+            } else {
+                _ = tokio::time::timeout(RETRY_DELAY, addition).await;
             }
         }
     }

@@ -99,23 +99,23 @@ impl WritebackCursor {
 pub struct RateLimiter<'a> {
     signal: &'a Signal,
     bytes_per_second: u64,
-    unpaid_bytes: u64,
+    current_burst_bytes: u64,
 }
 
 impl<'a> RateLimiter<'a> {
     const BURST_BYTES: u64 = 256 << 10;
 
     pub fn new(signal: &'a Signal, bytes_per_second: u64) -> Self {
-        Self { signal, bytes_per_second, unpaid_bytes: 0 }
+        Self { signal, bytes_per_second, current_burst_bytes: 0 }
     }
 
     /// Pauses after each burst. It fails once the task is stopped.
     pub fn consume_bytes(&mut self, byte_count: u64) -> io::Result<()> {
-        self.unpaid_bytes += byte_count;
-        if self.unpaid_bytes < Self::BURST_BYTES {
+        self.current_burst_bytes += byte_count;
+        if self.current_burst_bytes < Self::BURST_BYTES {
             return Ok(());
         }
-        let seconds = std::mem::take(&mut self.unpaid_bytes) as f64 / self.bytes_per_second as f64;
+        let seconds = std::mem::take(&mut self.current_burst_bytes) as f64 / self.bytes_per_second as f64;
         self.signal.pause_task(Duration::from_secs_f64(seconds))
     }
 }

@@ -26,7 +26,7 @@ pub struct StorageOptions {
     pub max_backlog_bytes: u64,
     /// Above this rate, small packs go straight to their data file instead of through the log.
     pub max_logged_pack_bytes_per_second: u64,
-    /// Size at which a shared data file is sealed and becomes eligible for compaction.
+    /// Size at which a shared data file receives no further packs.
     pub data_file_bytes: u64,
     /// Time from the insertion of a pack to the collection that removes it if no root reaches it.
     pub unreferenced_object_lifetime: Duration,

@@ -9,11 +9,11 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 /// A task pauses after it has run for this long.
-const SLICE: Duration = Duration::from_micros(400);
+const TIME_SLICE: Duration = Duration::from_micros(400);
 /// A longer slice was mostly a wait, and counts as this long.
-const MAX_CHARGED_SLICE: Duration = Duration::from_millis(25);
+const MAX_COUNTED_TIME_SLICE: Duration = Duration::from_millis(25);
 /// The share of a core that each task gets while the node has any writes.
-const MIN_SHARE: f32 = 0.15;
+const MIN_CORE_SHARE: f32 = 0.15;
 /// Each task gets a further core per this many new objects and state records per second, so it keeps up.
 const ITEMS_PER_CORE_SECOND: f32 = 50_000.0;
 const RATE_WINDOW: Duration = Duration::from_millis(500);
@@ -45,13 +45,13 @@ impl WriteLoad {
     }
 
     fn set_write_rate(&self, items_per_second: f32) {
-        let share = (MIN_SHARE + items_per_second / ITEMS_PER_CORE_SECOND).min(1.0);
+        let share = (MIN_CORE_SHARE + items_per_second / ITEMS_PER_CORE_SECOND).min(1.0);
         self.0.pause_ratio.store((1.0 / share - 1.0).to_bits(), Ordering::Relaxed);
     }
 
     fn compute_pause(&self, slice: Duration, urgency: Urgency) -> Duration {
         let ratio = f32::from_bits(self.0.pause_ratio.load(Ordering::Relaxed));
-        slice.min(MAX_CHARGED_SLICE).mul_f32(match urgency {
+        slice.min(MAX_COUNTED_TIME_SLICE).mul_f32(match urgency {
             Urgency::Background => ratio,
             Urgency::Requested => ratio.min(1.0),
             Urgency::Immediate => 0.0,
@@ -116,7 +116,7 @@ impl Pacer {
     pub fn pace_task(&self) {
         let mut slice_start = self.slice_start.lock();
         let slice = slice_start.elapsed();
-        if slice >= SLICE {
+        if slice >= TIME_SLICE {
             if self.load.get_item_count() < self.end_item_count {
                 std::thread::sleep(self.load.compute_pause(slice, self.urgency));
             }
@@ -132,7 +132,7 @@ mod tests {
     #[test]
     fn shortens_the_pauses_as_the_write_rate_rises() {
         let load = WriteLoad::default();
-        assert_eq!(load.compute_pause(SLICE, Urgency::Background), Duration::ZERO);
+        assert_eq!(load.compute_pause(TIME_SLICE, Urgency::Background), Duration::ZERO);
         let cases = [(5_000.0, 1, 3), (17_500.0, 1, 1), (17_500.0, 1000, 25), (50_000.0, 1, 0), (1e9, 1, 0)];
         for (items_per_second, slice_ms, expected_ms) in cases {
             load.set_write_rate(items_per_second);

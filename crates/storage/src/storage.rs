@@ -18,7 +18,7 @@ use crate::engine::{Engine, ThreadState};
 use crate::index::keys::{Key, Table};
 use crate::index::run_indexer;
 use crate::log::Callback;
-use crate::objects::{ExternalDataWriter, compact_data_files, purge_data_files, run_data_compactor};
+use crate::objects::{ExternalDataWriter, compact_data_files, compact_listed_files, run_data_compactor};
 use crate::pacing::Urgency;
 use crate::priority::{ThreadPriority, set_thread_priority};
 use crate::record::{Header, Record};
@@ -244,13 +244,13 @@ impl Storage {
 
     /// Runs [`Storage::collect_garbage`], and then compacts the data files that held the garbage, with a
     /// lower threshold than the background compaction.
-    pub fn purge_garbage(
+    pub fn collect_and_compact_garbage(
         &self,
         repository: &RepositoryId,
         get_roots: impl FnOnce() -> io::Result<Vec<ObjectId>>,
     ) -> io::Result<u64> {
         let result = self.open_objects(repository).collect_garbage(Urgency::Requested, get_roots)?;
-        purge_data_files(&self.engine, result.files)?;
+        compact_listed_files(&self.engine, result.files)?;
         Ok(result.removed_count)
     }
 

@@ -20,7 +20,7 @@ pub fn verify_manifest(index_path: &Path) -> io::Result<()> {
     {
         return Ok(());
     }
-    Err(create_corruption_error("the index manifest failed its checksum"))
+    Err(create_corruption_error(format!("the manifest in {} failed its checksum", index_path.display())))
 }
 
 impl Index {

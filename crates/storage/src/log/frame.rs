@@ -9,7 +9,7 @@ pub const HEADER_BYTES: usize = 40;
 /// Five little-endian `u64` values: these fields and their checksum.
 ///
 /// The checksums use a random seed per data directory, so that a pack in a recycled segment cannot
-/// pass for a frame.
+/// be parsed as a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FrameHeader {
     /// Increases by one per frame. A stale frame in a recycled segment has a lower number.

@@ -86,7 +86,8 @@ impl Ring {
             let Some((number, size)) = parse_segment_name(&path) else { continue };
             let actual_size = path.metadata()?.len();
             if actual_size != size {
-                let detail = format!("log segment {} has size {actual_size}", path.display());
+                let detail =
+                    format!("log segment {} has size {actual_size}, expected {size}", path.display());
                 return Err(create_corruption_error(detail));
             }
             next_number = next_number.max(number + 1);
@@ -138,17 +139,17 @@ impl Ring {
     /// recovery can tell a log without later records from a log that has lost them.
     pub fn recycle_segments(&self, checkpoint: u64) -> io::Result<()> {
         let mut state = self.state.lock();
-        let mut surplus = Vec::new();
+        let mut excess_segments = Vec::new();
         while let Some(segment) = state.full.pop_front_if(|segment| segment.end_position < checkpoint) {
             if state.get_free_bytes() < self.max_free_bytes {
                 state.free.push_back(segment);
             } else {
-                surplus.push(segment);
+                excess_segments.push(segment);
             }
         }
         drop(state);
         self.changed.notify_all();
-        surplus.into_iter().try_for_each(|segment| {
+        excess_segments.into_iter().try_for_each(|segment| {
             self.total_bytes.fetch_sub(segment.size, Ordering::Relaxed);
             fs::remove_file(segment.path)
         })

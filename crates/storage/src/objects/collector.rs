@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -28,6 +28,7 @@ const OBJECT_CACHE_BYTES_PER_OBJECT: u64 = 256 << 10;
 const PACED_GROWTH_DIVISOR: u64 = 4;
 /// The most roots that the collector checks while it blocks lookups.
 const MAX_LOCKED_ROOT_COUNT: usize = 1024;
+/// The interval of [`IndexedSource::shrink_untraced_roots`] during a trace.
 const LOOKUPS_PER_ROOT_SHRINK: usize = 1024;
 /// Bytes of rewritten entries after which the collector waits for the indexer.
 const REWRITE_BURST_BYTES: u64 = 256 << 10;
@@ -133,12 +134,11 @@ impl ObjectStore {
     /// the last collection began.
     pub(super) fn schedule_collection(&self) {
         if !self.is_collection_scheduled.swap(true, Ordering::SeqCst) {
-            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or(Duration::ZERO);
-            let due_time = now.saturating_add(self.engine.options.unreferenced_object_lifetime);
+            let due_time = SystemTime::now().checked_add(self.engine.options.unreferenced_object_lifetime);
             self.engine.append_header(&Header::UpdateState {
                 repository: self.repository.clone(),
                 digest: None,
-                collection_due_ms: Some(due_time.as_millis().try_into().unwrap_or(u64::MAX)),
+                collection_due_ms: Some(due_time.map_or(u64::MAX, to_unix_ms)),
             });
         }
     }
@@ -234,7 +234,7 @@ impl Collection<'_> {
             if batch.is_empty() {
                 return Ok(());
             }
-            self.rewrite_endangered_deltas()?;
+            self.rewrite_deltas_on_garbage()?;
             let census = self.source.census;
             let oids: OidSet = batch.iter().map(|rank| census.read_oid(*rank)).collect::<io::Result<_>>()?;
             let record = store.encode_deletion(&oids);
@@ -264,15 +264,15 @@ impl Collection<'_> {
     }
 
     /// Stores each live delta whose base is garbage as a whole object.
-    fn rewrite_endangered_deltas(&mut self) -> io::Result<()> {
+    fn rewrite_deltas_on_garbage(&mut self) -> io::Result<()> {
         if !std::mem::take(&mut self.needs_rewrite) {
             return Ok(());
         }
         let (store, marks) = (self.store, self.reachable.get_marks());
         let deltas = self.garbage.deltas.extract_if(.., |(delta, _)| marks.is_marked(*delta));
-        let endangered_deltas = deltas.filter(|(_, base)| !marks.is_marked(*base));
+        let live_deltas = deltas.filter(|(_, base)| !marks.is_marked(*base));
         let oids: Vec<_> =
-            endangered_deltas.map(|(delta, _)| marks.census.read_oid(delta)).collect::<io::Result<_>>()?;
+            live_deltas.map(|(delta, _)| marks.census.read_oid(delta)).collect::<io::Result<_>>()?;
         if oids.is_empty() {
             return Ok(());
         }

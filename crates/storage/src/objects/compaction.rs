@@ -11,7 +11,7 @@ use refquorum_types::LogPosition;
 use tempfile::NamedTempFile;
 
 use super::ObjectStore;
-use super::data_files::{DEAD_SHARE_DIVISOR, HiddenState, is_worth_compacting};
+use super::data_files::{DEAD_SHARE_DIVISOR, HiddenState, needs_compaction};
 use super::insert::Payload;
 use crate::background::{RateLimiter, WritebackCursor};
 use crate::engine::Engine;
@@ -20,8 +20,8 @@ use crate::pacing::{Pacer, Urgency};
 use crate::record::{Header, decode_value};
 
 const COMPACTION_BYTES_PER_SECOND: u64 = 64 << 20;
-/// A purge compacts a file if 1 in this many of its bytes is dead.
-const PURGE_DEAD_SHARE_DIVISOR: u64 = 32;
+/// A requested compaction rewrites a file if 1 in this many of its bytes is dead.
+const REQUESTED_DEAD_SHARE_DIVISOR: u64 = 32;
 /// The pause before each round, in which more entries of the same files may die.
 const ROUND_DELAY: Duration = Duration::from_millis(500);
 const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -52,11 +52,12 @@ pub fn compact_data_files(engine: &Arc<Engine>, urgency: Urgency) -> io::Result<
     compact_files(engine, || engine.data_files.take_compaction_candidates(), DEAD_SHARE_DIVISOR, urgency)
 }
 
-pub fn purge_data_files(engine: &Arc<Engine>, files: BTreeSet<u64>) -> io::Result<()> {
+/// Has a lower threshold and a larger share of a core than the background compaction.
+pub fn compact_listed_files(engine: &Arc<Engine>, files: BTreeSet<u64>) -> io::Result<()> {
     if files.is_empty() {
         return Ok(());
     }
-    compact_files(engine, || files, PURGE_DEAD_SHARE_DIVISOR, Urgency::Requested)
+    compact_files(engine, || files, REQUESTED_DEAD_SHARE_DIVISOR, Urgency::Requested)
 }
 
 fn compact_files(
@@ -72,7 +73,9 @@ fn compact_files(
         while engine.data_files.deletion_lock.is_locked() {
             engine.data_files.compaction_signal.pause_task(DELETION_POLL_INTERVAL)?;
         }
-        result = result.and(compact_file(engine, file, dead_share_divisor, urgency));
+        let add_context =
+            |error: io::Error| io::Error::new(error.kind(), format!("data file {file}: {error}"));
+        result = result.and(compact_file(engine, file, dead_share_divisor, urgency).map_err(add_context));
     }
     result
 }
@@ -86,7 +89,7 @@ fn compact_file(
     let data_files = &engine.data_files;
     let is_abandoned = data_files.get_hidden_state(file) == Some(HiddenState::Abandoned);
     if !is_abandoned
-        && !data_files.get_usage(file).is_some_and(|usage| is_worth_compacting(&usage, dead_share_divisor))
+        && !data_files.get_usage(file).is_some_and(|usage| needs_compaction(&usage, dead_share_divisor))
     {
         return Ok(());
     }
@@ -112,7 +115,7 @@ fn compact_file(
         output.move_entries(limiter)?;
     }
     if let Some(live_bytes @ 1..) = data_files.get_usage(file).map(|usage| usage.live_bytes) {
-        return Err(io::Error::other(format!("data file {file} still has live_bytes={live_bytes}")));
+        return Err(io::Error::other(format!("live_bytes={live_bytes} cannot move until they are repaired")));
     }
     engine.block_until_indexed(engine.append_header(&Header::RemoveFile { file }))?;
     data_files.delete_file(file)

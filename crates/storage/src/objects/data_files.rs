@@ -166,7 +166,7 @@ impl DataFiles {
         };
         usages.total_bytes += usage.unwrap_or_default().total_bytes;
         usages.total_bytes -= old.unwrap_or_default().total_bytes;
-        if usage.is_some_and(|usage| is_worth_compacting(&usage, DEAD_SHARE_DIVISOR))
+        if usage.is_some_and(|usage| needs_compaction(&usage, DEAD_SHARE_DIVISOR))
             && usages.compaction_candidates.insert(file)
         {
             self.compaction_signal.notify_work();
@@ -187,7 +187,7 @@ impl DataFiles {
     }
 }
 
-pub fn is_worth_compacting(usage: &FileUsage, dead_share_divisor: u64) -> bool {
+pub fn needs_compaction(usage: &FileUsage, dead_share_divisor: u64) -> bool {
     let dead_bytes = usage.total_bytes.saturating_sub(usage.live_bytes);
     !usage.is_hidden
         && (usage.live_bytes == 0 || dead_bytes >= MIN_DEAD_BYTES.max(usage.total_bytes / dead_share_divisor))

@@ -56,10 +56,9 @@ impl ObjectStore {
         if self.engine.log.is_closed() {
             return Err(create_stopped_error().into());
         }
-        let _guard = self
-            .removal_lock
-            .try_read()
-            .ok_or_else(|| io::Error::other("the repository is being removed from this node"))?;
+        let _guard = self.removal_lock.try_read().ok_or_else(|| {
+            io::Error::other(format!("{:?} is being removed from this node", self.repository))
+        })?;
         let IndexedPack { manifest, data } = pack;
         let oids = manifest.entries.iter().map(|entry| entry.oid);
         let pin = self.register_pin(oids.chain(manifest.prerequisites.iter().copied()).collect());

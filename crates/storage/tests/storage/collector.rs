@@ -154,20 +154,20 @@ fn keeps_the_store_closed_between_deletion_batches() {
         assert_eq!(read_blob(&store, blob).unwrap().len(), 150);
     }
     drop(pins);
-    storage.purge_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap();
+    storage.collect_and_compact_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap();
     assert_eq!(storage.get_object_usage(&REPOSITORY).unwrap().object_count, 0);
     wait_until("the data files are deleted", || fixture.get_size("data") == 0);
     fixture.assert_healthy();
 }
 
 #[test]
-fn purge_frees_a_small_share_of_a_file_before_it_returns() {
+fn requested_compaction_frees_a_small_share_of_a_file_before_it_returns() {
     let mut fixture = Fixture::new();
     fixture.options.data_file_bytes = 64 << 20;
     let storage = fixture.open_storage();
     let store = storage.open_objects(&REPOSITORY);
     let oids: Vec<_> = (0..300).map(|seed| insert_blob(&store, &generate_bytes(seed, 5000))).collect();
-    assert_eq!(storage.purge_garbage(&REPOSITORY, || Ok(oids[20..].to_vec())).unwrap(), 20);
+    assert_eq!(storage.collect_and_compact_garbage(&REPOSITORY, || Ok(oids[20..].to_vec())).unwrap(), 20);
     assert_eq!(fixture.get_size("data"), storage.get_object_usage(&REPOSITORY).unwrap().stored_bytes);
     (20..300).for_each(|seed| {
         assert_eq!(read_blob(&store, &oids[seed]).unwrap(), generate_bytes(seed as u64, 5000))
@@ -182,7 +182,7 @@ fn keeps_a_collection_scheduled_until_an_unreferenced_pack_is_removed() {
     let store = storage.open_objects(&REPOSITORY);
     let count_due_collections = || storage.list_due_collections(SystemTime::now(), None, 10).unwrap().len();
     let pin = store.pin_objects(&[insert_blob(&store, b"rejected")]).unwrap();
-    index_all(&storage);
+    index_all_records(&storage);
     assert_eq!(count_due_collections(), 1);
     assert_eq!(storage.collect_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap(), 0);
     assert_eq!(count_due_collections(), 1);
@@ -231,7 +231,7 @@ fn loses_nothing_reachable_under_concurrent_pushes() {
             assert_closure(&store, &[tree]);
             assert!(read_blob(&store, &blob).unwrap() == content);
             if old_trees.len() % 4 == 0 {
-                index_all(&storage);
+                index_all_records(&storage);
             }
         }
     };

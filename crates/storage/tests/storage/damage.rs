@@ -23,7 +23,7 @@ fn write_keys(storage: &Storage) {
 
 /// Asserts that no read returns a wrong answer, and returns whether damage was reported.
 fn detect_damage(fixture: &Fixture) -> bool {
-    let storage = match fixture.try_open() {
+    let storage = match fixture.try_open_storage() {
         Err(OpenError::Corrupt(_)) => return true,
         result => result.unwrap(),
     };
@@ -38,7 +38,7 @@ fn detect_damage(fixture: &Fixture) -> bool {
     }
     assert!(matches!(fixture.corruptions.lock()[..], [Corruption::Index { .. }]));
     storage.close_storage();
-    assert!(matches!(fixture.try_open(), Err(OpenError::Corrupt(_))));
+    assert!(matches!(fixture.try_open_storage(), Err(OpenError::Corrupt(_))));
     true
 }
 
@@ -108,7 +108,7 @@ fn detects_an_index_and_a_log_of_different_ages() {
         let copy = fixture.copy_directory();
         fs::remove_dir_all(copy.get_path(name)).unwrap();
         fs::rename(old.get_path(name), copy.get_path(name)).unwrap();
-        assert!(matches!(copy.try_open(), Err(OpenError::Corrupt(_))), "name={name}");
+        assert!(matches!(copy.try_open_storage(), Err(OpenError::Corrupt(_))), "name={name}");
     }
 }
 

@@ -65,12 +65,12 @@ impl Fixture {
         self
     }
 
-    pub fn try_open(&self) -> Result<Arc<Storage>, OpenError> {
+    pub fn try_open_storage(&self) -> Result<Arc<Storage>, OpenError> {
         Storage::open_directory(self.options.clone())
     }
 
     pub fn open_storage(&self) -> Arc<Storage> {
-        self.try_open().unwrap()
+        self.try_open_storage().unwrap()
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {
@@ -132,7 +132,7 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
     }
 }
 
-pub fn index_all(storage: &Storage) {
+pub fn index_all_records(storage: &Storage) {
     storage.block_until_indexed(storage.get_last_position()).unwrap();
 }
 

@@ -33,8 +33,8 @@ pub fn list_log_blocks(fixture: &Fixture) -> Vec<(PathBuf, u64)> {
     blocks
 }
 
-/// Returns what a power loss leaves: the log ends `offset` bytes into `blocks[0]`, and no shared data file.
-fn cut_log(fixture: &Fixture, block_index: usize, mut offset: u64) -> Fixture {
+/// Returns what a power loss leaves: a log that ends `offset` bytes into the block at `block_index`.
+fn truncate_log(fixture: &Fixture, block_index: usize, mut offset: u64) -> Fixture {
     let copy = fixture.copy_directory();
     for (path, block_offset) in &list_log_blocks(&copy)[block_index..] {
         let zeros = vec![0; (BLOCK_BYTES - offset) as usize];
@@ -59,7 +59,7 @@ pub fn parse_empty_frame((path, offset): &(PathBuf, u64)) -> Option<LogPosition>
 
 /// Waits for the empty frame after the last record, and returns the image of a crash.
 pub fn crash_when_idle(fixture: &Fixture, storage: &Storage) -> Fixture {
-    index_all(storage);
+    index_all_records(storage);
     let end = Some(storage.get_last_position());
     wait_until("an empty frame follows", || {
         list_log_blocks(fixture).iter().any(|block| parse_empty_frame(block) == end)
@@ -106,7 +106,7 @@ fn recovers_a_prefix_from_any_truncation() {
     let block_count = list_log_blocks(&image).len();
     for block_index in (1..block_count).filter(|index| *index < 16 || index % 4 == 0) {
         let offset = [0, 20, random.random_range(0..BLOCK_BYTES)][block_index % 3];
-        let copy = cut_log(&image, block_index, offset);
+        let copy = truncate_log(&image, block_index, offset);
         // Nothing has synced the data files.
         copy.list_files("data").iter().for_each(|path| fs::write(path, b"garbage").unwrap());
         let storage = copy.open_storage();
@@ -149,7 +149,7 @@ fn never_shows_part_of_a_large_pack() {
 
     let block_count = list_log_blocks(&image).len();
     for block_index in [2, block_count / 2, block_count * 9 / 10] {
-        let copy = cut_log(&image, block_index, 0);
+        let copy = truncate_log(&image, block_index, 0);
         let storage = copy.open_storage();
         let store = storage.open_objects(&REPOSITORY);
         assert_eq!(
@@ -177,13 +177,13 @@ fn finishes_an_interrupted_removal() {
     put_state(&storage, &REPOSITORY, b"key", b"value");
     storage.remove_group(REPOSITORY.group).unwrap();
     storage.close_storage();
-    // An empty index stands for the last checkpoint before the crash.
+    // An empty index substitutes for the last checkpoint before the crash.
     let empty = Fixture::new();
     let _empty_storage = empty.open_storage();
     fs::remove_dir_all(fixture.get_path("index")).unwrap();
     fs::rename(empty.copy_directory().get_path("index"), fixture.get_path("index")).unwrap();
 
-    let copy = cut_log(&fixture, list_log_blocks(&fixture).len() - 7, 0);
+    let copy = truncate_log(&fixture, list_log_blocks(&fixture).len() - 7, 0);
     let storage = copy.open_storage();
     assert_eq!(storage.list_repositories(GroupId(1), None, 1).unwrap(), []);
     assert_eq!(storage.get_object_usage(&REPOSITORY).unwrap().object_count, 0);

@@ -34,7 +34,7 @@ fn matches_a_model_across_checkpoints_and_restarts() {
             }
             storage.append_batch(&REPOSITORY, batch);
         }
-        index_all(&storage);
+        index_all_records(&storage);
         let starts: [Option<&[u8]>; 5] = [None, Some(&[0]), Some(&[1, 252]), Some(&[1, 255]), Some(&[9])];
         for (prefix, start_after) in
             [&[][..], &[1]].into_iter().flat_map(|prefix| starts.map(|start| (prefix, start)))
@@ -81,7 +81,7 @@ fn lists_repositories_in_order() {
     for (index, repository) in expected.iter().chain([&create_repository_id(2, 1)]).enumerate() {
         (0..=index as u8 * 20).for_each(|key| _ = put_state(&storage, repository, &[255 - key], b""));
     }
-    index_all(&storage);
+    index_all_records(&storage);
     assert_eq!(storage.list_repositories(GroupId(1), None, 100).unwrap(), expected);
     for (index, start_after) in expected.iter().enumerate() {
         let actual = storage.list_repositories(GroupId(1), Some(start_after), 2).unwrap();
@@ -103,7 +103,7 @@ fn lists_only_the_latest_change_of_each_repository() {
         let mut batch = StateBatch::new();
         batch.set_digest(digest);
         let position = storage.append_batch(&create_repository_id(1, serial), batch);
-        index_all(&storage);
+        index_all_records(&storage);
         position
     });
     let list_changes = |after| {
@@ -123,7 +123,7 @@ fn lists_only_the_latest_change_of_each_repository() {
 fn keeps_metadata_and_locks_the_directory() {
     let fixture = Fixture::new();
     let storage = fixture.open_storage();
-    assert!(matches!(fixture.try_open(), Err(OpenError::Locked(_))));
+    assert!(matches!(fixture.try_open_storage(), Err(OpenError::Locked(_))));
     storage.put_metadata(b"a1", Some(b"x"));
     storage.put_metadata(b"a2", Some(b"y"));
     storage.put_metadata(b"b", Some(b"z"));
