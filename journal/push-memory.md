@@ -47,6 +47,9 @@ release build on a loaded machine, with blobs of 1 KiB, in MB:
 | Immediate purges from 2 MiB | 179 | 169 to 173 | 207 |
 | Immediate purges from 4 MiB (chosen; two runs) | 188, 184 | 167 to 173 | 220, 204 |
 
+Three runs of the test then measured 181 to 188 MB on the coordinator, 167 to 169 MB on the replicas and 208 to 230 MB on the clone server, whose
+clone starts while the push's memtables are still resident.
+
 ## Concurrency
 
 Validation had no bound on concurrency. One semaphore weighted by object count would put a 200 KiB push behind an
