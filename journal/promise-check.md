@@ -192,3 +192,42 @@ HTTP, with HTTPS, on ten nodes, and with `max_connection_count = 8`. No node cra
 
 One change followed those runs: transactions of more than 256 refs are no longer delegated. With it, seed 401 on ten nodes had 0 violations in
 100,758 operations. That run was made by the change's author.
+
+## The test of an interrupted move
+
+`move_resumes_after_a_crash_and_survives_two_lost_disks` gained a second kill when planned moves got two passes. Six faults were
+injected into the product to measure it. It missed four, because the first pass and the catch-up supplied the data that the second pass had
+skipped. It now waits until the second pass has begun, and requires that the restarted node imports the whole interrupted page.
+
+| Injected fault | Before | After |
+| --- | --- | --- |
+| The previous occupant is never a source | detected | detected |
+| The previous occupant removes its data at once | detected | detected |
+| The previous occupant's page is taken to be empty | missed | detected |
+| The cursor is stored before the imports | missed | detected |
+| A restarted copy records completion at once | missed | detected |
+| An incomplete occupancy votes after a restart | missed | detected |
+
+Two further gaps were in the checks themselves. The checker ignored a keyed commit whose every attempt was rejected, and two benchmark
+tests passed if every request was refused.
+
+## Clones are not one snapshot
+
+Each listing is one atomic view, so `repo export` assumed that a mirror clone is too. Under transactions that move `main` and create a tag,
+three of three exports and two of two clones had `main` without its tag. With `ref-in-want`, Git takes the names from `ls-refs` and the values from
+the later `fetch`. The check missed it because it runs the real `git` only after the load.
+
+| Option | Result |
+| --- | --- |
+| Send the new refs in `wanted-refs` | Not tried: the protocol permits only requested refs there. |
+| Stop advertising `ref-in-want` | Rejected: it is a required capability, and it lets a client fetch the current value of a ref that moves. |
+| Export with protocol version 0, and state the limit | Chosen. Names and values come from one advertisement. |
+
+## The runs at 7797866 and ed580d4
+
+Both used development builds on a loaded machine, every fault once, two clients per node and `--ignore-timing`. There were 0 violations in 44,430
+operations on five nodes, and in 65,271 on eight nodes with `--retention 20s`.
+
+At ed580d4, a peer pack can come from a scan of the store, and its receiver does not traverse it. To test that on real histories, redis and curl were
+stored, and all five replicas were erased and rebuilt in three steps. Mirror clones through three nodes passed `git fsck --connectivity-only`,
+and had exactly the 94,856 and 288,034 objects of their sources.
