@@ -20,7 +20,8 @@ const MAX_TASK_COUNT: usize = 32;
 const MAX_BACKGROUND_TASK_COUNT: usize = 8;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
-/// Most failures only mean that a source has not adopted the map yet, so they are logged less often.
+/// A short failure only means that a source has not adopted the map yet, or that a request still uses a replica.
+/// A group is therefore logged once it has failed for this long, and at most one per interval.
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 /// Damaged contents are deleted before the end of the rebuild if less than this part of the disk is free.
 const MIN_FREE_SPACE_DIVISOR: u64 = 4;
@@ -38,6 +39,7 @@ impl Cluster {
         let mut tasks = FuturesUnordered::new();
         // The value is `None` while the task of the group runs, and the time of the next attempt after a failure.
         let mut blocked_groups: HashMap<GroupId, Option<Instant>> = HashMap::default();
+        let mut failing_since: HashMap<GroupId, Instant> = HashMap::default();
         let (mut has_quarantine, mut warned_at) = (true, Instant::now());
         loop {
             let view = membership.view.load_full();
@@ -71,10 +73,14 @@ impl Cluster {
             }
             tokio::select! {
                 Some((group, result)) = tasks.next() => match result {
-                    Ok(()) => drop(blocked_groups.remove(&group)),
+                    Ok(()) => {
+                        blocked_groups.remove(&group);
+                        failing_since.remove(&group);
+                    }
                     Err(error) => {
                         blocked_groups.insert(group, Some(Instant::now() + RETRY_DELAY));
-                        if warned_at.elapsed() >= WARNING_INTERVAL {
+                        let failed_at = *failing_since.entry(group).or_insert_with(Instant::now);
+                        if warned_at.max(failed_at).elapsed() >= WARNING_INTERVAL {
                             tracing::warn!(group = group.0, %error, "cannot copy or remove a seat yet");
                             warned_at = Instant::now();
                         }
