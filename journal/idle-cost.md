@@ -28,7 +28,38 @@ In an earlier pair of runs it used 1.8 and 4.8 s; the second of those began one 
   large cluster, every restart read the peer's whole change list. Found by reading; the gain was not measured.
 - The seat scheduler no longer wakes while it has no work.
 
+## Anti-entropy in a large cluster
+
+Each poll scanned all changes since the caller's cursor, so a node read each of its changes once per peer. An index key that starts
+with the group would need one seek per shared group and poll, and a new stored format; it was not built. The node now reads each
+change once into a queue per group, and polls only the peers that share a group.
+
+A microbenchmark gave one real storage 200 groups and four peers per group, with 50 changes of distinct repositories between two
+polls. It timed the polls of 50,000 changes, without the network, in the test profile at a load average of 58. One run each:
+
+| Nodes | Scan per poll | Queue per group |
+| --- | --- | --- |
+| 5 | 4.5 µs per change | 4.2 µs |
+| 100 | 96 µs | 3.1 µs |
+| 1,000 | 823 µs | 3.2 µs |
+
+At 1,000 nodes and 1,000 changes/s per node, that is 0.003 cores instead of 0.8.
+
+## Memory after a mass creation
+
+`bench fleet --repositories 80000 --size-spread`, in the idle phase; single runs at a load average of about 70.
+
+| Allocator setting | Resident | Cores during the creation |
+| --- | --- | --- |
+| Default | 980 MiB, of which 826 in huge pages | 3.2 |
+| `MIMALLOC_ALLOW_THP=0` | 631 MiB | 3.7 |
+| The same and `MIMALLOC_PURGE_DELAY=0` | 622 MiB | 3.4 |
+
+Huge pages stay on, because CPU time is the scarcer resource. After 250,000 such repositories, a node used 0.46 cores in the
+first 12 s, and the index's compaction had 74% of the samples.
+
 ## What remains
 
-- Each peer makes a node read all of its changes, so that cost grows with the node count times the change rate.
-- A new or erased node compares the digests of all its repositories once with each peer.
+- A round of polls takes 50 ms per sharing peer: up to 50 s at 1,000 nodes. If a node has more than 524,288 changes in that
+  time, every poll scans the index again.
+- A new or erased node compares the digests of all its repositories once with each peer that shares them.

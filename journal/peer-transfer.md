@@ -17,7 +17,7 @@ The replica lacks about 65 MB, because forced updates make part of the 12,000 pu
   mechanism for longer outages.
 - Cut one history into ranges of commits. Not built: the old objects of an import are deltas against newer ones, so each
   range would be compressed again.
-- Chosen: the receiver lists the missing commits, divides them by ref and downloads 8 packs at once. A pack carries
+- Chosen: the receiver lists the missing commits, divides them [between pushes](large-rebuilds.md) and downloads 8 packs at once. A pack carries
   the headers of its entries, so it needs no validation and can download before its ancestors are stored. The cost is
   that the receiver trusts the source's selection of objects, as it trusts the manifest of an attachment.
 

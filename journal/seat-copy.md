@@ -51,7 +51,7 @@ Single runs on the same VM, at a load average of 15 to 60.
 | Second pass | 0.1 to 0.4 s, or 2.4 s with three refreshes |
 | Erased disk at 5,000 pushes/s into one repository | Not ready after 27 s with serial refreshes; ready after 11 s with parallel ones that stop when they gain nothing |
 
-So an erased node's time is that of its largest repository, whose pack is one stream. Each refresh also listed all 20,000 refs
+So an erased node's time was that of its largest repository, whose pack was [one stream](large-rebuilds.md). Each refresh also listed all 20,000 refs
 as haves, and took 0.2 to 0.3 s whatever had changed. It now lists the old values of the changed refs and 256 others.
 
 Two runs on an idle 32-core VM, with ten nodes, 400 pushes/s and 10,000 reads/s on the 20,000-branch repository. Each cell has
@@ -76,4 +76,6 @@ The durations include one second of waiting. In one run with five nodes and the 
 - Found by reading, not by a test: anti-entropy stopped at the first change of a seat that was still being copied, which
   blocked all other groups of that peer. It now skips such changes and returns to them.
 - Also by reading: a listing of names could count a former occupant in its majority. It now needs three answers of one epoch.
+- Found by `refquorum check`: after three founders had been replaced, the other two were erased and never joined, because their
+  `peers` named no node with a map. The voters of group 0 now offer the map to a member that answers but does not list them.
 - Also by reading: after a site outage longer than `replacement_timeout`, the last node to return was marked dead at once.
