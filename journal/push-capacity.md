@@ -40,7 +40,7 @@ Single runs at 14,000/s compared the scheduling options:
 | 4 workers instead of 6 | 21 | 48 | 85 | 23.6 | Unchanged |
 | 12 workers | 23 | 79 | 130 | 24.0 | Unchanged |
 
-## Result
+## First result
 
 All runs at 16,000/s, in the order in which they ran, at `b752b33`. No answer was wrong.
 
@@ -58,6 +58,71 @@ frame threads 250, the generator 280, replicas 185, the index 125, the proxy 85,
 
 A far p99 under 50 ms needs a near p99 under about 20 ms, because the far site adds 25 ms and two more batches. At 8,000/s the near
 p99 was 22 ms and the far p99 53 ms, before the later changes.
+
+## What sets the p99 under the ceiling
+
+A diagnostic build timed each stage and read every thread's `schedstat`. Each row below is one run at 16,400/s, with the two near sites'
+p99 apart. At `6f4195d`, for 8 s, in the order in which they ran on a new VM:
+
+| variant | cores lost to the host | near p50 | east, west p99 | CPU per push | workers' wait for a core, per push |
+| --- | --- | --- | --- | --- | --- |
+| None | 2.2 | 690 | 1,475, 1,696 | 1,404 µs | 1,075 µs |
+| None | 1.4 | 66 | 202, 261 | 1,426 | 873 |
+| Data directories in memory | 6.6 | 170 | 1,155, 1,393 | 1,315 | 1,020 |
+| No pack above 100 KB | 0.2 | 28 | 75, 86 | 1,385 | 526 |
+| `MIMALLOC_PURGE_DELAY=-1` | 0.1 | 42 | 346, 348 | 1,446 | 694 |
+| `MIMALLOC_ALLOW_THP=0` | 0.1 | 190 | 844, 926 | 1,453 | 920 |
+| 12,000/s | 0 | 14 | 24, 25 | 1,659 | 256 |
+| Five cores per node | 0 | 26 | 88, 94 | 1,365 | 703 |
+| None | 0 | 26 | 78, 69 | 1,411 | 542 |
+
+- **The first runs on a new VM are much slower.** The likely cause is that the host backs guest memory on first use, and a run fills over
+  5 GB of page cache. On another VM of this kind, zeroing new pages took 7 to 17% of all samples, and arbitrary events of the replica took 10 ms.
+  Later measurements first wrote up to 90 GB to `/dev/shm` and deleted it.
+- **The cores are not all busy.** Six to eight stay idle while threads wait in run queues, and a push costs less CPU time as the rate
+  rises, because its batches grow. Latency is the price of that.
+- **The disk is not the limit.** The two syncs of a vote took 1.2 and 0.6 ms at the median, and 5 and 3 ms at the p99.
+- **The object store's lock still blocked.** At 11,000/s on a loaded machine, most context switches on locks were on the overlay's.
+
+The changes, with CPU time per push on all five nodes from `perf record --call-graph dwarf` at 12,000/s. The two profiles ran on a loaded
+machine, so differences of a few microseconds are noise.
+
+| change | effect alone |
+| --- | --- |
+| `bench --prebuild`: the generator builds its packs before the load | Its builders took 216 µs. In one build and VM, the near p50 fell from 27 to 19 ms, and the workers' wait from 608 to 286 µs. The nodes used most of the freed time for smaller batches: the total fell only from 1,463 to 1,370 µs |
+| Overlay slots of 32 bytes that point into their record; the indexer updates the entry cache and frees packs outside the lock | Insertion on the four other replicas 22 to 15 µs, eviction 18 to 14 µs |
+| A lookup holds the overlay's lock for one probe, and takes it again only to cache a result; the pin table, the memtable and the event queue spin before they yield | Lookups of delta bases 47 to 38 µs. The effect of spinning was not measured alone |
+| The duplicate check takes the index's view once per pack | None: 46 and 47 µs. Its time is cache misses in the Bloom filters |
+| Batches at most 0.5 ms apart, instead of 1 ms | Near p50 from 19 to 15 ms, for about 10 µs. At 1.5 ms it was 22 ms, for 30 µs less |
+| State values are serialized into a `Vec` instead of a `SmallVec` | Not measured alone; that function took 9 µs |
+
+Scheduling options with `--prebuild` and batches 1 ms apart, for 6 s each. No push was refused, and no answer was wrong.
+
+| option | near p50 | east, west p99 | far p99 | decision |
+| --- | --- | --- | --- | --- |
+| None, three runs | 19 to 20 | 143, 47; 172, 55; 39, 41 | 138, 161, 70 | |
+| Hot workers at nice 0 instead of 5 | 18 | 108, 39 | 104 | Unchanged |
+| Frame, replica, log, proxy and hot worker threads at nice 0 | 19 | 141, 35 | 139 | Nice -10 makes no visible difference here |
+| Time slices of 100 µs for the threads at nice -10 | 20 | 354, 45 | 179 | Dropped. It halves the log's and the proxy's wait for a core |
+| `SCHED_FIFO` for those threads | 16 | 31, 31 | 60 | The best run. Not adopted: it needs a privilege, and a long batch could starve the other threads |
+| Batches 0.5 ms apart | 15 | 88, 37 | 139 | Kept |
+| Batches 1.5 ms apart | 22 | 126, 52 | 129 | Dropped |
+| Five cores per node | 19 | 41, 40 | 79 | Optional, as before |
+| 4 workers instead of 6 | 20 | 53, 55 | 84 | Unchanged |
+
+In seven of the first eight runs the east's p99 was two to eight times the west's, with one replica batch of 31 to 85 ms. The cause was not found.
+It is not uneven delegation, because the near nodes sent equal numbers of frames, and no tombstone purge is due in this load.
+
+### Savings that were estimated and not built
+
+Validation took 185 µs in these profiles: 60 to inflate and hash the pack, and about 100 to look up, read and apply its delta bases. SHA-1 with collision
+detection already uses the CPU's SHA instructions, and takes about 25 µs. TLS takes about 15 µs on all nodes together.
+
+| idea | saving | why not |
+| --- | --- | --- |
+| Check only a pack's leaves for duplicates: the store is closed under links, so an object that links to an absent one is absent | 35 µs | It changes the peer format, and an error would allow a delta cycle |
+| Omit from barrier replies the changes that the requester already has. Each node now gets every change again from each peer | 40 µs, and events of 2 ms | It needs a change of the protocol's cursors |
+| Send the response's headers together with the report | About 20 µs | libcurl would then repeat a POST whose connection closes |
 
 ## Isolation
 
