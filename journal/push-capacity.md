@@ -1,7 +1,7 @@
 # Push capacity of one repository
 
 The target is 16,000 POSTs/s with a p99 under 50 ms, with five nodes, the delay proxy and the generator on one 32-core VM. The rate is
-reached and the latency is not. Figures are from `bench --post-only --read-rate 0 --push-rate RATE` for 6 or 8 s, as root, on an
+reached. The near sites meet the latency in some runs with `--prebuild`, and the far site in none. Figures are from `bench --post-only --read-rate 0 --push-rate RATE` for 6 or 8 s, as root, on an
 otherwise idle AMD EPYC VM, unless they say otherwise. Its host was shared: the guest lost up to 4 cores in some runs.
 
 ## The limit
@@ -109,6 +109,8 @@ Scheduling options with `--prebuild` and batches 1 ms apart, for 6 s each. No pu
 | Batches 1.5 ms apart | 22 | 126, 52 | 129 | Dropped |
 | Five cores per node | 19 | 41, 40 | 79 | Optional, as before |
 | 4 workers instead of 6 | 20 | 53, 55 | 84 | Unchanged |
+
+No alternating comparison of the final code with `6f4195d` was run.
 
 In seven of the first eight runs the east's p99 was two to eight times the west's, with one replica batch of 31 to 85 ms. The cause was not found.
 It is not uneven delegation, because the near nodes sent equal numbers of frames, and no tombstone purge is due in this load.
