@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use refquorum_types::RefName;
 use tokio::sync::{OwnedMutexGuard, Semaphore, SemaphorePermit};
 
+use crate::concurrency_limit::{ConcurrencyLimit, LimitPermit};
 use crate::validation::ValidationQuota;
 use crate::{Error, Result};
 
@@ -20,6 +21,7 @@ const MAX_ACTIVE_COUNT: usize = 384;
 const CAPACITY_TIMEOUT: Duration = Duration::from_millis(500);
 /// For this long after a refusal, a push that finds no capacity is refused without waiting.
 const OVERLOAD_TIME: Duration = Duration::from_secs(1);
+const SHARE_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_QUEUE_LENGTH: usize = 2048;
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A node that has lost `STARVATION_LOSS_COUNT` races for a ref over this time, and won none, is starved.
@@ -31,6 +33,8 @@ pub(crate) struct Admission {
     capacity: Semaphore,
     /// The time of the last refusal for lack of capacity.
     refused_at: Mutex<Option<Instant>>,
+    /// Applies within `capacity` while repositories compete for the node.
+    shared_limit: ConcurrencyLimit,
     workers: Semaphore,
     pub validation_quota: ValidationQuota,
     /// The strong count of each lock is one more than the number of its holders and waiters.
@@ -62,6 +66,7 @@ impl Admission {
         Self {
             capacity: Semaphore::new(MAX_ACTIVE_COUNT),
             refused_at: Mutex::default(),
+            shared_limit: ConcurrencyLimit::new(MAX_ACTIVE_COUNT, worker_count),
             workers: Semaphore::new(worker_count.saturating_sub(1).max(2)),
             validation_quota: ValidationQuota::default(),
             queues: Mutex::default(),
@@ -82,6 +87,15 @@ impl Admission {
             *self.refused_at.lock() = Some(Instant::now());
             Error::Overloaded(format!(
                 "{MAX_ACTIVE_COUNT} pushes to this repository are in progress on this node"
+            ))
+        })
+    }
+
+    /// Call it with a permit of [`Self::wait_for_capacity`], which bounds the waiting pushes.
+    pub async fn wait_for_share(&self) -> Result<LimitPermit<'_>> {
+        tokio::time::timeout(SHARE_TIMEOUT, self.shared_limit.acquire_permit()).await.map_err(|_| {
+            Error::Overloaded(format!(
+                "this repository has exceeded its share of this node for {SHARE_TIMEOUT:?}"
             ))
         })
     }

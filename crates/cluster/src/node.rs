@@ -2,7 +2,7 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Instant, SystemTime};
 
@@ -71,6 +71,8 @@ pub struct Cluster {
     pub(crate) object_cache: ObjectCache,
     pub(crate) pack_limits: Limits,
     pub(crate) pushed_packs: PushedPacks,
+    /// Set by the server while one repository has hot writes and another one has requests.
+    pub has_contention: Arc<AtomicBool>,
     pub(crate) validation_queue: ValidationQueue,
     pub(crate) blocking_pool: BackgroundRuntime,
     pub(crate) runtime: Handle,
@@ -153,6 +155,7 @@ impl Cluster {
             Settings { max_registers_size: config.limits.max_refs_size as usize, ..Settings::default() };
         let cluster = Arc::new(Self {
             pushed_packs: PushedPacks::default(),
+            has_contention: Arc::default(),
             validation_queue: ValidationQueue::new(config.limits.max_object_count),
             object_cache: ObjectCache::new(config.cache.object_size).enable_base_packs(base_pack_options),
             shared: Arc::new(Shared {

@@ -143,7 +143,10 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     let server = Arc::new(Server {
         metrics: Metrics::new(&cluster),
         blocking_tasks: BlockingTasks::new(cluster.clone()),
-        hot_repositories: HotRepositories::new(cluster.get_config().worker_threads),
+        hot_repositories: HotRepositories::new(
+            cluster.get_config().worker_threads,
+            cluster.has_contention.clone(),
+        ),
         cluster,
         tokens,
         tls_acceptor,

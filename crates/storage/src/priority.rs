@@ -9,8 +9,6 @@ pub enum ThreadPriority {
     /// For the threads that every push passes through several times, so that their waits for a core add up.
     /// It needs `CAP_SYS_NICE` or `RLIMIT_NICE`, and has no effect without them.
     High = -10,
-    /// For the requests of a repository that takes a large share of the node.
-    Reduced = 5,
     /// For long computations. The scheduler then prefers a request thread that wakes up.
     Low = 10,
 }

@@ -3,7 +3,8 @@
 mod objects;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use foldhash::HashSet;
@@ -299,6 +300,10 @@ impl<'a> Push<'a> {
         };
         let _permit =
             if is_small { Some(repository.handle.admission.wait_for_capacity().await?) } else { None };
+        let share = match is_small && repository.cluster.has_contention.load(Ordering::Relaxed) {
+            true => Some(repository.handle.admission.wait_for_share().await?),
+            false => None,
+        };
         let attachment = match pack {
             Some(data) if !self.commands.is_empty() => self.store_pack(data).await?,
             _ => Some(Bytes::new()),
@@ -310,7 +315,11 @@ impl<'a> Push<'a> {
             haves.extend(self.pushed_pack.iter().flat_map(|pack| &pack.prerequisites));
             repository.cluster.replicate_objects(&repository.handle, wants, haves).await?;
         }
-        self.commit_commands(attachment.unwrap_or_default()).await
+        self.commit_commands(attachment.unwrap_or_default()).await?;
+        if let Some(share) = share.filter(|_| !self.commands.is_empty()) {
+            share.record_commit(Instant::now());
+        }
+        Ok(())
     }
 
     fn list_oids(&self, get_value: fn(&Command) -> &Option<Value>) -> Vec<ObjectId> {

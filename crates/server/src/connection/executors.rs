@@ -3,8 +3,8 @@
 //! A connection starts on the workers, and moves to a reader thread while it sends only reads. Reads then
 //! stay in the cache of one core, and no number of them delays a push. See `journal/read-capacity.md`.
 //!
-//! A second set of both kinds has a lower priority, and serves hot repositories and large responses. Their
-//! backlog thus waits in its own queues. See `journal/isolation.md`.
+//! A second set of both kinds serves hot repositories and large responses, whose backlog thus waits in its
+//! own queues. See `journal/isolation.md`.
 
 use std::cell::Cell;
 use std::io;
@@ -12,7 +12,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::{BoxFuture, join_all};
-use refquorum_cluster::{BackgroundRuntime, ThreadPriority, set_thread_priority};
+use refquorum_cluster::BackgroundRuntime;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::mpsc;
 use tokio::task::LocalSet;
@@ -77,12 +77,7 @@ impl Executors {
     pub fn start_threads(worker_count: usize) -> io::Result<Self> {
         let start_executor = |is_hot, index| {
             let kind = ExecutorKind { is_reader: index > 0, is_hot };
-            let initialize_thread = move || {
-                CURRENT_EXECUTOR.set((kind, index));
-                if is_hot {
-                    set_thread_priority(ThreadPriority::Reduced);
-                }
-            };
+            let initialize_thread = move || CURRENT_EXECUTOR.set((kind, index));
             let executor = match kind {
                 ExecutorKind::WORKERS => Executor::Workers(Handle::current()),
                 ExecutorKind::HOT_WORKERS => Executor::HotWorkers(BackgroundRuntime::start_workers(
