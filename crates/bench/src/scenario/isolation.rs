@@ -70,7 +70,7 @@ struct LargeCommit {
 }
 
 impl LargeCommit {
-    fn generate(seed: u64, index: usize, size: usize) -> Self {
+    fn generate_from_seed(seed: u64, index: usize, size: usize) -> Self {
         let (mut random, mut writer) = (create_random(seed, "large", index as u64), create_pack_writer());
         let mut blob = [0; BLOB_SIZE];
         let add_file = |number: usize| {
@@ -123,7 +123,8 @@ pub fn run_scenario(run: &Run, options: &IsolationOptions, common: &CommonOption
     let commit_count = 1 + options.large_push_count * usize::from(options.parts.contains(&Part::LargePushes));
     let commits =
         WorkerGroup::from_concurrency(run, "setup", commit_count).run_threads(run, async |worker| {
-            let generate_commit = |index| LargeCommit::generate(run.seed, index, options.large_pack_size);
+            let generate_commit =
+                |index| LargeCommit::generate_from_seed(run.seed, index, options.large_pack_size);
             Ok(worker.iterate_share(commit_count).map(generate_commit).collect::<Vec<_>>())
         })?;
     let mut commits = commits.iter().flatten();
