@@ -11,8 +11,9 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 const MIN_LIMIT: f64 = 2.0;
 /// The change of the limit per push. Half of the pushes are late at its equilibrium.
 const LIMIT_STEP: f64 = 0.2;
-/// A push is late if it takes this much longer than the fastest recent one.
-const TOLERATED_DELAY: Duration = Duration::from_millis(3);
+/// A push is late if it takes this much longer than the fastest recent one. A third of it halves the delay of other
+/// repositories, but also the throughput of this one.
+const TOLERATED_DELAY: Duration = Duration::from_millis(9);
 /// The fastest push counts for one to two such periods, so that the limit recovers after the loss of a site.
 const PERIOD_LENGTH: Duration = Duration::from_secs(1);
 /// The limit always allows this many pushes per second and worker thread.
@@ -92,8 +93,8 @@ mod tests {
         // Each case has the round trip and the service time per push, in microseconds, and the expected limit.
         let cases = [
             (2000, 0, 384..=384),
-            (2000, 500, 6..=8),
-            (25_000, 100, 30..=34),
+            (2000, 500, 18..=20),
+            (25_000, 100, 90..=92),
             // A queue that others cause does not reduce the rate below 300 per second.
             (2000, 4000, 384..=384),
         ];

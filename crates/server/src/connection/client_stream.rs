@@ -50,8 +50,13 @@ impl<S: AsyncRead + Unpin> AsyncRead for ClientStream<'_, S> {
 }
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for ClientStream<'_, S> {
-    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, data: &[u8]) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(context, &[IoSlice::new(data)])
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        data: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.state.record_write();
+        self.poll_with_timeout(context, |stream, context| stream.poll_write(context, data))
     }
 
     fn poll_write_vectored(
@@ -59,10 +64,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for ClientStream<'_, S> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let poll =
-            self.poll_with_timeout(context, |stream, context| stream.poll_write_vectored(context, slices));
-        self.state.record_write(if let Poll::Ready(Ok(size)) = poll { size } else { 0 });
-        poll
+        self.state.record_write();
+        self.poll_with_timeout(context, |stream, context| stream.poll_write_vectored(context, slices))
     }
 
     fn is_write_vectored(&self) -> bool {

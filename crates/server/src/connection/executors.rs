@@ -3,8 +3,8 @@
 //! A connection starts on the workers, and moves to a reader thread while it sends only reads. Reads then
 //! stay in the cache of one core, and no number of them delays a push. See `journal/read-capacity.md`.
 //!
-//! A second set of both kinds serves hot repositories and large responses, whose backlog thus waits in its
-//! own queues. See `journal/isolation.md`.
+//! A second set of both kinds serves hot repositories, whose backlog thus waits in its own queues.
+//! See `journal/isolation.md`.
 
 use std::cell::Cell;
 use std::io;

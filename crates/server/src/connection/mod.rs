@@ -9,7 +9,7 @@ mod table;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::{Duration, Instant};
 
 pub(crate) use executors::{ExecutorKind, Executors, get_executor_kind};
@@ -23,8 +23,6 @@ const MIN_READER_READ_COUNT: u32 = 4;
 /// A connection that has served another repository becomes hot after this many consecutive hot requests.
 /// One that a load balancer shares among repositories thus rarely takes the others to the hot executors.
 const MIN_HOT_REQUEST_COUNT: u32 = 16;
-/// The rest of a larger response is sent by the hot executors.
-const MAX_SMALL_RESPONSE_SIZE: usize = 4 << 20;
 
 /// What a connection shares with its requests and with the [`ConnectionTable`].
 pub(crate) struct ConnectionState {
@@ -40,8 +38,6 @@ pub(crate) struct ConnectionState {
     consecutive_read_count: AtomicU32,
     /// The further hot requests after which the connection is hot.
     remaining_hot_count: AtomicU32,
-    /// The bytes written since the last request began.
-    response_size: AtomicUsize,
     is_closing: AtomicBool,
     /// Wakes the connection's task when `is_closing` is set.
     waker: AtomicWaker,
@@ -58,7 +54,6 @@ impl ConnectionState {
             is_handling_request: AtomicBool::new(false),
             consecutive_read_count: AtomicU32::new(0),
             remaining_hot_count: AtomicU32::new(1),
-            response_size: AtomicUsize::new(0),
             is_closing: AtomicBool::new(false),
             waker: AtomicWaker::new(),
         }
@@ -67,7 +62,6 @@ impl ConnectionState {
     pub fn begin_request(&self, is_read: bool) {
         self.has_received_request.store(true, Relaxed);
         self.is_handling_request.store(true, Relaxed);
-        self.response_size.store(0, Relaxed);
         let read_count =
             if is_read { self.consecutive_read_count.load(Relaxed).saturating_add(1) } else { 0 };
         self.consecutive_read_count.store(read_count, Relaxed);
@@ -89,17 +83,14 @@ impl ConnectionState {
     }
 
     fn select_executor_kind(&self) -> ExecutorKind {
-        let is_hot = self.remaining_hot_count.load(Relaxed) == 0
-            || self.response_size.load(Relaxed) > MAX_SMALL_RESPONSE_SIZE;
-        ExecutorKind { is_reader: self.is_reader(), is_hot }
+        ExecutorKind { is_reader: self.is_reader(), is_hot: self.remaining_hot_count.load(Relaxed) == 0 }
     }
 
     fn is_reader(&self) -> bool {
         self.consecutive_read_count.load(Relaxed) >= MIN_READER_READ_COUNT
     }
 
-    fn record_write(&self, size: usize) {
-        self.response_size.store(self.response_size.load(Relaxed) + size, Relaxed);
+    fn record_write(&self) {
         self.last_write_milliseconds.store(self.opened_at.elapsed().as_millis() as u64, Relaxed);
     }
 
@@ -125,24 +116,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn becomes_hot_through_hot_requests_or_a_large_response() {
+    fn becomes_hot_at_once_only_if_it_has_served_no_other_request() {
         let state = ConnectionState::new(Instant::now(), false);
-        // Each step has a number of requests, whether they are hot, and the size of each response.
+        // Each step has a number of requests, and whether they are hot.
         let steps = [
-            (0, false, 0, false),
-            (1, true, 0, true),
-            (1, false, 0, false),
-            (MIN_HOT_REQUEST_COUNT - 1, true, 0, false),
-            (1, true, 0, true),
-            (1, false, MAX_SMALL_RESPONSE_SIZE + 1, true),
-            (2, false, MAX_SMALL_RESPONSE_SIZE, false),
+            (0, false, false),
+            (1, true, true),
+            (1, false, false),
+            (MIN_HOT_REQUEST_COUNT - 1, true, false),
+            (1, true, true),
         ];
-        for (index, (request_count, is_hot, response_size, expected)) in steps.into_iter().enumerate() {
-            for _ in 0..request_count {
-                state.begin_request(true);
-                state.classify_request(is_hot);
-                state.record_write(response_size);
-            }
+        for (index, (request_count, is_hot, expected)) in steps.into_iter().enumerate() {
+            (0..request_count).for_each(|_| state.classify_request(is_hot));
             assert_eq!(state.select_executor_kind().is_hot, expected, "index={index}");
         }
     }
