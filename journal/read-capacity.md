@@ -97,3 +97,19 @@ Single 6 s runs of `wrk` against one node with `worker_threads = 1` and a limit 
 
 `wrk` ignores `Retry-After` and reconnects at once. Beyond the connection limit that fills the listen backlog, in
 which pushes wait too.
+
+## The tail at 400,000 reads/s
+
+The kernel's scheduler statistics show the reader threads near saturation. Single 4 s runs on a 32-core VM, for one near node. The last column is the time
+that the host withheld from the virtual CPUs in the whole run.
+
+| reader threads, generator threads | reader threads running, and waiting for a core | read p50, p99 | generator's send lag p99 | withheld |
+| --- | --- | --- | --- | --- |
+| 3, 10 | 2.29, 0.21 | 3.7, 14 | 6.7 | 0.3 s |
+| 3, 10 | 2.37, 0.43 | 14, 471 | 38 | 5.0 s |
+| 3, 13, readers at nice 5 | 2.24, 0.67 | 42, 598 | 24 | 8.6 s |
+| 4, 12, readers at nice 5 | 2.41, 1.38 | 42, 432 | 24 | 7.2 s |
+| 6, 12, readers at nice 5 | 2.19, 3.28 | 120, 1,073 | 25 | 1.5 s |
+
+At best, a reader thread runs or waits for a core 83% of the time, so it needs five times the length of a stall to recover from it. The generator's
+send lag is half of that run's p99. More threads only waited longer for a core. No change followed.
