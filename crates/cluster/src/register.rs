@@ -28,8 +28,9 @@ impl Rpc for ReadRegister {
 
     async fn execute(self, cluster: &Arc<Cluster>, _caller: NodeId) -> RpcResult<Self::Response> {
         let handle = cluster.open_voting_replica(&self.repository).await?;
-        let result =
-            cluster.read_registers(&handle, smallvec![select_register(&self.name)], true, Vec::new()).await;
+        let result = cluster
+            .read_registers(&handle, smallvec![select_register(&self.name)], true, false, Vec::new())
+            .await;
         if matches!(result, Err(ReadError::NotVoter)) {
             return Err(ReadError::NotVoter.into());
         }

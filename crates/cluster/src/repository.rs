@@ -123,6 +123,11 @@ impl Repository {
         self.run_read(selectors.into_iter().collect(), &[], self.waits_while_lagging()).await
     }
 
+    /// Like [`Self::read_refs`], but may take 2 ms longer, so that concurrent fetches share a barrier.
+    pub async fn read_refs_for_fetch(&self, selectors: SmallVec<[Selector; 2]>) -> Result<RefSnapshot> {
+        self.submit_read(selectors, &[], self.waits_while_lagging(), true).await
+    }
+
     pub async fn read_all_refs(&self) -> Result<RefSnapshot> {
         self.read_refs([Selector::Prefix("".into())]).await
     }
@@ -146,11 +151,21 @@ impl Repository {
         self.run_read(selectors.into_iter().collect(), scopes, self.waits_while_lagging()).await
     }
 
-    pub(crate) async fn run_read(
+    pub(crate) fn run_read(
+        &self,
+        selectors: SmallVec<[Selector; 2]>,
+        scopes: &[RefName],
+        waits_while_lagging: bool,
+    ) -> impl Future<Output = Result<RefSnapshot>> {
+        self.submit_read(selectors, scopes, waits_while_lagging, false)
+    }
+
+    async fn submit_read(
         &self,
         mut selectors: SmallVec<[Selector; 2]>,
         scopes: &[RefName],
         waits_while_lagging: bool,
+        is_deferrable: bool,
     ) -> Result<RefSnapshot> {
         // Each remaining selector covers the root register.
         selectors.retain(|selector| match selector {
@@ -168,7 +183,11 @@ impl Repository {
             )
         };
         let holds = scopes.iter().filter(|scope| self.is_private_scope(scope)).map(hold_ballot).collect();
-        match self.cluster.read_registers(&self.handle, selectors, waits_while_lagging, holds).await {
+        match self
+            .cluster
+            .read_registers(&self.handle, selectors, waits_while_lagging, is_deferrable, holds)
+            .await
+        {
             Ok(registers) => self.check_root(&registers).map(|()| RefSnapshot(registers)),
             Err(ReadError::Lagging | ReadError::NotVoter) if !waits_while_lagging => {
                 Err(Error::Elsewhere(self.list_proxy_targets()))

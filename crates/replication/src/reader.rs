@@ -80,6 +80,9 @@ pub(crate) struct Reads<T> {
     pub should_check_blocked: bool,
     /// The earliest time for the next barrier.
     send_at: Option<Timestamp>,
+    /// Replaces `send_at` while every unsent read is deferrable.
+    deferred_send_at: Option<Timestamp>,
+    has_unsent_deferrable_read: bool,
     /// When the oldest barrier is retried.
     retry_at: Option<Timestamp>,
     blocked_check_at: Option<Timestamp>,
@@ -93,6 +96,8 @@ impl<T> Default for Reads<T> {
             blocked: Vec::new(),
             should_check_blocked: false,
             send_at: None,
+            deferred_send_at: None,
+            has_unsent_deferrable_read: false,
             retry_at: None,
             blocked_check_at: None,
         }
@@ -108,8 +113,12 @@ impl<T> Reads<T> {
         !self.unsent.is_empty() && self.barriers.len() < MAX_BARRIER_COUNT
     }
 
+    fn get_send_time(&self) -> Option<Timestamp> {
+        self.deferred_send_at.max(self.send_at)
+    }
+
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
-        let send_at = self.send_at.filter(|_| self.has_barrier_to_send());
+        let send_at = self.get_send_time().filter(|_| self.has_barrier_to_send());
         [send_at, self.retry_at, self.blocked_check_at].into_iter().flatten().min()
     }
 
@@ -141,11 +150,27 @@ impl<H: Host> Replica<H> {
         });
     }
 
+    /// Like [`Self::start_read`], but waits up to `deferred_barrier_interval` to share a barrier with other reads.
+    pub fn start_deferrable_read(
+        &mut self,
+        selectors: SmallVec<[Selector; 2]>,
+        waits_while_lagging: bool,
+        token: H::ReadToken,
+    ) {
+        self.run_step(|replica| {
+            let deferred_send_at = replica.reads.deferred_send_at;
+            replica.queue_read(selectors, Waiter::Caller { token, waits_while_lagging });
+            replica.reads.deferred_send_at = deferred_send_at;
+            replica.reads.has_unsent_deferrable_read = true;
+        });
+    }
+
     pub(crate) fn start_confirmation(&mut self, selectors: SmallVec<[Selector; 2]>, id: ProposalId) {
         self.queue_read(selectors, Waiter::Proposal(id));
     }
 
     fn queue_read(&mut self, selectors: SmallVec<[Selector; 2]>, waiter: Waiter<H::ReadToken>) {
+        self.reads.deferred_send_at = None;
         self.reads.unsent.push(Read { waiter, selectors, started_at: self.now });
     }
 
@@ -162,7 +187,7 @@ impl<H: Host> Replica<H> {
     pub(crate) fn restart_reads(&mut self) {
         self.reads.unsent.extend(self.reads.barriers.drain(..).flat_map(|barrier| barrier.reads));
         self.reads.unsent.extend(self.reads.blocked.drain(..).map(|blocked| blocked.read));
-        (self.reads.retry_at, self.reads.blocked_check_at) = (None, None);
+        (self.reads.deferred_send_at, self.reads.retry_at, self.reads.blocked_check_at) = (None, None, None);
     }
 
     /// Does one piece of work for the reads, and returns whether there was any.
@@ -177,7 +202,7 @@ impl<H: Host> Replica<H> {
             self.complete_barrier(barrier);
         } else if std::mem::take(&mut self.reads.should_check_blocked) && !self.reads.blocked.is_empty() {
             self.release_blocked_reads();
-        } else if self.reads.has_barrier_to_send() && Some(self.now) >= self.reads.send_at {
+        } else if self.reads.has_barrier_to_send() && Some(self.now) >= self.reads.get_send_time() {
             self.start_barrier();
         } else {
             return false;
@@ -231,6 +256,8 @@ impl<H: Host> Replica<H> {
             _ => max_barrier_interval,
         };
         self.reads.send_at = Some(self.now + interval);
+        self.reads.deferred_send_at = std::mem::take(&mut self.reads.has_unsent_deferrable_read)
+            .then(|| self.now + self.settings.deferred_barrier_interval);
         let mut sequences = [None; SEAT_COUNT];
         sequences[own_seat] = Some(self.latest_sequence);
         let reads = std::mem::take(&mut self.reads.unsent);

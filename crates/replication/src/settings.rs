@@ -17,6 +17,8 @@ pub struct Settings {
     /// Barriers are spaced by a quarter of the quorum round trip within these bounds, and by the maximum under load.
     pub min_barrier_interval: Duration,
     pub max_barrier_interval: Duration,
+    /// The spacing of barriers after one that had a deferrable read, while only such reads wait.
+    pub deferred_barrier_interval: Duration,
     /// A barrier also goes to the remaining peers after this long plus two round trips.
     pub barrier_hedge_delay: Duration,
     /// A replica waits this long for a message in flight before it asks its peers for missing state.
@@ -51,6 +53,7 @@ impl Default for Settings {
             backoff_unit: Duration::from_millis(2),
             min_barrier_interval: Duration::from_micros(500),
             max_barrier_interval: Duration::from_millis(1),
+            deferred_barrier_interval: Duration::from_millis(2),
             barrier_hedge_delay: Duration::from_millis(5),
             catch_up_delay: Duration::from_millis(3),
             lag_timeout: Duration::from_millis(40),

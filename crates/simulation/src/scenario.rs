@@ -98,6 +98,7 @@ fn generate_settings(random: &mut Random, is_arbitrary: bool) -> Settings {
         backoff_unit: scale(defaults.backoff_unit),
         min_barrier_interval: defaults.min_barrier_interval / divisor,
         max_barrier_interval: defaults.max_barrier_interval / divisor,
+        deferred_barrier_interval: defaults.deferred_barrier_interval / divisor,
         barrier_hedge_delay: scale(defaults.barrier_hedge_delay),
         catch_up_delay: scale(defaults.catch_up_delay),
         lag_timeout: scale(defaults.lag_timeout),

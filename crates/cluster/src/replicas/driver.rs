@@ -38,11 +38,28 @@ pub(crate) type Envelope = (RepositoryId, Epoch, Message, Option<RunPosition>);
 
 /// The pins keep objects until the replica has seen the event.
 pub(crate) enum Event {
-    Message { sender: NodeId, epoch: Epoch, message: Message, objects: Option<PinnedObjects> },
-    Read { selectors: SmallVec<[Selector; 2]>, waits_while_lagging: bool, sender: ReadSender },
-    Update { request: UpdateRequest, sender: oneshot::Sender<UpdateOutcome>, objects: Option<PinnedObjects> },
+    Message {
+        sender: NodeId,
+        epoch: Epoch,
+        message: Message,
+        objects: Option<PinnedObjects>,
+    },
+    Read {
+        selectors: SmallVec<[Selector; 2]>,
+        waits_while_lagging: bool,
+        is_deferrable: bool,
+        sender: ReadSender,
+    },
+    Update {
+        request: UpdateRequest,
+        sender: oneshot::Sender<UpdateOutcome>,
+        objects: Option<PinnedObjects>,
+    },
     HoldBallot(RefName, Priority),
-    FetchEnd { kind: FetchKind, _pin: Option<Pin> },
+    FetchEnd {
+        kind: FetchKind,
+        _pin: Option<Pin>,
+    },
     Sync,
     Timeout,
 }
@@ -212,8 +229,10 @@ impl Cluster {
                         replica.get_host_mut().recent_pins.add_objects(objects);
                         replica.handle_message(sender, epoch, message)
                     }
-                    Event::Read { selectors, waits_while_lagging, sender } => {
-                        replica.start_read(selectors, waits_while_lagging, sender);
+                    Event::Read { selectors, waits_while_lagging, is_deferrable, sender } => {
+                        let start_read =
+                            if is_deferrable { Replica::start_deferrable_read } else { Replica::start_read };
+                        start_read(replica, selectors, waits_while_lagging, sender);
                     }
                     Event::Update { request, sender, objects } => {
                         replica.get_host_mut().recent_pins.add_objects(objects);
@@ -340,12 +359,18 @@ impl Cluster {
         handle: &Arc<ReplicaHandle>,
         selectors: SmallVec<[Selector; 2]>,
         waits_while_lagging: bool,
+        is_deferrable: bool,
         first_events: Vec<Event>,
     ) -> Result<Registers, ReadError> {
         let (sender, receiver) = oneshot::channel();
         self.submit_events(
             handle,
-            first_events.into_iter().chain([Event::Read { selectors, waits_while_lagging, sender }]),
+            first_events.into_iter().chain([Event::Read {
+                selectors,
+                waits_while_lagging,
+                is_deferrable,
+                sender,
+            }]),
         );
         receiver.await.unwrap_or(Err(ReadError::NotVoter))
     }

@@ -96,7 +96,8 @@ async fn serve_fetch(
     mut request: FetchRequest,
 ) -> Result<Response> {
     // Even a fetch that selects no ref needs a barrier: this node may have missed the repository's deletion.
-    let snapshot = repository.read_refs(build_selectors(repository, &request.get_ref_selection())).await?;
+    let selectors = build_selectors(repository, &request.get_ref_selection());
+    let snapshot = repository.read_refs_for_fetch(selectors.into_iter().collect()).await?;
     let _pins = Box::pin(replace_deleted_refs(repository, &mut request, &snapshot)).await?;
     let request = Arc::new(request);
     let body = match generate_body(call, repository, request.clone(), snapshot).await {
