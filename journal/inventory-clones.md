@@ -42,7 +42,26 @@ A node's peak resident memory after the first clone of curl fell from 537 to 548
 The packs are larger because a whole entry gets a new delta only if its size is within a quarter of its previous version's, and
 that version is not deep in a chain of Git's own search. Without any new delta, every fifth version of a file would be whole.
 
-## What remains
+## Second pass
+
+A profile of curl had a quarter of the generating thread's time in lookups and oid comparisons, and a tenth in finding the
+entries of trees. On the generated repository, copying recent index keys into the skip list for the scan had about a sixth,
+and clearing new pages for the growing buffer of a shared pack up to 39%. The changes, which were not timed one by one:
+
+- The scan reads a memtable's object buffer directly, in no order.
+- A tree takes the entry boundaries of its identical ranges from its delta base.
+- The table is open-addressed, and the oids of a base pack are sorted by cached prefixes.
+- New deltas use the fastest zlib level, a shared pack is collected in chunks, and side-band framing copies no large write.
+
+With `bench fetch --duration 2s --branches 2000 --pushes 300 --rounds 5` on an idle 32-core VM, first clones after the compaction
+ran at 11.6 to 14.7 per core-second in six runs, against 11.1 to 14.3 in three of Git's, whose one clone is timed in ticks of 10 ms.
+The five nodes' idle CPU time, about 0.15 cores, is counted.
+
+On curl no gain was shown. Three alternating runs on a loaded machine gave 0.48 to 0.55 before, 0.47 to 0.50 after, and 0.72 to 0.76
+for Git; only the earlier build had link-time optimization. Lookups, inflation and the checksum still have about a tenth or
+more each. Reaching Git there probably needs stored reachability data.
+
+## What remained after the first pass
 
 With `bench fetch --import`, three alternating runs at load average 185, the first clones of curl ran at 0.42 to 0.47 per
 core-second, against 0.93 to 1.16 for Git after its repack, which is not counted. Of our time, marking has 44%, the scan 25%, and
