@@ -26,7 +26,6 @@ pub struct Capabilities {
     pub side_band: bool,
     pub atomic: bool,
     pub push_options: bool,
-    pub quiet: bool,
 }
 
 /// Everything before the pack. `commands` is empty for Git's probe request, `0000`.
@@ -34,7 +33,6 @@ pub struct Capabilities {
 pub struct PushRequest {
     pub commands: Vec<Command>,
     pub capabilities: Capabilities,
-    pub shallow_oids: Vec<ObjectId>,
     pub push_options: Vec<Vec<u8>>,
     /// Offset of the pack in the request body.
     pub pack_offset: usize,
@@ -96,8 +94,8 @@ impl PushParser {
 
     fn parse_line(&mut self, line: &[u8]) -> Result<()> {
         if let Some(hex) = line.strip_prefix(b"shallow ") {
-            self.request.shallow_oids.push(parse_request_oid(self.format, hex)?);
-            return Ok(());
+            // Validation requires every parent of a pushed commit, so the oid is not needed.
+            return parse_request_oid(self.format, hex).map(drop);
         }
         let (command, capability_list) = line.split_at(memchr::memchr(0, line).unwrap_or(line.len()));
         let capabilities = &mut self.request.capabilities;
@@ -107,7 +105,6 @@ impl PushParser {
                 b"side-band-64k" => capabilities.side_band = true,
                 b"atomic" => capabilities.atomic = true,
                 b"push-options" => capabilities.push_options = true,
-                b"quiet" => capabilities.quiet = true,
                 _ => check_format_capability(self.format, capability)?,
             }
         }
