@@ -92,7 +92,6 @@ fn compare_trees(
     old_trees: &[ObjectId],
     removed: &mut Vec<TypedOid>,
 ) -> Result<Vec<(TypedOid, PreviousOids)>> {
-    let get_link = |entry: TreeEntry<'_>| Some((entry.oid, entry.mode.get_link_kind()?));
     let data = reader.load_data(tree, ObjectKind::Tree)?;
     // Each child with the address of its name in `data`, which identifies it across diffs, and its diff count.
     let mut children: Vec<(usize, usize, TypedOid, PreviousOids)> = Vec::new();
@@ -103,8 +102,8 @@ fn compare_trees(
     for (old_index, old_data) in old_data.iter().enumerate() {
         for change in TreeDiff::new(reader.get_object_format(), old_data, &data) {
             let change = change.map_err(|error| error.attach_object(tree, ObjectKind::Tree))?;
-            let old_link = change.old.and_then(get_link);
-            let Some((entry, link)) = change.new.and_then(|entry| Some((entry, get_link(entry)?))) else {
+            let old_link = change.old.and_then(TreeEntry::get_link);
+            let Some((entry, link)) = change.new.and_then(|entry| Some((entry, entry.get_link()?))) else {
                 removed.extend(old_link.filter(|_| old_index == 0));
                 continue;
             };

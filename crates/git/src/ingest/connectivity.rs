@@ -165,7 +165,7 @@ fn close_shared_links(
             let change = change.map_err(|error| error.attach_object(&new_oid, ObjectKind::Tree))?;
             let Some(old) = change.old else { continue };
             if implied_objects.len() < MAX_IMPLIED_OBJECT_COUNT {
-                implied_objects.extend(old.mode.get_link_kind().map(|kind| (old.oid, kind)));
+                implied_objects.extend(old.get_link());
             }
             pending.extend(change.new.filter(|new| new.mode.is_tree()).map(|new| (new.oid, old.oid)));
         }

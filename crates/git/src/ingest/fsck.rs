@@ -42,11 +42,10 @@ pub(super) fn check_object(
 }
 
 fn check_tree(format: ObjectFormat, data: &[u8], base_data: &[u8], links: &mut Links) -> Result<(), String> {
-    let get_link = |entry: &TreeEntry<'_>| Some((entry.oid, entry.mode.get_link_kind()?));
     let mut has_new_name = false;
     for change in TreeDiff::new(format, base_data, data) {
         let change = change.map_err(|error| error.to_string())?;
-        links.removed.extend(change.old.as_ref().and_then(get_link));
+        links.removed.extend(change.old.and_then(TreeEntry::get_link));
         let Some(entry) = change.new else { continue };
         has_new_name |= change.old.is_none();
         let reject_entry = |reason: &str| format!("entry {}: {reason}", quote_bytes(entry.name));
@@ -60,7 +59,7 @@ fn check_tree(format: ObjectFormat, data: &[u8], base_data: &[u8], links: &mut L
             }
             links.gitmodules_blobs.push(entry.oid);
         }
-        links.added.extend(get_link(&entry));
+        links.added.extend(entry.get_link());
     }
     // Without a new name, the entries are a subsequence of the sorted entries of the base.
     if has_new_name { check_tree_order(format, data) } else { Ok(()) }

@@ -50,6 +50,11 @@ pub struct TreeEntry<'a> {
 }
 
 impl TreeEntry<'_> {
+    /// Returns the oid and kind of the linked object, or `None` for a gitlink.
+    pub(crate) fn get_link(self) -> Option<(ObjectId, ObjectKind)> {
+        Some((self.oid, self.mode.get_link_kind()?))
+    }
+
     /// Compares in tree order, in which the name of a directory sorts as if it ended in `/`.
     pub fn compare_order(&self, other: &TreeEntry<'_>) -> Ordering {
         let length = self.name.len().min(other.name.len());
