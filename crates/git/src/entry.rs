@@ -75,7 +75,7 @@ pub trait EntrySource: Send + Sync {
 
 /// Bulk access to an [`EntrySource`] whose `file` and `offset` locate a zlib stream.
 pub trait EntryScanner {
-    /// Returns about as many entries as a scan visits.
+    /// Returns the approximate number of entries that a scan visits.
     fn count_entries(&self) -> io::Result<u64>;
 
     /// Visits each entry at most once. It may miss recent entries, and visit some that are being deleted.

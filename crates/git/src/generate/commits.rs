@@ -193,13 +193,9 @@ impl<'a> CommitGraph<'a> {
         while let Some((time, _, index)) = self.queue.pop() {
             if self.candidate_count == 0 {
                 extra_length += 1;
-                if extra_length
-                    > if time >= oldest_candidate_time {
-                        MAX_EXTRA_WALK_LENGTH
-                    } else {
-                        MIN_EXTRA_WALK_LENGTH
-                    }
-                {
+                let max_extra_length =
+                    if time >= oldest_candidate_time { MAX_EXTRA_WALK_LENGTH } else { MIN_EXTRA_WALK_LENGTH };
+                if extra_length > max_extra_length {
                     break;
                 }
             }

@@ -147,7 +147,7 @@ fn write_listed_pack(
     output.finish_pack()
 }
 
-/// Returns the distinct `wants` with their kinds. `find_known_kind` can vouch for a want instead of the store.
+/// Returns the distinct `wants` with their kinds. A result of `find_known_kind` replaces the lookup.
 pub(crate) fn look_up_wants(
     reader: &ObjectReader<'_>,
     wants: &[ObjectId],

@@ -12,7 +12,7 @@ use super::{CommitGraph, Filter, PackPrefix, PackSpecification, TypedOid, peel_t
 use crate::object::visit_links;
 use crate::{Error, ObjectKind, ObjectReader, OidMap, OidSet, Result};
 
-/// Number of the receiver's commits that stand in for the parents of a shallow commit.
+/// Number of the receiver's commits that replace the parents of a shallow commit.
 const MAX_REFERENCE_COMMIT_COUNT: usize = 2;
 
 pub(super) struct PackObject {

@@ -206,7 +206,7 @@ impl EntryWriter<'_, '_> {
         Ok(base)
     }
 
-    /// `is_early_base` marks an object that is written ahead of its turn because an older version is a
+    /// `is_early_base` marks an object that is written before its listed index because an older version is a
     /// delta against it. Such chains come from Git's own delta search, which chose to keep their roots whole.
     fn write_object(
         &mut self,

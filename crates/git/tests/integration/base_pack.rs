@@ -51,7 +51,7 @@ fn sends_exactly_the_reachable_objects() {
 }
 
 #[test]
-fn replaces_an_outgrown_pack_within_the_capacity() {
+fn replaces_an_outdated_pack_within_the_capacity() {
     let origin = GitDirectory::generate_history(SHA1, 5, 40);
     let repository = import_history(&origin, 1 << 30);
     check_clone(&origin, &repository, "main~20");

@@ -38,7 +38,7 @@ const UNAVAILABLE: u32 = u32::MAX - 1;
 struct Node {
     first_delta: u32,
     next_sibling: u32,
-    /// One of the two states, or the index in `link_targets` of the link count, which the targets follow.
+    /// `UNRESOLVED`, `UNAVAILABLE`, or the index in `link_targets` of the link count, which the targets follow.
     links: u32,
 }
 

@@ -1,10 +1,10 @@
-//! Generates a full clone from one scan of the store. See `journal/inventory-clones.md`.
+//! Generates a full clone or peer pack from one scan of the store. See `journal/inventory-clones.md`.
 //!
 //! 1. `table` lists all entries of the repository in storage order.
 //! 2. `marking` finds the reachable ones. It inflates each commit and tree once, without a cache.
-//! 3. `writer` copies them with sequential reads.
+//! 3. `writer` or `peer_writer` copies them with sequential reads.
 //!
-//! The cost follows the size of the store, so a request uses this only after [`WorkBudget`] has shown
+//! The cost follows the size of the store, so a clone uses this only after [`WorkBudget`] has shown
 //! that it needs a significant part of it.
 
 mod marking;

@@ -61,8 +61,8 @@ pub(super) struct EntryTable {
 
 impl EntryTable {
     pub(super) fn scan_store(source: &dyn EntrySource, output: &mut PackOutput<'_>) -> Result<Self> {
-        let scanner = source.get_scanner().expect("only a store with a scanner has a limited budget");
-        // The slack is for objects that arrive meanwhile: a reallocation would double the peak memory.
+        let scanner = source.get_scanner().expect("the caller requires a source with a scanner");
+        // Objects can arrive during the scan, and a reallocation would double the peak memory.
         let capacity = scanner.count_entries()? as usize * 9 / 8;
         let (mut rows, mut base_oids) = (Vec::with_capacity(capacity), Vec::new());
         let mut keepalive_result = Ok(());

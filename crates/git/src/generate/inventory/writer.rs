@@ -25,7 +25,7 @@ struct RowWriter<'a, 'b> {
     inventory: &'a Inventory<'a>,
     output: &'a mut PackOutput<'b>,
     window: ReadWindow<'a>,
-    /// The offset of each written row in the pack, or one of the two states.
+    /// The offset of each written row in the pack, or `UNVISITED` or `WAITING`.
     offsets: Vec<u64>,
     depths: Vec<u16>,
     /// Versions that the comparison of two whole trees has found.
