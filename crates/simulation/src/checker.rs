@@ -17,7 +17,7 @@ use crate::model::{
 };
 use crate::objects::{ObjectGraph, build_object_set};
 
-/// A broken promise. The text begins with the name of the property.
+/// A violated property. The text begins with the name of the property.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Violation(pub String);
 

@@ -101,7 +101,7 @@ impl Simulation {
         &self.checker.operations[id]
     }
 
-    /// Returns `None` if `node` is stopped.
+    /// Returns `None` if `node` is stopped or its replica is not loaded.
     pub fn get_registers(&self, node: usize) -> Option<&Registers> {
         Some(self.nodes[node].get_replica()?.get_registers())
     }

@@ -120,7 +120,7 @@ fn reads_in_one_round_trip() {
 }
 
 #[test]
-fn loses_no_time_to_one_paused_replica() {
+fn adds_no_latency_for_one_paused_replica() {
     for paused_node in 1..SEAT_COUNT {
         let simulation = &mut start_cluster(0, 0);
         simulation.pause_node(paused_node);
@@ -179,7 +179,7 @@ fn get_race_bound(node: usize) -> Duration {
 }
 
 #[test]
-fn gives_every_near_node_turns_in_a_continuous_race() {
+fn starves_no_near_node_in_a_continuous_race() {
     for seed in 0..4 {
         let simulation = &mut start_cluster(seed, 30);
         let clients: Vec<_> = (0..SEAT_COUNT).map(|node| (node, "refs/d")).collect();
@@ -195,7 +195,7 @@ fn gives_every_near_node_turns_in_a_continuous_race() {
 }
 
 #[test]
-fn gives_the_far_node_a_turn_after_a_reservation() {
+fn commits_at_the_far_node_after_a_reservation() {
     for microseconds in (0..800).step_by(200) {
         let simulation = &mut start_cluster(0, 0);
         measure_push(simulation, 0, "refs/d");
@@ -277,7 +277,6 @@ fn replaces_the_held_ballots_that_a_restarted_replica_refuses() {
 #[test]
 fn does_not_refer_requests_to_a_peer_that_has_missed_the_same_updates() {
     let mut scenario = Scenario::build_realistic();
-    scenario.jitter_percent = 0;
     scenario.settings = Settings { max_missing_count: 2, ..Settings::default() }.into();
     let (simulation, returning_nodes) = (&mut Simulation::new(scenario, 0, false), [2, 3]);
     measure_push(simulation, 0, "refs/a/c");

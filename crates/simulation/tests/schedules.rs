@@ -25,12 +25,12 @@ fn run_seeds(seeds: std::ops::Range<u64>) {
 }
 
 #[test]
-fn keeps_the_promises_in_the_first_seed_range() {
+fn satisfies_the_guarantees_in_the_first_seed_range() {
     run_seeds(0..1000);
 }
 
 #[test]
-fn keeps_the_promises_in_the_second_seed_range() {
+fn satisfies_the_guarantees_in_the_second_seed_range() {
     run_seeds(1000..2000);
 }
 
@@ -42,7 +42,7 @@ fn replays_a_seed_identically() {
 }
 
 #[test]
-fn keeps_the_promises_in_scripted_schedules() {
+fn satisfies_the_guarantees_in_scripted_schedules() {
     for script in SCRIPTS {
         assert_eq!(script.run_script(false), Ok(()), "script={}", script.name);
     }

@@ -101,8 +101,8 @@ impl Workload<'_> {
 
     /// Returns a recent commit that main reaches.
     pub fn get_main_tip(&self) -> Arc<Commit> {
-        let newest_commit = || self.main.commits.lock().back().cloned();
-        self.find_tip(&self.main).or_else(newest_commit).expect("main has a commit since the setup")
+        let get_newest_commit = || self.main.commits.lock().back().cloned();
+        self.find_tip(&self.main).or_else(get_newest_commit).expect("main has a commit since the setup")
     }
 
     fn add_recent_agent(&self, agent_index: usize) {
@@ -155,7 +155,7 @@ impl Workload<'_> {
                 )
             }),
             Box::new(|stop| {
-                // Threads that are rarely idle cost less per read, but each needs slack to recover from a delay.
+                // Threads that are rarely idle cost less per read, but each needs spare capacity to recover from a delay.
                 let thread_count =
                     count_threads(ref_read_rate, 20_000.0).min(2 + count_threads(ref_read_rate, 50_000.0));
                 let group = create_group("read", thread_count, 67);

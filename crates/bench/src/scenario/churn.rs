@@ -75,7 +75,7 @@ struct Batch<'a> {
 }
 
 impl Batch<'_> {
-    /// Pushes until the update is applied, and checks it with a listing through another random node.
+    /// Pushes until the update is applied, and checks it with a listing through a random node.
     async fn update_refs(
         &self,
         operation: Operation,

@@ -123,9 +123,9 @@ fn measure_fetches(
 
     benchmark.measure_throughput("no_op_fetch", options.concurrency, async |worker| {
         let attempt = worker.begin_attempt_now();
-        let listing = worker.get_remote(attempt.node_index, repository);
+        let remote = worker.get_remote(attempt.node_index, repository);
         let result =
-            limit_duration(run.timeout, listing.list_ref(&options.ref_name)).await.and_then(|value| {
+            limit_duration(run.timeout, remote.list_ref(&options.ref_name)).await.and_then(|value| {
                 let describe = || {
                     Failure::Wrong(format!("{} is {value:?}, expected {}", options.ref_name, benchmark.tip))
                 };

@@ -120,7 +120,7 @@ pub fn run_mutations(names: &[String], schedule_count: u64) -> Result<bool> {
             continue;
         }
         let violation = mutation.find_violation(copy.path(), schedule_count)?;
-        // A script that merely deviates from its expected course has not shown a broken promise.
+        // An unexpected outcome of a scripted step is not a violated property.
         let is_detected = violation.as_ref().is_some_and(|line| !line.contains(": script: "));
         let is_expected = is_detected != (mutation.expectation == Expectation::Harmless);
         let verdict = if is_expected { "ok" } else { "FAILED" };

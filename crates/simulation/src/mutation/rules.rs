@@ -4,7 +4,7 @@ use super::Expectation::{Stuck, Unsafe, UnsafeInScript};
 use super::Mutation;
 
 pub(super) const MUTATIONS: &[Mutation] = &[
-    // Ballots order by epoch, and a new occupant copies no promises.
+    // A transaction that may still commit has an unknown outcome.
     Mutation {
         name: "delegation-times-out-as-refusal",
         expectation: Unsafe,
@@ -19,6 +19,7 @@ pub(super) const MUTATIONS: &[Mutation] = &[
             "Some(Resolution::Unknown) => UpdateOutcome::Unknown, None => UpdateOutcome::Superseded,",
         ]],
     },
+    // Ballots order by epoch, and a new occupant copies no promises.
     Mutation {
         name: "ballots-order-by-round",
         expectation: UnsafeInScript("low-round-in-new-epoch"),
