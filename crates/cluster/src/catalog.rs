@@ -220,7 +220,7 @@ impl Cluster {
 
     /// Returns the entry that a new owner of `name` replaces. An invalid entry may belong to a rename in
     /// progress, so the root of its repository is rewritten first, which makes that rename fail.
-    async fn vacate_name(self: &Arc<Self>, name: &RepositoryName) -> Result<Option<Bytes>> {
+    async fn prepare_entry_replacement(self: &Arc<Self>, name: &RepositoryName) -> Result<Option<Bytes>> {
         for _ in 0..MAX_ATTEMPT_COUNT {
             let Some(resolution) = self.resolve_name(name).await? else { return Ok(None) };
             let nonce = rand::random();
@@ -257,7 +257,7 @@ impl Cluster {
                 self.names.0.insert(name.clone(), Arc::new(entry));
                 return Ok(());
             }
-            expected = self.vacate_name(name).await?;
+            expected = self.prepare_entry_replacement(name).await?;
         }
         Err(build_contention_error(name))
     }
@@ -282,7 +282,7 @@ impl Cluster {
     ) -> Result<()> {
         for _ in 0..MAX_ATTEMPT_COUNT {
             self.resolve_valid_name(name).await?;
-            let expected = self.vacate_name(new_name).await?;
+            let expected = self.prepare_entry_replacement(new_name).await?;
             // The root is read before the new entry is written, so whoever finds that entry can fail this rename.
             let resolution = self.resolve_valid_name(name).await?;
             let nonce = rand::random();

@@ -74,9 +74,9 @@ struct TipRecord {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct RecordCloneTip(Vec<TipRecord>);
+pub(crate) struct RecordCloneTips(Vec<TipRecord>);
 
-impl Rpc for RecordCloneTip {
+impl Rpc for RecordCloneTips {
     const PATH: &'static str = "/clone-tip";
     type Response = ();
 
@@ -90,7 +90,7 @@ impl Cluster {
     async fn send_tip_records(self: Arc<Self>, peer: NodeId) {
         tokio::time::sleep(BATCH_INTERVAL).await;
         let records = self.clone_tips.unsent_records.lock().remove(&peer).unwrap_or_default();
-        _ = self.call_node(peer, RecordCloneTip(records)).await;
+        _ = self.call_node(peer, RecordCloneTips(records)).await;
     }
 }
 

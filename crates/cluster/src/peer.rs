@@ -14,7 +14,7 @@ use crate::Cluster;
 use crate::anti_entropy::ListChanges;
 use crate::attachment::store_attachment;
 use crate::claims::{ClaimTransaction, SettleTransaction};
-use crate::clone_tips::RecordCloneTip;
+use crate::clone_tips::RecordCloneTips;
 use crate::inspection::InspectReplica;
 use crate::listing::ListNames;
 use crate::membership::{
@@ -160,7 +160,7 @@ impl Cluster {
             PACK_PATH => self.serve_pack(body).await,
             PullObjects::PATH => serve_rpc::<PullObjects>(self, caller, body).await,
             ListHistory::PATH => serve_rpc::<ListHistory>(self, caller, body).await,
-            RecordCloneTip::PATH => serve_rpc::<RecordCloneTip>(self, caller, body).await,
+            RecordCloneTips::PATH => serve_rpc::<RecordCloneTips>(self, caller, body).await,
             ListChanges::PATH => serve_rpc::<ListChanges>(self, caller, body).await,
             ListNames::PATH => serve_rpc::<ListNames>(self, caller, body).await,
             ReadRegister::PATH => serve_rpc::<ReadRegister>(self, caller, body).await,

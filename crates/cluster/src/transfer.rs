@@ -36,6 +36,8 @@ const MAX_SCANNED_OBJECTS_PER_NODE: u64 = 64;
 const MAX_LOGGED_PACK_SIZE: usize = 512 << 10;
 /// A fetch pauses while the index is this far behind the log.
 const MAX_BACKLOG_BYTES: u64 = 32 << 20;
+/// More oids are looked up on a blocking thread.
+const MAX_INLINE_PIN_COUNT: usize = 64;
 
 /// The objects that a replica is fetching. The channel of each closes when its fetch ends.
 #[derive(Default)]
@@ -209,7 +211,7 @@ impl Cluster {
 
     /// Pins those of `oids` that are present, on a blocking thread if they are many.
     pub(crate) async fn pin_objects(&self, handle: &ReplicaHandle, oids: Vec<ObjectId>) -> io::Result<Pin> {
-        if oids.len() <= 64 {
+        if oids.len() <= MAX_INLINE_PIN_COUNT {
             return handle.objects.pin_objects(&oids);
         }
         let objects = handle.objects.clone();

@@ -36,10 +36,10 @@ impl Rpc for ListHistory {
     type Response = Vec<HistoryNode>;
 
     async fn execute(self, cluster: &Arc<Cluster>, _caller: NodeId) -> RpcResult<Vec<HistoryNode>> {
-        let (handle, cluster_reference) = (cluster.open_replica(&self.repository).await?, cluster.clone());
+        let (handle, task_cluster) = (cluster.open_replica(&self.repository).await?, cluster.clone());
         let list_nodes = move || {
             let _pin = handle.objects.pin_objects(&self.tips)?;
-            let reader = cluster_reference.build_reader(&handle);
+            let reader = task_cluster.build_reader(&handle);
             Ok(list_history(&reader, &self.tips, &self.boundary, self.max_depth, MAX_LISTED_NODE_COUNT)?)
         };
         cluster.run_blocking(list_nodes).await

@@ -151,7 +151,7 @@ impl Supervisor {
     }
 
     /// Returns whether the process `pid` of this node has exited or all its threads have stopped.
-    fn is_suspended_or_gone(&self, node_name: &str, pid: u32) -> Result<bool> {
+    fn has_stopped_or_exited(&self, node_name: &str, pid: u32) -> Result<bool> {
         let Some(process) = self.processes.get(node_name).filter(|process| process.child.id() == pid) else {
             return Ok(true);
         };
@@ -230,7 +230,7 @@ pub(crate) async fn execute_request(
         Request::Pause(node_name) => {
             let pid = supervisor.lock().suspend_node(&node_name)?;
             let pid = pid.with_context(|| format!("{node_name} is not running"))?;
-            wait_until(supervisor, |supervisor| supervisor.is_suspended_or_gone(&node_name, pid)).await?;
+            wait_until(supervisor, |supervisor| supervisor.has_stopped_or_exited(&node_name, pid)).await?;
         }
         Request::Resume(node_name) => drop(supervisor.lock().signal_node(&node_name, Signal::CONT)?),
         Request::Partition(node_names) => {

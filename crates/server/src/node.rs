@@ -122,8 +122,8 @@ impl Server {
 
 /// Runs a node until SIGTERM or SIGINT. A second signal skips the wait for requests in progress.
 pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
-    let listen_for = |kind| signal(kind).map_err(NodeError::Signal);
-    let mut hangups = listen_for(SignalKind::hangup())?;
+    let install_handler = |kind| signal(kind).map_err(NodeError::Signal);
+    let mut hangups = install_handler(SignalKind::hangup())?;
     let tokens = TokenAuthority::new(TokenKeys::load_file(&config.token_key_file)?);
     let tls_acceptor = config.http.tls.as_ref().map(load_acceptor).transpose()?.map(RwLock::new);
     let (address, budgets) = (config.http.listen_address, Budgets::new(&config));
@@ -132,7 +132,7 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     let cluster = Cluster::start_node(config).await?;
 
     let (mut terminations, mut interrupts) =
-        (listen_for(SignalKind::terminate())?, listen_for(SignalKind::interrupt())?);
+        (install_handler(SignalKind::terminate())?, install_handler(SignalKind::interrupt())?);
     let mut wait_for_stop_signal = async || {
         tokio::select! {
             _ = terminations.recv() => {}

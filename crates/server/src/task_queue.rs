@@ -25,24 +25,24 @@ const QUOTA_COUNT: usize = 256;
 pub(crate) struct TaskQueue {
     permits: Arc<Semaphore>,
     /// Each task that has waited for `MAX_ADMISSION_DELAY` holds a clone.
-    late_tasks: Arc<()>,
+    overdue_tasks: Arc<()>,
 }
 
 impl TaskQueue {
     pub fn new(task_count: usize) -> Self {
-        Self { permits: Arc::new(Semaphore::new(task_count)), late_tasks: Arc::default() }
+        Self { permits: Arc::new(Semaphore::new(task_count)), overdue_tasks: Arc::default() }
     }
 
     pub async fn acquire_permit(&self) -> Result<OwnedSemaphorePermit> {
         let build_error =
             |delay| Error::from_overload(format_args!("a request waited {delay:?} for a thread"));
-        if Arc::strong_count(&self.late_tasks) > 1 {
+        if Arc::strong_count(&self.overdue_tasks) > 1 {
             return Err(build_error(MAX_ADMISSION_DELAY));
         }
         let mut acquisition = pin!(self.permits.clone().acquire_owned());
         let result = match timeout(MAX_ADMISSION_DELAY, &mut acquisition).await {
             Err(_) => {
-                let _late_task = self.late_tasks.clone();
+                let _overdue_task = self.overdue_tasks.clone();
                 timeout(QUEUE_TIMEOUT - MAX_ADMISSION_DELAY, acquisition).await
             }
             result => result,
@@ -114,16 +114,18 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn refuses_at_once_while_a_task_is_late() {
+    async fn refuses_at_once_while_a_task_is_overdue() {
         let queue = TaskQueue::new(1);
         let permit = queue.acquire_permit().await.unwrap();
-        let mut late_task = pin!(queue.acquire_permit());
-        assert!((&mut late_task).now_or_never().is_none() && queue.acquire_permit().now_or_never().is_none());
-        timeout(MAX_ADMISSION_DELAY, &mut late_task).await.unwrap_err();
+        let mut overdue_task = pin!(queue.acquire_permit());
+        assert!(
+            (&mut overdue_task).now_or_never().is_none() && queue.acquire_permit().now_or_never().is_none()
+        );
+        timeout(MAX_ADMISSION_DELAY, &mut overdue_task).await.unwrap_err();
         let error = queue.acquire_permit().now_or_never().unwrap().unwrap_err();
         assert_eq!(error.to_string(), "overloaded: a request waited 1s for a thread");
         drop(permit);
-        drop(late_task.await.unwrap());
+        drop(overdue_task.await.unwrap());
         drop(queue.acquire_permit().await.unwrap());
     }
 

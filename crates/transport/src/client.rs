@@ -135,7 +135,7 @@ fn release_sender(shared: &Shared, link: &Arc<Link>, mut sender: SendRequest<Bod
 }
 
 /// Waits for a handshake permit and opens a connection. If this is cancelled later, the connection goes to the pool.
-async fn open_in_turn(
+async fn open_with_permit(
     shared: &Arc<Shared>,
     link: &Arc<Link>,
     is_proxied: bool,
@@ -191,7 +191,7 @@ pub(crate) async fn send_request(
             Some(sender) => (Ok(sender), true),
             None => tokio::select! {
                 biased;
-                result = Box::pin(open_in_turn(shared, link, is_proxied)) => (result, false),
+                result = Box::pin(open_with_permit(shared, link, is_proxied)) => (result, false),
                 sender = link.pool.wait_for_sender() => (Ok(sender), true),
             },
         };

@@ -51,7 +51,7 @@ impl Report {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Verdict {
+enum ReportClass {
     /// The peer has newer state, which this node must adopt first.
     Pending,
     /// The peer has no evidence against this node's storage.
@@ -61,9 +61,9 @@ enum Verdict {
 }
 
 pub(super) struct Peers {
-    reports: RwLock<HashMap<NodeId, (Report, Verdict)>>,
+    reports: RwLock<HashMap<NodeId, (Report, ReportClass)>>,
     marks: Mutex<BTreeMap<NodeId, Mark>>,
-    /// Keeps the lookup of a verdict off the path of frames.
+    /// Keeps the lookup of a `ReportClass` off the path of frames.
     has_seen_foreign_peer: AtomicBool,
 }
 
@@ -81,18 +81,18 @@ impl Peers {
         let reports = self.reports.read();
         reports
             .get(&node)
-            .is_some_and(|(report, verdict)| *verdict != Verdict::ForeignCluster && predicate(report))
+            .is_some_and(|(report, class)| *class != ReportClass::ForeignCluster && predicate(report))
     }
 
-    fn get_verdict(&self, node: NodeId) -> Option<Verdict> {
-        self.reports.read().get(&node).map(|(_, verdict)| *verdict)
+    fn get_report_class(&self, node: NodeId) -> Option<ReportClass> {
+        self.reports.read().get(&node).map(|(_, class)| *class)
     }
 }
 
 impl Membership {
     pub fn is_foreign_peer(&self, node: NodeId) -> bool {
         self.peers.has_seen_foreign_peer.load(Ordering::Relaxed)
-            && self.peers.get_verdict(node) == Some(Verdict::ForeignCluster)
+            && self.peers.get_report_class(node) == Some(ReportClass::ForeignCluster)
     }
 
     /// Raises the mark of `peer` that heartbeats have delivered.
@@ -102,7 +102,8 @@ impl Membership {
 
     pub fn build_report(&self, receiver: NodeId) -> Report {
         let view = self.view.load();
-        let is_checked = view.is_member && self.peers.get_verdict(receiver) == Some(Verdict::Consistent);
+        let is_checked =
+            view.is_member && self.peers.get_report_class(receiver) == Some(ReportClass::Consistent);
         Report {
             cluster_id: view.state.map.as_ref().map(|map| map.cluster_id),
             map_version: view.state.get_map_version(),
@@ -119,48 +120,48 @@ impl Membership {
 }
 
 impl Cluster {
-    fn judge_report(&self, view: &View, report: &Report) -> Verdict {
+    fn classify_report(&self, view: &View, report: &Report) -> ReportClass {
         let own_cluster_id = view.state.map.as_ref().map(|map| map.cluster_id);
         // A mark of another storage id is either outdated, or contradicted by the peer's map.
         let mark = report.receiver_mark.filter(|mark| mark.storage_id == view.state.identity.storage_id);
         if own_cluster_id.zip(report.cluster_id).is_some_and(|(own, other)| own != other) {
-            Verdict::ForeignCluster
+            ReportClass::ForeignCluster
         } else if mark
             .is_some_and(|mark| !self.shared.membership.marks.is_in_history(&mark, &self.shared.storage))
         {
-            Verdict::RolledBack
+            ReportClass::RolledBack
         } else if report.map_version > view.state.get_map_version()
             || report.revocation_version > view.state.revocations.version
         {
-            Verdict::Pending
+            ReportClass::Pending
         } else {
-            Verdict::Consistent
+            ReportClass::Consistent
         }
     }
 
     pub(crate) fn handle_report(self: &Arc<Self>, sender: NodeId, report: Report) {
         let membership = &self.shared.membership;
         let view = membership.view.load();
-        let verdict = self.judge_report(&view, &report);
-        if let Some(mut mark) = report.sender_mark.filter(|_| verdict != Verdict::ForeignCluster) {
+        let class = self.classify_report(&view, &report);
+        if let Some(mut mark) = report.sender_mark.filter(|_| class != ReportClass::ForeignCluster) {
             let mut marks = membership.peers.marks.lock();
             // A vote may have overtaken this heartbeat.
             let previous = marks.get(&sender).map(Mark::get_run_position);
             previous.into_iter().for_each(|position| mark.raise_position(position));
             marks.insert(sender, mark);
         }
-        let previous = membership.peers.reports.write().insert(sender, (report, verdict));
-        match verdict {
-            Verdict::Pending => drop(membership.newer_peer.send_replace(Some(sender))),
-            Verdict::ForeignCluster if previous.is_none_or(|(_, previous)| previous != verdict) => {
+        let previous = membership.peers.reports.write().insert(sender, (report, class));
+        match class {
+            ReportClass::Pending => drop(membership.newer_peer.send_replace(Some(sender))),
+            ReportClass::ForeignCluster if previous.is_none_or(|(_, previous)| previous != class) => {
                 tracing::error!(peer = %sender, "refusing a peer that belongs to another cluster");
                 membership.peers.has_seen_foreign_peer.store(true, Ordering::Relaxed);
             }
-            Verdict::RolledBack => {
+            ReportClass::RolledBack => {
                 let (cluster, storage_id) = (self.clone(), view.state.identity.storage_id);
                 self.runtime.spawn(async move { cluster.handle_rollback(sender, storage_id).await });
             }
-            Verdict::Consistent | Verdict::ForeignCluster => {}
+            ReportClass::Consistent | ReportClass::ForeignCluster => {}
         }
     }
 
@@ -179,9 +180,9 @@ impl Cluster {
         let membership = &self.shared.membership;
         let mut majority_since = None;
         while !membership.view.load().state.is_verified {
-            let (witness_count, is_complete) = self.count_witnesses();
+            let (member_count, is_complete) = self.count_consistent_members();
             majority_since =
-                (witness_count + 1 >= QUORUM_SIZE).then(|| majority_since.unwrap_or_else(Instant::now));
+                (member_count + 1 >= QUORUM_SIZE).then(|| majority_since.unwrap_or_else(Instant::now));
             if majority_since.is_some_and(|since| is_complete || since.elapsed() >= VERIFICATION_TIMEOUT) {
                 return self.update_state(|state| state.is_verified = true).await;
             }
@@ -189,20 +190,20 @@ impl Cluster {
         }
     }
 
-    /// Returns the number of members with no evidence of a rollback, or 0 if a verdict is adverse, and whether
+    /// Returns the number of members with no evidence of a rollback, or 0 if a peer has some, and whether
     /// every peer that is not dead has reported.
-    fn count_witnesses(&self) -> (usize, bool) {
+    fn count_consistent_members(&self) -> (usize, bool) {
         let Some(map) = self.shared.membership.get_map() else { return (0, false) };
         let reports = self.shared.membership.peers.reports.read();
-        let (mut witness_count, mut is_complete) = (0, true);
+        let (mut member_count, mut is_complete) = (0, true);
         for node in map.nodes.iter().filter(|node| node.id != self.shared.node_id) {
             match reports.get(&node.id) {
-                Some((_, Verdict::RolledBack)) => return (0, false),
-                Some((report, Verdict::Consistent)) => witness_count += usize::from(report.is_member),
+                Some((_, ReportClass::RolledBack)) => return (0, false),
+                Some((report, ReportClass::Consistent)) => member_count += usize::from(report.is_member),
                 _ => is_complete &= node.state == NodeState::Dead,
             }
         }
-        (witness_count, is_complete)
+        (member_count, is_complete)
     }
 
     /// Makes this node's mark and its marks of the peers durable.

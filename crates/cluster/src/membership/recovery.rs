@@ -67,13 +67,13 @@ impl Rpc for ListOccupancies {
 }
 
 /// The answers of the reachable nodes, under the map of the node that asked.
-struct Survey {
+struct ClusterInventory {
     map: Arc<ClusterMap>,
     inventories: BTreeMap<NodeId, Inventory>,
     lost_nodes: Vec<NodeId>,
 }
 
-impl Survey {
+impl ClusterInventory {
     fn get_name(&self, node: NodeId) -> String {
         self.map.get_node(node).map_or_else(|| node.to_string(), |node| node.name.clone())
     }
@@ -161,14 +161,14 @@ impl Cluster {
         lost_node_names: &[String],
         accepts_data_loss: bool,
     ) -> Result<RecoveryReport> {
-        let survey = self.survey_nodes(lost_node_names).await?;
-        let blocked_groups = survey.list_blocked_groups()?;
+        let cluster_inventory = self.collect_inventories(lost_node_names).await?;
+        let blocked_groups = cluster_inventory.list_blocked_groups()?;
         let describe_group = |(group, sources): (&GroupId, &Vec<NodeId>)| {
-            let mut sources: Vec<_> = sources.iter().map(|node| survey.get_name(*node)).collect();
+            let mut sources: Vec<_> = sources.iter().map(|node| cluster_inventory.get_name(*node)).collect();
             sources.sort();
             RecoveredGroup {
                 group: group.0,
-                intact_replica_count: survey.count_intact_replicas(*group),
+                intact_replica_count: cluster_inventory.count_intact_replicas(*group),
                 sources,
             }
         };
@@ -178,39 +178,39 @@ impl Cluster {
         }
         let map_version = if blocked_groups.contains_key(&RepositoryId::SYSTEM.group) {
             // The register of the map is blocked too. The next change of the map writes it again.
-            let map = Arc::new(survey.edit_map(&survey.map, &blocked_groups)?);
-            self.spread_update(Some(map.clone()), None).await?;
+            let map = Arc::new(cluster_inventory.edit_map(&cluster_inventory.map, &blocked_groups)?);
+            self.broadcast_update(Some(map.clone()), None).await?;
             map.version
         } else {
-            self.update_map(|map| survey.edit_map(map, &blocked_groups).map(Some)).await?
+            self.update_map(|map| cluster_inventory.edit_map(map, &blocked_groups).map(Some)).await?
         };
         let group_count = blocked_groups.len();
         tracing::warn!(group_count, map_version, "recovering groups; acknowledged updates may be lost");
         Ok(RecoveryReport { map_version: Some(map_version), groups })
     }
 
-    async fn survey_nodes(self: &Arc<Self>, lost_node_names: &[String]) -> Result<Survey> {
+    async fn collect_inventories(self: &Arc<Self>, lost_node_names: &[String]) -> Result<ClusterInventory> {
         let map = self.require_map()?;
         let lost_nodes = lost_node_names.iter().map(|name| find_node(&map, name)).collect::<Result<_>>()?;
         let nodes = map.nodes.iter().map(|node| node.id).filter(|node| self.is_node_responsive(*node));
         let requests =
             nodes.map(async |node| Some((node, self.call_node(node, ListOccupancies).await.ok()?)));
         let inventories = join_all(requests).await.into_iter().flatten().collect();
-        let survey = Survey { map, inventories, lost_nodes };
-        for (node, inventory) in &survey.inventories {
-            let name = survey.get_name(*node);
-            if survey.lost_nodes.contains(node) {
+        let cluster_inventory = ClusterInventory { map, inventories, lost_nodes };
+        for (node, inventory) in &cluster_inventory.inventories {
+            let name = cluster_inventory.get_name(*node);
+            if cluster_inventory.lost_nodes.contains(node) {
                 return Err(Error::InvalidRequest(format!(
                     "node {name:?} is listed as lost, but is reachable"
                 )));
             }
-            if inventory.map_version == 0 || inventory.map_version > survey.map.version {
-                let (actual, expected) = (inventory.map_version, survey.map.version);
+            if inventory.map_version == 0 || inventory.map_version > cluster_inventory.map.version {
+                let (actual, expected) = (inventory.map_version, cluster_inventory.map.version);
                 return Err(Error::Overloaded(format!(
                     "node {name:?} has map_version={actual}, expected {expected}"
                 )));
             }
         }
-        Ok(survey)
+        Ok(cluster_inventory)
     }
 }

@@ -47,7 +47,7 @@ impl Cluster {
         let adopted = self.shared.membership.view.load().state.revocations.clone();
         let revocations =
             self.update_system_register(REVOCATION_REGISTER, adopted, |list| list.version, add_token).await?;
-        self.spread_update(None, Some(revocations)).await
+        self.broadcast_update(None, Some(revocations)).await
     }
 
     pub fn is_token_revoked(&self, id: u128) -> bool {

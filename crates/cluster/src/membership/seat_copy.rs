@@ -83,7 +83,7 @@ impl Cluster {
         if let Some(recovery) = view.find_recovery(group, self.shared.node_id) {
             let nodes = recovery.sources.iter().filter(|node| **node != self.shared.node_id);
             return nodes
-                .map(|node| self.is_node_responsive(*node).then_some((*node, SourceRole::Survivor)))
+                .map(|node| self.is_node_responsive(*node).then_some((*node, SourceRole::RecoverySource)))
                 .collect();
         }
         let nodes = view.state.map.iter().flat_map(|map| &map.nodes).map(|node| node.id);

@@ -34,7 +34,7 @@ pub(super) enum SourceRole {
     /// As the previous occupant of the caller's seat.
     Predecessor,
     /// As a source of the recovery with which the caller's occupancy began.
-    Survivor,
+    RecoverySource,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -82,7 +82,7 @@ impl ExportSeat {
                 view.released_groups.contains_group(group) && occupancy.map(|own| own.phase) == expected
             }
             // A source that has lost its disk since the recovery has no data, or a later occupancy.
-            SourceRole::Survivor => {
+            SourceRole::RecoverySource => {
                 view.is_member
                     && view.state.occupancies.contains_key(&group)
                     && view

@@ -1,4 +1,4 @@
-//! Changes the cluster map and the revocation list in their registers, and spreads the committed values.
+//! Changes the cluster map and the revocation list in their registers, and broadcasts the committed values.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -229,12 +229,12 @@ impl Cluster {
     ) -> Result<u64> {
         let map =
             self.update_system_register(MAP_REGISTER, self.require_map()?, |map| map.version, edit).await?;
-        self.spread_update(Some(map.clone()), None).await?;
+        self.broadcast_update(Some(map.clone()), None).await?;
         Ok(map.version)
     }
 
     /// Returns once this node and the responsive peers have adopted the committed values.
-    pub(super) async fn spread_update(
+    pub(super) async fn broadcast_update(
         self: &Arc<Self>,
         map: Option<Arc<ClusterMap>>,
         revocations: Option<Arc<Revocations>>,

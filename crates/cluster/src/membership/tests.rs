@@ -40,7 +40,7 @@ impl TestNode {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn removal_of_a_group_outlasts_a_replica_that_is_loaded_meanwhile() {
+async fn removal_of_a_group_waits_for_a_replica_that_is_loaded_meanwhile() {
     let node = TestNode::start_node().await;
     let cluster = &node.cluster;
     node.store_register(&REPOSITORY, "refs/heads/main", vec![1]).await;

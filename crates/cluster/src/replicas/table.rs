@@ -211,7 +211,7 @@ impl Cluster {
         }
     }
 
-    fn evict_idle_replicas(&self, is_crowded: bool) {
+    fn evict_idle_replicas(&self, exceeds_resident_limit: bool) {
         for shard in &self.replicas.shards {
             let mut handles = shard.write();
             let evicted = handles.extract_if(|_, handle| {
@@ -220,7 +220,7 @@ impl Cluster {
                 // The shard lock prevents new references, so a count of 1 proves that nobody uses the handle.
                 idle_passes >= 2
                     && Arc::strong_count(handle) == 1
-                    && self.unload_replica(handle, idle_passes, is_crowded)
+                    && self.unload_replica(handle, idle_passes, exceeds_resident_limit)
             });
             let evicted: Vec<_> = evicted.collect();
             let capacity = 2 * handles.len();
@@ -246,13 +246,13 @@ impl Cluster {
     }
 
     /// Returns whether the replica was unloaded. The next load reads the index, so that must be current.
-    fn unload_replica(&self, handle: &ReplicaHandle, idle_passes: u32, is_crowded: bool) -> bool {
+    fn unload_replica(&self, handle: &ReplicaHandle, idle_passes: u32, exceeds_resident_limit: bool) -> bool {
         if !handle.is_loaded() {
             return true;
         }
         let mut replica = handle.lock_replica();
         let is_small = replica.get_registers().count_registers() < MAX_INLINE_KEY_COUNT;
-        if (idle_passes < MAX_IDLE_PASSES && !(is_crowded && is_small))
+        if (idle_passes < MAX_IDLE_PASSES && !(exceeds_resident_limit && is_small))
             || replica.has_requests()
             || replica.get_last_position() > self.shared.storage.get_indexed_position()
         {

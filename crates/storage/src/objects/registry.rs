@@ -158,7 +158,7 @@ impl StoreRegistry {
 
     /// Returns the next due evictions that belong to one store.
     fn pop_evictions(&self, indexed_position: LogPosition, retained_bytes: u64) -> Vec<Eviction> {
-        let (mut batch, mut oid_count) = (Vec::<Eviction>::new(), 0);
+        let (mut due_evictions, mut oid_count) = (Vec::<Eviction>::new(), 0);
         let mut evictions = self.evictions.lock();
         let is_full = self.overlay_oid_count.load(Ordering::Relaxed) > MAX_RETAINED_OID_COUNT
             || self.get_external_bytes() > 0;
@@ -167,15 +167,15 @@ impl StoreRegistry {
             && let Some(evictions) = &mut *evictions
             && let Some(eviction) = evictions.pop_front_if(|eviction| {
                 eviction.position.0 <= limit
-                    && batch.first().is_none_or(|first| Arc::ptr_eq(&first.store, &eviction.store))
+                    && due_evictions.first().is_none_or(|first| Arc::ptr_eq(&first.store, &eviction.store))
             })
         {
             oid_count += eviction.change.count_oids();
             self.external_bytes.fetch_sub(eviction.external_length, Ordering::Relaxed);
-            batch.push(eviction);
+            due_evictions.push(eviction);
         }
         self.overlay_oid_count.fetch_sub(oid_count, Ordering::Relaxed);
-        batch
+        due_evictions
     }
 
     /// Releases the stores, which would otherwise form a reference cycle with the engine.

@@ -105,7 +105,7 @@ impl Node {
         self.transport.send_request(other.id, Request::post(path).body(body).unwrap()).await
     }
 
-    pub async fn post_short(
+    pub async fn post_short_request(
         &self,
         other: &Self,
         path: &str,
@@ -132,11 +132,11 @@ pub async fn start_pair(authority: &Authority) -> (Node, Node, Arc<Proxy>) {
     let west = Node::start_node(create_options(authority, "west-1")).await;
     let proxy = Arc::new(Proxy::default());
     // `west` connects last, and only once, so no attempt is in progress after the return.
-    east.transport.set_peers(vec![east.peer.clone(), proxy.listen_for(&west).await]);
+    east.transport.set_peers(vec![east.peer.clone(), proxy.add_listener(&west).await]);
     wait_until("the first node has connected", || east.transport.get_statistics().opened_connections == 1)
         .await;
     sleep(Duration::from_millis(20)).await;
-    west.transport.set_peers(vec![proxy.listen_for(&east).await, west.peer.clone()]);
+    west.transport.set_peers(vec![proxy.add_listener(&east).await, west.peer.clone()]);
     wait_until("both nodes are connected", || east.can_reach(&west) && west.can_reach(&east)).await;
     (east, west, proxy)
 }
@@ -164,7 +164,7 @@ pub struct Proxy {
 
 impl Proxy {
     /// Returns the entry of `node` with an address of this proxy.
-    pub async fn listen_for(self: &Arc<Self>, node: &Node) -> Peer {
+    pub async fn add_listener(self: &Arc<Self>, node: &Node) -> Peer {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let peer = Peer { address: listener.local_addr().unwrap().to_string(), ..node.peer.clone() };
         let (proxy, target) = (self.clone(), node.transport.get_local_address());

@@ -169,7 +169,7 @@ async fn start_large_cluster() -> (Node, Node, Arc<Proxy>, TcpListener) {
     let idle_peers =
         (0..99).map(|index| Peer { name: format!("idle-{index}"), address: idle_address.clone() });
     west.transport.set_peers(vec![Peer { address: idle_address.clone(), ..east.peer.clone() }]);
-    east.transport.set_peers(idle_peers.chain([proxy.listen_for(&west).await]).collect());
+    east.transport.set_peers(idle_peers.chain([proxy.add_listener(&west).await]).collect());
     wait_until("the round trip is known", || east.can_reach(&west)).await;
     (east, west, proxy, listener)
 }

@@ -127,7 +127,7 @@ async fn multiplexes_short_requests_and_repeats_those_with_a_long_response() {
     let connection_count = east.transport.get_statistics().opened_connections;
     let assert_echo = async |length: usize| {
         let expected = Bytes::from(vec![length as u8; length]);
-        let response = east.post_short(&west, "/echo?query", expected.clone()).await.unwrap();
+        let response = east.post_short_request(&west, "/echo?query", expected.clone()).await.unwrap();
         assert_eq!(response.headers()["source"], east.id.to_string());
         assert!(response.into_body().collect().await.unwrap().to_bytes() == expected, "length={length}");
     };
@@ -135,7 +135,7 @@ async fn multiplexes_short_requests_and_repeats_those_with_a_long_response() {
     assert_eq!(east.transport.get_statistics().opened_connections, connection_count);
 
     assert_echo(1 << 20).await;
-    let response = east.post_short(&west, "/long", Bytes::new()).await.unwrap();
+    let response = east.post_short_request(&west, "/long", Bytes::new()).await.unwrap();
     assert_eq!(response.into_body().collect().await.unwrap().to_bytes().len(), 1 << 20);
 }
 
@@ -147,7 +147,7 @@ async fn repeats_a_short_request_whose_connection_is_replaced() {
     let reload = async {
         east.transport.reload_credentials(&authority.issue_credentials("east-1", &[&authority])).unwrap();
     };
-    let (response, ()) = tokio::join!(east.post_short(&west, "/echo", "content".into()), reload);
+    let (response, ()) = tokio::join!(east.post_short_request(&west, "/echo", "content".into()), reload);
     assert_eq!(response.unwrap().into_body().collect().await.unwrap().to_bytes(), "content");
 }
 
@@ -155,5 +155,5 @@ async fn repeats_a_short_request_whose_connection_is_replaced() {
 async fn fails_a_short_request_when_the_peer_is_unresponsive() {
     let (east, west, proxy) = start_pair(&Authority::new("ca")).await;
     proxy.is_paused.send_replace(true);
-    assert!(east.post_short(&west, "/echo", Bytes::new()).await.is_err());
+    assert!(east.post_short_request(&west, "/echo", Bytes::new()).await.is_err());
 }
