@@ -223,7 +223,7 @@ impl Repository {
             if target.map(|target| target.oid) != known_oid || is_last {
                 return Ok(target);
             }
-            // The signal is spent if the register changed before `change` was created.
+            // The signal has already notified its waiters if the register changed before `change` was created.
             if Arc::ptr_eq(&signal, &self.handle.lock_replica().get_host_mut().watch_register(name))
                 && self.get_local_refs().get_ref(name.as_str()) == target
             {

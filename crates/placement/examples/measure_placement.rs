@@ -11,10 +11,10 @@ use fixture::{
 };
 use refquorum_placement::{ClusterMap, MoveLimits, NodeState, PlacementError};
 
-/// Formats the lowest and highest seat count of the active nodes of the first site.
 /// The count that `docs/operations.md` recommends for a large cluster.
 const GROUP_COUNT: u32 = 4096;
 
+/// Formats the lowest and highest seat count of the active nodes of the first site.
 fn format_balance(map: &ClusterMap) -> String {
     let counts = count_seats(map);
     let nodes = map.nodes.iter().filter(|node| node.site == "s0" && node.state == NodeState::Active);

@@ -22,7 +22,7 @@ pub enum NodeError {
     Tls { path: PathBuf, reason: String },
     #[error("cannot install a signal handler: {0}")]
     Signal(io::Error),
-    #[error("cannot start a reader thread: {0}")]
+    #[error("cannot start a thread for client connections: {0}")]
     Thread(io::Error),
 }
 
@@ -152,7 +152,7 @@ impl Error {
         self.classify_error().0 == StatusCode::GATEWAY_TIMEOUT
     }
 
-    /// Refusals come in floods, so only the metrics count them at the default log level.
+    /// An overload causes many refusals, so only the metrics count them at the default log level.
     pub fn log_error(&self, request_id: &str) {
         if self.is_internal() {
             tracing::error!(request_id, error = %self, "request failed");

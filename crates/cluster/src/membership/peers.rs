@@ -145,7 +145,7 @@ impl Cluster {
         let class = self.classify_report(&view, &report);
         if let Some(mut mark) = report.sender_mark.filter(|_| class != ReportClass::ForeignCluster) {
             let mut marks = membership.peers.marks.lock();
-            // A vote may have overtaken this heartbeat.
+            // A vote that was sent later may have arrived before this heartbeat.
             let previous = marks.get(&sender).map(Mark::get_run_position);
             previous.into_iter().for_each(|position| mark.raise_position(position));
             marks.insert(sender, mark);
@@ -175,7 +175,7 @@ impl Cluster {
         .await;
     }
 
-    /// Lets the node vote once enough peers have had the chance to prove a rollback.
+    /// Lets the node vote once enough peers have reported their marks of it.
     pub(super) async fn run_verification(self: Arc<Self>) {
         let membership = &self.shared.membership;
         let mut majority_since = None;

@@ -10,7 +10,7 @@ use super::synchronization::REVOCATION_REGISTER;
 use crate::{Cluster, Error, Result};
 
 const MAX_REVOCATION_COUNT: usize = 50_000;
-/// An entry outlives its token by this many seconds, so that clock skew does not revive the token.
+/// An entry outlives its token by this many seconds, so that clock skew does not make it valid again.
 const EXPIRY_MARGIN_SECONDS: u64 = 3600;
 
 #[derive(Default, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! The new occupant of a seat copies a group, one page of repositories at a time, on a blocking thread.
 //!
-//! The destination of a pending move makes the same pass beforehand, from one source, so that the second
-//! pass finds few objects missing.
+//! The destination of a pending move makes the same pass beforehand, with one source, so that the second
+//! pass finds few objects missing. Both passes download a large repository from all near voters.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -181,7 +181,7 @@ impl SeatCopier {
         Ok(())
     }
 
-    /// Fetches without the throttle, as a voter's catch-up does, to outpace the writers.
+    /// Fetches without the throttle, as a voter's catch-up does, so that the lag shrinks despite the writers.
     fn refresh_repository(&self, sources: &Sources, repository: &RepositoryId) -> RpcResult<()> {
         let cluster = &self.cluster;
         let (mut repositories, _) = self.fetch_copies(sources, Selection::Repository(repository.clone()))?;

@@ -26,7 +26,7 @@ const MAX_BATCHED_REPOSITORY_SIZE: u64 = 128 << 10;
 const MAX_BATCH_SIZE: usize = 4 << 20;
 const BATCH_CACHE_SIZE: u64 = 1 << 20;
 
-/// The capacity in which the receiver exports.
+/// The role in which the receiver exports.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) enum SourceRole {
     /// As the voter of another seat, which it has occupied since this epoch.

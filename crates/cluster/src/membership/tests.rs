@@ -45,7 +45,7 @@ async fn removal_of_a_group_waits_for_a_replica_that_is_loaded_meanwhile() {
     let cluster = &node.cluster;
     node.store_register(&REPOSITORY, "refs/heads/main", vec![1]).await;
 
-    // A collection holds up the removal after the replicas have been unloaded.
+    // A collection blocks the removal after the replicas have been unloaded.
     let ((start_sender, start_receiver), (end_sender, end_receiver)) = (mpsc::channel(), mpsc::channel());
     let (storage, remover) = (cluster.shared.storage.clone(), cluster.clone());
     let collection = cluster.run_blocking(move || {
@@ -86,7 +86,7 @@ async fn replica_sees_no_durable_position_beyond_the_mark_file() {
 async fn vote_raises_the_mark_of_its_sender_before_the_next_heartbeat() {
     let (node, sender) = (TestNode::start_node().await, NodeId::from_name("b"));
     let membership = &node.cluster.shared.membership;
-    // The marks of this node stand for those of the sender.
+    // The marks of this node substitute for those of the sender.
     let send_heartbeat = |mark| {
         let mut report = membership.build_report(sender);
         report.sender_mark = Some(mark);

@@ -55,7 +55,7 @@ pub(crate) struct ReplicaHandle {
 impl ReplicaHandle {
     /// Locks the replica to inspect it. Calls that have effects go through [`Cluster::drive_replica`].
     pub fn lock_replica(&self) -> MutexGuard<'_, Replica<NodeHost>> {
-        self.replica.get().expect("only loaded replicas are handed out").lock()
+        self.replica.get().expect("the table returns only loaded replicas").lock()
     }
 
     /// Returns the local registers, which may be outdated.

@@ -25,7 +25,7 @@ fn parse_branch_name(name: &str) -> Result<RefName> {
     parse_ref_name(&format!("refs/heads/{}", name.strip_prefix("refs/heads/").unwrap_or(name)))
 }
 
-/// Parses the value of the request field `field`, where `None` stands for an absent ref.
+/// Parses the value of the request field `field`, where `None` means an absent ref.
 fn parse_oid_field(format: ObjectFormat, field: &str, value: Option<&str>) -> Result<Option<ObjectId>> {
     let parse_value = |value: &str| {
         parse_oid(format, value.as_bytes()).filter(|oid| !oid.is_null()).ok_or_else(|| {

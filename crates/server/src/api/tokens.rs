@@ -1,4 +1,4 @@
-//! Issues tokens.
+//! Issues and revokes tokens.
 
 use std::time::Duration;
 

@@ -14,7 +14,7 @@ use crate::error::{Error, Result};
 const MIN_REFUSAL_DELAY: Duration = Duration::from_millis(50);
 const MAX_DELAY: Duration = Duration::from_millis(400);
 /// One read in this many starts a probe. A probe that waited behind fewer reads was delayed by something
-/// that refusals do not cure, such as a pause of the process.
+/// that refusals do not prevent, such as a pause of the process.
 const READS_PER_PROBE: u64 = 128;
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 

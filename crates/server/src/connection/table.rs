@@ -15,7 +15,7 @@ use super::ConnectionState;
 
 /// This fraction of the limit is kept free for new connections. As many more are accepted for one request.
 const HEADROOM_DIVISOR: usize = 8;
-/// A connection is evicted only after this idle time, which spares a push between its two requests.
+/// A connection is evicted only after this idle time, so that it stays open between the two requests of a push.
 const MIN_EVICTION_IDLE_TIME: Duration = Duration::from_secs(1);
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(50);
 const SCANS_PER_IDLE_TIMEOUT: u32 = 8;

@@ -8,7 +8,7 @@ use crate::pacing::Pacer;
 
 impl Index {
     /// Passes each object key with `prefix`, which is that of one repository, and its value to `visit_item`
-    /// at most once. It may miss keys that are written after its start.
+    /// at most once. It may miss keys that are written after its start, including those of moved entries.
     pub fn visit_objects(
         &self,
         prefix: &[u8],

@@ -21,7 +21,8 @@ use tokio::time::sleep;
 
 use crate::credentials::Authority;
 
-/// Records what it receives. `/echo` returns the request body, `/long` returns 1 MiB, and `/hold` stores it and never responds.
+/// Records what it receives. `/echo` returns the request body, `/hold` stores it and never responds, and
+/// `/long` returns 1 MiB.
 #[derive(Default)]
 pub struct RecordingHandler {
     pub frames: Mutex<Vec<(NodeId, Frame)>>,

@@ -84,7 +84,7 @@ async fn accepts_requests_but_no_frames_from_a_joining_node() {
     joining.assert_echo(&member).await;
     wait_until("a frame is queued", || joining.send_frame(member.id, Frame::default())).await;
 
-    // The request outlasts the silence timeout.
+    // The request takes longer than the silence timeout.
     let (writer, body) = create_channel_body();
     let response = joining.post_body(&member, "/echo", body).await.unwrap();
     tokio::time::sleep(Duration::from_millis(1500)).await;
