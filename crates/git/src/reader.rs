@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use crate::cache::CachedObject;
 use crate::delta::apply_delta;
-use crate::error::check_kind;
+use crate::error::{check_kind, check_limit};
 use crate::generate::cache_stored_entry;
 use crate::object::{Commit, FileMode, Tag, TreeIterator};
 use crate::zlib::{CHUNK_SIZE, deflate_bytes, inflate_bytes, inflate_stream};
@@ -20,6 +20,8 @@ use crate::{
 /// Largest object that is held in memory. Only blobs are larger; they are stored whole and streamed.
 pub const MAX_BUFFERED_OBJECT_SIZE: u64 = 16 << 20;
 const MAX_CACHED_BLOB_SIZE: usize = 256 << 10;
+/// Small requests follow tags on the threads that serve all clients.
+const MAX_TAG_DEPTH: u64 = 1024;
 const MAX_UNCOMPRESSED_TREE_SIZE: u64 = 1024;
 /// A longer chain is taken to be a cycle. Chains exceed their recorded depth only through duplicates.
 const MAX_CHAIN_LENGTH: usize = u16::MAX as usize;
@@ -156,7 +158,10 @@ impl<'a> ObjectReader<'a> {
         mut kind: ObjectKind,
         mut visit_tag: impl FnMut(ObjectId),
     ) -> Result<(ObjectId, ObjectKind)> {
+        let mut depth = 0;
         while kind == ObjectKind::Tag {
+            depth += 1;
+            check_limit("max_tag_depth", MAX_TAG_DEPTH, depth)?;
             visit_tag(oid);
             let data = self.load_data(&oid, kind)?;
             let tag = Tag::parse_bytes(self.get_object_format(), &data)

@@ -10,7 +10,11 @@ pub(super) fn check_gitmodules(data: &[u8]) -> Result<(), String> {
         ConfigParser { input: data.strip_prefix(b"\xef\xbb\xbf").unwrap_or(data), section: Vec::new() };
     while let Some((key, value)) = parser.parse_setting() {
         let Some(name) = parser.section.strip_prefix(b"submodule.") else { continue };
-        if name.is_empty() || name.split(is_separator).any(|component| component == b"..") {
+        // Git would end the setting's name at a NUL, and so read another key.
+        if name.is_empty()
+            || name.contains(&0)
+            || name.split(is_separator).any(|component| component == b"..")
+        {
             return Err(format!("disallowed submodule name {} in .gitmodules", quote_bytes(name)));
         }
         let is_disallowed = match &key[..] {

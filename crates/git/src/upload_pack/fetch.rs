@@ -264,10 +264,10 @@ impl FetchRequest {
         update: ShallowUpdate,
     ) -> Result<PackSpecification> {
         // An unshallowed commit stays a boundary for the haves, and its parents become wants.
+        specification.haves.splice(..0, update.unshallow.iter().rev().map(|oid| (*oid, ObjectKind::Commit)));
         for oid in update.unshallow {
             let parents = reader.load_commit(&oid, |commit| commit.parents)?;
             specification.wants.extend(parents.into_iter().map(|parent| (parent, ObjectKind::Commit)));
-            specification.haves.insert(0, (oid, ObjectKind::Commit));
         }
         specification.shallow_commits.extend(update.shallow);
         if self.includes_tags && !is_up_to_date(&specification.wants, &specification.haves) {

@@ -7,10 +7,13 @@ use refquorum_types::ObjectFormat;
 use super::fetch::AckMode;
 use super::{FetchRequest, ListRefsRequest, ProtocolVersion};
 use crate::advertisement::check_format_capability;
-use crate::error::quote_bytes;
+use crate::error::{check_limit, quote_bytes};
 use crate::object::parse_request_oid;
 use crate::pkt_line::{Packet, decode_packet, trim_line};
 use crate::{Error, Filter, Result};
+
+/// Each `deepen-not` name expands to several candidate refs.
+const MAX_EXCLUDED_REF_COUNT: u64 = 1024;
 
 #[derive(Debug)]
 pub enum Request {
@@ -173,7 +176,11 @@ fn parse_shared_argument(request: &mut FetchRequest, format: ObjectFormat, line:
         (b"shallow", hex) => request.shallow_oids.push(parse_request_oid(format, hex)?),
         (b"deepen", _) => request.deepen.depth = Some(parse_value(line)?).filter(|depth| *depth > 0),
         (b"deepen-since", _) => request.deepen.min_time = Some(parse_value(line)?),
-        (b"deepen-not", _) => request.deepen.excluded_names.push(parse_value(line)?),
+        (b"deepen-not", _) => {
+            let names = &mut request.deepen.excluded_names;
+            names.push(parse_value(line)?);
+            check_limit("max_excluded_ref_count", MAX_EXCLUDED_REF_COUNT, names.len() as u64)?;
+        }
         (b"filter", specification) => request.options.filter = Filter::parse_bytes(specification)?,
         _ => return Err(reject_line(line)),
     }

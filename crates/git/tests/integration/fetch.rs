@@ -301,6 +301,11 @@ fn answers_protocol_edge_cases() {
         ),
         (v2, format!("command=fetch|0001|want {tip}|have {tip}|done|0000"), "packfile\n0025\x01PACK".into()),
         (v2, "command=fetch|0001|want-ref refs/heads/none|done|0000".into(), "ERR unknown ref".into()),
+        (
+            v2,
+            format!("command=fetch|0001|want {tip}|{}0000", "deepen-not main|".repeat(1025)),
+            "max_excluded_ref_count=1024".into(),
+        ),
         (v2, format!("command=fetch|0001|want {tip}|filter sparse:oid=a|0000"), "unsupported filter".into()),
         (
             v2,

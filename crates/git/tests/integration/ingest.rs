@@ -213,6 +213,34 @@ fn checks_objects_and_links() {
 }
 
 #[test]
+fn rejects_a_submodule_name_that_hides_a_key() {
+    let content = b"[submodule \"a.url\0\"]\n\tkey = --option\n";
+    let tree = create_tree(&[(FileMode::FILE, ".gitmodules", compute_oid(Blob, content))]);
+    let result = Repository::new(SHA1).validate_pack(create_pack(&[(Tree, &tree[..]), (Blob, &content[..])]));
+    let actual = result.map_or_else(|error| error.to_string(), |_| "ok".into());
+    assert!(actual.contains("disallowed submodule name"), "actual={actual}");
+}
+
+#[test]
+fn limits_the_depth_of_nested_tags() {
+    let mut objects = vec![(Blob, b"content".to_vec())];
+    let mut oids = vec![compute_oid(Blob, b"content")];
+    for depth in 1..=1025 {
+        let (oid, kind) = (oids[depth - 1], objects[depth - 1].0);
+        let data = format!("object {oid}\ntype {kind}\ntag v{depth}\n\nmessage").into_bytes();
+        oids.push(compute_oid(Tag, &data));
+        objects.push((Tag, data));
+    }
+    let objects: Vec<_> = objects.iter().map(|(kind, data)| (*kind, &data[..])).collect();
+    let repository = Repository::new(SHA1);
+    repository.store_pack(create_pack(&objects)).unwrap();
+    let reader = repository.get_reader();
+    assert_eq!(reader.peel_object(&oids[1024]).unwrap().1.peeled, Some(oids[0]));
+    let result = reader.peel_object(&oids[1025]);
+    assert!(matches!(result, Err(Error::LimitExceeded { name: "max_tag_depth", .. })), "result={result:?}");
+}
+
+#[test]
 fn enforces_limits() {
     let mut objects = vec![Vec::new()];
     for _ in 0..5 {
