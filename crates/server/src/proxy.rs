@@ -27,6 +27,9 @@ const SHUTDOWN_HEADER: HeaderName = HeaderName::from_static("refquorum-shutdown"
 /// Hot repositories leave the rest of the node's limit on proxied requests to the others.
 const MAX_HOT_PROXIED_COUNT: usize = 3584;
 static HOT_PROXY_PERMITS: Semaphore = Semaphore::const_new(MAX_HOT_PROXIED_COUNT);
+/// So do long polls, each of which counts for minutes.
+const MAX_PROXIED_LONG_POLL_COUNT: usize = 3072;
+static LONG_POLL_PERMITS: Semaphore = Semaphore::const_new(MAX_PROXIED_LONG_POLL_COUNT);
 
 pub(crate) struct PeerRequestHandler(pub Arc<Server>);
 
@@ -94,6 +97,13 @@ fn is_ref_read(call: &Call<'_>, route: Route<'_>) -> bool {
 
 /// Proxies any request other than a push.
 pub(crate) async fn forward_route(call: &Call<'_>, nodes: &[NodeId], route: Route<'_>) -> Result<Response> {
+    let is_long_poll =
+        matches!(route, Route::Repository(_, RepositoryRoute::ReadRef { .. })) && !is_ref_read(call, route);
+    let _permit = is_long_poll.then(|| LONG_POLL_PERMITS.try_acquire()).transpose().map_err(|_| {
+        ClusterError::Overloaded(format!(
+            "this node is already proxying {MAX_PROXIED_LONG_POLL_COUNT} long polls"
+        ))
+    })?;
     let create_request = || {
         let mut request = Request::new(create_full_body(call.body.clone()));
         if is_ref_read(call, route) {
