@@ -313,8 +313,10 @@ impl<'a> Cleanup<'a> {
             ..FetchRequest::default()
         };
         self.workload.check_every_node(async |remote| {
-            if remote.fetch_pack(&request).await.is_ok() {
-                node_names.lock().push(remote.pool.endpoint.name.clone());
+            match remote.fetch_pack(&request).await {
+                Ok(_) => node_names.lock().push(remote.pool.endpoint.name.clone()),
+                Err(failure) if failure.get_error_packet().is_some() => {}
+                Err(failure) => return Err(failure),
             }
             Ok(())
         })?;
