@@ -22,6 +22,8 @@ pub struct Scenario {
     pub(crate) has_arbitrary_timeouts: bool,
     pub(crate) clock_rate_percents: [u32; NODE_COUNT],
     pub(crate) total_clock_regression: Duration,
+    /// Set if some reads defer their barrier, and some expedite it.
+    pub(crate) varies_reads: bool,
 
     /// One-way, indexed by sender and receiver.
     pub(crate) latencies: [[Duration; NODE_COUNT]; NODE_COUNT],
@@ -121,6 +123,7 @@ impl Scenario {
             has_arbitrary_timeouts: false,
             clock_rate_percents: [100; NODE_COUNT],
             total_clock_regression: Duration::ZERO,
+            varies_reads: false,
             latencies: build_latencies(Duration::from_micros(500), Duration::from_micros(12_500)),
             sync_latency: Duration::from_micros(400),
             background_latency: Duration::from_millis(1),
@@ -157,6 +160,7 @@ impl Scenario {
                 random.random_range(100 - max_skew_percent..=100 + max_skew_percent)
             }),
             total_clock_regression: Duration::ZERO,
+            varies_reads: true,
             latencies,
             sync_latency: Duration::from_micros(choose_value(random, &[50, 400, 2000])),
             background_latency: Duration::from_micros(choose_value(random, &[200, 1000, 5000])),
@@ -186,6 +190,7 @@ impl Scenario {
             settings: self.settings.clone(),
             has_arbitrary_timeouts: self.has_arbitrary_timeouts,
             clock_rate_percents: self.clock_rate_percents,
+            varies_reads: self.varies_reads,
             latencies: build_latencies(latency, 8 * latency),
             sync_latency: latency,
             background_latency: latency,

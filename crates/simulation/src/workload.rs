@@ -116,7 +116,16 @@ impl Simulation {
         let id = self.checker.start_operation(node, Input::Read(selector.clone()), self.now);
         trace!(self, "n{node} starts read {id}: {selector:?}");
         let selectors = std::iter::once(selector).collect();
-        self.call_replica(node, |replica| replica.start_read(selectors, waits_while_lagging, id));
+        let read_variant = self.scenario.varies_reads.then_some(id % 4);
+        self.call_replica(node, |replica| {
+            match read_variant {
+                Some(0) => replica.start_deferrable_read(selectors, waits_while_lagging, id),
+                _ => replica.start_read(selectors, waits_while_lagging, id),
+            }
+            if read_variant == Some(1) {
+                replica.expedite_barrier();
+            }
+        });
         id
     }
 
