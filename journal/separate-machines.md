@@ -333,13 +333,20 @@ power loss, so that no later push could hide a lost one. Afterwards `git clone -
 | --- | --- | --- | --- | --- | --- |
 | 6f4195d | 3 on all five, 1 on one, 1 on the west | 512,720 | 0 | 37,823, 0 | 2,051,093 |
 | 6f4195d | 4 on all five, one of them with a restart of only three; 1 on three | 470,634 | 0 | 28,942, 0 | 1,893,656 |
+| 893b146 | 4 on all five, one of them with a restart of only three; 1 on the west | 364,695 | 0 | 24,994, 0 | 1,503,247 |
+| 893b146 | The same | 442,442 | 0 | not run | 1,689,083 |
 
-The five clones of each run had equal refs, `repo verify` found every repository consistent, and no node reported a corruption. A node
+The five clones of each run had equal refs, and no node reported a corruption. `repo verify` found every repository consistent in the first three runs; in the last it was given the wrong cluster. A node
 was ready 1 to 2 s after its start. In the first run the script sampled the wrong thread, so only the rate shows write-once packs there:
 44 to 47 MiB/s, and about 30 before the last loss. In the second, one node had fallen to 31 MiB/s before the loss on three.
 
 **Two nodes that returned together caught up slowly.** After 4 s without the west, its nodes answered 7 to 50% of their pushes for the remaining 15 s,
 and their memory rose from 0.9 to 1.7 GB. After 7 s without the east it took 14 s. One node alone recovered at once.
+516a4c9 stopped two lagging replicas from proxying to each other. **That did not remove the slow return.** In the last run the west answered a median of about 55% of its pushes, and the east 75%, until
+the next power loss 20 s later, and the east needed 11 s after its 7 s. Memory stayed below 1.3 GB.
+
+**The isolation of repositories costs the hot one throughput.** With `check` beside it, 6f4195d answered all 7,500 pushes a second while healthy. 893b146 answered about 6,000 to 6,500, because the latency of a hot repository's
+pushes limits them while another competes. That is below the rate of write-once packs, so the third run had them only at its first power loss. The fourth omits `check`, answered all 7,500, and had them on all five nodes at three of its four full losses.
 
 ### What limits a large cluster
 
@@ -369,3 +376,122 @@ the near sites. It is interpolated from each generator's percentiles, because th
 
 No change was made. A read without the spare barrier would be cheaper at every size. Only a placement on a bounded set of peers would reduce the packets of a large
 cluster, at the cost of slower rebuilds.
+
+### The promise check
+
+Each schedule ran on a cluster of five nodes with `retention = "0s"` and on one of ten (4 + 4 + 2) with `"1min"`, for 170 to 190 s of `refquorum check --cluster`.
+
+| schedule | faults |
+| --- | --- |
+| Timed | Twelve of 6 s each: partitions of one node, two nodes and a site, and a one-way one; pauses of one, two and three nodes; kills of two and three; power loss on one node and twice on all |
+| Disks | A disk restored from a copy; two erased disks and a power loss 2 s later; a power loss during a partition, with a different majority after it; 10% packet loss; all disks full; clock jumps of ±20 h; a power loss at 60 IOPS; three separated sites; a partial partition; an erased far disk |
+
+After a timed run, a script appended the start and end of each fault to the history as `Fault` records, with a margin of 0.1 s for the clocks.
+`check --history` could then test `Refusal`, `RefusalTime`, `Availability`, `LongPoll` and `NotificationTime`, which had never run on separate machines. The one-way partition has no such limits, and excuses
+any failure. The script left out 388 fetches of the final runs that were reset on a keep-alive connection from before a power loss.
+
+| commit | schedule | cores per node | operations on 5, 10 nodes | violations |
+| --- | --- | --- | --- | --- |
+| aa2aadd | Timed | 8, 4 | 127,266, 247,493 | 1 |
+| 00efa6a | Disks | 2, 2 | 131,003, 200,672 | 0 |
+| 893b146 | Timed | 8, 4 | 134,721, 204,686 | 0 |
+| 893b146 | Disks | 8, 4 | 145,262, 255,954 | 0 |
+
+**The one violation was of `Availability`.** Before any fault, both far nodes answered a push with an unknown outcome at the same moment, after 44 and 61 ms. One push was
+uncontended, and was not applied. The first tombstone purge of `refs/heads` was due at about that time, but the cause was not traced. It did not recur, and no commit is known to fix it.
+
+A second checker, a short script that shares no code with `check`, tested the values that only one request wrote. Its first version reported refs that the commit API writes too; those are now left out.
+
+| promise | guarantees in `check` | the second checker on the four histories of 893b146 | violations |
+| --- | --- | --- | --- |
+| An acknowledged update survives | `Durability`, `Recovery`, `Convergence` | 298,640 final reads of refs that were written once | 0 |
+| No read returns an older value, and a wrong old value is rejected | `Linearizability`, `Outcomes`, `NameConflicts`, `Catalog`, `Idempotency`, `LongPoll` | 5,001,876 read values, none replaced before or set by a failed write; 104,334 old values with one winner each | 0 |
+| Every reachable object can be fetched | `Closure` | | 0 |
+| An atomic push is visible entirely or not at all | `Atomicity` | 302,211 pairs of refs in one listing | 0 |
+| Without a majority, nothing is answered wrongly | `Refusal`, `RefusalTime`; with one, `Availability` and `NotificationTime` | | 0 |
+
+At 00efa6a the restored copy had not been synced, so the next power loss corrupted it. Both nodes rebuilt themselves a second time.
+
+### 10, 30 and 100 nodes
+
+893b146 on 100 four-core nodes and 50 three-core generators, as ten, three and one cluster, with the commands of the second series and steps of 12 s. No slow machine was replaced between sizes.
+Pass 1 has `--size-spread`, which raised the p99 of the worst generator's send lag to 28 to 125 ms. Pass 2 lacks it, and had 4 to 25 ms. Each cell has both passes, and rates are those of one cluster.
+
+| nodes | offered reads per node | reads/s | pushes/s | near lookup p99 (ms) | near POST p99 | far lookup p99 | misses (%) | cores of the process | of the machine |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 10 | 2,000 | 19,936 | 998 | 62 | 62 | 58 | 0 | 1.04 | 2.24 |
+| | 3,000 | 29,965 | 1,499 | 86 | 77 | 81 | 0 | 1.25 | 2.46 |
+| | 4,000 | 39,928, 39,910 | 1,986, 1,989 | 175, 135 | 133, 116 | 102, 79 | 0.001, 0 | 1.39, 1.33 | 2.61, 2.63 |
+| | **4,500** | 44,833, 44,867 | 2,239, 2,240 | 193, 193 | 132, 122 | 113, 107 | 0.004, 0.002 | 1.46, 1.43 | 2.71, 2.74 |
+| | 5,000 | 49,416, 49,762 | 2,483, 2,489 | 1,559, 391 | 672, 196 | 148, 136 | 0.25, 0.03 | 1.54, 1.49 | 2.80, 2.79 |
+| | 5,500 | 54,080, 53,599 | 2,743, 2,729 | 3,134, miss | 763, 1,860 | 202, 288 | 0.6, 1.0 | 1.60, 1.62 | 2.88, 2.93 |
+| | 6,500 | 61,675, 60,030 | 3,213, 3,164 | miss, miss | 1,200, miss | 1,488, 1,357 | 1.5, 3.2 | 1.80, 1.81 | 3.06, 3.10 |
+| 30 | 2,000 | 59,894 | 3,004 | 71 | 80 | 84 | 0 | 1.06 | 2.40 |
+| | 3,000 | 89,634 | 4,461 | 141 | 119 | 113 | 0 | 1.23 | 2.62 |
+| | **3,500** | 104,482, 104,527 | 5,227, 5,236 | 208, 188 | 140, 146 | 130, 99 | 0.002, 0.004 | 1.31, 1.32 | 2.72, 2.79 |
+| | 4,000 | 119,226, 119,098 | 5,973, 5,960 | 408, 399 | 223, 200 | 142, 171 | 0.06, 0.05 | 1.40, 1.39 | 2.81, 2.86 |
+| | 4,500 | 129,109, 129,325 | 6,583, 6,695 | miss, miss | 2,471, 2,135 | 208, 478 | 2.0, 2.6 | 1.52, 1.48 | 2.94, 2.98 |
+| | 5,000 | 145,214, 141,838 | 7,393, 7,321 | miss, miss | 775, 3,437 | 291, 1,108 | 0.9, 2.2 | 1.55, 1.55 | 2.96, 2.99 |
+| | 5,500 | 149,159, 148,674 | 7,930, 7,988 | miss, miss | miss, miss | 485, miss | 5.4, 4.3 | 1.65, 1.68 | 3.04, 3.08 |
+| 100 | 1,000 | 99,745 | 4,985 | 85 | 100 | 90 | 0 | 0.81 | 2.13 |
+| | 2,000 | 198,979 | 9,949 | 128 | 159 | 126 | 0 | 1.03 | 2.45 |
+| | 2,500 | 248,467 | 12,446 | 164 | 192 | 136 | 0 | 1.11 | 2.54 |
+| | **3,000** | 297,721, 297,848 | 14,886, 14,912 | 243, 218 | 237, 219 | 184, 175 | 0.000, 0.000 | 1.22, 1.21 | 2.68, 2.68 |
+| | 3,500 | 346,850, 345,625 | 17,357, 17,243 | 381, 853 | 310, 707 | 221, 195 | 0.006, 0.17 | 1.31, 1.28 | 2.78, 2.76 |
+| | 4,000 | 390,759, 389,357 | 19,697, 19,569 | 2,740, miss | 866, 1,607 | 269, 312 | 0.6, 1.0 | 1.42, 1.37 | 2.88, 2.85 |
+| | 4,500 | 426,574, 423,215 | 21,879, 21,871 | miss, miss | 3,411, 2,762 | 306, 743 | 2.3, 3.0 | 1.47, 1.47 | 2.94, 2.95 |
+
+No answer was wrong. The bold rows are the highest with a near lookup p99 under 250 ms, in both passes. **The target of 80% is missed:** a node of 100 serves 66% of what a node of 10 serves,
+and a node of 30 serves 78%. The steps are 500 reads apart, so each ratio is uncertain by about ten points. At the highest offered rates, the ratios were 69 to 71% and 81 to 83%.
+The process needs no more CPU time per operation at 100 nodes than at 10; it has 25,000 packets a second instead of 17,500 at 3,000 reads.
+
+The monorepo ran in every cluster of pass 1 at 400 pushes and 2,000 reads a second, beside 2,000 reads per node. Neither had a miss.
+
+| nodes | fleet: near lookup, POST p99 (ms) | monorepo: near lookup, whole push p99 | far whole push p99 |
+| --- | --- | --- | --- |
+| 10 | 73, 77 | 82, 140; the worst cluster had 324, 532 | 130 |
+| 30 | 82, 96 | 83, 140 | 187 |
+| 100 | 138, 175 | 129, 260 | 195 |
+
+The 200,000 repositories of 100 nodes were created in 14 to 15 s. The first attempt at pass 2 on 100 nodes was discarded: the script initialized nodes while their old peers still ran, as in the first series.
+
+### Membership changes at 100 nodes
+
+893b146, with the repositories of pass 1 and 3,000 more of 10 MB each: 1.6 GB per node. The load was 200,000 reads and 10,000 pushes a second, and the monorepo as above. By mistake, a `repo verify` of all
+repositories ran beside it until the cluster was stopped; it found none diverged. A p99 is that of the worse near site in the worst 10 s.
+
+| event | time to five voters everywhere | moved | fleet p99: lookup, POST (ms) | monorepo p99: lookup, whole push | misses: fleet, monorepo |
+| --- | --- | --- | --- | --- | --- |
+| none | | | 135-170, 158-217 | 160-314, 260-485 | 0, 0 |
+| A machine with a seat of the monorepo is destroyed, and `replace` is called 6 s later | 202 of 205 seats 4.5 s after the call, and all after 16 s | 1,721 MB, 1.10 times what it held | 324, 238 | 1,677, 650 | 227, 36 |
+| Ten nodes are added | 28 s, at about 80 MB/s per new node | 1,876 seats; 15,405 MB, 1.01 times what they then held | 216, 209 | 385, 506 | 107, 2 |
+| The west is cut off for 30 s; the east's clients meanwhile | | | 140, 164 | 130, 228 | 0, 0 |
+| The west returns; its own clients | It voted within 2 s, and had fetched 95% after 14 s | About 450 MB, where the east had stored about 420 MB | 1,151, 1,058 | miss, miss; 1,066, 812 in the next 10 s | 5,831, 980 |
+
+No answer was wrong, and all 3,000 large repositories were cloned afterwards. Clients did not call the destroyed node, nor the added ones. The misses of the return include the last second of the partition.
+
+- **The monorepo recovers more slowly than the fleet.** 394 of its requests timed out, probably in the 10 s after the west's return. The last seat of the replacement was probably its own. One of its western
+  replicas had 0.25 to 0.41 cores of steal time, so the west's p99 was higher throughout.
+- The misses of the first two events were probably reads that an overloaded node refused: 0.01% of the fleet's in the worst 10 s.
+
+A rehearsal at aa2aadd on ten four-core nodes had 0.5 GB per node, 10,000 reads and 500 pushes a second, and the monorepo. `replace` took 19 s, of which one seat took the last 10, and the p99 of the three receiving nodes rose from 35 to 512 ms.
+Adding three nodes took 17 s. After a partition of 10 s, the monorepo's whole push p99 in the west was 1,411 ms. Nothing was wrong, and only the partition caused misses.
+
+### The return of one node
+
+On one machine, the second in which a node returns has a whole push p99 of 15 to 30 ms. The question was whether the shared disk and cores cause that. Five 8-core nodes ran the main job,
+each generator with a fifth of it through one node. Four ran on their node's machine, and the fifth called the faulted near node from another. Each fault lasted 5 s, and ran three times.
+
+The figures are per-second p99s in ms through the other three near nodes, each of about 80 pushes. A return is the worst of its two or three seconds, so it compares with the healthy column, which is the worse of two.
+
+| commit | healthy: median, p90 | during a pause, kill, partition: median | return from a pause: median (range) | from a kill | from a partition |
+| --- | --- | --- | --- | --- | --- |
+| aa2aadd | 14, 21 | 16, 15, not run | 26 (22-51) | 18 (13-26) | not run |
+| 893b146, beside the scale runs | 25, 41 | 32, 34, 27 | 42 (25-82) | 30 (27-58) | 37 (22-55) |
+| 893b146 | 21, 30 | 23, 22, 16 | 50 (28-66) | 24 (13-27) | 20 (12-25) |
+
+No request through those nodes was a miss. **The return from a pause is 1.7 to 2.4 times the healthy figure on separate machines too,** so the shared machine is not its only cause. The returns from a kill and from a
+partition were at most 1.3 times in the two undisturbed runs.
+
+The higher healthy figures of 893b146 suggested a regression, but those machines had up to 1.4 cores of steal time. On the last run's machines, alternating runs of 22 s gave a near whole push p99 of 20 to 25 and 28 to 36 ms
+for 6f4195d, and 23 to 24 and 24 to 34 ms for 893b146. An earlier attempt was discarded, because the script started a node before its predecessor had released its port.
