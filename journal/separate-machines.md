@@ -343,7 +343,7 @@ was ready 1 to 2 s after its start. In the first run the script sampled the wron
 **Two nodes that returned together caught up slowly.** After 4 s without the west, its nodes answered 7 to 50% of their pushes for the remaining 15 s,
 and their memory rose from 0.9 to 1.7 GB. After 7 s without the east it took 14 s. One node alone recovered at once.
 516a4c9 stopped two lagging replicas from proxying to each other. **That did not remove the slow return.** In the last run the west answered a median of about 55% of its pushes, and the east 75%, until
-the next power loss 20 s later, and the east needed 11 s after its 7 s. Memory stayed below 1.3 GB.
+the next power loss 20 s later, and the east needed 11 s after its 7 s. Memory stayed below 1.3 GiB.
 
 **The isolation of repositories costs the hot one throughput.** With `check` beside it, 6f4195d answered all 7,500 pushes a second while healthy. 893b146 answered about 6,000 to 6,500, because the latency of a hot repository's
 pushes limits them while another competes. That is below the rate of write-once packs, so the third run had them only at its first power loss. The fourth omits `check`, answered all 7,500, and had them on all five nodes at three of its four full losses.
