@@ -16,7 +16,7 @@ The heap profile is of one node late in a run of 90 s at 3,000 pushes/s, during 
 | Bytes stored during a collection did not count towards the next. | Read in the code. | They count. |
 | Every pin during a trace was kept until its end. | Read in the code; an estimated 600 bytes per push, for many minutes. | They are reduced to the distinct old objects every 1,024 lookups. |
 | The census held every oid, and 32 MiB of locations. | 103 MiB allocated. | 4 bytes per oid, and 8 MiB. |
-| Maintenance fills the index cache, which takes a third more than its limit. | 340 MiB for a limit of 256 MiB. | The default is 128 MiB. The page cache holds the same blocks. |
+| Maintenance fills the index cache, which takes a third more than its limit. | 340 MiB for a limit of 256 MiB. | None in the end; see [below](#the-smaller-index-cache-was-a-mistake). |
 | The allocator keeps free memory in huge pages. | 970 MiB resident for a peak of 780 MiB allocated; with caches of 48 MiB, 696 for 436. | None. Huge pages save CPU time, and the last two intervals of the second run were level. |
 
 An earlier entry rejected fingerprints because a client can produce a collision. The census therefore reads the whole oid from its list
@@ -51,6 +51,25 @@ Eight minutes at 1,500 pushes/s with `retention = "16s"`, on a machine with a lo
 | Most disk use (GB) | 1.0 | 1.3 | 1.9 | 2.7 | 3.0 | 3.5 | 4.2 | 4.6 |
 
 A collection with retention 0 then left 1.9 to 2.1 GB. Resident memory stayed at 0.90 to 0.93 GiB in the last minute of the run on the idle machine.
+
+## The hour
+
+`893b146`, with an index cache of 128 MiB, on a 32-core VM that ran nothing else but file edits. Each column is five minutes.
+
+| From minute | 0 | 5 | 10 | 15 | 20 | 25 | 30 | 35 | 40 | 45 | 50 | 55 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Near whole push p99 (ms) | 14.3 | 9.5 | 7.0 | 12.4 | 9.7 | 11.1 | 8.8 | 7.1 | 6.5 | 7.0 | 7.2 | 7.6 |
+| Cores that the host withheld | 1.86 | 0.50 | 0.07 | 1.68 | 0.49 | 1.16 | 0.24 | 0.03 | 0.01 | 0.05 | 0.05 | 0.10 |
+| Peak resident memory of a node (MiB) | 905 | 1,024 | 1,071 | 1,103 | 1,252 | 1,262 | 1,262 | 1,274 | 1,299 | 1,299 | 1,299 | 1,306 |
+| Most disk use (GB) | 1.2 | 1.8 | 2.1 | 2.7 | 2.8 | 3.2 | 3.6 | 3.8 | 3.8 | 4.1 | 4.0 | 4.3 |
+
+The p99 follows the time that the host withheld, and not the size of the store. The earlier hour's 1.68 in the west may have had the same cause.
+
+## The smaller index cache was a mistake
+
+The default was halved to save memory, in the belief that the page cache would serve the same blocks. With 4 million repositories, `bench fleet` then missed up to a third of
+a near site's lookups at 20,000 reads/s, in two runs. In the second, the nodes were restarted with 256 MiB after 30 s of that traffic. The near lookup p99 fell from over 1,500 ms to 5 to 6 ms,
+with no miss. The filter and index blocks of the deepest level probably no longer fit. The default is 256 MiB again.
 
 ## A compaction that failed during moves
 

@@ -134,7 +134,7 @@ pub struct CacheConfig {
 impl Default for CacheConfig {
     fn default() -> Self {
         Self {
-            index_size: 128 * MIB,
+            index_size: 256 * MIB,
             object_size: 256 * MIB,
             response_size: 256 * MIB,
             clone_disk_size: 4 * GIB,

@@ -59,7 +59,7 @@ impl StorageOptions {
             data_file_bytes: 64 * MIB,
             unreferenced_object_lifetime: Duration::from_secs(14 * 24 * 3600),
             deletion_batch_length: 2048,
-            index_cache_bytes: 128 * MIB,
+            index_cache_bytes: 256 * MIB,
             entry_cache_bytes: 64 * MIB,
             scrub_bytes_per_second: 8 * MIB,
             scrub_interval: Duration::from_secs(6 * 3600),
