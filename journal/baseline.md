@@ -46,6 +46,31 @@ went from about 5,700 to about 2,000 per core-second after each fetch began to r
 were not compared in one benchmark. `push-capacity.md`, `write-once.md`, `read-capacity.md`, `maintenance-pacing.md` and `push-round-trips.md` have the
 gains of the later changes.
 
+## Against `c1f5c26`
+
+The same method. The host withheld 2 to 12 s of CPU per round. The capacity of the later code is from another benchmark, at `893b146`, with 16,400 offered for 10 s.
+
+| measure | `baseline` | `c1f5c26` |
+| --- | --- | --- |
+| Whole push p50, near | 4.9, 4.8, 4.9 | 4.9, 4.7, 4.9 |
+| Whole push p99, near | 6.9, 6.6, 8.8 | 7.1, 6.5, 6.7 |
+| Whole push p99, far | 55.8, 55.6, 56.3 | 54.8, 54.8, 54.8 |
+| Lookup p99, near | 2.8, 2.6, 3.2 | 2.9, 2.9, 2.9 |
+| Cores of the five nodes | 10.1, 10.0, 10.0 | 8.4, 8.2, 8.4 |
+| POSTs answered per second at overload | 4,680, 4,470, 4,310 | 16,040, 15,950, 15,630 |
+
+The healthy main job has the baseline's near latency at 17% less CPU, and the push capacity is 3.5 times the baseline's. The gains since `5c619a5` are in the
+faults, the interference and the rebuilds: `returning-replicas.md`, `push-interference.md`, `isolation.md`, `large-rebuilds.md`, `small-fetches.md` and `long-run.md`.
+
+At 400,000 lookups/s, that benchmark had a near p99 of 67 to 360 ms, which looked like a regression. On the next host, three alternating runs showed none:
+
+| version | near p99 |
+| --- | --- |
+| `6f4195d` | 34, 12, 12 |
+| `c1f5c26` | 28, 17, 12 |
+| Without the hot threads | 24, 19, 14 |
+| Without the allocator's immediate purge | 13, 16, 11 |
+
 ## What each change gained by itself
 
 | change | gain | entry |

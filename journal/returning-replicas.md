@@ -25,6 +25,10 @@ The first option against the code before it, three alternating runs on a 32-core
 | A near site is cut off for 3 s | Near p99, ms | 75, 83, 86 | 59, 57, 58 |
 | | Far p99, ms | 129, 123, 122 | 60, 58, 60 |
 
+With the chosen option, on a quiet host, the near p99 with a node cut off was 6.4 to 6.9 ms, where it had been 9.6 to 10.9. The far p99 with the site lost
+was 55 to 58 ms, where it had been 56 to 64. One of those three runs had a near p99 of 72 ms, which was not traced. An update of `main` that the lost site leaves
+undecided would do that, because every advertisement then waits until it is settled.
+
 ## Proxied reads ran on the workers
 
 A resumed node proxies up to 4,096 queued reads to its nearest peer, which ran them on the threads that also serve pushes. They now run on
