@@ -26,7 +26,12 @@ enum DevCommand {
     /// Send SIGKILL to a node, which stays stopped
     Kill { node: String },
     /// Start a stopped node with whatever its data directory holds
-    Start { node: String },
+    Start {
+        node: String,
+        /// Start it as after a reboot of its machine: without its volatile witness
+        #[arg(long)]
+        reboot: bool,
+    },
     /// Send SIGSTOP to a node
     Pause { node: String },
     /// Send SIGCONT to a node
@@ -90,7 +95,8 @@ pub fn run_dev(arguments: DevArguments) -> Result<()> {
     match arguments.command {
         DevCommand::Up(up_arguments) => crate::up::run_cluster(&arguments.directory, &up_arguments),
         DevCommand::Kill { node } => cluster.kill_node(&node),
-        DevCommand::Start { node } => cluster.start_node(&node),
+        DevCommand::Start { node, reboot: false } => cluster.start_node(&node),
+        DevCommand::Start { node, reboot: true } => cluster.reboot_node(&node),
         DevCommand::Pause { node } => cluster.pause_node(&node),
         DevCommand::Resume { node } => cluster.resume_node(&node),
         DevCommand::Partition { nodes } => cluster.partition_nodes(&nodes),

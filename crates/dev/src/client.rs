@@ -37,7 +37,12 @@ impl DevCluster {
 
     /// Does nothing if the node is running, and does not wait for `/readyz`.
     pub fn start_node(&self, node_name: &str) -> Result<()> {
-        self.execute_request(&Request::Start(node_name.into()))
+        self.execute_request(&Request::Start { node_name: node_name.into(), is_reboot: false })
+    }
+
+    /// Starts a stopped node without its volatile witness. Fails if the node is running.
+    pub fn reboot_node(&self, node_name: &str) -> Result<()> {
+        self.execute_request(&Request::Start { node_name: node_name.into(), is_reboot: true })
     }
 
     pub fn pause_node(&self, node_name: &str) -> Result<()> {

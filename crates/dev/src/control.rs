@@ -17,7 +17,10 @@ const MAX_REQUEST_LENGTH: u64 = 1 << 20;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
     Kill(String),
-    Start(String),
+    Start {
+        node_name: String,
+        is_reboot: bool,
+    },
     Pause(String),
     Resume(String),
     /// An empty list ends the partition.

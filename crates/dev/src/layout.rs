@@ -2,6 +2,10 @@
 
 use std::path::PathBuf;
 
+use anyhow::{Context, Result};
+
+const BOOT_ID_FILE: &str = "/proc/sys/kernel/random/boot_id";
+
 #[derive(Clone, Debug)]
 pub(crate) struct Layout {
     pub directory: PathBuf,
@@ -59,5 +63,12 @@ impl Layout {
 
     pub fn get_data_directory(&self, node_name: &str) -> PathBuf {
         self.get_nodes_directory().join(node_name).join("data")
+    }
+
+    /// Stands for the node's `/run`. The path has the boot id, so no file outlasts a reboot of this machine.
+    pub fn get_runtime_directory(&self, node_name: &str) -> Result<PathBuf> {
+        let boot_id =
+            std::fs::read_to_string(BOOT_ID_FILE).with_context(|| format!("cannot read {BOOT_ID_FILE}"))?;
+        Ok(self.directory.join("run").join(boot_id.trim()).join(node_name))
     }
 }

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use refquorum_config::{FileAccess, replace_file};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process_group, waitid};
@@ -111,6 +111,7 @@ impl Supervisor {
             return Ok(());
         }
         fs::create_dir_all(self.layout.get_data_directory(node_name))?;
+        fs::create_dir_all(self.layout.get_runtime_directory(node_name)?)?;
         let log_file = File::options().create(true).append(true).open(self.layout.get_log_file(node_name))?;
         let mut command = Command::new(&self.executable);
         command.args(["node", "--config"]).arg(self.layout.get_config_file(node_name));
@@ -122,6 +123,17 @@ impl Supervisor {
             .with_context(|| format!("cannot run {}", self.executable.display()))?;
         self.processes.insert(node_name.into(), NodeProcess { child, is_exit_requested: false });
         self.update_description()
+    }
+
+    fn remove_runtime_directory(&self, node_name: &str) -> Result<()> {
+        self.state.get_node(node_name)?;
+        ensure!(
+            !self.processes.contains_key(node_name),
+            "{node_name} is running: stop it with `dev kill {node_name}` before --reboot"
+        );
+        let directory = self.layout.get_runtime_directory(node_name)?;
+        setup::ignore_not_found(fs::remove_dir_all(&directory))
+            .with_context(|| format!("cannot remove {}", directory.display()))
     }
 
     fn add_node(&mut self, site: &str) -> Result<NodeDescription> {
@@ -220,12 +232,16 @@ pub(crate) async fn execute_request(
             wait_until(supervisor, |supervisor| Ok(pid.is_none() || supervisor.get_pid(&node_name) != pid))
                 .await?;
         }
-        Request::Start(node_name) => {
+        Request::Start { node_name, is_reboot } => {
             let is_exiting = |supervisor: &Supervisor| {
                 supervisor.processes.get(&node_name).is_some_and(|process| process.is_exit_requested)
             };
             wait_until(supervisor, |supervisor| Ok(!is_exiting(supervisor))).await?;
-            supervisor.lock().start_node(&node_name)?;
+            let mut supervisor = supervisor.lock();
+            if is_reboot {
+                supervisor.remove_runtime_directory(&node_name)?;
+            }
+            supervisor.start_node(&node_name)?;
         }
         Request::Pause(node_name) => {
             let pid = supervisor.lock().suspend_node(&node_name)?;
