@@ -44,7 +44,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
                 Ok(())
             }
             Request::Fetch(request) => {
-                _ = (request.get_ref_selection(), request.list_pin_oids(&refs), request.is_cheap(&refs));
+                _ = (request.get_ref_selection(), request.list_pin_oids(&refs), request.is_cheap());
                 request.prepare_response(&reader, &refs)?.write_response(&reader, &mut Vec::new())
             }
         });

@@ -128,7 +128,7 @@ fn negotiates_pushes_and_accepts_options() {
     }
     let mut command = clone.create_command(&["fetch", "origin", "main"]);
     let output = command.envs([("GIT_TRACE_PACKET", "1"), ("GIT_TRACE_CURL", "1")]).output().unwrap();
-    for expected in ["want-ref refs/heads/main", "wanted-refs", "Content-Encoding: gzip"] {
+    for expected in [&format!("want {}", local.resolve_revision("main")), "Content-Encoding: gzip"] {
         assert_contains(&String::from_utf8_lossy(&output.stderr), expected);
     }
     assert_eq!(clone.resolve_revision("origin/main"), local.resolve_revision("main"));

@@ -22,6 +22,7 @@ mod keep_alive;
 mod limits;
 mod logs;
 mod membership;
+mod moving_refs;
 mod node_process;
 mod other_clients;
 mod proxy;

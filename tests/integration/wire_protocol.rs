@@ -75,8 +75,7 @@ fn answers_fetches_that_git_does_not_send() {
         (0, format!("want {deleted_oid}|0000|have {other_oid}|have {oid}|done"), three_objects),
         (2, format!("command=fetch|0001|want {deleted_oid}|have {oid}|done|0000"), three_objects),
         (2, format!("command=fetch|0001|want {other_oid}|done|0000"), "ERR not our ref"),
-        (2, "command=fetch|0001|want-ref refs/heads/deleted|done|0000".into(), "ERR unknown ref"),
-        (2, "command=fetch|0001|want-ref HEAD|want-ref refs/heads/never|done|0000".into(), "ERR unknown ref"),
+        (2, "command=fetch|0001|want-ref HEAD|done|0000".into(), "ERR invalid request"),
         (0, format!("want {other_oid}|0000|done"), "ERR not our ref"),
         (0, format!("want {oid}|0003|done"), "ERR "),
         (2, format!("command=fetch|0001|want {oid}|0002"), "ERR "),
@@ -126,9 +125,8 @@ fn sends_a_deleted_branch_through_a_node_that_missed_it() {
     cluster.restart_nodes(&[WEST_1]);
     remote.wait_until_converged(EAST_1);
 
-    let lines = format!("command=fetch|0001|want-ref {MAIN}|want-ref refs/heads/deleted|done|0000");
+    let lines = format!("command=fetch|0001|want {main_oid}|want {listed_oid}|done|0000");
     let text = send_fetch(&remote, 2, &lines);
-    assert_contains(&text, &format!("{main_oid} {MAIN}\n0001000dpackfile\n"));
     // Two commits with a tree and a blob each.
     assert!(text.contains("PACK\0\0\0\x02\0\0\0\x06"), "the pack lacks {listed_oid}: {text:?}");
 }

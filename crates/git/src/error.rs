@@ -17,7 +17,7 @@ pub enum Error {
     /// A fetch names an object that is not in the store. No output has been written.
     #[error("not our ref {oid}")]
     UnknownWant { oid: ObjectId },
-    /// A `want-ref` or `deepen-not` argument names no ref. No output has been written.
+    /// A `deepen-not` argument names no ref. No output has been written.
     #[error("unknown ref {name:?}")]
     UnknownRef { name: String },
     #[error("object {oid} is a {actual}, expected a {expected}")]

@@ -119,10 +119,7 @@ fn export_repository(
 
     let clone_from_url = |url: &str| {
         let directory = arguments.transfer.create_clone_directory()?;
-        // Version 2 takes the names from one listing and their values from a later one.
-        let command = GitCommand::start_clone()
-            .with_setting("protocol.version", "0")
-            .with_cluster_url(client, &format!("{url}/{name}.git"));
+        let command = GitCommand::start_clone().with_cluster_url(client, &format!("{url}/{name}.git"));
         command.with_argument(directory.path()).run_command(bar).map(|_| directory)
     };
     let clone = client.run_with_failover(|_| true, clone_from_url)?;

@@ -1,13 +1,12 @@
 //! Answers one round of a fetch.
 
-use foldhash::HashSet;
 use refquorum_types::{ObjectId, RefTarget};
 
 use super::negotiation::is_ready;
 use super::refs::{ALL_REFS_PREFIX, HEAD};
 use super::shallow::{Deepen, ShallowUpdate};
 use super::{FetchResponse, ProtocolVersion, RefSelection, RefSnapshot};
-use crate::advertisement::{append_oid, encode_ref_line};
+use crate::advertisement::append_oid;
 use crate::generate::{PackSpecification, TypedOid, look_up_haves, look_up_wants, peel_to_commits};
 use crate::pkt_line::{encode_delimiter, encode_flush, encode_line, encode_packet};
 use crate::{Error, ObjectKind, ObjectReader, OidMap, OidSet, PackOptions, Result};
@@ -29,7 +28,6 @@ pub(super) enum AckMode {
 pub struct FetchRequest {
     pub(super) version: ProtocolVersion,
     pub(super) wants: Vec<ObjectId>,
-    pub(super) want_refs: Vec<String>,
     pub(super) haves: Vec<ObjectId>,
     pub(super) shallow_oids: Vec<ObjectId>,
     pub(super) deepen: Deepen,
@@ -60,13 +58,11 @@ fn is_full_name(name: &str) -> bool {
 
 impl FetchRequest {
     fn can_send_pack(&self) -> bool {
-        let has_wants = !self.wants.is_empty() || !self.want_refs.is_empty();
-        has_wants && self.has_negotiation && (self.is_done || self.allows_pack_without_done)
+        !self.wants.is_empty() && self.has_negotiation && (self.is_done || self.allows_pack_without_done)
     }
 
     fn list_ref_names(&self) -> impl Iterator<Item = String> {
-        let want_refs = self.want_refs.iter().filter(|name| is_full_name(name)).cloned();
-        want_refs.chain(self.deepen.excluded_names.iter().flat_map(|name| expand_ref_name(name)))
+        self.deepen.excluded_names.iter().flat_map(|name| expand_ref_name(name))
     }
 
     pub fn get_ref_selection(&self) -> RefSelection {
@@ -83,17 +79,8 @@ impl FetchRequest {
         }
     }
 
-    /// Returns the distinct `want-ref` names that `refs` lacks, unless those are all that the request wants.
-    pub fn list_absent_refs(&self, refs: &dyn RefSnapshot) -> HashSet<String> {
-        let is_absent = |name: &&String| find_ref(refs, name).is_none();
-        let has_other_want = !self.wants.is_empty() || !self.want_refs.iter().all(|name| is_absent(&name));
-        self.want_refs.iter().filter(|name| has_other_want && is_absent(name)).cloned().collect()
-    }
-
-    /// Wants `oids` instead of the refs `names`, which the response then does not mention.
-    pub fn replace_wanted_refs(&mut self, names: &HashSet<String>, oids: &[ObjectId]) {
-        self.want_refs.retain(|name| !names.contains(name));
-        self.wants.extend_from_slice(oids);
+    pub fn get_wants(&self) -> &[ObjectId] {
+        &self.wants
     }
 
     /// Returns the oids to pin until the response ends. Some may not be stored, which is not an error here.
@@ -108,23 +95,21 @@ impl FetchRequest {
     }
 
     /// Returns the first want, if the request can end with a pack and has a depth or no haves.
-    pub fn find_clone_tip(&self, refs: &dyn RefSnapshot) -> Option<ObjectId> {
+    pub fn find_clone_tip(&self) -> Option<ObjectId> {
         let is_clone = (self.deepen.is_requested() || self.haves.is_empty()) && self.can_send_pack();
-        is_clone.then(|| self.iterate_wants(refs).next()).flatten()
+        self.wants.first().copied().filter(|_| is_clone)
     }
 
     /// Returns the value of the default branch, if the request can end with a pack that adds it.
     pub fn find_fetched_head(&self, refs: &dyn RefSnapshot) -> Option<ObjectId> {
         let head = find_ref(refs, HEAD)?.oid;
-        let is_wanted = self.wants.contains(&head)
-            || self.want_refs.iter().any(|name| name == HEAD || name == refs.get_head_name());
-        (is_wanted && self.can_send_pack() && !self.haves.contains(&head)).then_some(head)
+        (self.wants.contains(&head) && self.can_send_pack() && !self.haves.contains(&head)).then_some(head)
     }
 
     /// Returns whether the whole response costs only a few object lookups and is small.
-    pub fn is_cheap(&self, refs: &dyn RefSnapshot) -> bool {
+    pub fn is_cheap(&self) -> bool {
         self.is_small()
-            && (self.iterate_wants(refs).all(|want| self.haves.contains(&want))
+            && (self.wants.iter().all(|want| self.haves.contains(want))
                 || !(self.can_send_pack() || self.reports_readiness()))
     }
 
@@ -138,21 +123,15 @@ impl FetchRequest {
                     .load_commit(&want, |commit| commit.parents.first().copied())
                     .is_ok_and(|parent| parent.is_some_and(|parent| self.haves.contains(&parent)))
         };
-        if !self.is_small() || self.reports_readiness() && !self.iterate_wants(refs).all(is_near_have) {
+        if !self.is_small() || self.reports_readiness() && !self.wants.iter().copied().all(is_near_have) {
             return None;
         }
         self.prepare_response(reader, refs).ok()?.encode_from_cache(reader)
     }
 
     fn is_small(&self) -> bool {
-        let oid_count = self.wants.len() + self.want_refs.len() + self.haves.len() + self.shallow_oids.len();
+        let oid_count = self.wants.len() + self.haves.len() + self.shallow_oids.len();
         oid_count <= MAX_CHEAP_OID_COUNT && !self.deepen.is_requested()
-    }
-
-    /// Iterates over the values of the requested refs that exist, and then over the requested oids.
-    fn iterate_wants(&self, refs: &dyn RefSnapshot) -> impl Iterator<Item = ObjectId> {
-        let ref_oids = self.want_refs.iter().filter_map(|name| Some(find_ref(refs, name)?.oid));
-        ref_oids.chain(self.wants.iter().copied())
     }
 
     fn reports_readiness(&self) -> bool {
@@ -166,12 +145,7 @@ impl FetchRequest {
         reader: &ObjectReader<'_>,
         refs: &dyn RefSnapshot,
     ) -> Result<FetchResponse> {
-        let resolve_name = |name: &String| {
-            let target = is_full_name(name).then(|| find_ref(refs, name)).flatten();
-            target.map(|target| target.oid).ok_or_else(|| Error::UnknownRef { name: name.clone() })
-        };
-        let ref_oids = self.want_refs.iter().map(resolve_name).collect::<Result<Vec<_>>>()?;
-        let wants = self.look_up_all_wants(reader, refs, &ref_oids)?;
+        let wants = self.look_up_all_wants(reader, refs)?;
         let haves = look_up_haves(reader, &self.haves)?;
         let is_ready =
             self.reports_readiness() && !wants.is_empty() && check_readiness(reader, &wants, &haves)?;
@@ -199,7 +173,7 @@ impl FetchRequest {
             ProtocolVersion::V2 => {
                 self.encode_v2_acknowledgments(&mut preamble, &haves, is_ready);
                 if has_pack {
-                    self.encode_v2_pack_sections(&mut preamble, &update, &ref_oids);
+                    self.encode_v2_pack_sections(&mut preamble, &update);
                 }
             }
         }
@@ -218,26 +192,15 @@ impl FetchRequest {
         Ok(FetchResponse { preamble, pack, uses_side_band: self.uses_side_band })
     }
 
-    fn look_up_all_wants(
-        &self,
-        reader: &ObjectReader<'_>,
-        refs: &dyn RefSnapshot,
-        ref_oids: &[ObjectId],
-    ) -> Result<Vec<TypedOid>> {
+    fn look_up_all_wants(&self, reader: &ObjectReader<'_>, refs: &dyn RefSnapshot) -> Result<Vec<TypedOid>> {
         // A branch of the snapshot points to a stored commit.
         let mut known_kinds = OidMap::default();
-        let branch_refs = self
-            .want_refs
-            .iter()
-            .zip(ref_oids)
-            .filter(|(name, _)| *name == HEAD || name.starts_with("refs/heads/"));
-        known_kinds.extend(branch_refs.map(|(_, oid)| (*oid, ObjectKind::Commit)));
         if self.wants.len() > MAX_LOOKED_UP_WANT_COUNT {
             refs.visit_refs("refs/heads/", &mut |_, target| {
                 _ = known_kinds.insert(target.oid, ObjectKind::Commit)
             });
         }
-        look_up_wants(reader, &[ref_oids, &self.wants].concat(), |oid| known_kinds.get(oid).copied())
+        look_up_wants(reader, &self.wants, |oid| known_kinds.get(oid).copied())
     }
 
     fn resolve_excluded_commits(
@@ -327,15 +290,10 @@ impl FetchRequest {
         }
     }
 
-    fn encode_v2_pack_sections(&self, output: &mut Vec<u8>, update: &ShallowUpdate, ref_oids: &[ObjectId]) {
+    fn encode_v2_pack_sections(&self, output: &mut Vec<u8>, update: &ShallowUpdate) {
         if self.deepen.is_requested() || !self.shallow_oids.is_empty() {
             encode_line(output, "shallow-info");
             encode_shallow_update(output, update);
-            encode_delimiter(output);
-        }
-        if !self.want_refs.is_empty() {
-            encode_line(output, "wanted-refs");
-            self.want_refs.iter().zip(ref_oids).for_each(|(name, oid)| encode_ref_line(output, name, oid));
             encode_delimiter(output);
         }
         encode_line(output, "packfile");

@@ -95,7 +95,7 @@ pub fn encode_v2_advertisement(output: &mut Vec<u8>, format: ObjectFormat) {
     encode_line(output, "version 2");
     encode_line(output, format_args!("agent={AGENT}"));
     encode_line(output, "ls-refs=unborn");
-    encode_line(output, "fetch=shallow filter wait-for-done ref-in-want");
+    encode_line(output, "fetch=shallow filter wait-for-done");
     encode_line(output, "server-option");
     encode_line(output, format_args!("object-format={}", format.as_str()));
     encode_flush(output);

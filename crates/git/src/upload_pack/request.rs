@@ -142,15 +142,12 @@ fn parse_v2_fetch(format: ObjectFormat, mut input: &[u8]) -> Result<FetchRequest
         match split_word(line) {
             (b"want", argument) => request.wants.push(parse_request_oid(format, split_word(argument).0)?),
             (b"have", hex) => request.haves.push(parse_request_oid(format, hex)?),
-            (b"want-ref", _) => request.want_refs.push(parse_value(line)?),
             (b"done", b"") => request.is_done = true,
             (b"wait-for-done", b"") => request.allows_pack_without_done = false,
             _ if parse_shared_flag(&mut request, line) => {}
             _ => parse_shared_argument(&mut request, format, line)?,
         }
     }
-    request.want_refs.sort_unstable();
-    request.want_refs.dedup();
     // As in Git, a request with nothing to negotiate gets its pack at once.
     request.is_done |= request.haves.is_empty() && request.allows_pack_without_done;
     request.has_negotiation = true;

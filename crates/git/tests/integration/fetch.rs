@@ -300,7 +300,7 @@ fn answers_protocol_edge_cases() {
             format!("ACK {old}\n0000$"),
         ),
         (v2, format!("command=fetch|0001|want {tip}|have {tip}|done|0000"), "packfile\n0025\x01PACK".into()),
-        (v2, "command=fetch|0001|want-ref refs/heads/none|done|0000".into(), "ERR unknown ref".into()),
+        (v2, format!("command=fetch|0001|want {tip}|deepen-not none|0000"), "ERR unknown ref".into()),
         (
             v2,
             format!("command=fetch|0001|want {tip}|{}0000", "deepen-not main|".repeat(1025)),
@@ -333,12 +333,17 @@ fn answers_protocol_edge_cases() {
         assert!(actual.contains(&expected), "request={request}, actual={actual:?}");
     }
     for (have, expected_is_cheap) in [(tip, true), (old, false)] {
-        let body =
-            encode_request(&["command=fetch", "0001", "want-ref HEAD", &format!("have {have}"), "0000"]);
+        let body = encode_request(&[
+            "command=fetch",
+            "0001",
+            &format!("want {tip}"),
+            &format!("have {have}"),
+            "0000",
+        ]);
         let Ok(Request::Fetch(request)) = parse_request(v2, SHA1, &body) else { panic!("expected a fetch") };
         let refs = Snapshot(repository.refs.read().clone());
-        assert_eq!(request.is_cheap(&refs), expected_is_cheap);
-        assert_eq!(request.list_pin_oids(&refs), [have, tip]);
+        assert_eq!(request.is_cheap(), expected_is_cheap);
+        assert_eq!(request.list_pin_oids(&refs), [tip, have]);
     }
     let mut output = Vec::new();
     let result = write_pack(

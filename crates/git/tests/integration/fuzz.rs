@@ -140,9 +140,22 @@ fn mutated_requests_get_a_response_or_an_error() {
     repository.refs.write().insert("refs/heads/main".into(), RefTarget { oid: tip, peeled: None });
     let encode_text = |text: String| encode_request(&text.split('|').collect::<Vec<_>>());
     let fetches = [
-        (ProtocolVersion::V0, encode_text(format!("want {tip} multi_ack_detailed no-done|shallow {old}|deepen 2|0000|have {old}|done"))),
-        (ProtocolVersion::V2, encode_text("command=fetch|0001|want-ref HEAD|filter combine:tree%3A2+blob:limit=1k|deepen-not main|done|0000".into())),
-        (ProtocolVersion::V2, encode_text("command=ls-refs|0001|peel|ref-prefix refs/heads/caf\u{e9}|0000".into())),
+        (
+            ProtocolVersion::V0,
+            encode_text(format!(
+                "want {tip} multi_ack_detailed no-done|shallow {old}|deepen 2|0000|have {old}|done"
+            )),
+        ),
+        (
+            ProtocolVersion::V2,
+            encode_text(format!(
+                "command=fetch|0001|want {tip}|filter combine:tree%3A2+blob:limit=1k|deepen-not main|done|0000"
+            )),
+        ),
+        (
+            ProtocolVersion::V2,
+            encode_text("command=ls-refs|0001|peel|ref-prefix refs/heads/caf\u{e9}|0000".into()),
+        ),
     ];
     let push = encode_text(format!(
         "shallow {old}|{old} {tip} refs/heads/main\0 report-status push-options|0000|option|0000"

@@ -2,18 +2,15 @@
 
 use std::io::Write;
 use std::sync::Arc;
-use std::time::Duration;
 
-use foldhash::HashSet;
-use futures_util::{StreamExt, stream};
 use http::{HeaderValue, StatusCode};
-use refquorum_cluster::{Error as ClusterError, Pin, ReceivedTip, RefSnapshot, Repository, Selector};
+use refquorum_cluster::{Error as ClusterError, ReceivedTip, RefSnapshot, Repository, Selector};
 use refquorum_git::Error as GitError;
 use refquorum_git::pkt_line::{encode_error, encode_flush};
 use refquorum_git::upload_pack::{FetchRequest, ListRefsRequest, RefSelection, Request, parse_request};
 use refquorum_transport::Body;
 use refquorum_transport::body::create_full_body;
-use refquorum_types::{ObjectId, RefName, RefTarget};
+use refquorum_types::{RefName, RefTarget};
 use smallvec::SmallVec;
 
 use super::{FetchRefs, get_protocol_version};
@@ -28,11 +25,6 @@ const RESULT_TYPE: HeaderValue = HeaderValue::from_static("application/x-git-upl
 const MAX_SELECTOR_COUNT: usize = 64;
 /// The key of a cached pack can cover every tag. With more tags, a blocking thread computes it.
 const MAX_INLINE_TAG_COUNT: usize = 512;
-/// Each history costs a barrier, and a call to the peers if it has a gap.
-const CONCURRENT_HISTORY_COUNT: usize = 32;
-/// Bounds on the values of a ref that a fetch names although it was deleted after its listing.
-const MAX_DELETED_VALUE_COUNT: usize = 16;
-const MAX_LISTING_AGE: Duration = Duration::from_mins(10);
 
 pub(crate) async fn serve_upload_pack(call: &Call<'_>, repository: &ReadBatch) -> Result<Response> {
     match serve_command(call, repository).await {
@@ -90,67 +82,24 @@ async fn list_refs(call: &Call<'_>, repository: &ReadBatch, request: &ListRefsRe
     Ok(writer.finish_response(RESULT_TYPE))
 }
 
-async fn serve_fetch(
-    call: &Call<'_>,
-    repository: &Repository,
-    mut request: FetchRequest,
-) -> Result<Response> {
+async fn serve_fetch(call: &Call<'_>, repository: &Repository, request: FetchRequest) -> Result<Response> {
     // Even a fetch that selects no ref needs a barrier: this node may have missed the repository's deletion.
     let selectors = build_selectors(repository, &request.get_ref_selection());
     let snapshot = repository.read_refs_for_fetch(selectors.into_iter().collect()).await?;
-    let _pins = Box::pin(replace_deleted_refs(repository, &mut request, &snapshot)).await?;
     let request = Arc::new(request);
     let body = match generate_body(call, repository, request.clone(), snapshot).await {
         Err(Error::Cluster(ClusterError::Git(
             GitError::UnknownWant { .. } | GitError::MissingObject { .. },
-        ))) => generate_body(call, repository, request, repository.read_all_refs().await?).await,
+        ))) => {
+            // The listing may have come from another replica, with values that this one has missed.
+            let snapshot = repository.read_all_refs().await?;
+            let pin = repository.pin_objects(request.get_wants().to_vec()).await?;
+            let _restored_pins = repository.restore_objects(pin.get_missing()).await;
+            generate_body(call, repository, request, snapshot).await
+        }
         result => result,
     };
     Ok(build_response(StatusCode::OK, RESULT_TYPE, body?))
-}
-
-/// Git names every ref that it has listed, and an error for one that was deleted since would fail each clone of
-/// a busy repository. It keeps the listed oid of a ref that the response omits, so the pack gets the ref's last
-/// values. Returns their pins.
-async fn replace_deleted_refs(
-    repository: &Repository,
-    request: &mut FetchRequest,
-    snapshot: &RefSnapshot,
-) -> Result<Vec<Pin>> {
-    let names = request.list_absent_refs(&FetchRefs { repository, snapshot });
-    let mut results = stream::iter(names)
-        .map(async |name| (pin_recent_values(repository, &name).await, name))
-        .buffer_unordered(CONCURRENT_HISTORY_COUNT);
-    let (mut pins, mut replaced_names, mut all_oids) = (Vec::new(), HashSet::default(), Vec::new());
-    while let Some((result, name)) = results.next().await {
-        let (oids, pin) = result?;
-        if oids.is_empty() {
-            break;
-        }
-        all_oids.extend(oids);
-        replaced_names.insert(name);
-        pins.push(pin);
-    }
-    request.replace_wanted_refs(&replaced_names, &all_oids);
-    Ok(pins)
-}
-
-/// Returns the retained values that `name` has lost within [`MAX_LISTING_AGE`]. The listing may have come from
-/// another replica, so they include those that this one missed.
-async fn pin_recent_values(repository: &Repository, name: &str) -> Result<(Vec<ObjectId>, Pin)> {
-    let history = match RefName::parse_bytes(name.as_bytes()) {
-        Ok(name) => repository.list_history(&name, MAX_DELETED_VALUE_COUNT).await?,
-        Err(_) => Vec::new(),
-    };
-    let recent = history.iter().filter(|entry| entry.time.elapsed().unwrap_or_default() < MAX_LISTING_AGE);
-    let mut oids: Vec<_> = recent.filter_map(|entry| entry.old_oid).collect();
-    let mut pin = repository.pin_objects(oids.clone()).await?;
-    if !pin.is_complete() {
-        let _restored_pins = repository.restore_objects(pin.get_missing()).await;
-        pin = repository.pin_objects(oids.clone()).await?;
-    }
-    oids.retain(|oid| !pin.get_missing().contains(oid));
-    Ok((oids, pin))
 }
 
 async fn generate_body(
@@ -162,12 +111,12 @@ async fn generate_body(
     let (pin_oids, is_cheap) = {
         let refs = FetchRefs { repository, snapshot: &snapshot };
         let write_scope = call.claims.get_write_scope();
-        let clone_tip = request.find_clone_tip(&refs).map(ReceivedTip::Clone);
+        let clone_tip = request.find_clone_tip().map(ReceivedTip::Clone);
         let tip = clone_tip.or_else(|| request.find_fetched_head(&refs).map(ReceivedTip::Fetch));
         if let Some(tip) = tip.filter(|_| !write_scope.get_patterns().is_empty()) {
             repository.record_clone_tip(write_scope.compute_hash(), tip);
         }
-        (request.list_pin_oids(&refs), request.is_cheap(&refs))
+        (request.list_pin_oids(&refs), request.is_cheap())
     };
     let (pin, id, repository) =
         (repository.pin_objects(pin_oids).await?, repository.get_id(), repository.clone());

@@ -1,0 +1,129 @@
+//! Clones and fetches by real Git whose refs change between the listing and the pack request.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::process::{Command, Output};
+
+use crate::harness::*;
+
+const SIDE: &str = "refs/heads/side";
+
+/// An HTTP proxy that sends the listing of a Git command to `EAST_1`, and its pack requests to `WEST_1`.
+struct Router<'a> {
+    remote: &'a Remote<'a>,
+    listener: TcpListener,
+    protocol_version: u8,
+}
+
+impl<'a> Router<'a> {
+    fn new(remote: &'a Remote, protocol_version: u8) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        Self { remote, listener, protocol_version }
+    }
+
+    fn get_url(&self) -> String {
+        format!(
+            "http://git:{}@{}/{}.git",
+            self.remote.token,
+            self.listener.local_addr().unwrap(),
+            self.remote.name
+        )
+    }
+
+    /// Runs Git, and calls `after_listing` before it forwards the first pack request.
+    fn try_git(&self, client: &GitRepository, arguments: &[&str], after_listing: impl FnOnce()) -> Output {
+        // Version 2 is the default.
+        let settings = if self.protocol_version == 0 { &["-c", "protocol.version=0"][..] } else { &[] };
+        self.run_command(client.create_command(&[settings, arguments].concat()), after_listing)
+    }
+
+    #[track_caller]
+    fn run_git(&self, client: &GitRepository, arguments: &[&str], after_listing: impl FnOnce()) {
+        let output = self.try_git(client, arguments, after_listing);
+        let (version, errors) = (self.protocol_version, String::from_utf8_lossy(&output.stderr));
+        assert!(output.status.success(), "protocol_version={version}, arguments={arguments:?}: {errors}");
+    }
+
+    fn run_command(&self, mut command: Command, after_listing: impl FnOnce()) -> Output {
+        let mut after_listing = Some(after_listing);
+        std::thread::scope(|scope| {
+            let process = scope.spawn(move || command.output().unwrap());
+            while !process.is_finished() {
+                let Ok((socket, _)) = self.listener.accept() else {
+                    std::thread::sleep(std::time::Duration::from_millis(2));
+                    continue;
+                };
+                let mut input = BufReader::new(socket.try_clone().unwrap());
+                let start = read_request_start(&mut input);
+                let is_listing = start.starts_with(b"GET") || start.windows(7).any(|word| word == b"ls-refs");
+                if let Some(after_listing) = after_listing.take_if(|_| !is_listing) {
+                    after_listing();
+                }
+                let mut upstream =
+                    self.remote.cluster.connect_socket(if is_listing { EAST_1 } else { WEST_1 });
+                upstream.write_all(&start).unwrap();
+                let mut response = upstream.try_clone().unwrap();
+                scope.spawn(move || std::io::copy(&mut input, &mut upstream));
+                _ = std::io::copy(&mut response, &mut &socket);
+                _ = socket.shutdown(Shutdown::Both);
+            }
+            assert!(after_listing.is_none(), "Git has sent no pack request");
+            process.join().unwrap()
+        })
+    }
+}
+
+/// Returns the head of a request, with `Connection: close` added, and the first bytes of its body.
+fn read_request_start(input: &mut BufReader<TcpStream>) -> Vec<u8> {
+    let mut head = String::new();
+    while !head.ends_with("\r\n\r\n") {
+        assert_ne!(input.read_line(&mut head).unwrap(), 0, "closed after {head:?}");
+    }
+    let body = if head.starts_with("POST") { input.fill_buf().unwrap() } else { &[] };
+    [head.replacen("\r\n", "\r\nConnection: close\r\n", 1).as_bytes(), body].concat()
+}
+
+#[test]
+fn clones_and_fetches_the_listed_values_of_an_atomic_push() {
+    let cluster = TestCluster::get_shared();
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_with_history(10));
+    let push_commit = || {
+        let oid = local.commit_file("file", local.resolve_revision("HEAD"));
+        let refspecs = ["main", &format!("main:{SIDE}"), &format!("main:refs/heads/at-{oid}")];
+        local.run_git(&[&["push", "--atomic", &remote.get_url(EAST_2)], &refspecs[..]].concat());
+        oid
+    };
+    let cases = [&[][..], &["--depth=1", "--no-single-branch"], &["--filter=blob:none"]];
+    for (protocol_version, options) in
+        [2, 0].into_iter().flat_map(|version| cases.map(|case| (version, case)))
+    {
+        let (router, clone) = (Router::new(&remote, protocol_version), GitRepository::create_uninitialized());
+        let url = router.get_url();
+        let depth = if options.contains(&"--depth=1") { &options[..1] } else { &[] };
+        for arguments in [[&["clone"], options, &[&url, "."]].concat(), [&["fetch"], depth].concat()] {
+            let listed_oid = push_commit();
+            router.run_git(&clone, &arguments, || _ = push_commit());
+            for name in ["main", "side", &format!("at-{listed_oid}")] {
+                assert_eq!(clone.resolve_revision(&format!("origin/{name}")), listed_oid, "{arguments:?}");
+            }
+            clone.check_objects();
+        }
+    }
+}
+
+#[test]
+fn clones_one_commit_of_a_branch_that_advances_or_is_rewritten() {
+    let cluster = TestCluster::get_shared();
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_with_history(10));
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    let router = Router::new(&remote, 2);
+    for option in ["--allow-empty", "--amend"] {
+        let (clone, listed_oid) = (GitRepository::create_uninitialized(), local.resolve_revision("main"));
+        router.run_git(&clone, &["clone", "--depth=1", &router.get_url(), "."], || {
+            local.run_git(&["commit", "--allow-empty", option, "-m", option]);
+            local.run_git(&["push", "--force", &remote.get_url(EAST_1), "main"]);
+        });
+        assert_eq!(clone.run_git(&["rev-list", "HEAD"]), listed_oid);
+    }
+}
