@@ -3,8 +3,7 @@
 //! A replica that has just stopped must not hold a request until its heartbeats are missed. So a slow request
 //! makes the sender probe the replica, and move on if it is silent. `claims.rs` makes that safe for a write.
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
 
 use http::header::RETRY_AFTER;
 use http::{HeaderName, HeaderValue, Request, Response, StatusCode, Uri};
@@ -13,7 +12,9 @@ use refquorum_transport::{Body, BoxFuture, ProxiedRequest};
 use refquorum_types::{NodeId, RefName};
 use tokio::sync::Semaphore;
 
-use crate::{Cluster, Error, ProxiedWrite, Result};
+use crate::environment::Executor;
+use crate::repository::claims::Claims;
+use crate::{Error, NodeContext, ProxiedWrite, Result};
 
 /// Marks a proxied write, and identifies the sender's attempt.
 const ATTEMPT_HEADER: HeaderName = HeaderName::from_static("refquorum-attempt");
@@ -21,12 +22,9 @@ const ATTEMPT_HEADER: HeaderName = HeaderName::from_static("refquorum-attempt");
 pub(crate) const HOP_COUNT_HEADER: HeaderName = HeaderName::from_static("refquorum-hop-count");
 /// One hop reaches the name's group, one a renamed repository's group, and one a current replica.
 const MAX_HOP_COUNT: u8 = 3;
-/// The wait before a probe, and for its response. Each is extended by four round trips, and by the write cycles of a read.
-const PROBE_DELAY: Duration = Duration::from_millis(50);
 
 /// A proxied request holds memory, and possibly a peer connection, until its response. Further ones are refused.
 const MAX_PROXIED_COUNT: usize = 4096;
-static PROXY_PERMITS: Semaphore = Semaphore::const_new(MAX_PROXIED_COUNT);
 
 /// Serves the client requests that peers have proxied.
 pub trait ProxyHandler: Send + Sync {
@@ -47,10 +45,33 @@ fn parse_header<T: std::str::FromStr>(request: &Request<Body>, name: HeaderName)
     request.headers().get(name)?.to_str().ok()?.parse().ok()
 }
 
-impl Cluster {
+pub struct Proxy {
+    context: Arc<NodeContext>,
+    claims: Arc<Claims>,
+    handler: OnceLock<Box<dyn ProxyHandler>>,
+    permits: Semaphore,
+}
+
+impl Proxy {
+    pub(crate) fn new(claims: Arc<Claims>) -> Self {
+        Self {
+            context: claims.context.clone(),
+            claims,
+            handler: OnceLock::new(),
+            permits: Semaphore::new(MAX_PROXIED_COUNT),
+        }
+    }
+
+    pub(crate) fn spawn_short_request(&self, uri: &Uri, task: BoxFuture<'static, ()>) {
+        match self.handler.get() {
+            Some(handler) => handler.spawn_short_request(uri, task),
+            None => self.context.environment.spawn_task(Executor::Workers, task),
+        }
+    }
+
     /// Sets the handler of proxied client requests. Only the first call has an effect.
-    pub fn set_proxy_handler(&self, handler: Box<dyn ProxyHandler>) {
-        self.proxy_handler.get_or_init(|| handler);
+    pub fn set_handler(&self, handler: Box<dyn ProxyHandler>) {
+        self.handler.get_or_init(|| handler);
     }
 
     pub(crate) async fn serve_proxied_request(
@@ -58,7 +79,7 @@ impl Cluster {
         sender: NodeId,
         mut request: Request<Body>,
     ) -> Response<Body> {
-        let Some(handler) = self.proxy_handler.get() else {
+        let Some(handler) = self.handler.get() else {
             let mut response = Response::new(create_full_body("overloaded: the node is starting"));
             *response.status_mut() = StatusCode::SERVICE_UNAVAILABLE;
             response.headers_mut().insert(RETRY_AFTER, HeaderValue::from(1));
@@ -77,7 +98,7 @@ impl Cluster {
     /// After [`Error::NoQuorum`] the caller may try the remaining nodes. Only a write can fail with
     /// [`Error::OutcomeUnknown`].
     pub async fn forward_request(
-        self: &Arc<Self>,
+        &self,
         nodes: &[NodeId],
         mut request: Request<Body>,
         hop_count: u8,
@@ -86,42 +107,32 @@ impl Cluster {
         let Some(&node) = nodes.first().filter(|_| hop_count < MAX_HOP_COUNT) else {
             return Err(Error::NoQuorum("no current replica of the repository is reachable".into()));
         };
-        let _permit = PROXY_PERMITS.try_acquire().map_err(|_| {
+        let _permit = self.permits.try_acquire().map_err(|_| {
             Error::Overloaded(format!("this node is already proxying {MAX_PROXIED_COUNT} requests"))
         })?;
-        self.counters.forwarded_requests.inc();
+        self.context.counters.forwarded_requests.inc();
         request.extensions_mut().insert(ProxiedRequest);
         request.headers_mut().insert(HOP_COUNT_HEADER, HeaderValue::from(u16::from(hop_count) + 1));
-        let attempt = is_write.then(|| self.attempts.start_attempt(request.extensions_mut().remove()));
+        let attempt = is_write.then(|| self.claims.start_attempt(request.extensions_mut().remove()));
         if let Some(attempt) = &attempt {
             request.headers_mut().insert(ATTEMPT_HEADER, attempt.id.into());
         }
         let reason = tokio::select! {
             biased;
-            result = self.shared.transport.send_request(node, request) => match result {
+            result = self.context.transport.send_request(node, request) => match result {
                 Ok(response) => return Ok(Forwarded::Response(response)),
                 Err(error) => error.to_string(),
             },
-            false = self.probe_after_delay(node), if nodes.len() > 1 => {
+            false = self.context.probe_after_delay(node), if nodes.len() > 1 => {
                 format!("the replica on node {node} does not answer")
             }
         };
         // A replica claims a transaction only after its previous one has failed, so at most one commits.
         for claim in attempt.map(|attempt| attempt.end_attempt()).unwrap_or_default().iter().rev() {
-            if Box::pin(self.settle_claim(claim, node)).await? {
+            if Box::pin(self.claims.settle_claim(claim, node)).await? {
                 return Ok(Forwarded::Committed(claim.transaction.iterate_names().cloned().collect()));
             }
         }
         Err(Error::NoQuorum(reason))
-    }
-
-    /// Returns whether `node` answers a probe in time.
-    pub(crate) async fn probe_after_delay(&self, node: NodeId) -> bool {
-        let transport = &self.shared.transport;
-        let delay = PROBE_DELAY
-            + 4 * transport.get_round_trip(node).unwrap_or_default()
-            + 2 * transport.get_write_delay();
-        tokio::time::sleep(delay).await;
-        transport.probe_peer(node, delay).await
     }
 }

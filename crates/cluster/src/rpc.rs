@@ -1,42 +1,31 @@
-//! Requests between nodes that are not part of the replication protocol, and the encoding of all values.
+//! Requests between nodes that are not part of the replication protocol.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use http::{Request, Response, StatusCode};
 use http_body_util::BodyExt;
 use refquorum_transport::body::create_full_body;
-use refquorum_transport::{Body, RequestError};
+use refquorum_transport::{Body, BoxFuture, RequestError};
 use refquorum_types::NodeId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::Cluster;
+use crate::context::NodeContext;
+use crate::encoding::{decode_value, encode_value};
 
-pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(128);
-    postcard::to_extend(value, &mut bytes).expect("encoding into a vector cannot fail");
-    bytes
-}
-
-pub(crate) fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
-    postcard::from_bytes_exact(bytes).map_err(|error| {
-        let message = format!("cannot decode {}: {error}", std::any::type_name::<T>());
-        io::Error::new(io::ErrorKind::InvalidData, message)
-    })
-}
-
-/// A request with a single response. `peer.rs` lists the implementations.
-pub(crate) trait Rpc: Serialize + DeserializeOwned + Send + Sized {
+/// A request with a single response. [`Service::add_routes`] lists the implementations.
+pub(crate) trait Rpc: Serialize + DeserializeOwned + Send + Sized + 'static {
     const PATH: &'static str;
     const TIMEOUT: Duration = Duration::from_secs(10);
+    type Service: Service;
     type Response: Serialize + DeserializeOwned + Send;
 
     /// Runs on the receiving node. The error is a message for the caller.
     fn execute(
         self,
-        cluster: &Arc<Cluster>,
+        service: &Arc<Self::Service>,
         caller: NodeId,
     ) -> impl Future<Output = RpcResult<Self::Response>> + Send;
 }
@@ -56,12 +45,7 @@ pub(crate) fn build_response(body: RpcResult<Body>) -> Response<Body> {
     })
 }
 
-pub(crate) async fn serve_rpc<R: Rpc>(cluster: &Arc<Cluster>, caller: NodeId, body: Body) -> RpcResult<Body> {
-    let response = read_value::<R>(body).await?.execute(cluster, caller).await?;
-    Ok(create_full_body(encode_value(&response)))
-}
-
-impl Cluster {
+impl NodeContext {
     /// Posts `value` to `path` on `node`, and returns the body of a successful response.
     pub(crate) async fn post_value(
         &self,
@@ -71,29 +55,81 @@ impl Cluster {
     ) -> Result<Body, RequestError> {
         let request =
             Request::post(path).body(create_full_body(encode_value(value))).expect("the path is valid");
-        let response = self.shared.transport.send_request(node, request).await?;
+        let response = self.transport.send_request(node, request).await?;
         if response.status() == StatusCode::OK {
             return Ok(response.into_body());
         }
         let reason = read_value(response.into_body()).await.unwrap_or_else(|error| error.to_string());
         Err(RequestError::MaybeSent { node, reason })
     }
+}
+
+/// A component that answers requests from the same component of other nodes.
+pub(crate) trait Service: Send + Sync + Sized + 'static {
+    fn get_context(&self) -> &NodeContext;
+
+    fn add_routes(self: &Arc<Self>, router: &mut Router);
 
     /// Executes `request` on `node`, which may be this node.
-    pub(crate) async fn call_node<R: Rpc + Sync>(
+    fn call_node<R: Rpc<Service = Self> + Sync>(
         self: &Arc<Self>,
         node: NodeId,
         request: R,
-    ) -> Result<R::Response, RequestError> {
-        let failure = |reason: String| RequestError::MaybeSent { node, reason };
-        if node == self.shared.node_id {
-            return request.execute(self, node).await.map_err(|error| failure(error.to_string()));
+    ) -> impl Future<Output = Result<R::Response, RequestError>> + Send {
+        async move {
+            let (context, failure) = (self.get_context(), |reason| RequestError::MaybeSent { node, reason });
+            if node == context.node_id {
+                return request.execute(self, node).await.map_err(|error| failure(error.to_string()));
+            }
+            let call = async {
+                let body = context.post_value(node, R::PATH, &request).await?;
+                read_value(body).await.map_err(|error| failure(error.to_string()))
+            };
+            let timeout_error = |_| failure(format!("no response to {} within {:?}", R::PATH, R::TIMEOUT));
+            tokio::time::timeout(R::TIMEOUT, call).await.map_err(timeout_error)?
         }
-        let call = async {
-            let body = self.post_value(node, R::PATH, &request).await?;
-            read_value(body).await.map_err(|error| failure(error.to_string()))
-        };
-        let timeout_error = |_| failure(format!("no response to {} within {:?}", R::PATH, R::TIMEOUT));
-        tokio::time::timeout(R::TIMEOUT, call).await.map_err(timeout_error)?
+    }
+}
+
+type Handler = Box<dyn Fn(NodeId, Body) -> BoxFuture<'static, RpcResult<Body>> + Send + Sync>;
+
+/// The handlers of peer requests, by path.
+#[derive(Default)]
+pub(crate) struct Router(HashMap<&'static str, Handler>);
+
+impl Router {
+    pub fn add_route<S: Service, F>(
+        &mut self,
+        path: &'static str,
+        service: &Arc<S>,
+        serve: fn(Arc<S>, NodeId, Body) -> F,
+    ) where
+        F: Future<Output = RpcResult<Body>> + Send + 'static,
+    {
+        let service = service.clone();
+        let handler: Handler = Box::new(move |caller, body| Box::pin(serve(service.clone(), caller, body)));
+        assert!(self.0.insert(path, handler).is_none(), "two peer requests have the path {path}");
+    }
+
+    pub fn add_rpc<R: Rpc>(&mut self, service: &Arc<R::Service>) {
+        self.add_route(R::PATH, service, |service, caller, body| async move {
+            let response = read_value::<R>(body).await?.execute(&service, caller).await?;
+            Ok(create_full_body(encode_value(&response)))
+        });
+    }
+
+    pub fn serve_request(
+        &self,
+        caller: NodeId,
+        request: Request<Body>,
+    ) -> BoxFuture<'static, Response<Body>> {
+        let (parts, body) = request.into_parts();
+        let response = self.0.get(parts.uri.path()).map(|handler| handler(caller, body));
+        Box::pin(async move {
+            build_response(match response {
+                Some(response) => response.await,
+                None => Err(format!("unknown peer request {:?}", parts.uri.path()).into()),
+            })
+        })
     }
 }

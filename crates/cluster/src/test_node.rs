@@ -54,11 +54,11 @@ impl TestNode {
         let (founders, mut nodes) = (Founders::bind_listeners().await, Vec::new());
         for (index, name) in (0..SEAT_COUNT).zip('a'..) {
             let node = Self::start_founder(founders.clone(), name).await;
-            let address = node.cluster.shared.transport.get_local_address();
+            let address = node.cluster.context.transport.get_local_address();
             tokio::spawn(founders.clone().forward_connections(index, address));
             nodes.push(node);
         }
-        wait_until("all nodes are ready", || nodes.iter().all(|node| node.cluster.is_ready())).await;
+        wait_until("all nodes are ready", || nodes.iter().all(|node| node.cluster.context.is_ready())).await;
         nodes
     }
 
@@ -93,7 +93,7 @@ impl TestNode {
 impl Drop for TestNode {
     /// The storage would end the process if its directory were deleted first.
     fn drop(&mut self) {
-        self.cluster.shared.storage.close_storage();
+        self.cluster.context.storage.close_storage();
     }
 }
 

@@ -30,7 +30,7 @@ pub(crate) struct BlockingTasks {
 
 impl BlockingTasks {
     pub fn new(cluster: Arc<Cluster>) -> Self {
-        let task_count = MIN_TASK_COUNT.max(cluster.get_config().worker_threads * TASKS_PER_WORKER_THREAD);
+        let task_count = MIN_TASK_COUNT.max(cluster.context.config.worker_threads * TASKS_PER_WORKER_THREAD);
         Self {
             cluster,
             read_quotas: ReadQuotaTable::new(task_count),
@@ -45,7 +45,7 @@ impl BlockingTasks {
     ) -> Result<T> {
         let queue = if get_executor_kind().is_hot { &self.hot_task_queue } else { &self.task_queue };
         let permit = queue.acquire_permit().await?;
-        self.cluster.run_blocking(move || (task(), permit).0).await
+        self.cluster.context.run_blocking(move || (task(), permit).0).await
     }
 
     /// Like [`Self::run_task`], for a task that no write depends on.
@@ -55,7 +55,7 @@ impl BlockingTasks {
         task: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let permits = self.read_quotas.get_quotas(repository).acquire_task_permits().await?;
-        self.cluster.run_blocking(move || (task(), permits).0).await
+        self.cluster.context.run_blocking(move || (task(), permits).0).await
     }
 
     /// Runs `task`, whose cost is proportional to `input_size`, on the calling thread if that is small.
@@ -85,7 +85,7 @@ impl BlockingTasks {
             writer: None,
         };
         let request_id = request_id.to_owned();
-        drop(self.cluster.run_blocking(move || {
+        drop(self.cluster.context.run_blocking(move || {
             let result = task(&mut output);
             output.finish_output(result, &request_id);
         }));

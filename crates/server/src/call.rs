@@ -72,7 +72,7 @@ pub(crate) fn parse_repository_name(component: &str) -> Result<RepositoryName> {
 impl Call<'_> {
     /// Opens the local replica, if the token is valid for it.
     pub async fn open_repository(&self, name: &RepositoryName) -> Result<Repository> {
-        let mut repository = self.server.cluster.open_repository(name, self.hop_count).await?;
+        let mut repository = self.server.cluster.repositories.open_repository(name, self.hop_count).await?;
         repository.set_proxied_write(self.head.extensions.get().copied());
         if let Err(error) = self.claims.check_serial(repository.get_id()) {
             // The cached name may belong to an earlier repository, in which case this fails with `Moved`.

@@ -82,7 +82,7 @@ async fn serve_route(
     let authenticate = || {
         admit_request(server, route, origin)?;
         let claims = server.tokens.verify_header(head.headers.get(AUTHORIZATION))?;
-        match server.cluster.is_token_revoked(u128::from_be_bytes(claims.id)) {
+        match server.cluster.membership.is_token_revoked(u128::from_be_bytes(claims.id)) {
             true => Err(build_unauthorized_error("the token has been revoked")),
             false => Ok(claims),
         }
@@ -166,7 +166,7 @@ fn check_running(server: &Server) -> Result<()> {
 fn serve_public_route(server: &Server, route: PublicRoute) -> Result<Response> {
     match route {
         PublicRoute::Health => Ok(build_ok_response(TEXT_TYPE, "ok\n")),
-        PublicRoute::Readiness if !server.cluster.is_ready() => {
+        PublicRoute::Readiness if !server.cluster.context.is_ready() => {
             Err(ClusterError::NoQuorum("the node does not yet vote in every seat that it holds".into())
                 .into())
         }

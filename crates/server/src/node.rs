@@ -95,12 +95,12 @@ impl ShutdownGuard {
 
 impl Server {
     pub fn get_limits(&self) -> &Limits {
-        &self.cluster.get_config().limits
+        &self.cluster.context.config.limits
     }
 
     /// A file that fails to load leaves its previous content in use.
     fn reload_files(&self) {
-        let config = self.cluster.get_config();
+        let config = &self.cluster.context.config;
         let reload_certificate = || match config.http.tls.as_ref().zip(self.tls_acceptor.as_ref()) {
             Some((files, acceptor)) => load_acceptor(files).map(|loaded| *acceptor.write() = loaded),
             None => Ok(()),
@@ -144,8 +144,8 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
         metrics: Metrics::new(&cluster),
         blocking_tasks: BlockingTasks::new(cluster.clone()),
         hot_repositories: HotRepositories::new(
-            cluster.get_config().worker_threads,
-            cluster.has_contention.clone(),
+            cluster.context.config.worker_threads,
+            cluster.repositories.has_contention.clone(),
         ),
         cluster,
         tokens,
@@ -155,7 +155,7 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
         budgets,
         shutdown: Shutdown::default(),
     });
-    server.cluster.set_proxy_handler(Box::new(PeerRequestHandler(server.clone())));
+    server.cluster.proxy.set_handler(Box::new(PeerRequestHandler(server.clone())));
     let acceptor = tokio::spawn(accept_connections(server.clone(), listener));
     tracing::info!(%address, is_https = server.tls_acceptor.is_some(), "listening for clients");
 

@@ -153,6 +153,7 @@ pub(crate) async fn forward_call(
         last_error = match call
             .server
             .cluster
+            .proxy
             .forward_request(&nodes[index..], request, call.hop_count, is_write)
             .await
         {

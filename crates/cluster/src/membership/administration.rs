@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use refquorum_placement::{ClusterMap, Node, NodeState};
-use refquorum_types::{NodeId, RepositoryName, SEAT_COUNT};
+use refquorum_types::{GroupId, NodeId, SEAT_COUNT};
 use serde::{Deserialize, Serialize};
 
+use super::MembershipDriver;
 use super::data_directory::measure_disk_space;
-use crate::rpc::{Rpc, RpcResult};
-use crate::{Cluster, Error, Result};
+use crate::rpc::{Rpc, RpcResult, Service};
+use crate::{Error, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NodeCommand {
@@ -80,22 +81,23 @@ pub(crate) struct DescribeNode;
 impl Rpc for DescribeNode {
     const PATH: &'static str = "/describe-node";
     const TIMEOUT: Duration = Duration::from_secs(1);
+    type Service = MembershipDriver;
     type Response = NodeReport;
 
-    async fn execute(self, cluster: &Arc<Cluster>, _caller: NodeId) -> RpcResult<NodeReport> {
-        let shared = &cluster.shared;
-        let (view, storage) = (shared.membership.view.load_full(), shared.storage.get_statistics());
+    async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<NodeReport> {
+        let context = &driver.context;
+        let (view, storage) = (context.membership.view.load_full(), context.storage.get_statistics());
         Ok(NodeReport {
             map_version: view.state.get_map_version(),
-            is_ready: cluster.is_ready(),
+            is_ready: driver.context.is_ready(),
             voting_seat_count: view.voting_groups.count_groups(),
             joining_seat_count: view.joining_groups.count_groups(),
             incoming_seat_count: view.preparing_groups.count_groups() + view.prepared_groups.count_groups(),
             retained_group_count: view.iterate_retained_groups().count(),
-            copied_repository_count: cluster.counters.copied_repositories.get(),
-            copied_bytes: cluster.counters.copied_bytes.get(),
+            copied_repository_count: driver.context.counters.copied_repositories.get(),
+            copied_bytes: driver.context.counters.copied_bytes.get(),
             stored_bytes: storage.log_bytes + storage.index_bytes + storage.data_bytes,
-            available_bytes: measure_disk_space(&shared.config.data_directory)?.0,
+            available_bytes: measure_disk_space(&context.config.data_directory)?.0,
         })
     }
 }
@@ -105,10 +107,10 @@ pub(super) fn find_node(map: &ClusterMap, name: &str) -> Result<NodeId> {
     node.ok_or_else(|| Error::InvalidRequest(format!("node {name:?} is not in the cluster map")))
 }
 
-impl Cluster {
+impl MembershipDriver {
     /// Describes the cluster by this node's map. This needs no majority.
     pub async fn describe_cluster(self: &Arc<Self>) -> Result<ClusterStatus> {
-        let map = self.require_map()?;
+        let map = self.context.require_map()?;
         let mut seat_counts = foldhash::HashMap::<NodeId, usize>::default();
         for seat in map.groups.iter().flat_map(|group| &group.seats) {
             *seat_counts.entry(seat.node).or_default() += 1;
@@ -138,7 +140,7 @@ impl Cluster {
     }
 
     async fn describe_node(self: &Arc<Self>, node: Node, seat_count: usize) -> NodeStatus {
-        let report = match self.is_node_responsive(node.id) {
+        let report = match self.context.is_node_responsive(node.id) {
             true => self.call_node(node.id, DescribeNode).await.ok(),
             false => None,
         };
@@ -174,14 +176,13 @@ impl Cluster {
         self.update_map(edit).await
     }
 
-    /// Reserves the named nodes for the placement group of `repository`, or with `None` ends the reservation.
+    /// Reserves the named nodes for `group`, or with `None` ends the reservation.
     /// Returns the new version of the map.
-    pub async fn dedicate_repository(
+    pub async fn dedicate_group(
         self: &Arc<Self>,
-        repository: &RepositoryName,
+        group: GroupId,
         node_names: Option<&[String]>,
     ) -> Result<u64> {
-        let group = self.find_repository_group(repository).await?;
         let edit = |map: &ClusterMap| {
             let Some(names) = node_names else { return Ok(Some(map.release_group(group)?)) };
             let nodes = names.iter().map(|name| find_node(map, name)).collect::<Result<Vec<_>>>()?;

@@ -9,10 +9,12 @@ use refquorum_storage::StateBatch;
 use refquorum_types::{NodeId, ObjectId, RepositoryId, RepositoryKey};
 use serde::{Deserialize, Serialize};
 
+use super::MembershipDriver;
 use super::seat_copy::{SeatCopier, list_haves};
-use crate::history::{HISTORY_PREFIX, build_key_prefix};
-use crate::rpc::{Rpc, RpcResult, decode_value};
-use crate::{Cluster, HistoryEntry};
+use crate::HistoryEntry;
+use crate::encoding::decode_value;
+use crate::repository::history::{HISTORY_PREFIX, build_key_prefix};
+use crate::rpc::{Rpc, RpcResult, Service};
 
 /// The objects of one response are fetched together, so a larger one has more parallel packs.
 const MAX_ENTRY_COUNT: usize = 32_768;
@@ -38,10 +40,11 @@ pub(crate) struct ExportHistory(Vec<HistoryRange>);
 impl Rpc for ExportHistory {
     const PATH: &'static str = "/export-history";
     const TIMEOUT: Duration = Duration::from_mins(2);
+    type Service = MembershipDriver;
     type Response = Vec<Entries>;
 
-    async fn execute(self, cluster: &Arc<Cluster>, _caller: NodeId) -> RpcResult<Self::Response> {
-        let storage = cluster.shared.storage.clone();
+    async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Self::Response> {
+        let storage = driver.context.storage.clone();
         let export = move || {
             let (mut pages, mut remaining_count) = (Vec::new(), MAX_ENTRY_COUNT);
             for HistoryRange { repository, prefix, start_after, limit } in self.0 {
@@ -59,7 +62,7 @@ impl Rpc for ExportHistory {
             }
             Ok(pages)
         };
-        cluster.run_blocking(export).await
+        driver.context.run_blocking(export).await
     }
 }
 
@@ -81,7 +84,9 @@ impl SeatCopier {
             return Ok(vec![build_range(HISTORY_PREFIX.to_vec(), usize::MAX)]);
         }
         // The entries of a ref are sorted newest first, and each has its own version.
-        let local = self.cluster.runtime.block_on(self.cluster.open_replica(repository))?.get_registers();
+        let local = tokio::runtime::Handle::current()
+            .block_on(self.driver.replicas.open_replica(repository))?
+            .get_registers();
         let ranges = registers.filter_map(|(name, register)| {
             let change_count = register.version.saturating_sub(local.get_version(name.as_str()));
             (change_count > 0).then(|| build_range(build_key_prefix(name), change_count as usize))
@@ -93,7 +98,7 @@ impl SeatCopier {
     pub(super) fn copy_history(&self, source: NodeId, mut ranges: VecDeque<HistoryRange>) -> RpcResult<()> {
         while !ranges.is_empty() {
             let request = ExportHistory(ranges.iter().take(MAX_RANGE_COUNT).cloned().collect());
-            let pages = self.cluster.runtime.block_on(self.cluster.call_node(source, request))?;
+            let pages = tokio::runtime::Handle::current().block_on(self.driver.call_node(source, request))?;
             let is_full = pages.iter().map(Vec::len).sum::<usize>() == MAX_ENTRY_COUNT;
             let pages: Vec<_> = ranges.drain(..pages.len()).zip(pages).collect();
             if let Some((range, entries)) = pages.last().filter(|_| is_full) {
@@ -113,18 +118,20 @@ impl SeatCopier {
     }
 
     fn store_entries(&self, source: NodeId, repository: &RepositoryId, entries: &Entries) -> RpcResult<()> {
-        let (storage, retention) = (&self.cluster.shared.storage, self.cluster.shared.config.retention);
+        let (storage, retention) = (&self.driver.context.storage, self.driver.context.config.retention);
         let decoded: Vec<HistoryEntry> =
             entries.iter().map(|(_, value)| decode_value(value)).collect::<Result<_, _>>()?;
         let Some(oldest_time) = decoded.iter().map(|entry| entry.time).min() else { return Ok(()) };
         let old_oids: Vec<ObjectId> = decoded.iter().filter_map(|entry| entry.old_oid).collect();
-        let handle = self.cluster.runtime.block_on(self.cluster.open_replica(repository))?;
+        let handle =
+            tokio::runtime::Handle::current().block_on(self.driver.replicas.open_replica(repository))?;
         let pin = handle.objects.pin_objects(&old_oids)?;
         if !pin.is_complete() {
             self.fetch_objects(&handle, source, pin.get_missing(), list_haves(&handle, &[]), true)?;
         }
         for entries in entries.chunks(MAX_ENTRIES_PER_RECORD) {
-            self.cluster
+            self.driver
+                .transfer
                 .wait_for_copy_capacity(entries.iter().map(|(key, value)| key.len() + value.len()).sum());
             let mut batch = StateBatch::new();
             entries.iter().for_each(|(key, value)| batch.put_key(key, value));

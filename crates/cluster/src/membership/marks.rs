@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::state::put_value;
 use super::view::Identity;
 use crate::StartError;
-use crate::node::read_metadata;
+use crate::context::read_metadata;
 
 const HISTORY_KEY: &[u8] = b"run_history";
 /// A mark of an earlier run than these is accepted unchecked.

@@ -8,6 +8,7 @@ mod data_directory;
 mod history_copy;
 mod marks;
 mod peers;
+mod reachability;
 mod rebalancer;
 mod recovery;
 mod registration;
@@ -19,18 +20,14 @@ mod state;
 mod synchronization;
 #[cfg(test)]
 mod tests;
-mod throttle;
 mod view;
 
-use std::hash::BuildHasher;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use foldhash::quality::FixedState;
 use refquorum_placement::ClusterMap;
-use refquorum_types::{Epoch, Group, GroupId, LogPosition, NodeId, QUORUM_SIZE};
+use refquorum_types::{Epoch, Group, GroupId, LogPosition, NodeId};
 use tokio::sync::watch;
 
 pub(crate) use administration::DescribeNode;
@@ -48,11 +45,12 @@ pub(crate) use registration::RegisterNode;
 pub(crate) use seat_export::{ExportPacks, ExportSeat};
 use state::QueuedEdit;
 pub(crate) use synchronization::{FetchState, OfferState};
-pub(crate) use throttle::MeteredReader;
-use throttle::Throttle;
 use view::View;
 
-use crate::Cluster;
+use crate::NodeContext;
+use crate::object_transfer::ObjectTransfer;
+use crate::replica_host::ReplicaHost;
+use crate::rpc::{Router, Service};
 
 pub(crate) struct Membership {
     node_id: NodeId,
@@ -67,7 +65,6 @@ pub(crate) struct Membership {
     peers: Peers,
     /// The index holds every vote that this node cast under a map older than this version.
     indexed_map_version: AtomicU64,
-    copy_throttle: Throttle,
     /// Whether the first map of this process had another address for this node than its configuration.
     has_new_address: OnceLock<bool>,
 }
@@ -142,58 +139,44 @@ impl Membership {
     }
 }
 
-impl Cluster {
-    pub(crate) fn start_membership(self: &Arc<Self>) {
+/// Changes the membership state: follows and edits the cluster map, and copies and removes seats.
+pub struct MembershipDriver {
+    context: Arc<NodeContext>,
+    transfer: Arc<ObjectTransfer>,
+    replicas: Arc<ReplicaHost>,
+}
+
+impl Service for MembershipDriver {
+    fn get_context(&self) -> &NodeContext {
+        &self.context
+    }
+
+    fn add_routes(self: &Arc<Self>, router: &mut Router) {
+        router.add_rpc::<DescribeNode>(self);
+        router.add_rpc::<ExportHistory>(self);
+        router.add_rpc::<ExportPacks>(self);
+        router.add_rpc::<ExportSeat>(self);
+        router.add_rpc::<FetchState>(self);
+        router.add_rpc::<ListOccupancies>(self);
+        router.add_rpc::<OfferState>(self);
+        router.add_rpc::<RegisterNode>(self);
+    }
+}
+
+impl MembershipDriver {
+    pub(crate) fn new(replicas: Arc<ReplicaHost>) -> Self {
+        Self { context: replicas.context.clone(), transfer: replicas.transfer.clone(), replicas }
+    }
+
+    pub(crate) fn start_tasks(self: &Arc<Self>) {
         self.update_peer_list();
-        tokio::spawn(self.clone().run_verification());
-        tokio::spawn(self.clone().run_mark_sync());
-        tokio::spawn(self.clone().run_registration());
-        tokio::spawn(self.clone().run_state_fetches());
-        tokio::spawn(self.clone().run_state_offers());
-        tokio::spawn(self.clone().run_register_polls());
-        tokio::spawn(self.clone().run_seat_tasks());
-        tokio::spawn(self.clone().run_rebalancer());
-    }
-
-    /// Returns whether the node votes in every seat that it holds, and reaches a majority of each group.
-    pub fn is_ready(&self) -> bool {
-        let view = self.shared.membership.view.load_full();
-        let has_majority = |group| self.list_responsive_replicas(group).len() + 1 >= QUORUM_SIZE;
-        view.can_vote()
-            && view.joining_groups.is_empty()
-            && view.voting_groups.iterate_groups().all(has_majority)
-    }
-
-    pub(crate) fn is_node_responsive(&self, node: NodeId) -> bool {
-        node == self.shared.node_id || self.shared.transport.get_round_trip(node).is_some()
-    }
-
-    pub(crate) fn count_unresponsive_peers(&self) -> usize {
-        let Some(map) = self.shared.membership.get_map() else { return 0 };
-        map.nodes.iter().filter(|node| !self.is_node_responsive(node.id)).count()
-    }
-
-    /// Returns the other responsive replicas of `group` that vote in it, nearest first, except that one
-    /// which is about to lose its seat comes last.
-    ///
-    /// Those of this node's site come in an order that depends on the group and on this node. Their round trips differ
-    /// only by noise, which would otherwise send all proxied requests to the same nodes.
-    pub(crate) fn list_responsive_replicas(&self, group: GroupId) -> Vec<NodeId> {
-        let membership = &self.shared.membership;
-        let view = membership.view.load();
-        let seats = view.get_group(group).map(|group| group.seats);
-        let leaving_node = view.get_pending_move(group).map(|pending| pending.from);
-        let peers = seats.into_iter().flatten().map(|seat| seat.node);
-        let voters =
-            peers.filter(|node| membership.peers.test_report(*node, |report| report.is_voting(group)));
-        let mut voters: Vec<_> =
-            voters.filter_map(|node| Some((self.shared.transport.get_round_trip(node)?, node))).collect();
-        voters.sort_unstable_by_key(|&(round_trip, node)| {
-            let member = view.state.map.as_ref().and_then(|map| map.get_node(node));
-            let is_local = member.is_some_and(|member| member.site == self.shared.config.site);
-            let hash = FixedState::default().hash_one((group, self.shared.node_id, node));
-            (Some(node) == leaving_node, if is_local { Duration::ZERO } else { round_trip }, hash)
-        });
-        voters.into_iter().map(|(_, node)| node).collect()
+        self.context.spawn_task(self.clone().run_verification());
+        self.context.spawn_task(self.clone().run_mark_sync());
+        self.context.spawn_task(self.clone().run_registration());
+        self.context.spawn_task(self.clone().run_state_fetches());
+        self.context.spawn_task(self.clone().run_state_offers());
+        self.context.spawn_task(self.clone().run_register_polls());
+        self.context.spawn_task(self.clone().run_seat_tasks());
+        self.context.spawn_task(self.clone().run_rebalancer());
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
@@ -13,13 +13,13 @@ use refquorum_storage::Storage;
 use refquorum_transport::Peer;
 use refquorum_types::{GroupId, NodeId, QUORUM_SIZE};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
-use super::Membership;
 use super::marks::{Mark, RunPosition};
 use super::state::put_value;
 use super::view::{GroupSet, View};
-use crate::Cluster;
-use crate::node::read_metadata;
+use super::{Membership, MembershipDriver};
+use crate::context::read_metadata;
 
 const PEER_MARKS_KEY: &[u8] = b"peer_marks";
 const MARK_SYNC_INTERVAL: Duration = Duration::from_secs(1);
@@ -119,7 +119,7 @@ impl Membership {
     }
 }
 
-impl Cluster {
+impl MembershipDriver {
     fn classify_report(&self, view: &View, report: &Report) -> ReportClass {
         let own_cluster_id = view.state.map.as_ref().map(|map| map.cluster_id);
         // A mark of another storage id is either outdated, or contradicted by the peer's map.
@@ -127,7 +127,7 @@ impl Cluster {
         if own_cluster_id.zip(report.cluster_id).is_some_and(|(own, other)| own != other) {
             ReportClass::ForeignCluster
         } else if mark
-            .is_some_and(|mark| !self.shared.membership.marks.is_in_history(&mark, &self.shared.storage))
+            .is_some_and(|mark| !self.context.membership.marks.is_in_history(&mark, &self.context.storage))
         {
             ReportClass::RolledBack
         } else if report.map_version > view.state.get_map_version()
@@ -140,7 +140,7 @@ impl Cluster {
     }
 
     pub(crate) fn handle_report(self: &Arc<Self>, sender: NodeId, report: Report) {
-        let membership = &self.shared.membership;
+        let membership = &self.context.membership;
         let view = membership.view.load();
         let class = self.classify_report(&view, &report);
         if let Some(mut mark) = report.sender_mark.filter(|_| class != ReportClass::ForeignCluster) {
@@ -158,8 +158,8 @@ impl Cluster {
                 membership.peers.has_seen_foreign_peer.store(true, Ordering::Relaxed);
             }
             ReportClass::RolledBack => {
-                let (cluster, storage_id) = (self.clone(), view.state.identity.storage_id);
-                self.runtime.spawn(async move { cluster.handle_rollback(sender, storage_id).await });
+                let (driver, storage_id) = (self.clone(), view.state.identity.storage_id);
+                self.context.spawn_task(async move { driver.handle_rollback(sender, storage_id).await });
             }
             ReportClass::Consistent | ReportClass::ForeignCluster => {}
         }
@@ -177,7 +177,7 @@ impl Cluster {
 
     /// Lets the node vote once enough peers have reported their marks of it.
     pub(super) async fn run_verification(self: Arc<Self>) {
-        let membership = &self.shared.membership;
+        let membership = &self.context.membership;
         let mut majority_since = None;
         while !membership.view.load().state.is_verified {
             let (member_count, is_complete) = self.count_consistent_members();
@@ -193,10 +193,10 @@ impl Cluster {
     /// Returns the number of members with no evidence of a rollback, or 0 if a peer has some, and whether
     /// every peer that is not dead has reported.
     fn count_consistent_members(&self) -> (usize, bool) {
-        let Some(map) = self.shared.membership.get_map() else { return (0, false) };
-        let reports = self.shared.membership.peers.reports.read();
+        let Some(map) = self.context.membership.get_map() else { return (0, false) };
+        let reports = self.context.membership.peers.reports.read();
         let (mut member_count, mut is_complete) = (0, true);
-        for node in map.nodes.iter().filter(|node| node.id != self.shared.node_id) {
+        for node in map.nodes.iter().filter(|node| node.id != self.context.node_id) {
             match reports.get(&node.id) {
                 Some((_, ReportClass::RolledBack)) => return (0, false),
                 Some((report, ReportClass::Consistent)) => member_count += usize::from(report.is_member),
@@ -208,19 +208,19 @@ impl Cluster {
 
     /// Makes this node's mark and its marks of the peers durable.
     pub(super) async fn run_mark_sync(self: Arc<Self>) {
-        let membership = &self.shared.membership;
+        let membership = &self.context.membership;
         let mut stored_marks = membership.peers.marks.lock().clone();
         loop {
             tokio::time::sleep(MARK_SYNC_INTERVAL).await;
             let marks = membership.peers.marks.lock().clone();
             if marks != stored_marks {
                 // This record does not advance the own mark, so an idle cluster stops writing.
-                put_value(&self.shared.storage, PEER_MARKS_KEY, Some(&marks));
+                put_value(&self.context.storage, PEER_MARKS_KEY, Some(&marks));
                 stored_marks = marks;
             }
             if membership.marks.is_dirty() {
-                let shared = self.shared.clone();
-                self.run_blocking(move || shared.membership.marks.sync_file()).await;
+                let context = self.context.clone();
+                self.context.run_blocking(move || context.membership.marks.sync_file()).await;
             }
         }
     }
@@ -229,10 +229,10 @@ impl Cluster {
     /// A node with a new address prefers the configured addresses, because its peers may have new ones too,
     /// and the map cannot change until a majority is connected.
     pub(super) fn list_peers(&self) -> Vec<Peer> {
-        let view = self.shared.membership.view.load();
-        let configured = self.shared.config.peers.iter().filter(|_| !view.can_vote());
+        let view = self.context.membership.view.load();
+        let configured = self.context.config.peers.iter().filter(|_| !view.can_vote());
         let members = view.state.map.iter().flat_map(|map| &map.nodes);
-        let (config, has_new_address) = (&self.shared.config, &self.shared.membership.has_new_address);
+        let (config, has_new_address) = (&self.context.config, &self.context.membership.has_new_address);
         let own_node = members.clone().find(|node| node.name == config.name);
         let prefers_configuration = own_node.is_some_and(|node| {
             *has_new_address.get_or_init(|| node.peer_address != config.peer_network.advertised_address)
@@ -243,7 +243,7 @@ impl Cluster {
             .map(|peer| (&peer.name, &peer.address))
             .chain(members.clone().map(|node| (&node.name, &node.peer_address)))
             .chain(overrides.map(|peer| (&peer.name, &peer.address)))
-            .filter(|(name, _)| **name != self.shared.config.name)
+            .filter(|(name, _)| **name != self.context.config.name)
             .collect();
         addresses
             .into_iter()
@@ -252,16 +252,16 @@ impl Cluster {
     }
 
     pub(super) fn update_peer_list(&self) {
-        self.shared.transport.set_peers(self.list_peers());
+        self.context.transport.set_peers(self.list_peers());
     }
 
     /// Returns whether the occupant `node` is responsive, has the same map as `view`, and votes in `group`.
     pub(super) fn is_confirmed_voter(&self, view: &View, group: GroupId, node: NodeId) -> bool {
-        if node == self.shared.node_id {
+        if node == self.context.node_id {
             return view.voting_groups.contains_group(group);
         }
         let is_voting =
             |report: &Report| report.map_version == view.state.get_map_version() && report.is_voting(group);
-        self.is_node_responsive(node) && self.shared.membership.peers.test_report(node, is_voting)
+        self.context.is_node_responsive(node) && self.context.membership.peers.test_report(node, is_voting)
     }
 }

@@ -4,36 +4,37 @@
 //! the compare-and-swap of the map lets one succeed.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use refquorum_placement::{ClusterMap, ClusterObserver, MoveLimits, Node, PlacementError, ReplacementPolicy};
 use refquorum_types::{GroupId, NodeId, RepositoryId};
+use tokio::time::Instant;
 
+use super::MembershipDriver;
 use super::view::View;
-use crate::Cluster;
 
 const PLANNING_INTERVAL: Duration = Duration::from_millis(500);
 
-impl Cluster {
+impl MembershipDriver {
     pub(super) async fn run_rebalancer(self: Arc<Self>) {
         let mut unresponsive_since: HashMap<NodeId, Instant> = HashMap::default();
         loop {
             tokio::time::sleep(PLANNING_INTERVAL).await;
-            let view = self.shared.membership.view.load_full();
+            let view = self.context.membership.view.load_full();
             let Some(map) = view.state.map.clone() else { continue };
             unresponsive_since = self.track_failures(&map, &unresponsive_since);
             let system_group = RepositoryId::SYSTEM.group;
             let mut occupants = map.groups[system_group.0 as usize].seats.iter().map(|seat| seat.node);
             if occupants.find(|node| self.is_confirmed_voter(&view, system_group, *node))
-                != Some(self.shared.node_id)
+                != Some(self.context.node_id)
             {
                 continue;
             }
-            let (cluster, old_map, since) = (self.clone(), map.clone(), unresponsive_since.clone());
+            let (driver, old_map, since) = (self.clone(), map.clone(), unresponsive_since.clone());
             let step = async {
                 let Some(next) =
-                    self.run_blocking(move || cluster.plan_next_map(&view, &old_map, &since)).await?
+                    self.context.run_blocking(move || driver.plan_next_map(&view, &old_map, &since)).await?
                 else {
                     return Ok(());
                 };
@@ -55,8 +56,8 @@ impl Cluster {
         previous: &HashMap<NodeId, Instant>,
     ) -> HashMap<NodeId, Instant> {
         let (responsive_nodes, failed_nodes): (Vec<_>, Vec<_>) =
-            map.nodes.iter().partition(|node| self.is_node_responsive(node.id));
-        let is_expired = |since: &Instant| since.elapsed() >= self.shared.config.replacement_timeout;
+            map.nodes.iter().partition(|node| self.context.is_node_responsive(node.id));
+        let is_expired = |since: &Instant| since.elapsed() >= self.context.config.replacement_timeout;
         let recovered_nodes =
             responsive_nodes.iter().filter(|node| previous.get(&node.id).is_some_and(is_expired));
         let recovering_sites: Vec<_> = recovered_nodes.map(|node| &node.site).collect();
@@ -75,7 +76,7 @@ impl Cluster {
         unresponsive_since: &HashMap<NodeId, Instant>,
     ) -> Result<Option<ClusterMap>, PlacementError> {
         let policy =
-            ReplacementPolicy { dead_timeout: self.shared.config.replacement_timeout, ..Default::default() };
+            ReplacementPolicy { dead_timeout: self.context.config.replacement_timeout, ..Default::default() };
         let get_downtime = |node| unresponsive_since.get(&node).map(Instant::elapsed);
         if let Some(node) =
             map.select_dead_nodes(get_downtime, policy).first().and_then(|node| map.get_node(*node))
@@ -83,12 +84,12 @@ impl Cluster {
             tracing::warn!(node = node.name, "marking a node dead after replacement_timeout");
             return map.mark_node_dead(node.id).map(Some);
         }
-        map.advance_moves(&Observer { cluster: self, view, unresponsive_since }, MoveLimits::default())
+        map.advance_moves(&Observer { driver: self, view, unresponsive_since }, MoveLimits::default())
     }
 }
 
 struct Observer<'a> {
-    cluster: &'a Cluster,
+    driver: &'a MembershipDriver,
     view: &'a View,
     /// Fixed for one step, so that a node which recovers meanwhile is not taken for a draining voter.
     unresponsive_since: &'a HashMap<NodeId, Instant>,
@@ -100,14 +101,14 @@ impl ClusterObserver for Observer<'_> {
     }
 
     fn is_voting(&self, group: GroupId, node: NodeId) -> bool {
-        self.cluster.is_confirmed_voter(self.view, group, node)
+        self.driver.is_confirmed_voter(self.view, group, node)
     }
 
     fn is_prepared(&self, group: GroupId, node: NodeId) -> bool {
-        let shared = &self.cluster.shared;
-        match node == shared.node_id {
+        let context = &self.driver.context;
+        match node == context.node_id {
             true => self.view.prepared_groups.contains_group(group),
-            false => shared
+            false => context
                 .membership
                 .peers
                 .test_report(node, |report| report.prepared_groups.contains_group(group)),

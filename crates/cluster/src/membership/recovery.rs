@@ -13,11 +13,12 @@ use refquorum_placement::{ClusterMap, NodeState};
 use refquorum_types::{GroupId, NodeId, QUORUM_SIZE, RepositoryId};
 use serde::{Deserialize, Serialize};
 
+use super::MembershipDriver;
 use super::administration::find_node;
 use super::registration::RegisterNode;
 use super::view::{Occupancy, Phase};
-use crate::rpc::{Rpc, RpcResult};
-use crate::{Cluster, Error, Result};
+use crate::rpc::{Rpc, RpcResult, Service};
+use crate::{Error, Result};
 
 /// A recovery raises the map version and the epochs by a random number in this range. They then exceed those
 /// that only lost nodes have seen, and of two concurrent recoveries one supersedes the other.
@@ -53,13 +54,14 @@ pub(crate) struct Inventory {
 impl Rpc for ListOccupancies {
     const PATH: &'static str = "/list-occupancies";
     const TIMEOUT: Duration = Duration::from_secs(5);
+    type Service = MembershipDriver;
     type Response = Inventory;
 
-    async fn execute(self, cluster: &Arc<Cluster>, _caller: NodeId) -> RpcResult<Inventory> {
-        let state = &cluster.shared.membership.view.load().state;
+    async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Inventory> {
+        let state = &driver.context.membership.view.load().state;
         Ok(Inventory {
             map_version: state.get_map_version(),
-            registration: cluster.build_registration(),
+            registration: driver.build_registration(),
             storage_id: state.identity.storage_id,
             occupancies: state.occupancies.clone(),
         })
@@ -153,7 +155,7 @@ impl ClusterInventory {
     }
 }
 
-impl Cluster {
+impl MembershipDriver {
     /// Describes the groups with fewer than three intact replicas, and restarts them if `accepts_data_loss`.
     /// `lost_node_names` are unreachable nodes whose data is discarded. This needs no majority of voters.
     pub async fn recover_groups(
@@ -190,9 +192,10 @@ impl Cluster {
     }
 
     async fn collect_inventories(self: &Arc<Self>, lost_node_names: &[String]) -> Result<ClusterInventory> {
-        let map = self.require_map()?;
+        let map = self.context.require_map()?;
         let lost_nodes = lost_node_names.iter().map(|name| find_node(&map, name)).collect::<Result<_>>()?;
-        let nodes = map.nodes.iter().map(|node| node.id).filter(|node| self.is_node_responsive(*node));
+        let nodes =
+            map.nodes.iter().map(|node| node.id).filter(|node| self.context.is_node_responsive(*node));
         let requests =
             nodes.map(async |node| Some((node, self.call_node(node, ListOccupancies).await.ok()?)));
         let inventories = join_all(requests).await.into_iter().flatten().collect();

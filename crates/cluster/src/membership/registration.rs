@@ -1,15 +1,17 @@
 //! Enters a new node, a new disk, or a changed address or weight in the cluster map.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use refquorum_placement::{ClusterMap, Node, NodeDescription, NodeState, PlacementError};
 use refquorum_types::{NodeId, RepositoryId};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
-use crate::rpc::{Rpc, RpcResult};
-use crate::{Cluster, Error};
+use super::MembershipDriver;
+use crate::Error;
+use crate::rpc::{Rpc, RpcResult, Service};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -57,28 +59,29 @@ impl RegisterNode {
 
 impl Rpc for RegisterNode {
     const PATH: &'static str = "/register-node";
+    type Service = MembershipDriver;
     type Response = ();
 
-    async fn execute(self, cluster: &Arc<Cluster>, caller: NodeId) -> RpcResult<()> {
+    async fn execute(self, driver: &Arc<MembershipDriver>, caller: NodeId) -> RpcResult<()> {
         let name = &self.description.name;
         if NodeId::from_name(name) != caller {
             return Err(format!("the certificate of the caller does not name node {name:?}").into());
         }
-        let (expected, actual) = (cluster.require_map()?.cluster_id, self.cluster_id);
+        let (expected, actual) = (driver.context.require_map()?.cluster_id, self.cluster_id);
         if expected != actual {
             return Err(
                 format!("node {name:?} has cluster_id={actual:016x}, expected {expected:016x}").into()
             );
         }
-        cluster.update_map(|map| self.edit_map(map).map_err(Error::from)).await?;
+        driver.update_map(|map| self.edit_map(map).map_err(Error::from)).await?;
         Ok(())
     }
 }
 
-impl Cluster {
+impl MembershipDriver {
     /// Returns the request that this node has to make under the adopted map, if any.
     pub(super) fn build_registration(&self) -> Option<RegisterNode> {
-        let (config, view) = (&self.shared.config, self.shared.membership.view.load());
+        let (config, view) = (&self.context.config, self.context.membership.view.load());
         let description = NodeDescription {
             name: config.name.clone(),
             site: config.site.clone(),
@@ -87,7 +90,7 @@ impl Cluster {
         };
         let (map, identity) = (view.state.map.as_ref()?, view.state.identity);
         let is_outdated =
-            map.get_node(self.shared.node_id).is_some_and(|node| !matches_description(node, &description));
+            map.get_node(self.context.node_id).is_some_and(|node| !matches_description(node, &description));
         (!identity.is_registered || is_outdated).then_some(RegisterNode {
             cluster_id: map.cluster_id,
             description,
@@ -97,14 +100,15 @@ impl Cluster {
     }
 
     pub(super) async fn run_registration(self: Arc<Self>) {
-        let membership = &self.shared.membership;
+        let membership = &self.context.membership;
         let (mut view_changes, mut warned_at) = (membership.view_changes.subscribe(), Instant::now());
         loop {
             let is_unregistered = membership.get_map().is_none() || self.build_registration().is_some();
             let peers: Vec<_> = self.list_peers().iter().map(|peer| NodeId::from_name(&peer.name)).collect();
             // Peers send no heartbeats to a node that their map does not list, so it has to ask.
-            if is_unregistered || !peers.iter().any(|peer| self.is_node_responsive(*peer)) {
-                let voter = self.list_responsive_replicas(RepositoryId::SYSTEM.group).first().copied();
+            if is_unregistered || !peers.iter().any(|peer| self.context.is_node_responsive(*peer)) {
+                let voter =
+                    self.context.list_responsive_replicas(RepositoryId::SYSTEM.group).first().copied();
                 let peer = voter.or_else(|| peers.choose(&mut rand::rng()).copied());
                 if let Some(peer) = peer
                     && let Err(error) = self.register_through_peer(peer).await

@@ -6,8 +6,9 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
+use super::MembershipDriver;
 use super::synchronization::REVOCATION_REGISTER;
-use crate::{Cluster, Error, Result};
+use crate::{Error, Result};
 
 const MAX_REVOCATION_COUNT: usize = 50_000;
 /// An entry outlives its token by this many seconds, so that clock skew does not make it valid again.
@@ -38,20 +39,20 @@ impl Revocations {
     }
 }
 
-impl Cluster {
+impl MembershipDriver {
     /// Revokes the token `id`, which expires at the Unix time `expires_at`. When this returns, the responsive
     /// nodes refuse the token. Any other node does so after its next heartbeat.
     pub async fn revoke_token(self: &Arc<Self>, id: u128, expires_at: u64) -> Result<()> {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let add_token = |list: &Revocations| list.add_token(id, expires_at, now);
-        let adopted = self.shared.membership.view.load().state.revocations.clone();
+        let adopted = self.context.membership.view.load().state.revocations.clone();
         let revocations =
             self.update_system_register(REVOCATION_REGISTER, adopted, |list| list.version, add_token).await?;
         self.broadcast_update(None, Some(revocations)).await
     }
 
     pub fn is_token_revoked(&self, id: u128) -> bool {
-        self.shared.membership.view.load().state.revocations.expiry_times.contains_key(&id)
+        self.context.membership.view.load().state.revocations.expiry_times.contains_key(&id)
     }
 }
 

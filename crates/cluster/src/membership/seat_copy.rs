@@ -5,31 +5,30 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use rand::seq::SliceRandom;
 use refquorum_replication::SeatCopy;
 use refquorum_storage::Pin;
 use refquorum_types::{Epoch, GroupId, NodeId, ObjectId, QUORUM_SIZE, RepositoryId};
+use tokio::time::Instant;
 
+use super::MembershipDriver;
 use super::seat_export::{ExportPacks, ExportSeat, Selection, SourceRole};
 use super::state::put_value;
 use super::view::{Occupancy, Phase};
-use crate::Cluster;
-use crate::node::read_metadata;
-use crate::replicas::ReplicaHandle;
-use crate::rpc::{RpcResult, encode_value};
-use crate::transfer::{Boundary, PackRequest, Purpose, list_common_tips};
-use crate::transfer_division::remove_duplicates;
+use crate::context::read_metadata;
+use crate::encoding::encode_value;
+use crate::object_transfer::ROUND_TRIP_RESOLUTION;
+use crate::object_transfer::division::remove_duplicates;
+use crate::object_transfer::fetch::{Boundary, PackRequest, Purpose};
+use crate::replica_host::{ReplicaHandle, list_common_tips};
+use crate::rpc::{RpcResult, Service};
 
 const CURSOR_KEY_PREFIX: &[u8] = b"seat_cursor/";
-/// Sources whose round trips differ by less than this share the load evenly.
-const ROUND_TRIP_RESOLUTION: Duration = Duration::from_millis(5);
 /// What one repository counts against `copy_rate`, in addition to its packs.
 const REPOSITORY_COST_BYTES: usize = 4096;
-/// The copy pauses while more bytes than this wait for the index, so that it never causes an overload.
-const MAX_BACKLOG_BYTES: u64 = 16 << 20;
 /// Bounds the snapshots of one repository whose objects the sources collect before they are fetched.
 const MAX_SNAPSHOT_COUNT: usize = 16;
 /// A busy repository is copied again before the node votes, so that clients do not wait for its catch-up.
@@ -52,7 +51,7 @@ struct PendingImport {
 }
 
 pub(super) struct SeatCopier {
-    pub cluster: Arc<Cluster>,
+    pub driver: Arc<MembershipDriver>,
     pub group: GroupId,
     /// What the node records when the copy is complete.
     pub result: Occupancy,
@@ -60,16 +59,16 @@ pub(super) struct SeatCopier {
     pub is_prepared: bool,
 }
 
-impl Cluster {
+impl MembershipDriver {
     /// Returns three other voters of `group`, nearest first, or else the sources of a recovery or the previous
     /// occupant of this node's seat. One voter is enough for a pending move.
     pub(super) fn select_sources(&self, group: GroupId, is_pending: bool) -> Option<Sources> {
-        let membership = &self.shared.membership;
+        let membership = &self.context.membership;
         let view = membership.view.load_full();
-        let mut voters = self.list_responsive_replicas(group);
+        let mut voters = self.context.list_responsive_replicas(group);
         voters.shuffle(&mut rand::rng());
         voters.sort_by_cached_key(|node| {
-            self.shared
+            self.context
                 .transport
                 .get_round_trip(*node)
                 .map(|time| time.as_micros() / ROUND_TRIP_RESOLUTION.as_micros())
@@ -80,40 +79,21 @@ impl Cluster {
         if sources.len() == source_count || is_pending {
             return (!sources.is_empty()).then_some(sources);
         }
-        if let Some(recovery) = view.find_recovery(group, self.shared.node_id) {
-            let nodes = recovery.sources.iter().filter(|node| **node != self.shared.node_id);
+        if let Some(recovery) = view.find_recovery(group, self.context.node_id) {
+            let nodes = recovery.sources.iter().filter(|node| **node != self.context.node_id);
             return nodes
-                .map(|node| self.is_node_responsive(*node).then_some((*node, SourceRole::RecoverySource)))
+                .map(|node| {
+                    self.context.is_node_responsive(*node).then_some((*node, SourceRole::RecoverySource))
+                })
                 .collect();
         }
         let nodes = view.state.map.iter().flat_map(|map| &map.nodes).map(|node| node.id);
         let predecessors = nodes.filter(|node| {
             membership.peers.test_report(*node, |report| report.released_groups.contains_group(group))
-                && self.is_node_responsive(*node)
+                && self.context.is_node_responsive(*node)
         });
         let predecessor = rand::seq::IteratorRandom::choose(predecessors, &mut rand::rng())?;
         Some(vec![(predecessor, SourceRole::Predecessor)])
-    }
-
-    /// Returns `source`, and the other voters of `group` that are about as near.
-    pub(crate) fn list_pack_sources(&self, group: GroupId, source: NodeId) -> Vec<NodeId> {
-        let get_round_trip = |node| self.shared.transport.get_round_trip(node);
-        let max_round_trip = get_round_trip(source).unwrap_or_default() + ROUND_TRIP_RESOLUTION;
-        let mut sources = self.list_responsive_replicas(group);
-        sources.retain(|node| *node != source && get_round_trip(*node) <= Some(max_round_trip));
-        sources.insert(0, source);
-        sources
-    }
-
-    /// Blocks until `copy_rate` permits `byte_count` more bytes, and the index has no long backlog.
-    pub(crate) fn wait_for_copy_capacity(&self, byte_count: usize) {
-        let storage = &self.shared.storage;
-        if byte_count > 0 {
-            self.shared.membership.copy_throttle.consume_bytes(byte_count);
-        }
-        if storage.get_backlog_bytes() > MAX_BACKLOG_BYTES {
-            self.runtime.block_on(storage.wait_until_indexed(storage.get_last_position()));
-        }
     }
 }
 
@@ -124,13 +104,13 @@ impl SeatCopier {
 
     /// Copies the repositories that an earlier call has not, and then records `result`.
     pub fn copy_group(&self) -> RpcResult<()> {
-        let (storage, since_epoch) = (&self.cluster.shared.storage, self.result.since_epoch);
+        let (storage, since_epoch) = (&self.driver.context.storage, self.result.since_epoch);
         let cursor_key = build_cursor_key(self.group);
         let cursor: Option<(Epoch, RepositoryId)> = read_metadata(storage, &cursor_key)?;
         let mut start_after = cursor.filter(|(epoch, _)| *epoch == since_epoch).map(|(_, end)| end);
         let mut busy_repositories = Vec::new();
         loop {
-            let sources = self.cluster.select_sources(self.group, self.is_pending());
+            let sources = self.driver.select_sources(self.group, self.is_pending());
             let sources = sources.ok_or("too few sources are reachable")?;
             let (repositories, end) = self.fetch_copies(&sources, Selection::Page { start_after })?;
             let started_at = Instant::now();
@@ -183,9 +163,9 @@ impl SeatCopier {
 
     /// Fetches without the throttle, as a voter's catch-up does, so that the lag shrinks despite the writers.
     fn refresh_repository(&self, sources: &Sources, repository: &RepositoryId) -> RpcResult<()> {
-        let cluster = &self.cluster;
+        let driver = &self.driver;
         let (mut repositories, _) = self.fetch_copies(sources, Selection::Repository(repository.clone()))?;
-        let handle = cluster.runtime.block_on(cluster.open_replica(repository))?;
+        let handle = tokio::runtime::Handle::current().block_on(driver.replicas.open_replica(repository))?;
         if let Some(PendingImport { handle, copies, wants }) =
             self.try_import(handle, repositories.remove(repository).unwrap_or_default())
         {
@@ -198,10 +178,10 @@ impl SeatCopier {
 
     fn record_occupancy(&self, occupancy: Occupancy) {
         let group = self.group;
-        if self.cluster.shared.membership.view.load().state.occupancies.get(&group) != Some(&occupancy) {
+        if self.driver.context.membership.view.load().state.occupancies.get(&group) != Some(&occupancy) {
             let update =
-                self.cluster.update_state(move |state| _ = state.occupancies.insert(group, occupancy));
-            self.cluster.runtime.block_on(update);
+                self.driver.update_state(move |state| _ = state.occupancies.insert(group, occupancy));
+            tokio::runtime::Handle::current().block_on(update);
         }
     }
 
@@ -213,10 +193,9 @@ impl SeatCopier {
     ) -> RpcResult<(BTreeMap<RepositoryId, Copies>, Option<RepositoryId>)> {
         let (group, since_epoch) = (self.group, (!self.is_pending()).then_some(self.result.since_epoch));
         let requests = sources.iter().map(|&(node, role)| {
-            self.cluster
-                .call_node(node, ExportSeat { group, since_epoch, role, selection: selection.clone() })
+            self.driver.call_node(node, ExportSeat { group, since_epoch, role, selection: selection.clone() })
         });
-        let pages = self.cluster.runtime.block_on(try_join_all(requests))?;
+        let pages = tokio::runtime::Handle::current().block_on(try_join_all(requests))?;
         let end = pages.iter().filter_map(|page| page.end.clone()).min();
         let mut repositories = BTreeMap::<_, Copies>::new();
         for (index, page) in pages.into_iter().enumerate() {
@@ -234,8 +213,9 @@ impl SeatCopier {
     fn import_page(&self, sources: &Sources, repositories: BTreeMap<RepositoryId, Copies>) -> RpcResult<()> {
         let (mut pending_imports, mut separate_imports) = (VecDeque::new(), Vec::new());
         for (repository, copies) in repositories {
-            self.cluster.wait_for_copy_capacity(REPOSITORY_COST_BYTES);
-            let handle = self.cluster.runtime.block_on(self.cluster.open_replica(&repository))?;
+            self.driver.transfer.wait_for_copy_capacity(REPOSITORY_COST_BYTES);
+            let handle =
+                tokio::runtime::Handle::current().block_on(self.driver.replicas.open_replica(&repository))?;
             pending_imports.extend(self.try_import(handle, copies));
         }
         while !pending_imports.is_empty() {
@@ -246,7 +226,8 @@ impl SeatCopier {
                 boundary: Boundary::Unknown,
             };
             let request = ExportPacks(pending_imports.iter().map(build_request).collect());
-            let packs = self.cluster.runtime.block_on(self.cluster.call_node(sources[0].0, request))?;
+            let packs =
+                tokio::runtime::Handle::current().block_on(self.driver.call_node(sources[0].0, request))?;
             for (pack, import) in packs.into_iter().zip(std::iter::from_fn(|| pending_imports.pop_front())) {
                 match pack.and_then(|pack| self.store_pack(&import.handle, &pack).ok()) {
                     Some(_pin) => separate_imports.extend(self.try_import(import.handle, import.copies)),
@@ -261,8 +242,9 @@ impl SeatCopier {
         if self.is_pending() {
             copies.iter_mut().for_each(|copy| copy.votes.clear());
         }
-        let result = self.cluster.drive_replica(&handle, |replica| replica.import_seat_copies(&copies));
-        self.cluster.counters.copied_repositories.inc_by(result.is_ok().into());
+        let result =
+            self.driver.replicas.drive_replica(&handle, |replica| replica.import_seat_copies(&copies));
+        self.driver.context.counters.copied_repositories.inc_by(result.is_ok().into());
         result.err().map(|wants| PendingImport { handle, copies, wants })
     }
 
@@ -311,13 +293,14 @@ impl SeatCopier {
         if pin.is_complete() {
             return Ok(pin);
         }
-        let fetch = self.cluster.fetch_history(handle, source, pin.get_missing(), haves, purpose);
-        self.cluster.runtime.block_on(fetch)?;
+        let fetch =
+            self.driver.transfer.fetch_history(&handle.transfer, source, pin.get_missing(), haves, purpose);
+        tokio::runtime::Handle::current().block_on(fetch)?;
         Ok(handle.objects.pin_objects(wants)?)
     }
 
     fn store_pack(&self, handle: &ReplicaHandle, pack: &[u8]) -> RpcResult<Pin> {
-        let pack = self.cluster.receive_pack(pack, Purpose::Copy { is_throttled: true })?;
+        let pack = self.driver.transfer.receive_pack(pack, Purpose::Copy { is_throttled: true })?;
         Ok(handle.objects.insert_pack(pack)?)
     }
 }

@@ -11,11 +11,11 @@ use refquorum_replication::SeatCopy;
 use refquorum_types::{Epoch, GroupId, NodeId, RepositoryId};
 use serde::{Deserialize, Serialize};
 
+use super::MembershipDriver;
 use super::view::{Phase, View};
-use crate::Cluster;
-use crate::replicas::read_stored_seat_copy;
+use crate::object_transfer::fetch::PackRequest;
+use crate::replica_host::read_stored_seat_copy;
 use crate::rpc::{Rpc, RpcResult};
-use crate::transfer::PackRequest;
 
 const MAX_PAGE_REPOSITORY_COUNT: usize = 512;
 /// A page ends with the repository that reaches this count.
@@ -98,22 +98,23 @@ impl ExportSeat {
 impl Rpc for ExportSeat {
     const PATH: &'static str = "/export-seat";
     const TIMEOUT: Duration = Duration::from_mins(2);
+    type Service = MembershipDriver;
     type Response = SeatPage;
 
-    async fn execute(self, cluster: &Arc<Cluster>, caller: NodeId) -> RpcResult<SeatPage> {
-        let source = cluster.clone();
+    async fn execute(self, driver: &Arc<MembershipDriver>, caller: NodeId) -> RpcResult<SeatPage> {
+        let source = driver.clone();
         let export = move || {
-            let view = source.shared.membership.view.load_full();
-            self.check_role(&view, caller, source.shared.node_id)?;
+            let view = source.context.membership.view.load_full();
+            self.check_role(&view, caller, source.context.node_id)?;
             if self.since_epoch.is_some() {
                 source.index_earlier_votes(view.state.get_map_version())?;
             }
             let page = source.export_page(self.group, &self.selection)?;
             // The data may have been partly removed, unless the node still has the role.
-            self.check_role(&source.shared.membership.view.load(), caller, source.shared.node_id)?;
+            self.check_role(&source.context.membership.view.load(), caller, source.context.node_id)?;
             Ok(page)
         };
-        cluster.run_blocking(export).await
+        driver.context.run_blocking(export).await
     }
 }
 
@@ -125,10 +126,11 @@ pub(crate) struct ExportPacks(pub(super) Vec<PackRequest>);
 impl Rpc for ExportPacks {
     const PATH: &'static str = "/export-packs";
     const TIMEOUT: Duration = Duration::from_mins(2);
+    type Service = MembershipDriver;
     type Response = Vec<Option<Bytes>>;
 
-    async fn execute(self, cluster: &Arc<Cluster>, _caller: NodeId) -> RpcResult<Self::Response> {
-        let storage = cluster.shared.storage.clone();
+    async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Self::Response> {
+        let storage = driver.context.storage.clone();
         let export = move || {
             // Cold repositories must not displace the objects that clients use.
             let cache = ObjectCache::new(BATCH_CACHE_SIZE);
@@ -146,25 +148,25 @@ impl Rpc for ExportPacks {
             }
             Ok(packs)
         };
-        cluster.run_blocking(export).await
+        driver.context.run_blocking(export).await
     }
 }
 
-impl Cluster {
+impl MembershipDriver {
     /// Blocks until the index has every vote that was cast under a map older than the adopted `map_version`.
     fn index_earlier_votes(&self, map_version: u64) -> io::Result<()> {
-        let indexed_version = &self.shared.membership.indexed_map_version;
+        let indexed_version = &self.context.membership.indexed_map_version;
         if indexed_version.load(Ordering::Acquire) < map_version {
             // A step that began before the adoption appends its records before it releases the lock.
-            self.replicas.list_replicas(|_| true).iter().for_each(|handle| drop(handle.lock_replica()));
-            self.shared.storage.block_until_indexed(self.shared.storage.get_last_position())?;
+            self.replicas.table.list_replicas(|_| true).iter().for_each(|handle| drop(handle.lock_replica()));
+            self.context.storage.block_until_indexed(self.context.storage.get_last_position())?;
             indexed_version.fetch_max(map_version, Ordering::AcqRel);
         }
         Ok(())
     }
 
     fn export_page(&self, group: GroupId, selection: &Selection) -> io::Result<SeatPage> {
-        let storage = &self.shared.storage;
+        let storage = &self.context.storage;
         let repositories = match selection {
             Selection::Page { start_after } => {
                 storage.list_repositories(group, start_after.as_ref(), MAX_PAGE_REPOSITORY_COUNT)?
@@ -173,7 +175,7 @@ impl Cluster {
         };
         let (mut page, mut register_count) = (SeatPage { copies: Vec::new(), end: None }, 0);
         for repository in repositories {
-            let copy = match self.replicas.find_replica(&repository) {
+            let copy = match self.replicas.table.find_replica(&repository) {
                 Some(handle) => handle.lock_replica().export_seat_copy(),
                 None => read_stored_seat_copy(storage, &repository)?,
             };

@@ -1,17 +1,18 @@
 //! Schedules the copies for the seats that this node has gained, and removes the data of those that it has lost.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use refquorum_types::{Group, GroupId, QUORUM_SIZE};
+use tokio::time::Instant;
 
+use super::MembershipDriver;
 use super::data_directory::{list_quarantine_directories, measure_disk_space};
 use super::seat_copy::{SeatCopier, build_cursor_key};
 use super::view::{Occupancy, Phase, View};
-use crate::Cluster;
 use crate::rpc::RpcResult;
 
 /// A small group spends most of its copy on round trips and syncs, and `copy_rate` limits the large ones.
@@ -31,10 +32,10 @@ enum SeatTask {
     Removal,
 }
 
-impl Cluster {
+impl MembershipDriver {
     /// Runs at most one task per group at a time, so that a removal never overlaps a copy.
     pub(super) async fn run_seat_tasks(self: Arc<Self>) {
-        let membership = &self.shared.membership;
+        let membership = &self.context.membership;
         let mut view_changes = membership.view_changes.subscribe();
         let mut tasks = FuturesUnordered::new();
         // The value is `None` while the task of the group runs, and the time of the next attempt after a failure.
@@ -59,17 +60,17 @@ impl Cluster {
                     && let Some(task) = self.select_task(&view, group)
                 {
                     blocked_groups.insert(group, None);
-                    let cluster = self.clone();
-                    tasks.push(self.run_blocking(move || match task {
+                    let driver = self.clone();
+                    tasks.push(self.context.run_blocking(move || match task {
                         SeatTask::Copy(copier) => (group, copier.copy_group()),
-                        SeatTask::Removal => (group, cluster.remove_group(group)),
+                        SeatTask::Removal => (group, driver.remove_group(group)),
                     }));
                 }
             }
             if has_quarantine && view.can_vote() && self.can_delete_quarantine(&view) {
                 has_quarantine = false;
-                let cluster = self.clone();
-                drop(self.run_blocking(move || cluster.delete_quarantine()));
+                let driver = self.clone();
+                drop(self.context.run_blocking(move || driver.delete_quarantine()));
             }
             tokio::select! {
                 Some((group, result)) = tasks.next() => match result {
@@ -97,7 +98,7 @@ impl Cluster {
             return Some(SeatTask::Removal);
         }
         let Group { epoch, seats } = *view.get_group(group)?;
-        let (since_epoch, phase) = match view.find_since_epoch(group, self.shared.node_id) {
+        let (since_epoch, phase) = match view.find_since_epoch(group, self.context.node_id) {
             Some(since_epoch) => (since_epoch, Phase::Complete),
             None if view.preparing_groups.contains_group(group) => (epoch, Phase::Prepared),
             None => {
@@ -107,24 +108,25 @@ impl Cluster {
         };
         let result = Occupancy { storage_id: view.state.identity.storage_id, since_epoch, phase };
         let is_prepared = view.state.get_occupancy(group).is_some_and(|own| own.phase == Phase::Prepared);
-        let copier = SeatCopier { cluster: self.clone(), group, result, is_prepared };
+        let copier = SeatCopier { driver: self.clone(), group, result, is_prepared };
         self.select_sources(group, copier.is_pending()).map(|_| SeatTask::Copy(copier))
     }
 
     /// Blocks. It fails before it removes anything while a request still uses a replica of the group.
     pub(super) fn remove_group(self: &Arc<Self>, group: GroupId) -> RpcResult<()> {
-        self.runtime.block_on(self.update_state(move |state| {
+        tokio::runtime::Handle::current().block_on(self.update_state(move |state| {
             state.occupancies.entry(group).and_modify(|occupancy| occupancy.phase = Phase::Incomplete);
         }));
-        self.unload_group(group).then_some(()).ok_or("a replica is still in use")?;
-        self.shared.storage.put_metadata(&build_cursor_key(group), None);
-        let result = self.shared.storage.remove_group(group);
+        self.replicas.unload_group(group).then_some(()).ok_or("a replica is still in use")?;
+        self.context.storage.put_metadata(&build_cursor_key(group), None);
+        let result = self.context.storage.remove_group(group);
         // A replica that was loaded meanwhile has registers whose objects are gone. No copy may merge into it.
-        while !self.unload_group(group) {
+        while !self.replicas.unload_group(group) {
             std::thread::sleep(RETRY_DELAY);
         }
         result?;
-        self.runtime.block_on(self.update_state(move |state| _ = state.occupancies.remove(&group)));
+        tokio::runtime::Handle::current()
+            .block_on(self.update_state(move |state| _ = state.occupancies.remove(&group)));
         Ok(())
     }
 
@@ -132,16 +134,16 @@ impl Cluster {
     /// that three voters hold each remaining group.
     fn can_delete_quarantine(&self, view: &View) -> bool {
         let is_disk_full = || {
-            measure_disk_space(&self.shared.config.data_directory)
+            measure_disk_space(&self.context.config.data_directory)
                 .is_ok_and(|(available, total)| available < total / MIN_FREE_SPACE_DIVISOR)
         };
-        let has_majority = |group| self.list_responsive_replicas(group).len() >= QUORUM_SIZE;
+        let has_majority = |group| self.context.list_responsive_replicas(group).len() >= QUORUM_SIZE;
         view.joining_groups.is_empty()
             || (is_disk_full() && view.joining_groups.iterate_groups().all(has_majority))
     }
 
     fn delete_quarantine(&self) {
-        let result = list_quarantine_directories(&self.shared.config.data_directory)
+        let result = list_quarantine_directories(&self.context.config.data_directory)
             .and_then(|directories| directories.iter().try_for_each(std::fs::remove_dir_all));
         if let Err(error) = result {
             tracing::warn!(%error, "cannot delete the damaged contents of the data directory");

@@ -10,14 +10,13 @@ use refquorum_types::{GroupId, NodeId};
 use serde::Serialize;
 use tokio::sync::{oneshot, watch};
 
-use super::Membership;
 use super::marks::Marks;
 use super::peers::Peers;
-use super::throttle::Throttle;
 use super::view::{Identity, State, View};
-use crate::node::read_metadata;
-use crate::rpc::{decode_value, encode_value};
-use crate::{Cluster, StartError};
+use super::{Membership, MembershipDriver};
+use crate::StartError;
+use crate::context::read_metadata;
+use crate::encoding::{decode_value, encode_value};
 
 const IDENTITY_KEY: &[u8] = b"storage_identity";
 const MAP_KEY: &[u8] = b"cluster_map";
@@ -108,7 +107,6 @@ impl Membership {
             peers: Peers::load_stored(storage)?,
             indexed_map_version: 0.into(),
             has_new_address: std::sync::OnceLock::new(),
-            copy_throttle: Throttle::new(config.copy_rate),
         })
     }
 
@@ -118,13 +116,13 @@ impl Membership {
     }
 }
 
-impl Cluster {
+impl MembershipDriver {
     /// Applies `edit`, and returns once the result and all earlier records are durable and in effect.
     /// The change completes even if the future is dropped. Concurrent changes share one sync.
     pub(super) async fn update_state(self: &Arc<Self>, edit: impl FnOnce(&mut State) + Send + 'static) {
         let (sender, receiver) = oneshot::channel();
-        self.shared.membership.queued_edits.lock().push((Box::new(edit), sender));
-        self.runtime.spawn(self.clone().apply_queued_edits());
+        self.context.membership.queued_edits.lock().push((Box::new(edit), sender));
+        self.context.spawn_task(self.clone().apply_queued_edits());
         // The task is cancelled only when the runtime shuts down, which also ends the caller.
         if receiver.await.is_err() {
             std::future::pending().await
@@ -132,7 +130,7 @@ impl Cluster {
     }
 
     async fn apply_queued_edits(self: Arc<Self>) {
-        let (membership, storage) = (&self.shared.membership, &self.shared.storage);
+        let (membership, storage) = (&self.context.membership, &self.context.storage);
         let _guard = membership.update_lock.lock().await;
         let (edits, senders): (Vec<_>, Vec<_>) =
             std::mem::take(&mut *membership.queued_edits.lock()).into_iter().unzip();
@@ -150,25 +148,25 @@ impl Cluster {
         storage.wait_until_durable(position).await;
         membership.marks.advance_position(position);
         if state.identity != old.state.identity {
-            let (shared, identity) = (self.shared.clone(), state.identity);
-            self.run_blocking(move || shared.membership.marks.set_identity(identity)).await;
+            let (context, identity) = (self.context.clone(), state.identity);
+            self.context.run_blocking(move || context.membership.marks.set_identity(identity)).await;
         }
         membership.publish_state(state);
         self.update_peer_list();
-        self.shared.transport.request_heartbeats();
+        self.context.transport.request_heartbeats();
         self.refresh_replicas(&old);
         senders.into_iter().for_each(|sender| _ = sender.send(()));
     }
 
     /// Lets the replicas whose seats have changed restart their requests, without waiting for a timeout.
     fn refresh_replicas(self: &Arc<Self>, old: &View) {
-        let new = self.shared.membership.view.load_full();
+        let new = self.context.membership.view.load_full();
         let is_changed = |group| old.get_voting_group(group) != new.get_voting_group(group);
         if !old.voting_groups.iterate_groups().any(is_changed) {
             return;
         }
-        for handle in self.replicas.list_replicas(|repository| is_changed(repository.group)) {
-            self.drive_replica(&handle, |replica| {
+        for handle in self.replicas.table.list_replicas(|repository| is_changed(repository.group)) {
+            self.replicas.drive_replica(&handle, |replica| {
                 replica.handle_timeout();
                 replica.get_host_mut().notify_all_watchers();
             });

@@ -11,12 +11,14 @@ use refquorum_types::{NodeId, RefName, RepositoryId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::MembershipDriver;
 use super::revocation::Revocations;
 use super::view::State;
-use crate::register::{ReadRegister, SwapRegister};
-use crate::replicas::read_stored_value;
-use crate::rpc::{Rpc, RpcResult, decode_value, encode_value};
-use crate::{Cluster, Error, Result};
+use crate::encoding::{decode_value, encode_value};
+use crate::replica_host::read_stored_value;
+use crate::replica_host::register::{ReadRegister, SwapRegister};
+use crate::rpc::{Rpc, RpcResult, Service};
+use crate::{Error, Result};
 
 const MAP_REGISTER: &str = "map";
 pub(super) const REVOCATION_REGISTER: &str = "revocations";
@@ -60,10 +62,11 @@ pub(crate) struct FetchState {
 impl Rpc for FetchState {
     const PATH: &'static str = "/fetch-state";
     const TIMEOUT: Duration = Duration::from_secs(2);
+    type Service = MembershipDriver;
     type Response = StateUpdate;
 
-    async fn execute(self, cluster: &Arc<Cluster>, _caller: NodeId) -> RpcResult<StateUpdate> {
-        let state = &cluster.shared.membership.view.load().state;
+    async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<StateUpdate> {
+        let state = &driver.context.membership.view.load().state;
         let map = state.map.clone().ok_or("the node has no cluster map")?;
         let needs_revocations = self.map_version == 0 || state.revocations.version > self.revocation_version;
         Ok(StateUpdate {
@@ -81,26 +84,22 @@ pub(crate) struct OfferState(StateUpdate);
 impl Rpc for OfferState {
     const PATH: &'static str = "/offer-state";
     const TIMEOUT: Duration = Duration::from_secs(1);
+    type Service = MembershipDriver;
     type Response = ();
 
-    async fn execute(self, cluster: &Arc<Cluster>, _caller: NodeId) -> RpcResult<()> {
-        cluster.adopt_update(self.0).await;
+    async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<()> {
+        driver.adopt_update(self.0).await;
         Ok(())
     }
 }
 
-impl Cluster {
-    pub(crate) fn require_map(&self) -> Result<Arc<ClusterMap>> {
-        let map = self.shared.membership.get_map();
-        map.ok_or_else(|| Error::NoQuorum("this node has not joined the cluster yet".into()))
-    }
-
+impl MembershipDriver {
     async fn adopt_update(self: &Arc<Self>, update: StateUpdate) {
-        let newer = update.clone().select_newer_parts(&self.shared.membership.view.load().state);
+        let newer = update.clone().select_newer_parts(&self.context.membership.view.load().state);
         if newer.map.is_none() && newer.revocations.is_none() {
             return;
         }
-        let node_id = self.shared.node_id;
+        let node_id = self.context.node_id;
         self.update_state(move |state| {
             let update = update.select_newer_parts(state);
             if let Some(map) = update.map {
@@ -113,7 +112,7 @@ impl Cluster {
     }
 
     pub(super) async fn fetch_state(self: &Arc<Self>, peer: NodeId) -> RpcResult<()> {
-        let view = self.shared.membership.view.load_full();
+        let view = self.context.membership.view.load_full();
         let (map_version, revocation_version) =
             (view.state.get_map_version(), view.state.revocations.version);
         let update = self.call_node(peer, FetchState { map_version, revocation_version }).await?;
@@ -122,7 +121,7 @@ impl Cluster {
     }
 
     pub(super) async fn run_state_fetches(self: Arc<Self>) {
-        let mut newer_peer = self.shared.membership.newer_peer.subscribe();
+        let mut newer_peer = self.context.membership.newer_peer.subscribe();
         loop {
             let peer = *newer_peer.borrow_and_update();
             if let Some(peer) = peer
@@ -139,12 +138,12 @@ impl Cluster {
     pub(super) async fn run_state_offers(self: Arc<Self>) {
         loop {
             tokio::time::sleep(OFFER_INTERVAL).await;
-            let view = self.shared.membership.view.load_full();
+            let view = self.context.membership.view.load_full();
             let is_system_voter = view.voting_groups.contains_group(RepositoryId::SYSTEM.group);
             let Some(map) = view.state.map.as_ref().filter(|_| is_system_voter) else { continue };
             let offer_state = async |node| {
-                if self.shared.transport.probe_peer(node, OFFER_INTERVAL / 2).await
-                    && !self.is_node_responsive(node)
+                if self.context.transport.probe_peer(node, OFFER_INTERVAL / 2).await
+                    && !self.context.is_node_responsive(node)
                 {
                     let revocations = Some(view.state.revocations.clone());
                     let update =
@@ -153,7 +152,7 @@ impl Cluster {
                 }
             };
             let nodes = map.nodes.iter().map(|node| node.id);
-            join_all(nodes.filter(|node| !self.is_node_responsive(*node)).map(offer_state)).await;
+            join_all(nodes.filter(|node| !self.context.is_node_responsive(*node)).map(offer_state)).await;
         }
     }
 
@@ -164,14 +163,14 @@ impl Cluster {
         loop {
             tokio::time::sleep(REGISTER_POLL_INTERVAL).await;
             let poll = async {
-                let digest = self.shared.storage.get_digest(&RepositoryId::SYSTEM)?;
+                let digest = self.context.storage.get_digest(&RepositoryId::SYSTEM)?;
                 if digest != adopted_digest {
                     let (map, revocations) = (
                         self.read_local_register(MAP_REGISTER)?,
                         self.read_local_register(REVOCATION_REGISTER)?,
                     );
                     self.adopt_update(StateUpdate {
-                        cluster_id: self.require_map()?.cluster_id,
+                        cluster_id: self.context.require_map()?.cluster_id,
                         map,
                         revocations,
                     })
@@ -188,7 +187,7 @@ impl Cluster {
 
     fn read_local_register<T: DeserializeOwned>(&self, name: &str) -> std::io::Result<Option<T>> {
         let value =
-            read_stored_value(&self.shared.storage, &RepositoryId::SYSTEM, &RefName::from_trusted(name))?;
+            read_stored_value(&self.context.storage, &RepositoryId::SYSTEM, &RefName::from_trusted(name))?;
         value.as_ref().and_then(Value::get_data).map(|bytes| decode_value(bytes)).transpose()
     }
 
@@ -205,7 +204,7 @@ impl Cluster {
         let (repository, name) = (RepositoryId::SYSTEM, RefName::from_trusted(name));
         for _ in 0..MAX_ATTEMPT_COUNT {
             let request = ReadRegister { repository: repository.clone(), name: name.clone() };
-            let expected = self.read_register(request).await?;
+            let expected = self.replicas.read_register(request).await?;
             let stored: Option<Arc<T>> = expected.as_deref().map(decode_value).transpose()?;
             let current = stored.filter(|stored| get_version(stored) >= get_version(&adopted));
             let current = current.unwrap_or_else(|| adopted.clone());
@@ -213,6 +212,7 @@ impl Cluster {
             let new = Some(Bytes::from(encode_value(&value)));
             let (repository, name) = (repository.clone(), name.clone());
             if self
+                .replicas
                 .swap_register(SwapRegister { repository, name, expected, new, removes_descendants: false })
                 .await?
             {
@@ -227,8 +227,9 @@ impl Cluster {
         self: &Arc<Self>,
         edit: impl Fn(&ClusterMap) -> Result<Option<ClusterMap>>,
     ) -> Result<u64> {
-        let map =
-            self.update_system_register(MAP_REGISTER, self.require_map()?, |map| map.version, edit).await?;
+        let map = self
+            .update_system_register(MAP_REGISTER, self.context.require_map()?, |map| map.version, edit)
+            .await?;
         self.broadcast_update(Some(map.clone()), None).await?;
         Ok(map.version)
     }
@@ -239,9 +240,10 @@ impl Cluster {
         map: Option<Arc<ClusterMap>>,
         revocations: Option<Arc<Revocations>>,
     ) -> Result<()> {
-        let own_map = self.require_map()?;
+        let own_map = self.context.require_map()?;
         let update = StateUpdate { cluster_id: own_map.cluster_id, map, revocations };
-        let nodes = own_map.nodes.iter().map(|node| node.id).filter(|node| self.is_node_responsive(*node));
+        let nodes =
+            own_map.nodes.iter().map(|node| node.id).filter(|node| self.context.is_node_responsive(*node));
         // A peer that misses the offer fetches the update after its next heartbeat.
         join_all(nodes.map(|node| self.call_node(node, OfferState(update.clone())))).await;
         Ok(())

@@ -12,8 +12,8 @@ use refquorum_types::{
 
 use super::marks::Mark;
 use crate::Error;
-use crate::peer::PeerEndpoint;
-use crate::rpc::encode_value;
+use crate::encoding::encode_value;
+use crate::node::peer::PeerEndpoint;
 use crate::test_node::TestNode;
 
 const GROUP: GroupId = GroupId(0);
@@ -25,16 +25,16 @@ const REPOSITORY: RepositoryId = RepositoryId {
 impl TestNode {
     /// The node does not vote until this permits it.
     async fn set_verification(&self, is_verified: bool) {
-        self.cluster.update_state(move |state| state.is_verified = is_verified).await;
+        self.cluster.membership.update_state(move |state| state.is_verified = is_verified).await;
     }
 
     async fn store_register(&self, repository: &RepositoryId, name: &str, data: Vec<u8>) {
         let transaction = TransactionId { proposer: 1, counter: 1 };
         let register = Register { version: 1, value: Some(Value::Data(data.into())), transaction };
         let copy = SeatCopy { registers: vec![(RefName::from_trusted(name), register)], votes: Vec::new() };
-        let handle = self.cluster.open_replica(repository).await.unwrap();
-        self.cluster.drive_replica(&handle, |replica| replica.import_seat_copies(&[copy])).unwrap();
-        let storage = &self.cluster.shared.storage;
+        let handle = self.cluster.replicas.open_replica(repository).await.unwrap();
+        self.cluster.replicas.drive_replica(&handle, |replica| replica.import_seat_copies(&[copy])).unwrap();
+        let storage = &self.cluster.context.storage;
         storage.wait_until_indexed(storage.get_last_position()).await;
     }
 }
@@ -47,19 +47,19 @@ async fn removal_of_a_group_waits_for_a_replica_that_is_loaded_meanwhile() {
 
     // A collection blocks the removal after the replicas have been unloaded.
     let ((start_sender, start_receiver), (end_sender, end_receiver)) = (mpsc::channel(), mpsc::channel());
-    let (storage, remover) = (cluster.shared.storage.clone(), cluster.clone());
-    let collection = cluster.run_blocking(move || {
+    let (storage, remover) = (cluster.context.storage.clone(), cluster.clone());
+    let collection = cluster.context.run_blocking(move || {
         storage.collect_garbage(&REPOSITORY, || {
             start_sender.send(()).unwrap();
             Ok(end_receiver.recv().unwrap())
         })
     });
     start_receiver.recv().unwrap();
-    let removal = cluster.run_blocking(move || remover.remove_group(GROUP));
-    while cluster.replicas.count_replicas() > 0 {
+    let removal = cluster.context.run_blocking(move || remover.membership.remove_group(GROUP));
+    while cluster.replicas.table.count_replicas() > 0 {
         tokio::time::sleep(Duration::from_millis(5)).await;
     }
-    let stale_handle = cluster.open_replica(&REPOSITORY).await.unwrap();
+    let stale_handle = cluster.replicas.open_replica(&REPOSITORY).await.unwrap();
     assert_eq!(stale_handle.get_registers().count_registers(), 1);
     end_sender.send(Vec::new()).unwrap();
     collection.await.unwrap();
@@ -68,7 +68,10 @@ async fn removal_of_a_group_waits_for_a_replica_that_is_loaded_meanwhile() {
 
     // A copy may start as soon as the removal returns, with or without an error.
     removal.await.ok();
-    assert_eq!(cluster.open_replica(&REPOSITORY).await.unwrap().get_registers().count_registers(), 0);
+    assert_eq!(
+        cluster.replicas.open_replica(&REPOSITORY).await.unwrap().get_registers().count_registers(),
+        0
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -76,26 +79,26 @@ async fn replica_sees_no_durable_position_beyond_the_mark_file() {
     let node = TestNode::start_node().await;
     // This syncs the log without a callback that advances the mark.
     node.store_register(&REPOSITORY, "refs/heads/main", vec![1]).await;
-    let handle = node.cluster.open_replica(&REPOSITORY).await.unwrap();
+    let handle = node.cluster.replicas.open_replica(&REPOSITORY).await.unwrap();
     let position = handle.lock_replica().get_host_mut().get_durable_position();
-    let mark = Mark::read_file(&node.cluster.shared.config.mark_file).unwrap();
+    let mark = Mark::read_file(&node.cluster.context.config.mark_file).unwrap();
     assert!(position <= mark.position, "position={position:?}, mark={mark:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn vote_raises_the_mark_of_its_sender_before_the_next_heartbeat() {
     let (node, sender) = (TestNode::start_node().await, NodeId::from_name("b"));
-    let membership = &node.cluster.shared.membership;
+    let membership = &node.cluster.context.membership;
     // The marks of this node substitute for those of the sender.
     let send_heartbeat = |mark| {
         let mut report = membership.build_report(sender);
         report.sender_mark = Some(mark);
-        node.cluster.handle_report(sender, report);
+        node.cluster.membership.handle_report(sender, report);
     };
     let old_mark = membership.marks.get_mark(0);
     send_heartbeat(old_mark);
     node.store_register(&REPOSITORY, "refs/heads/main", vec![1]).await;
-    membership.advance_mark(node.cluster.shared.storage.get_durable_position());
+    membership.advance_mark(node.cluster.context.storage.get_durable_position());
     let expected = membership.marks.get_mark(0);
     assert_ne!(expected, old_mark);
 
@@ -114,10 +117,10 @@ async fn proxies_a_cached_name_without_resolving_it_after_the_loss_of_the_seat()
     let entry = (&name, REPOSITORY, RefName::from_trusted("refs/heads/main"), None::<u64>);
     node.store_register(&catalog_id, "entry", encode_value(&entry)).await;
     node.set_verification(true).await;
-    node.cluster.open_repository(&name, 0).await.unwrap();
+    node.cluster.repositories.open_repository(&name, 0).await.unwrap();
 
     // Resolving the name would fail with `NoQuorum`.
     node.set_verification(false).await;
-    let error = node.cluster.open_repository(&name, 0).await.err();
+    let error = node.cluster.repositories.open_repository(&name, 0).await.err();
     assert!(matches!(error, Some(Error::Elsewhere(_))), "{error:?}");
 }

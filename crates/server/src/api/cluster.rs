@@ -42,7 +42,7 @@ fn build_change_response(map_version: u64) -> Response {
     (status = 200, description = "The status by the called node's map", body = Object),
 ))]
 pub(crate) async fn describe_cluster(call: &Call<'_>) -> Result<Response> {
-    Ok(build_json_response(StatusCode::OK, &call.server.cluster.describe_cluster().await?))
+    Ok(build_json_response(StatusCode::OK, &call.server.cluster.membership.describe_cluster().await?))
 }
 
 /// Move the seats of a live node to other nodes. Needs an admin token.
@@ -50,7 +50,7 @@ pub(crate) async fn describe_cluster(call: &Call<'_>) -> Result<Response> {
     (status = 200, description = "The seats move in the background", body = MapChange),
 ))]
 pub(crate) async fn drain_node(call: &Call<'_>, node: &str) -> Result<Response> {
-    Ok(build_change_response(call.server.cluster.change_node(node, NodeCommand::Drain).await?))
+    Ok(build_change_response(call.server.cluster.membership.change_node(node, NodeCommand::Drain).await?))
 }
 
 /// Mark a node dead, and refill its seats without it. Needs an admin token.
@@ -58,7 +58,7 @@ pub(crate) async fn drain_node(call: &Call<'_>, node: &str) -> Result<Response> 
     (status = 200, description = "The seats move in the background", body = MapChange),
 ))]
 pub(crate) async fn replace_node(call: &Call<'_>, node: &str) -> Result<Response> {
-    Ok(build_change_response(call.server.cluster.change_node(node, NodeCommand::Replace).await?))
+    Ok(build_change_response(call.server.cluster.membership.change_node(node, NodeCommand::Replace).await?))
 }
 
 /// Let a draining or dead node hold seats again. Needs an admin token.
@@ -66,7 +66,7 @@ pub(crate) async fn replace_node(call: &Call<'_>, node: &str) -> Result<Response
     (status = 200, description = "The seats move in the background", body = MapChange),
 ))]
 pub(crate) async fn activate_node(call: &Call<'_>, node: &str) -> Result<Response> {
-    Ok(build_change_response(call.server.cluster.change_node(node, NodeCommand::Activate).await?))
+    Ok(build_change_response(call.server.cluster.membership.change_node(node, NodeCommand::Activate).await?))
 }
 
 /// Remove a node that holds no seat. Needs an admin token.
@@ -74,7 +74,7 @@ pub(crate) async fn activate_node(call: &Call<'_>, node: &str) -> Result<Respons
     (status = 200, description = "Removed", body = MapChange),
 ))]
 pub(crate) async fn remove_node(call: &Call<'_>, node: &str) -> Result<Response> {
-    Ok(build_change_response(call.server.cluster.change_node(node, NodeCommand::Remove).await?))
+    Ok(build_change_response(call.server.cluster.membership.change_node(node, NodeCommand::Remove).await?))
 }
 
 /// Restart the groups that have fewer than three intact replicas from the remaining data. Acknowledged updates
@@ -84,7 +84,8 @@ pub(crate) async fn remove_node(call: &Call<'_>, node: &str) -> Result<Response>
 ))]
 pub(crate) async fn recover_groups(call: &Call<'_>) -> Result<Response> {
     let request = call.parse_json::<RecoveryRequest>().await?;
-    let report = call.server.cluster.recover_groups(&request.lost_nodes, request.accept_data_loss).await?;
+    let report =
+        call.server.cluster.membership.recover_groups(&request.lost_nodes, request.accept_data_loss).await?;
     Ok(build_json_response(StatusCode::OK, &report))
 }
 
@@ -93,8 +94,7 @@ pub(crate) async fn recover_groups(call: &Call<'_>) -> Result<Response> {
     (status = 200, description = "The seats move in the background", body = MapChange),
 ))]
 pub(crate) async fn create_dedication(call: &Call<'_>, name: &str) -> Result<Response> {
-    let (name, request) = (parse_repository_name(name)?, call.parse_json::<Dedication>().await?);
-    Ok(build_change_response(call.server.cluster.dedicate_repository(&name, Some(&request.nodes)).await?))
+    change_dedication(call, name, Some(&call.parse_json::<Dedication>().await?.nodes)).await
 }
 
 /// End the reservation for the placement group of a repository. Needs an admin token.
@@ -102,7 +102,11 @@ pub(crate) async fn create_dedication(call: &Call<'_>, name: &str) -> Result<Res
     (status = 200, description = "The seats move in the background", body = MapChange),
 ))]
 pub(crate) async fn delete_dedication(call: &Call<'_>, name: &str) -> Result<Response> {
-    Ok(build_change_response(
-        call.server.cluster.dedicate_repository(&parse_repository_name(name)?, None).await?,
-    ))
+    change_dedication(call, name, None).await
+}
+
+async fn change_dedication(call: &Call<'_>, name: &str, nodes: Option<&[String]>) -> Result<Response> {
+    let cluster = &call.server.cluster;
+    let group = cluster.repositories.find_repository_group(&parse_repository_name(name)?).await?;
+    Ok(build_change_response(cluster.membership.dedicate_group(group, nodes).await?))
 }

@@ -67,7 +67,7 @@ pub(crate) async fn create_repository(call: &Call<'_>, name: &str) -> Result<Res
         object_format: request.object_format.unwrap_or_default(),
     };
     let summary = build_summary(&name, &settings.default_branch, settings.object_format);
-    call.server.cluster.create_repository(&name, settings).await?;
+    call.server.cluster.repositories.create_repository(&name, settings).await?;
     Ok(build_json_response(StatusCode::CREATED, &summary))
 }
 
@@ -91,7 +91,7 @@ pub(crate) async fn describe_repository(repository: &Repository) -> Result<Respo
 /// Delete a repository. Needs an admin token.
 #[utoipa::path(delete, path = "/repos/{owner}/{name}", responses((status = 204, description = "Deleted")))]
 pub(crate) async fn delete_repository(call: &Call<'_>, name: &str) -> Result<Response> {
-    call.server.cluster.delete_repository(&parse_repository_name(name)?).await?;
+    call.server.cluster.repositories.delete_repository(&parse_repository_name(name)?).await?;
     Ok(build_empty_response())
 }
 
@@ -109,7 +109,7 @@ struct NewRepositoryName {
 pub(crate) async fn rename_repository(call: &Call<'_>, name: &str) -> Result<Response> {
     let request: NewRepositoryName = call.parse_json().await?;
     let new_name = RepositoryName::parse_str(&request.name).map_err(Error::from_invalid)?;
-    call.server.cluster.rename_repository(&parse_repository_name(name)?, &new_name).await?;
+    call.server.cluster.repositories.rename_repository(&parse_repository_name(name)?, &new_name).await?;
     Ok(build_json_response(StatusCode::OK, &request))
 }
 
@@ -147,7 +147,7 @@ async fn list_page(call: &Call<'_>, prefix: &str) -> Result<Response> {
     let start_after =
         start_after.as_deref().map(RepositoryName::parse_str).transpose().map_err(Error::from_invalid)?;
     let limit = call.parse_limit(DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE)?;
-    let page = call.server.cluster.list_repositories(prefix, start_after, limit).await?;
+    let page = call.server.cluster.repositories.list_repositories(prefix, start_after, limit).await?;
     let list = RepositoryList {
         repositories: page.names.iter().map(ToString::to_string).collect(),
         next_start_after: page.next_start_after.map(|name| name.to_string()),

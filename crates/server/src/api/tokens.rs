@@ -110,6 +110,6 @@ pub(crate) async fn revoke_token(call: &Call<'_>) -> Result<Response> {
         }
         _ => return Err(Error::from_invalid("expected either token, or id with an optional expires_at")),
     };
-    call.server.cluster.revoke_token(id, expires_at).await?;
+    call.server.cluster.membership.revoke_token(id, expires_at).await?;
     Ok(build_empty_response())
 }

@@ -109,17 +109,18 @@ impl CommandSection {
 
         let (mut reservation, mut size) = (server.budgets.spool_files.create_reservation(), 0);
         let cluster = server.cluster.clone();
-        let mut file = server.cluster.run_blocking(move || cluster.create_spool_file()).await?;
+        let mut file =
+            server.cluster.context.run_blocking(move || cluster.context.create_spool_file()).await?;
         let mut next_chunk = Some(Bytes::from(buffer.split_off(pack_offset)?));
         while let Some(chunk) = next_chunk {
             size += chunk.len();
             check_size(size)?;
             reservation.set_size(size)?;
-            file = server.cluster.run_blocking(move || file.write_all(&chunk).map(|()| file)).await?;
+            file = server.cluster.context.run_blocking(move || file.write_all(&chunk).map(|()| file)).await?;
             next_chunk = body.read_chunk().await?;
         }
         let spool_file = if size <= MAX_INLINE_PACK_SIZE {
-            buffer.append_bytes(&server.cluster.run_blocking(move || std::fs::read(file)).await?)?;
+            buffer.append_bytes(&server.cluster.context.run_blocking(move || std::fs::read(file)).await?)?;
             None
         } else {
             Some(file)
@@ -151,7 +152,7 @@ impl Upload {
         let (commands, mut file) = (self.bytes.clone(), spool_file.reopen()?);
         let (mut writer, body) = create_channel_body();
         // A failure leaves the body unfinished, which fails the request.
-        drop(server.cluster.run_blocking(move || {
+        drop(server.cluster.context.run_blocking(move || {
             writer.write_all(&commands)?;
             io::copy(&mut file, &mut writer)?;
             writer.finish()

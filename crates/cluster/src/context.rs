@@ -1,0 +1,157 @@
+//! What every component of a node uses.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::SystemTime;
+
+use prometheus_client::metrics::counter::Counter;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use refquorum_config::NodeConfig;
+use refquorum_replication::{BallotClock, Sequence};
+use refquorum_storage::Storage;
+use refquorum_types::NodeId;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tempfile::NamedTempFile;
+use tokio::time::Instant;
+
+use crate::encoding::{decode_value, encode_value};
+use crate::environment::{BlockingPool, Environment, Executor, PeerNetwork, TaskHandle};
+use crate::membership::Membership;
+use crate::{Error, Result, StartError};
+
+pub(crate) const BALLOT_CEILING_KEY: &[u8] = b"ballot_ceiling";
+const GENERATION_KEY: &[u8] = b"generation";
+
+#[derive(Debug, Default)]
+pub(crate) struct Counters {
+    pub forwarded_requests: Counter,
+    pub fetched_packs: Counter,
+    pub fetched_bytes: Counter,
+    pub failed_fetches: Counter,
+    pub validated_packs: Counter,
+    pub collections: Counter,
+    pub copied_repositories: Counter,
+    pub copied_bytes: Counter,
+    pub repaired_objects: Counter,
+}
+
+pub(crate) fn read_metadata<T: DeserializeOwned>(storage: &Storage, key: &[u8]) -> io::Result<Option<T>> {
+    storage.get_metadata(key)?.map(|bytes| decode_value(&bytes)).transpose()
+}
+
+/// Returns once the value is durable and readable.
+pub(crate) async fn write_metadata(storage: &Storage, key: &[u8], value: &impl Serialize) {
+    storage.wait_until_indexed(storage.put_metadata(key, Some(&encode_value(value)))).await;
+}
+
+pub struct NodeContext {
+    pub config: NodeConfig,
+    pub(crate) node_id: NodeId,
+    pub(crate) environment: Arc<dyn Environment>,
+    pub(crate) storage: Arc<Storage>,
+    pub(crate) transport: Arc<dyn PeerNetwork>,
+    pub(crate) membership: Membership,
+    pub(crate) ballot_clock: BallotClock,
+    pub(crate) counters: Counters,
+    pub(crate) started_at: Instant,
+    generation: u64,
+    sequence_counter: AtomicU64,
+}
+
+impl NodeContext {
+    /// Records a new start of the node in `storage`.
+    pub(crate) async fn begin_run(
+        config: NodeConfig,
+        environment: Arc<dyn Environment>,
+        storage: Arc<Storage>,
+        transport: Arc<dyn PeerNetwork>,
+    ) -> Result<Arc<Self>, StartError> {
+        let node_id = NodeId::from_name(&config.name);
+        let membership = Membership::begin_run(&config, &storage, node_id).await?;
+        // The wall clock makes a repeated generation unlikely even on a disk that was restored unnoticed.
+        let unix_time = environment
+            .get_system_time()
+            .duration_since(SystemTime::UNIX_EPOCH)
+            .unwrap_or_default()
+            .as_secs();
+        let generation = unix_time.max(read_metadata::<u64>(&storage, GENERATION_KEY)?.unwrap_or(0) + 1);
+        write_metadata(&storage, GENERATION_KEY, &generation).await;
+        let ballot_ceiling = read_metadata(&storage, BALLOT_CEILING_KEY)?.unwrap_or(0);
+        Ok(Arc::new(Self {
+            ballot_clock: BallotClock::new(environment.generate_random(), ballot_ceiling),
+            config,
+            node_id,
+            environment,
+            storage,
+            transport,
+            membership,
+            counters: Counters::default(),
+            started_at: Instant::now(),
+            generation,
+            sequence_counter: AtomicU64::new(1),
+        }))
+    }
+
+    pub(crate) fn allocate_sequence(&self) -> Sequence {
+        Sequence {
+            generation: self.generation,
+            counter: self.sequence_counter.fetch_add(1, Ordering::Relaxed),
+        }
+    }
+
+    /// Returns the time of day, which may jump.
+    pub fn get_system_time(&self) -> SystemTime {
+        self.environment.get_system_time()
+    }
+
+    /// Returns a random number generator that the environment has seeded.
+    pub(crate) fn create_generator(&self) -> StdRng {
+        let words: [[u8; 8]; 4] = std::array::from_fn(|_| self.environment.generate_random().to_le_bytes());
+        StdRng::from_seed(words.as_flattened().try_into().expect("four words have 32 bytes"))
+    }
+
+    /// Starts `task` on the workers.
+    pub(crate) fn spawn_task<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> TaskHandle<T> {
+        let (sender, handle) = TaskHandle::create_channel();
+        self.environment.spawn_task(Executor::Workers, Box::pin(async move { _ = sender.send(task.await) }));
+        handle
+    }
+
+    /// Starts `task` on a low-priority thread.
+    pub fn run_blocking<T: Send + 'static>(
+        &self,
+        task: impl FnOnce() -> T + Send + 'static,
+    ) -> TaskHandle<T> {
+        self.run_in_pool(BlockingPool::LowPriority, task)
+    }
+
+    pub(crate) fn run_in_pool<T: Send + 'static>(
+        &self,
+        pool: BlockingPool,
+        task: impl FnOnce() -> T + Send + 'static,
+    ) -> TaskHandle<T> {
+        let (sender, handle) = TaskHandle::create_channel();
+        self.environment.spawn_blocking(pool, Box::new(move || _ = sender.send(task())));
+        handle
+    }
+
+    /// Creates a file for a pack that is larger than [`MAX_INLINE_PACK_SIZE`](crate::MAX_INLINE_PACK_SIZE).
+    pub fn create_spool_file(&self) -> io::Result<NamedTempFile> {
+        self.storage.create_spool_file()
+    }
+
+    /// Refuses new writes while the disk is behind.
+    pub(crate) fn check_load(&self) -> Result<()> {
+        if self.storage.is_overloaded() {
+            let backlog_bytes = self.storage.get_backlog_bytes();
+            return Err(Error::Overloaded(format!("the disk of this node is {backlog_bytes} bytes behind")));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,80 @@
+//! Which voters this node can reach now.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::quality::FixedState;
+use refquorum_placement::ClusterMap;
+use refquorum_types::{GroupId, NodeId, QUORUM_SIZE};
+
+use crate::context::NodeContext;
+use crate::{Error, Result};
+
+/// The wait before a probe, and for its response. Each is extended by four round trips, and by the write cycles of a read.
+const PROBE_DELAY: Duration = Duration::from_millis(50);
+
+impl NodeContext {
+    pub(crate) fn require_map(&self) -> Result<Arc<ClusterMap>> {
+        let map = self.membership.get_map();
+        map.ok_or_else(|| Error::NoQuorum("this node has not joined the cluster yet".into()))
+    }
+
+    /// Returns this node if it votes in `group`, then the responsive replicas.
+    pub(crate) fn list_coordinators(&self, group: GroupId) -> impl Iterator<Item = NodeId> + use<> {
+        let own_id = self.membership.get_voting_group(group).map(|_| self.node_id);
+        own_id.into_iter().chain(self.list_responsive_replicas(group))
+    }
+
+    /// Returns whether the node votes in every seat that it holds, and reaches a majority of each group.
+    pub fn is_ready(&self) -> bool {
+        let view = self.membership.view.load_full();
+        let has_majority = |group| self.list_responsive_replicas(group).len() + 1 >= QUORUM_SIZE;
+        view.can_vote()
+            && view.joining_groups.is_empty()
+            && view.voting_groups.iterate_groups().all(has_majority)
+    }
+
+    pub(crate) fn is_node_responsive(&self, node: NodeId) -> bool {
+        node == self.node_id || self.transport.get_round_trip(node).is_some()
+    }
+
+    pub(crate) fn count_unresponsive_peers(&self) -> usize {
+        let Some(map) = self.membership.get_map() else { return 0 };
+        map.nodes.iter().filter(|node| !self.is_node_responsive(node.id)).count()
+    }
+
+    /// Returns the other responsive replicas of `group` that vote in it, nearest first, except that one
+    /// which is about to lose its seat comes last.
+    ///
+    /// Those of this node's site come in an order that depends on the group and on this node. Their round trips differ
+    /// only by noise, which would otherwise send all proxied requests to the same nodes.
+    pub(crate) fn list_responsive_replicas(&self, group: GroupId) -> Vec<NodeId> {
+        let membership = &self.membership;
+        let view = membership.view.load();
+        let seats = view.get_group(group).map(|group| group.seats);
+        let leaving_node = view.get_pending_move(group).map(|pending| pending.from);
+        let peers = seats.into_iter().flatten().map(|seat| seat.node);
+        let voters =
+            peers.filter(|node| membership.peers.test_report(*node, |report| report.is_voting(group)));
+        let mut voters: Vec<_> =
+            voters.filter_map(|node| Some((self.transport.get_round_trip(node)?, node))).collect();
+        voters.sort_unstable_by_key(|&(round_trip, node)| {
+            let member = view.state.map.as_ref().and_then(|map| map.get_node(node));
+            let is_local = member.is_some_and(|member| member.site == self.config.site);
+            let hash = FixedState::default().hash_one((group, self.node_id, node));
+            (Some(node) == leaving_node, if is_local { Duration::ZERO } else { round_trip }, hash)
+        });
+        voters.into_iter().map(|(_, node)| node).collect()
+    }
+
+    /// Returns whether `node` answers a probe in time.
+    pub(crate) async fn probe_after_delay(&self, node: NodeId) -> bool {
+        let transport = &self.transport;
+        let delay = PROBE_DELAY
+            + 4 * transport.get_round_trip(node).unwrap_or_default()
+            + 2 * transport.get_write_delay();
+        tokio::time::sleep(delay).await;
+        transport.probe_peer(node, delay).await
+    }
+}

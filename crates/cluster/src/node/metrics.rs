@@ -1,0 +1,113 @@
+//! Prometheus metrics of replication, storage and transport.
+
+use std::sync::Arc;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+
+use crate::Cluster;
+use crate::membership::measure_disk_space;
+
+struct ClusterCollector(Arc<Cluster>);
+
+impl std::fmt::Debug for ClusterCollector {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("ClusterCollector")
+    }
+}
+
+impl Cluster {
+    pub fn register_metrics(self: &Arc<Self>, registry: &mut Registry) {
+        registry.register_collector(Box::new(ClusterCollector(self.clone())));
+    }
+}
+
+fn encode_metric(
+    encoder: &mut DescriptorEncoder,
+    name: &str,
+    help: &str,
+    metric: impl EncodeMetric,
+) -> std::fmt::Result {
+    metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)
+}
+
+impl Collector for ClusterCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
+        let cluster = &self.0;
+        let (counters, storage) = (&cluster.context.counters, cluster.context.storage.get_statistics());
+        let transport = cluster.context.transport.get_statistics();
+        let totals = [
+            (
+                "forwarded_requests",
+                "Client requests proxied to another node",
+                counters.forwarded_requests.get(),
+            ),
+            ("validated_packs", "Packs from clients that were validated", counters.validated_packs.get()),
+            ("peer_fetches", "Packs fetched from peers", counters.fetched_packs.get()),
+            ("peer_fetch_bytes", "Size of the packs fetched from peers", counters.fetched_bytes.get()),
+            ("peer_fetch_failures", "Failed fetches from peers", counters.failed_fetches.get()),
+            ("peer_sent_frames", "Protocol messages sent", transport.sent_frames),
+            ("peer_sent_bytes", "Size of the protocol messages sent", transport.sent_bytes),
+            ("peer_dropped_frames", "Protocol messages dropped for a slow peer", transport.dropped_frames),
+            ("collections", "Completed object collections", counters.collections.get()),
+            ("removed_objects", "Objects removed by collections", storage.removed_object_count),
+            ("log_syncs", "Group commits of the log", storage.sync_count),
+            (
+                "log_sync_microseconds",
+                "Time spent in group commits",
+                storage.sync_duration.as_micros() as u64,
+            ),
+            ("scrubbed_bytes", "Bytes that the scrub has verified", storage.scrubbed_bytes),
+            ("copied_repositories", "Repositories copied for new seats", counters.copied_repositories.get()),
+            ("copied_bytes", "Size of the packs copied for new seats", counters.copied_bytes.get()),
+            ("repaired_objects", "Damaged objects replaced from a peer", counters.repaired_objects.get()),
+            ("corruptions", "Failed checksums of stored data", storage.corruption_count),
+        ];
+        for (name, help, value) in totals {
+            encode_metric(&mut encoder, name, help, ConstCounter::new(value))?;
+        }
+        // A file system that cannot be measured appears full.
+        let (available_bytes, capacity_bytes) =
+            measure_disk_space(&cluster.context.config.data_directory).unwrap_or((0, 1));
+        let gauges = [
+            (
+                "ready",
+                "1 if the node votes in every seat that it holds",
+                u64::from(cluster.context.is_ready()),
+            ),
+            (
+                "unresponsive_peers",
+                "Peers that do not answer heartbeats",
+                cluster.context.count_unresponsive_peers() as u64,
+            ),
+            (
+                "joining_seats",
+                "Seats whose copy is not complete",
+                cluster.context.membership.count_joining_seats() as u64,
+            ),
+            (
+                "peer_write_cycle_microseconds",
+                "Time between writes to a peer; 0 without congestion",
+                transport.write_cycle.as_micros() as u64,
+            ),
+            ("loaded_replicas", "Replicas in memory", cluster.replicas.table.count_replicas() as u64),
+            ("log_bytes", "Disk space of the log", storage.log_bytes),
+            ("index_bytes", "Disk space of the index", storage.index_bytes),
+            ("data_bytes", "Disk space of the object files", storage.data_bytes),
+            (
+                "base_pack_bytes",
+                "Disk space of the base packs of clones",
+                cluster.transfer.object_cache.get_base_pack_bytes(),
+            ),
+            ("disk_available_bytes", "Free space in the file system of the data directory", available_bytes),
+            ("disk_capacity_bytes", "Size of the file system of the data directory", capacity_bytes),
+            ("backlog_bytes", "Logged bytes that are not yet indexed", storage.backlog_bytes),
+        ];
+        gauges.into_iter().try_for_each(|(name, help, value)| {
+            encode_metric(&mut encoder, name, help, ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX)))
+        })
+    }
+}

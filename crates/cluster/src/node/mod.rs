@@ -1,0 +1,122 @@
+//! Connects the components of a node, and starts and stops them.
+
+mod metrics;
+pub(crate) mod peer;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use refquorum_config::NodeConfig;
+use refquorum_storage::StorageOptions;
+use refquorum_transport::{Credentials, Transport, TransportOptions};
+
+use self::peer::PeerEndpoint;
+use crate::anti_entropy::AntiEntropy;
+use crate::environment::{Environment, PeerNetwork, SystemEnvironment};
+use crate::membership::open_storage;
+use crate::object_transfer::ObjectTransfer;
+use crate::object_transfer::repair::RepairQueue;
+use crate::replica_host::ReplicaHost;
+use crate::rpc::{Router, Service};
+use crate::{MembershipDriver, NodeContext, Proxy, Repositories, StartError};
+
+/// One node of the cluster. Each component uses only those before it.
+pub struct Cluster {
+    pub context: Arc<NodeContext>,
+    transfer: Arc<ObjectTransfer>,
+    pub(crate) replicas: Arc<ReplicaHost>,
+    anti_entropy: Arc<AntiEntropy>,
+    pub membership: Arc<MembershipDriver>,
+    pub repositories: Arc<Repositories>,
+    pub proxy: Proxy,
+    router: Router,
+}
+
+pub(crate) fn build_storage_options(config: &NodeConfig) -> StorageOptions {
+    StorageOptions {
+        index_cache_bytes: config.cache.index_size,
+        unreferenced_object_lifetime: config.retention,
+        scrub_interval: config.scrub_interval,
+        ..StorageOptions::new(&config.data_directory)
+    }
+}
+
+fn read_credentials(config: &NodeConfig) -> Result<Credentials, StartError> {
+    let read_file = |path: &Path| {
+        std::fs::read_to_string(path).map_err(|source| StartError::File { path: path.into(), source })
+    };
+    Ok(Credentials {
+        ca_bundle_pem: read_file(&config.peer_network.ca_file)?,
+        certificate_chain_pem: read_file(&config.peer_network.certificate_file)?,
+        private_key_pem: read_file(&config.peer_network.key_file)?,
+    })
+}
+
+impl Cluster {
+    /// Opens the storage and connects to the peers. [`NodeContext::is_ready`] tells when the node votes.
+    pub async fn start_node(config: NodeConfig) -> Result<Arc<Self>, StartError> {
+        let environment = Arc::new(SystemEnvironment::start_threads(config.worker_threads)?);
+        let options = TransportOptions {
+            frame_runtime: Some(environment.frame_runtime.clone()),
+            ..TransportOptions::new(
+                &config.name,
+                config.peer_network.listen_address,
+                read_credentials(&config)?,
+            )
+        };
+        let transport = Arc::new(Transport::bind_listener(options).await?);
+        Self::start_in_environment(config, environment, transport).await
+    }
+
+    /// Like [`Self::start_node`], with the given clock, threads and peers.
+    pub async fn start_in_environment(
+        config: NodeConfig,
+        environment: Arc<dyn Environment>,
+        transport: Arc<dyn PeerNetwork>,
+    ) -> Result<Arc<Self>, StartError> {
+        let repairs = Arc::new(RepairQueue::default());
+        let storage = open_storage(repairs.install_callbacks(build_storage_options(&config)))?;
+        let context = NodeContext::begin_run(config, environment, storage, transport).await?;
+        let transfer = Arc::new(ObjectTransfer::new(context.clone(), repairs)?);
+        let replicas = Arc::new(ReplicaHost::new(transfer.clone()));
+        let anti_entropy = Arc::new(AntiEntropy::new(replicas.clone()));
+        let membership = Arc::new(MembershipDriver::new(replicas.clone()));
+        let repositories = Arc::new(Repositories::new(replicas.clone()));
+        let proxy = Proxy::new(repositories.claims.clone());
+        let mut router = Router::default();
+        transfer.add_routes(&mut router);
+        replicas.add_routes(&mut router);
+        anti_entropy.add_routes(&mut router);
+        membership.add_routes(&mut router);
+        repositories.add_routes(&mut router);
+        let cluster = Arc::new(Self {
+            context,
+            transfer,
+            replicas,
+            anti_entropy,
+            membership,
+            repositories,
+            proxy,
+            router,
+        });
+        cluster.replicas.start_tasks()?;
+        cluster.context.transport.start_serving(Arc::new(PeerEndpoint(cluster.clone())));
+        cluster.membership.start_tasks();
+        cluster.transfer.start_tasks();
+        cluster.anti_entropy.start_tasks();
+        cluster.repositories.start_tasks();
+        Ok(cluster)
+    }
+
+    /// Closes the peer connections and checkpoints the storage. The process exits afterwards.
+    pub async fn stop_node(&self) {
+        self.context.transport.shutdown().await;
+        let storage = self.context.storage.clone();
+        self.context.run_blocking(move || storage.close_storage()).await;
+    }
+
+    /// Reads the peer certificate files again, for new connections.
+    pub fn reload_credentials(&self) -> Result<(), StartError> {
+        Ok(self.context.transport.reload_credentials(&read_credentials(&self.context.config)?)?)
+    }
+}

@@ -1,0 +1,70 @@
+//! Dispatches the frames, heartbeats and requests of peers.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use http::{Request, Response, Uri};
+use refquorum_transport::{Body, BoxFuture, PeerHandler};
+use refquorum_types::{LogPosition, NodeId};
+use serde::{Deserialize, Serialize};
+
+use super::Cluster;
+use crate::encoding::{decode_value, encode_value};
+use crate::membership::Report;
+use crate::proxy::HOP_COUNT_HEADER;
+use crate::rpc::build_response;
+
+#[derive(Serialize, Deserialize)]
+struct Heartbeat {
+    ballot_round: u64,
+    indexed_position: LogPosition,
+    membership: Report,
+}
+
+pub(crate) struct PeerEndpoint(pub Arc<Cluster>);
+
+impl PeerHandler for PeerEndpoint {
+    fn handle_frame(&self, sender: NodeId, header: Bytes, attachment: Bytes) {
+        if let Err(error) = self.0.replicas.receive_frame(sender, &header, attachment) {
+            tracing::warn!(%sender, %error, "dropped a message");
+        }
+    }
+
+    fn build_heartbeat(&self, receiver: NodeId) -> Bytes {
+        let context = &self.0.context;
+        let heartbeat = Heartbeat {
+            ballot_round: context.ballot_clock.get_round(),
+            indexed_position: context.storage.get_indexed_position(),
+            membership: context.membership.build_report(receiver),
+        };
+        encode_value(&heartbeat).into()
+    }
+
+    fn handle_heartbeat(&self, sender: NodeId, payload: Bytes) {
+        match decode_value::<Heartbeat>(&payload) {
+            Ok(heartbeat) => {
+                self.0.membership.handle_report(sender, heartbeat.membership);
+                if !self.0.context.membership.is_foreign_peer(sender) {
+                    self.0.context.ballot_clock.observe_round(heartbeat.ballot_round);
+                    self.0.anti_entropy.record_position(sender, heartbeat.indexed_position);
+                }
+            }
+            Err(error) => tracing::warn!(%sender, %error, "dropped a heartbeat"),
+        }
+    }
+
+    fn handle_request(&self, caller: NodeId, request: Request<Body>) -> BoxFuture<'static, Response<Body>> {
+        let cluster = self.0.clone();
+        if cluster.context.membership.is_foreign_peer(caller) {
+            return Box::pin(async { build_response(Err("the caller belongs to another cluster".into())) });
+        }
+        match request.headers().contains_key(HOP_COUNT_HEADER) {
+            true => Box::pin(async move { cluster.proxy.serve_proxied_request(caller, request).await }),
+            false => cluster.router.serve_request(caller, request),
+        }
+    }
+
+    fn spawn_short_request(&self, uri: &Uri, task: BoxFuture<'static, ()>) {
+        self.0.proxy.spawn_short_request(uri, task);
+    }
+}

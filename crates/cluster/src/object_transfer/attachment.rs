@@ -1,0 +1,100 @@
+//! Small packs that travel with an Accept, so that only the coordinator validates them.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use refquorum_git::{IndexedPack, ObjectKind, PackData};
+use refquorum_storage::{InsertError, Pin};
+use refquorum_types::ObjectId;
+use smallvec::SmallVec;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
+
+use super::TransferTarget;
+use crate::MAX_INLINE_PACK_SIZE;
+use crate::encoding::encode_value;
+
+/// Bounds the bytes of the deferred attachments of all replicas.
+pub(super) const MAX_DEFERRED_BYTES: usize = 64 << 20;
+const MAX_DEFERRAL_TIME: Duration = Duration::from_secs(5);
+
+/// Objects that are present, and stay present for as long as `pin` exists.
+pub(crate) struct PinnedObjects {
+    pub pin: Pin,
+    pub oids: SmallVec<[ObjectId; 1]>,
+}
+
+/// Attachments that arrived without their prerequisites, oldest first. Without them, a replica that missed
+/// one push to a busy ref would miss each push that arrives while it fetches the previous one.
+pub(crate) struct DeferredAttachments {
+    queue: Mutex<VecDeque<(Bytes, Instant, OwnedSemaphorePermit)>>,
+    capacity: Arc<Semaphore>,
+}
+
+impl DeferredAttachments {
+    pub fn new(capacity: Arc<Semaphore>) -> Self {
+        Self { queue: Mutex::default(), capacity }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.lock().is_empty()
+    }
+
+    pub fn remove_expired(&self) {
+        self.queue.lock().retain(|(_, received_at, _)| received_at.elapsed() < MAX_DEFERRAL_TIME);
+    }
+}
+
+/// Returns the attachment for a pack that is small enough: its manifest, then its bytes.
+pub(crate) fn encode_attachment(pack: &IndexedPack) -> Option<Bytes> {
+    let PackData::Memory(data) = &pack.data else { return None };
+    // Validation may have appended whole copies of objects to shorten delta chains.
+    (data.len() <= 2 * MAX_INLINE_PACK_SIZE)
+        .then(|| [&encode_value(&pack.manifest)[..], data].concat().into())
+}
+
+/// Stores an attachment and returns its commits, or defers it. After a failure, the replica fetches the objects.
+pub(crate) fn store_attachment(
+    target: &TransferTarget,
+    attachment: Bytes,
+    received_at: Instant,
+) -> Option<PinnedObjects> {
+    let result = postcard::take_from_bytes(&attachment)
+        .map_err(|error| InsertError::InvalidManifest(error.to_string()))
+        .map(|(manifest, data)| IndexedPack { manifest, data: PackData::Memory(attachment.slice_ref(data)) })
+        .and_then(|pack| {
+            let commits =
+                pack.manifest.entries.iter().filter(|entry| entry.header.kind == ObjectKind::Commit);
+            let oids = commits.map(|entry| entry.oid).collect();
+            Ok(PinnedObjects { pin: target.objects.insert_pack(pack)?, oids })
+        });
+    match &result {
+        Ok(_) => {}
+        Err(InsertError::MissingPrerequisites(_)) => {
+            if let Ok(permit) =
+                target.deferred_attachments.capacity.clone().try_acquire_many_owned(attachment.len() as u32)
+            {
+                target.deferred_attachments.queue.lock().push_back((attachment, received_at, permit));
+            }
+        }
+        Err(error) => tracing::warn!(repository = ?target.id, %error, "cannot store a replicated pack"),
+    }
+    result.ok()
+}
+
+/// Stores the deferred attachments whose prerequisites have arrived.
+pub(crate) fn retry_attachments(target: &TransferTarget) {
+    let mut has_progress = true;
+    // Further attachments are deferred while a pass runs.
+    while std::mem::take(&mut has_progress) {
+        let mut deferred = Vec::from(std::mem::take(&mut *target.deferred_attachments.queue.lock()));
+        deferred.sort_by_key(|(_, received_at, _)| *received_at);
+        for (attachment, received_at, permit) in deferred {
+            drop(permit);
+            has_progress |= store_attachment(target, attachment, received_at).is_some();
+        }
+    }
+}

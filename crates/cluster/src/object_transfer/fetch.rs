@@ -1,0 +1,313 @@
+//! Fetches objects from another replica: for large pushes, missed attachments, catch-up and seat copies.
+
+use std::io::{self, BufRead, Write};
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use refquorum_git::{
+    CacheKey, IndexedPack, ObjectCache, ObjectReader, list_history, read_peer_pack, write_peer_pack,
+    write_scanned_peer_pack,
+};
+use refquorum_storage::{Pin, Storage};
+use refquorum_transport::Body;
+use refquorum_types::{NodeId, ObjectId, RepositoryId};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use super::attachment::retry_attachments;
+use super::throttle::MeteredReader;
+use super::{ObjectTransfer, TransferTarget};
+use crate::environment::TaskHandle;
+use crate::rpc::{RpcResult, read_value};
+
+pub(crate) const PACK_PATH: &str = "/pack";
+/// Requests of one fetch that are in progress at once. Each occupies a thread on both nodes.
+pub(crate) const MAX_PARALLEL_REQUEST_COUNT: usize = 8;
+/// A fetch of at most this many commits needs one round trip.
+const MAX_SHORT_HISTORY_LENGTH: usize = 16;
+/// A scan of the store replaces the walk of a history if it visits at most this many objects per commit.
+const MAX_SCANNED_OBJECTS_PER_NODE: u64 = 64;
+/// A pack up to this size shares the next sync of the log. A larger one needs two syncs for its own file.
+const MAX_LOGGED_PACK_SIZE: usize = 512 << 10;
+/// A fetch pauses while the index is this far behind the log.
+const MAX_BACKLOG_BYTES: u64 = 32 << 20;
+/// More oids are looked up on a blocking thread.
+const MAX_INLINE_PIN_COUNT: usize = 64;
+
+/// The objects that a replica is fetching. The channel of each closes when its fetch ends.
+#[derive(Default)]
+pub(crate) struct Transfers(Mutex<HashMap<ObjectId, watch::Receiver<()>>>);
+
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    /// A voter needs the objects, and clients may be waiting.
+    CatchUp,
+    /// A seat copy, which counts against `copy_rate` if `is_throttled`.
+    Copy { is_throttled: bool },
+}
+
+/// What the requester of a pack knows about its haves.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Boundary {
+    /// The requester lacks every commit between the wants and the haves.
+    Exact,
+    /// The requester lacks the whole history of the wants, which has `node_count` commits and tags.
+    Empty { node_count: usize },
+    /// The pack is empty unless a short history, or a push in progress, leads from the wants to the haves.
+    Guessed,
+    /// The pack omits what the haves reach, and has any size.
+    Unknown,
+}
+
+/// Asks for a pack of those of `wants` that the receiver has.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct PackRequest {
+    pub repository: RepositoryId,
+    pub wants: Vec<ObjectId>,
+    pub haves: Vec<ObjectId>,
+    pub boundary: Boundary,
+}
+
+impl PackRequest {
+    /// Blocks.
+    pub fn write_response(
+        self,
+        storage: &Storage,
+        cache: &ObjectCache,
+        output: &mut dyn Write,
+    ) -> RpcResult<()> {
+        let Self { repository, mut wants, mut haves, boundary } = self;
+        let objects = storage.open_objects(&repository);
+        let pin = objects.pin_objects(&[&wants[..], &haves].concat())?;
+        let absent: foldhash::HashSet<_> = pin.get_missing().iter().collect();
+        let is_empty_replica = haves.is_empty();
+        wants.retain(|oid| !absent.contains(oid));
+        haves.retain(|oid| !absent.contains(oid));
+        let reader = ObjectReader::new(&*objects, cache, CacheKey::from_repository(&repository));
+        if let Boundary::Empty { node_count } = boundary
+            && (cache.min_inventory_object_count..=node_count as u64 * MAX_SCANNED_OBJECTS_PER_NODE)
+                .contains(&storage.get_object_usage(&repository)?.object_count)
+        {
+            return Ok(write_scanned_peer_pack(&reader, &wants, output)?);
+        }
+        if matches!(boundary, Boundary::Guessed) {
+            let nodes = list_history(&reader, &wants, &haves, usize::MAX, MAX_SHORT_HISTORY_LENGTH + 1)?;
+            let has_root = nodes.iter().any(|node| node.links.is_empty());
+            if nodes.len() > MAX_SHORT_HISTORY_LENGTH || (has_root && !is_empty_replica) {
+                wants.clear();
+            }
+        }
+        Ok(write_peer_pack(&reader, &wants, &haves, !matches!(boundary, Boundary::Unknown), output)?)
+    }
+}
+
+impl ObjectTransfer {
+    /// Fetches from `source` those of `wants` that are absent, and pins those that are present afterwards.
+    /// `haves` are likely ancestors. With `is_push`, `source` may still have the pushed pack.
+    pub(crate) async fn fetch_and_pin(
+        self: &Arc<Self>,
+        target: &Arc<TransferTarget>,
+        source: NodeId,
+        wants: Vec<ObjectId>,
+        haves: Vec<ObjectId>,
+        is_push: bool,
+    ) -> Option<Pin> {
+        let fetch = async {
+            let initial_pin = self.pin_objects(target, wants.clone()).await?;
+            let (own_fetch, receiver) = watch::channel(());
+            let (mut own_wants, mut other_fetches) = (Vec::new(), Vec::new());
+            for oid in initial_pin.get_missing() {
+                let mut transfers = target.transfers.0.lock();
+                match transfers.get(oid).filter(|other| other.has_changed().is_ok()) {
+                    Some(other) => other_fetches.push(other.clone()),
+                    None => {
+                        transfers.insert(*oid, receiver.clone());
+                        own_wants.push(*oid);
+                    }
+                }
+            }
+            let result = if own_wants.is_empty() {
+                Ok(())
+            } else {
+                self.fetch_absent_objects(target, source, own_wants, haves, is_push).await
+            };
+            drop(own_fetch);
+            target.transfers.0.lock().retain(|_, fetch| fetch.has_changed().is_ok());
+            result?;
+            if !target.deferred_attachments.is_empty() {
+                let target = target.clone();
+                self.context.run_blocking(move || retry_attachments(&target)).await;
+            }
+            for mut other in other_fetches {
+                other.changed().await.ok();
+            }
+            RpcResult::Ok(self.pin_objects(target, wants).await?)
+        };
+        let report_error = |error: &_| {
+            self.context.counters.failed_fetches.inc();
+            tracing::warn!(repository = ?target.id, %source, %error, "cannot fetch objects");
+        };
+        fetch.await.inspect_err(report_error).ok()
+    }
+
+    /// Pins those of `oids` that are present, on a blocking thread if they are many.
+    pub(crate) async fn pin_objects(&self, target: &TransferTarget, oids: Vec<ObjectId>) -> io::Result<Pin> {
+        if oids.len() <= MAX_INLINE_PIN_COUNT {
+            return target.objects.pin_objects(&oids);
+        }
+        let objects = target.objects.clone();
+        self.context.run_blocking(move || objects.pin_objects(&oids)).await
+    }
+
+    /// Removes the absent objects from `oids`, and pins the others.
+    async fn retain_stored_objects(
+        &self,
+        target: &TransferTarget,
+        oids: &mut Vec<ObjectId>,
+    ) -> io::Result<Pin> {
+        let pin = self.pin_objects(target, oids.clone()).await?;
+        let absent_oids: foldhash::HashSet<_> = pin.get_missing().iter().collect();
+        oids.retain(|oid| !absent_oids.contains(oid));
+        Ok(pin)
+    }
+
+    /// Fetches those of the absent `wants` that `source` has. The caller pins them.
+    async fn fetch_absent_objects(
+        self: &Arc<Self>,
+        target: &Arc<TransferTarget>,
+        source: NodeId,
+        mut wants: Vec<ObjectId>,
+        mut haves: Vec<ObjectId>,
+        is_push: bool,
+    ) -> RpcResult<()> {
+        let _haves_pin = self.retain_stored_objects(target, &mut haves).await?;
+        let build_request =
+            |wants, haves, boundary| PackRequest { repository: target.id.clone(), wants, haves, boundary };
+        if is_push || wants.len() <= MAX_SHORT_HISTORY_LENGTH {
+            let request =
+                self.request_pack(source, build_request(wants.clone(), haves.clone(), Boundary::Guessed));
+            // A replica runs one fetch for its votes at a time, so it does not wait for a peer that has stopped.
+            let body = tokio::select! {
+                biased;
+                body = request => body?,
+                false = self.context.probe_after_delay(source), if !is_push => return Err("the peer does not answer".into()),
+            };
+            self.store_fetched_pack(target, body, Vec::new(), Purpose::CatchUp).await?;
+            wants = self.pin_objects(target, wants).await?.get_missing().to_vec();
+            if wants.is_empty() {
+                return Ok(());
+            }
+        }
+        self.fetch_history(target, source, &wants, haves, Purpose::CatchUp).await
+    }
+
+    /// Fetches in parallel those of the absent `wants` that `source` has. The caller pins them.
+    /// `haves` are likely ancestors. A failure keeps the complete packs, so the next call continues after them.
+    pub(crate) async fn fetch_history(
+        self: &Arc<Self>,
+        target: &Arc<TransferTarget>,
+        source: NodeId,
+        wants: &[ObjectId],
+        mut haves: Vec<ObjectId>,
+        purpose: Purpose,
+    ) -> RpcResult<()> {
+        let _haves_pin = self.retain_stored_objects(target, &mut haves).await?;
+        let (packs, _pins) = self.plan_packs(target, source, wants, &haves).await?;
+        let sources = match purpose {
+            Purpose::CatchUp => vec![source],
+            Purpose::Copy { .. } => self.list_pack_sources(target.id.group, source),
+        };
+        // The channel of each pack closes when its fetch ends.
+        let (senders, receivers): (Vec<_>, Vec<_>) = packs.iter().map(|_| watch::channel(())).unzip();
+        let assignments = packs.into_iter().zip(senders).enumerate();
+        let fetches = stream::iter(assignments).map(|(pack_index, (pack, sender))| {
+            let dependencies: Vec<_> =
+                pack.dependencies.iter().map(|index| receivers[*index].clone()).collect();
+            let assigned_source = sources[pack_index % sources.len()];
+            async move {
+                let boundary = match pack.boundary.is_empty() {
+                    true => Boundary::Empty { node_count: pack.node_count },
+                    false => Boundary::Exact,
+                };
+                let fetch_pack = |node, wants| {
+                    let (repository, haves) = (target.id.clone(), pack.boundary.clone());
+                    self.request_pack(node, PackRequest { repository, wants, haves, boundary })
+                        .and_then(|body| self.store_fetched_pack(target, body, dependencies.clone(), purpose))
+                };
+                let mut wants = pack.wants.clone();
+                // Only `source` is known to have the wants, so it sends those that another replica does not.
+                if assigned_source != source && fetch_pack(assigned_source, wants.clone()).await.is_ok() {
+                    wants = self.pin_objects(target, wants).await?.get_missing().to_vec();
+                }
+                if !wants.is_empty() {
+                    fetch_pack(source, wants).await?;
+                }
+                drop(sender);
+                RpcResult::Ok(())
+            }
+        });
+        fetches.buffer_unordered(MAX_PARALLEL_REQUEST_COUNT).try_collect().await
+    }
+
+    async fn request_pack(&self, source: NodeId, request: PackRequest) -> RpcResult<Body> {
+        let storage = &self.context.storage;
+        if storage.get_backlog_bytes() > MAX_BACKLOG_BYTES {
+            storage.wait_until_indexed(storage.get_last_position()).await;
+        }
+        Ok(self.context.post_value(source, PACK_PATH, &request).await?)
+    }
+
+    /// Downloads a pack, and stores it once the channels of `dependencies` have closed.
+    async fn store_fetched_pack(
+        self: &Arc<Self>,
+        target: &Arc<TransferTarget>,
+        body: Body,
+        dependencies: Vec<watch::Receiver<()>>,
+        purpose: Purpose,
+    ) -> RpcResult<()> {
+        let (transfer, (sender, pack)) = (self.clone(), TaskHandle::create_channel());
+        self.context.environment.consume_body(
+            body,
+            Box::new(move |reader| _ = sender.send(transfer.receive_pack(reader, purpose))),
+        );
+        let (pack, objects) = (pack.await?, target.objects.clone());
+        for mut dependency in dependencies {
+            dependency.changed().await.ok();
+        }
+        Ok(self.context.run_blocking(move || objects.insert_pack(pack).map(drop)).await?)
+    }
+
+    /// Reads a peer pack. Blocks.
+    pub(crate) fn receive_pack(&self, reader: impl BufRead, purpose: Purpose) -> RpcResult<IndexedPack> {
+        let record_bytes = |byte_count| {
+            if let Purpose::Copy { is_throttled } = purpose {
+                self.context.counters.copied_bytes.inc_by(byte_count as u64);
+                self.wait_for_copy_capacity(if is_throttled { byte_count } else { 0 });
+            }
+        };
+        let reader = MeteredReader::new(reader, record_bytes);
+        let pack = read_peer_pack(reader, MAX_LOGGED_PACK_SIZE, &self.pack_limits.temporary_directory)?;
+        self.context.counters.fetched_packs.inc();
+        self.context
+            .counters
+            .fetched_bytes
+            .inc_by(pack.manifest.entries.iter().map(|entry| entry.header.compressed_size).sum());
+        Ok(pack)
+    }
+
+    pub(super) async fn serve_pack(self: Arc<Self>, body: Body) -> RpcResult<Body> {
+        let request: PackRequest = read_value(body).await?;
+        let (environment, repository) = (self.context.environment.clone(), request.repository.clone());
+        Ok(environment.produce_body(Box::new(move |writer| {
+            let result = match self.pushed_packs.find_pack(&request) {
+                Some(pack) => pack.data.write_pack(writer).map_err(Into::into),
+                None => request.write_response(&self.context.storage, &self.object_cache, writer),
+            };
+            result
+                .inspect_err(|error| tracing::warn!(?repository, %error, "cannot send objects to a peer"))
+                .is_ok()
+        })))
+    }
+}

@@ -1,0 +1,131 @@
+//! Moves objects between replicas: attachments, peer fetches and repairs. It knows nothing of refs.
+
+pub(crate) mod attachment;
+pub(crate) mod division;
+pub(crate) mod fetch;
+mod plan;
+pub(crate) mod pushed_pack;
+pub(crate) mod repair;
+mod throttle;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use refquorum_git::{BasePackOptions, CacheKey, Limits, ObjectCache, ObjectReader};
+use refquorum_storage::ObjectStore;
+use refquorum_types::{GroupId, NodeId, RepositoryId};
+use tokio::sync::Semaphore;
+
+use self::attachment::{DeferredAttachments, MAX_DEFERRED_BYTES};
+use self::fetch::{PACK_PATH, Transfers};
+use self::pushed_pack::PushedPacks;
+use self::repair::RepairQueue;
+use self::throttle::Throttle;
+use crate::NodeContext;
+use crate::rpc::{Router, Service};
+
+const MIN_BASE_PACK_OBJECT_COUNT: usize = 4096;
+/// Sources whose round trips differ by less than this share the load evenly.
+pub(crate) const ROUND_TRIP_RESOLUTION: Duration = Duration::from_millis(5);
+/// A seat copy pauses while more bytes than this wait for the index, so that it never causes an overload.
+const MAX_COPY_BACKLOG_BYTES: u64 = 16 << 20;
+
+pub(crate) struct ObjectTransfer {
+    pub context: Arc<NodeContext>,
+    pub object_cache: ObjectCache,
+    pub pack_limits: Limits,
+    pub pushed_packs: PushedPacks,
+    pub repairs: Arc<RepairQueue>,
+    copy_throttle: Throttle,
+    /// Has one permit for each byte that deferred attachments may still take.
+    deferred_bytes: Arc<Semaphore>,
+}
+
+/// The objects of one repository, and those on their way to it.
+pub(crate) struct TransferTarget {
+    id: RepositoryId,
+    objects: Arc<ObjectStore>,
+    cache_key: CacheKey,
+    transfers: Transfers,
+    pub deferred_attachments: DeferredAttachments,
+}
+
+impl Service for ObjectTransfer {
+    fn get_context(&self) -> &NodeContext {
+        &self.context
+    }
+
+    fn add_routes(self: &Arc<Self>, router: &mut Router) {
+        router.add_route(PACK_PATH, self, |transfer, _caller, body| transfer.serve_pack(body));
+        router.add_rpc::<plan::ListHistory>(self);
+        router.add_rpc::<repair::ReadEntry>(self);
+    }
+}
+
+impl ObjectTransfer {
+    pub fn new(context: Arc<NodeContext>, repairs: Arc<RepairQueue>) -> io::Result<Self> {
+        let (config, spool_file) = (&context.config, context.create_spool_file()?);
+        let pack_limits = Limits {
+            max_pack_size: config.limits.max_pack_size,
+            max_object_count: config.limits.max_object_count.into(),
+            max_blob_size: config.limits.max_object_size,
+            temporary_directory: spool_file.path().parent().unwrap_or(&config.data_directory).into(),
+            ..Limits::default()
+        };
+        let base_pack_options = BasePackOptions {
+            directory: pack_limits.temporary_directory.clone(),
+            capacity_bytes: config.cache.clone_disk_size,
+            min_object_count: MIN_BASE_PACK_OBJECT_COUNT,
+        };
+        Ok(Self {
+            object_cache: ObjectCache::new(config.cache.object_size).enable_base_packs(base_pack_options),
+            pack_limits,
+            pushed_packs: PushedPacks::default(),
+            repairs,
+            copy_throttle: Throttle::new(config.copy_rate),
+            deferred_bytes: Arc::new(Semaphore::new(MAX_DEFERRED_BYTES)),
+            context,
+        })
+    }
+
+    pub fn start_tasks(self: &Arc<Self>) {
+        self.context.spawn_task(self.clone().run_repairs());
+    }
+
+    pub fn create_target(&self, repository: &RepositoryId) -> Arc<TransferTarget> {
+        Arc::new(TransferTarget {
+            id: repository.clone(),
+            objects: self.context.storage.open_objects(repository),
+            cache_key: CacheKey::from_repository(repository),
+            transfers: Transfers::default(),
+            deferred_attachments: DeferredAttachments::new(self.deferred_bytes.clone()),
+        })
+    }
+
+    pub fn build_reader<'a>(&'a self, target: &'a TransferTarget) -> ObjectReader<'a> {
+        ObjectReader::new(&*target.objects, &self.object_cache, target.cache_key)
+    }
+
+    /// Returns `source`, and the other voters of `group` that are about as near.
+    pub(crate) fn list_pack_sources(&self, group: GroupId, source: NodeId) -> Vec<NodeId> {
+        let get_round_trip = |node| self.context.transport.get_round_trip(node);
+        let max_round_trip = get_round_trip(source).unwrap_or_default() + ROUND_TRIP_RESOLUTION;
+        let mut sources = self.context.list_responsive_replicas(group);
+        sources.retain(|node| *node != source && get_round_trip(*node) <= Some(max_round_trip));
+        sources.insert(0, source);
+        sources
+    }
+
+    /// Blocks until `copy_rate` permits `byte_count` more bytes, and the index has no long backlog.
+    pub(crate) fn wait_for_copy_capacity(&self, byte_count: usize) {
+        let storage = &self.context.storage;
+        if byte_count > 0 {
+            self.copy_throttle.consume_bytes(byte_count);
+        }
+        if storage.get_backlog_bytes() > MAX_COPY_BACKLOG_BYTES {
+            // A failed storage ends the process.
+            storage.block_until_indexed(storage.get_last_position()).ok();
+        }
+    }
+}

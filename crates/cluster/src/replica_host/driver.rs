@@ -1,0 +1,406 @@
+//! Feeds events to a replica, and carries out their effects after its lock is released.
+//!
+//! No thread waits for the lock on a hot path. It queues its event, and runs the queue itself only if no
+//! other thread does. An idle replica thus answers on the calling thread, and a busy one works in batches
+//! that share their system calls. A replica with thousands of writes per second gets a thread of its own.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use refquorum_replication::{
+    FetchKind, Message, Priority, ReadError, Registers, Replica, Selector, UpdateOutcome, UpdateRequest,
+};
+use refquorum_storage::Pin;
+use refquorum_transport::Frame;
+use refquorum_types::{Epoch, LogPosition, NodeId, RefName, RepositoryId};
+use smallvec::SmallVec;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
+
+use super::host::{Effect, NodeHost, ReadSender};
+use super::pacing::Pacing;
+use super::{ReplicaHandle, ReplicaHost};
+use crate::encoding::encode_value;
+use crate::environment::Executor;
+use crate::membership::RunPosition;
+use crate::object_transfer::attachment::PinnedObjects;
+
+/// Batches that a thread runs before it leaves the queue to a task and returns to its own work.
+const MAX_INLINE_BATCH_COUNT: usize = 2;
+/// A longer backlog runs in several batches, so that the peers can work on the messages of the first.
+const MAX_PACED_BATCH_LENGTH: usize = 192;
+/// Batches by which the thread of a replica may be ahead of their effects.
+const MAX_QUEUED_OUTPUT_COUNT: usize = 16;
+/// Messages from peers are dropped while this many events are queued.
+const MAX_QUEUE_LENGTH: usize = 32_768;
+
+/// The header of a frame. A message that implies the sender's vote carries its mark.
+pub(crate) type Envelope = (RepositoryId, Epoch, Message, Option<RunPosition>);
+
+#[derive(Clone, Copy)]
+pub(crate) struct ReadOptions {
+    /// Whether a replica that is far behind catches up instead of failing the read.
+    pub waits_while_lagging: bool,
+    /// Whether the barrier may wait for further reads to share it.
+    pub is_deferrable: bool,
+}
+
+impl ReadOptions {
+    pub const WAITING: Self = Self { waits_while_lagging: true, is_deferrable: false };
+}
+
+/// The pins keep objects until the replica has seen the event.
+pub(crate) enum Event {
+    Message { sender: NodeId, epoch: Epoch, message: Message, objects: Option<PinnedObjects> },
+    Read { selectors: SmallVec<[Selector; 2]>, options: ReadOptions, sender: ReadSender },
+    Update { request: UpdateRequest, sender: oneshot::Sender<UpdateOutcome>, objects: Option<PinnedObjects> },
+    HoldBallot(RefName, Priority),
+    FetchEnd { kind: FetchKind, _pin: Option<Pin> },
+    Sync,
+    Timeout,
+}
+
+#[derive(Default)]
+pub(super) struct EventQueue {
+    events: Vec<Event>,
+    /// The number of `events` that are writes.
+    write_count: usize,
+    /// Set while one thread or task is responsible for `events`.
+    is_running: bool,
+    pacing: Pacing,
+}
+
+impl Event {
+    /// Each replica sees one such event per update of the repository.
+    fn is_write(&self) -> bool {
+        matches!(
+            self,
+            Self::Update { .. }
+                | Self::Message { message: Message::Accept { .. } | Message::Delegate { .. }, .. }
+        )
+    }
+}
+
+/// What callers may know of a replica without its lock. It is current when a read or an update returns.
+#[derive(Clone, Default)]
+pub(super) struct ReplicaView {
+    pub registers: Registers,
+    pub ahead_peers: Vec<NodeId>,
+}
+
+/// What remains to do for a batch once the replica's lock is released.
+struct Output {
+    effects: Vec<Effect>,
+    /// Dropping these takes time.
+    _outdated_view: Option<ReplicaView>,
+    _expired_pins: Vec<Pin>,
+}
+
+impl ReplicaHost {
+    /// Queues `events`, and sends the frames that they cause.
+    pub(crate) fn submit_events(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+        events: impl IntoIterator<Item = Event>,
+    ) {
+        if self.submit_without_flush(handle, events) {
+            self.context.transport.flush();
+        }
+    }
+
+    /// Like [`Self::submit_events`], but may leave frames queued, and returns whether it did.
+    pub(crate) fn submit_without_flush(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+        events: impl IntoIterator<Item = Event>,
+    ) -> bool {
+        let mut queue = handle.queue.lock();
+        let is_full = queue.events.len() >= MAX_QUEUE_LENGTH;
+        for event in events.into_iter().filter(|event| !(is_full && matches!(event, Event::Message { .. }))) {
+            queue.write_count += usize::from(event.is_write());
+            queue.events.push(event);
+        }
+        if std::mem::replace(&mut queue.is_running, true) {
+            return false;
+        }
+        let inline_batch_count =
+            if queue.pacing.get_interval().is_some() { 0 } else { MAX_INLINE_BATCH_COUNT };
+        drop(queue);
+        let mut has_frames = false;
+        for _ in 0..inline_batch_count {
+            has_frames |= self.run_batch(handle);
+            if release_queue(handle) {
+                return has_frames;
+            }
+        }
+        self.context
+            .environment
+            .spawn_task(Executor::Frames, Box::pin(self.clone().run_busy_queue(handle.clone())));
+        has_frames
+    }
+
+    async fn run_busy_queue(self: Arc<Self>, handle: Arc<ReplicaHandle>) {
+        while !self.start_paced_thread(&handle) {
+            if self.run_batch(&handle) {
+                self.context.transport.flush();
+            }
+            tokio::task::yield_now().await;
+            if release_queue(&handle) {
+                return;
+            }
+        }
+    }
+
+    /// Passes the queue to a new thread if its batches are to be spaced, and returns whether it did.
+    fn start_paced_thread(self: &Arc<Self>, handle: &Arc<ReplicaHandle>) -> bool {
+        get_batch_interval(handle).is_some() && {
+            let (replicas, handle) = (self.clone(), handle.clone());
+            let builder = std::thread::Builder::new().name("replica".into());
+            builder.spawn(move || replicas.run_paced_queue(handle)).is_ok()
+        }
+    }
+
+    /// The replica's state stays in the caches of one core, and a new event needs no wakeup.
+    /// Encoding, encryption and writes would take a third of this thread's time, so a task does them.
+    fn run_paced_queue(self: Arc<Self>, handle: Arc<ReplicaHandle>) {
+        let (sender, receiver) = mpsc::channel(MAX_QUEUED_OUTPUT_COUNT);
+        self.context
+            .environment
+            .spawn_task(Executor::Frames, Box::pin(self.clone().run_output_queue(handle.clone(), receiver)));
+        while let Some(interval) = get_batch_interval(&handle) {
+            let started_at = Instant::now();
+            let (events, is_paced) = self.take_events(&handle);
+            let mut events = events.into_iter();
+            loop {
+                let output = self.run_events(&handle, events.by_ref().take(MAX_PACED_BATCH_LENGTH), is_paced);
+                if sender.blocking_send(output).is_err() {
+                    return;
+                } else if events.len() == 0 {
+                    break;
+                }
+            }
+            std::thread::sleep(interval.saturating_sub(started_at.elapsed()));
+        }
+    }
+
+    /// Performs the outputs of the replica's thread in order, and takes over the queue when that ends.
+    async fn run_output_queue(
+        self: Arc<Self>,
+        handle: Arc<ReplicaHandle>,
+        mut receiver: mpsc::Receiver<Output>,
+    ) {
+        while let Some(output) = receiver.recv().await {
+            self.perform_output(&handle, output);
+            if receiver.is_empty() {
+                self.context.transport.flush();
+            }
+        }
+        self.run_busy_queue(handle).await;
+    }
+
+    /// Runs the queued events and their effects, and returns whether that queued frames.
+    fn run_batch(self: &Arc<Self>, handle: &Arc<ReplicaHandle>) -> bool {
+        let (events, is_paced) = self.take_events(handle);
+        self.perform_output(handle, self.run_events(handle, events.into_iter(), is_paced))
+    }
+
+    /// Returns the queued events, and whether batches are spaced from now on.
+    fn take_events(&self, handle: &ReplicaHandle) -> (Vec<Event>, bool) {
+        let mut queue = handle.queue.lock();
+        let write_count = std::mem::take(&mut queue.write_count);
+        queue.pacing.record_batch(write_count, self.context.started_at.elapsed());
+        let is_paced = queue.pacing.get_interval().is_some();
+        let next_events = Vec::with_capacity(if is_paced { 2 * queue.events.len() } else { 0 });
+        (std::mem::replace(&mut queue.events, next_events), is_paced)
+    }
+
+    fn run_events(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+        events: impl ExactSizeIterator<Item = Event>,
+        is_paced: bool,
+    ) -> Output {
+        let handle_events = |replica: &mut Replica<NodeHost>| {
+            let (mut has_synced, mut expects_push) = (false, false);
+            replica.get_host_mut().effects.reserve(events.len());
+            for event in events {
+                match event {
+                    Event::Message { sender, epoch, message, objects } => {
+                        replica.get_host_mut().recent_pins.add_objects(objects);
+                        replica.handle_message(sender, epoch, message)
+                    }
+                    Event::Read {
+                        selectors,
+                        options: ReadOptions { waits_while_lagging, is_deferrable },
+                        sender,
+                    } => {
+                        let start_read =
+                            if is_deferrable { Replica::start_deferrable_read } else { Replica::start_read };
+                        start_read(replica, selectors, waits_while_lagging, sender);
+                    }
+                    Event::Update { request, sender, objects } => {
+                        replica.get_host_mut().recent_pins.add_objects(objects);
+                        replica.start_update(request, sender);
+                    }
+                    Event::HoldBallot(name, priority) => {
+                        expects_push = true;
+                        replica.hold_ballot(name, priority);
+                    }
+                    Event::FetchEnd { kind, _pin } => replica.handle_fetch_end(kind),
+                    Event::Sync if std::mem::replace(&mut has_synced, true) => {}
+                    Event::Sync => replica.handle_sync(),
+                    Event::Timeout => {
+                        // The timer may have been moved since it expired.
+                        self.timers.move_deadline(
+                            &handle.id,
+                            replica.get_host_mut().timer_deadline.take(),
+                            None,
+                        );
+                        replica.handle_timeout();
+                    }
+                }
+            }
+            // The barrier of a push advertisement shares the packets of its Prepare.
+            if expects_push {
+                replica.expedite_barrier();
+            }
+            replica.get_host_mut().recent_pins.take_expired(is_paced)
+        };
+        let (_expired_pins, output) = self.run_locked(handle, handle_events);
+        Output { _expired_pins, ..output }
+    }
+
+    /// Waits for the replica's lock and runs `action`, for background work that needs a result.
+    pub(crate) fn drive_replica<T>(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+        action: impl FnOnce(&mut Replica<NodeHost>) -> T,
+    ) -> T {
+        let (result, output) = self.run_locked(handle, action);
+        if self.perform_output(handle, output) {
+            self.context.transport.flush();
+        }
+        result
+    }
+
+    fn run_locked<T>(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+        action: impl FnOnce(&mut Replica<NodeHost>) -> T,
+    ) -> (T, Output) {
+        let mut replica = handle.lock_replica();
+        let (previous_digest, previous_ahead_peers) = (replica.get_digest(), replica.list_ahead_peers());
+        let result = action(&mut replica);
+        let (digest, ahead_peers) = (replica.get_digest(), replica.list_ahead_peers());
+        let mut outdated_view = None;
+        if previous_digest != digest || previous_ahead_peers != ahead_peers {
+            let view = ReplicaView { registers: replica.get_registers().clone(), ahead_peers };
+            outdated_view = Some(std::mem::replace(&mut *handle.view.write(), view));
+        }
+        let deadline = replica.get_next_deadline();
+        let host = replica.get_host_mut();
+        // A timer that is too early is harmless, and cheaper than moving it in every step.
+        if deadline.is_some() && (host.timer_deadline.is_none() || deadline < host.timer_deadline) {
+            self.timers.move_deadline(&handle.id, host.timer_deadline, deadline);
+            host.timer_deadline = deadline;
+        }
+        let (effects, sync_position) = (std::mem::take(&mut host.effects), host.sync_position.take());
+        drop(replica);
+        if let Some(position) = sync_position {
+            self.request_sync(handle, position);
+        }
+        (result, Output { effects, _outdated_view: outdated_view, _expired_pins: Vec::new() })
+    }
+
+    /// Returns whether it queued frames.
+    fn perform_output(self: &Arc<Self>, handle: &Arc<ReplicaHandle>, output: Output) -> bool {
+        let has_frames = output.effects.iter().any(|effect| matches!(effect, Effect::Send { .. }));
+        for effect in output.effects {
+            self.perform_effect(handle, effect);
+        }
+        has_frames
+    }
+
+    fn request_sync(self: &Arc<Self>, handle: &Arc<ReplicaHandle>, position: LogPosition) {
+        let (replicas, handle) = (self.clone(), handle.clone());
+        let callback = move || {
+            replicas.context.membership.advance_mark(replicas.context.storage.get_durable_position());
+            replicas.submit_events(&handle, [Event::Sync]);
+        };
+        self.context.storage.notify_when_durable(position, Box::new(callback));
+    }
+
+    fn perform_effect(self: &Arc<Self>, handle: &Arc<ReplicaHandle>, effect: Effect) {
+        match effect {
+            Effect::Send { peers, epoch, message, attachment } => {
+                let position = matches!(message, Message::Accepted { .. } | Message::Commit { .. })
+                    .then(|| self.context.membership.get_run_position());
+                let header = Bytes::from(encode_value(&(&handle.id, epoch, message, position)));
+                let frame = Frame { header, attachment };
+                for peer in peers {
+                    self.context.transport.enqueue_frame(peer, frame.clone());
+                }
+            }
+            Effect::Fetch(request) => {
+                let (replicas, handle) = (self.clone(), handle.clone());
+                self.context.spawn_task(async move {
+                    let _pin = replicas
+                        .fetch_objects(&handle, request.source, request.wants, request.haves, false)
+                        .await;
+                    replicas.submit_events(&handle, [Event::FetchEnd { kind: request.kind, _pin }]);
+                });
+            }
+            // A send fails if the client has disconnected.
+            Effect::CompleteRead(sender, result) => drop(sender.send(result)),
+            Effect::CompleteUpdate(sender, outcome) => drop(sender.send(outcome)),
+            Effect::NotifyWatchers(signal) => signal.notify_waiters(),
+        }
+    }
+
+    /// Runs a linearizable read. `first_events` run before it in the same batch, and share its packets.
+    pub(crate) async fn read_registers(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+        selectors: SmallVec<[Selector; 2]>,
+        options: ReadOptions,
+        first_events: Vec<Event>,
+    ) -> Result<Registers, ReadError> {
+        let (sender, receiver) = oneshot::channel();
+        self.submit_events(
+            handle,
+            first_events.into_iter().chain([Event::Read { selectors, options, sender }]),
+        );
+        receiver.await.unwrap_or(Err(ReadError::NotVoter))
+    }
+
+    pub(crate) async fn update_registers(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+        request: UpdateRequest,
+    ) -> UpdateOutcome {
+        let (sender, receiver) = oneshot::channel();
+        let objects = get_batch_interval(handle).and_then(|_| {
+            let [command] = &request.commands[..] else { return None };
+            let oid = command.new.as_ref()?.get_oid()?;
+            let pin = handle.objects.pin_objects(&[oid]).ok().filter(Pin::is_complete)?;
+            Some(PinnedObjects { pin, oids: [oid].into() })
+        });
+        self.submit_events(handle, [Event::Update { request, sender, objects }]);
+        receiver.await.unwrap_or(UpdateOutcome::Unknown)
+    }
+}
+
+fn get_batch_interval(handle: &ReplicaHandle) -> Option<Duration> {
+    handle.queue.lock().pacing.get_interval()
+}
+
+/// Releases the queue if it is empty, and returns whether it is.
+fn release_queue(handle: &ReplicaHandle) -> bool {
+    let mut queue = handle.queue.lock();
+    queue.is_running = !queue.events.is_empty();
+    !queue.is_running
+}
+
+#[cfg(test)]
+mod tests;

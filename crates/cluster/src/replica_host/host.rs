@@ -1,0 +1,179 @@
+//! The [`Host`] of a replica on a real node. It appends to the log under the replica's lock, which
+//! orders the records, and collects all other effects so that they run after the lock is released.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use refquorum_replication::{
+    BallotClock, FetchRequest, Host, Message, ReadError, Record, Registers, Sequence, Timestamp,
+    UpdateOutcome,
+};
+use refquorum_storage::ObjectStore;
+use refquorum_types::{Epoch, Group, LogPosition, NodeId, ObjectId, RefName, RepositoryId, SEAT_COUNT};
+use smallvec::SmallVec;
+use tokio::sync::{Notify, oneshot};
+
+use super::recent_pins::RecentPins;
+use super::records::encode_records;
+use crate::context::{BALLOT_CEILING_KEY, NodeContext};
+use crate::encoding::encode_value;
+
+pub(super) type ReadSender = oneshot::Sender<Result<Registers, ReadError>>;
+
+pub(super) enum Effect {
+    Send { peers: SmallVec<[NodeId; SEAT_COUNT]>, epoch: Epoch, message: Message, attachment: Bytes },
+    Fetch(FetchRequest),
+    CompleteRead(ReadSender, Result<Registers, ReadError>),
+    CompleteUpdate(oneshot::Sender<UpdateOutcome>, UpdateOutcome),
+    NotifyWatchers(Arc<Notify>),
+}
+
+pub(crate) struct NodeHost {
+    context: Arc<NodeContext>,
+    repository: RepositoryId,
+    objects: Arc<ObjectStore>,
+    /// The result of `get_group`, with the membership revision for which it holds.
+    cached_group: Option<(u64, Option<Group>)>,
+    watchers: HashMap<RefName, Arc<Notify>>,
+    pub(super) recent_pins: RecentPins,
+    pub(super) effects: Vec<Effect>,
+    /// One sync serves all steps of a batch.
+    pub(super) sync_position: Option<LogPosition>,
+    pub(super) timer_deadline: Option<Timestamp>,
+}
+
+impl NodeHost {
+    pub(super) fn new(
+        context: Arc<NodeContext>,
+        repository: RepositoryId,
+        objects: Arc<ObjectStore>,
+    ) -> Self {
+        Self {
+            context,
+            repository,
+            objects,
+            cached_group: None,
+            watchers: HashMap::default(),
+            recent_pins: RecentPins::default(),
+            effects: Vec::new(),
+            sync_position: None,
+            timer_deadline: None,
+        }
+    }
+
+    /// Returns a signal that notifies its waiters once, at the next change of `name` or of the whole repository.
+    pub fn watch_register(&mut self, name: &RefName) -> Arc<Notify> {
+        if self.watchers.len() == self.watchers.capacity() {
+            self.watchers.retain(|_, signal| Arc::strong_count(signal) > 1);
+            self.watchers.reserve(self.watchers.len());
+        }
+        self.watchers.entry(name.clone()).or_default().clone()
+    }
+
+    fn notify_watchers(&mut self, name: &RefName) {
+        if name.as_str().contains('/') {
+            self.effects.extend(self.watchers.remove(name).map(Effect::NotifyWatchers));
+        } else {
+            self.notify_all_watchers();
+        }
+    }
+
+    pub fn notify_all_watchers(&mut self) {
+        self.effects.extend(self.watchers.drain().map(|(_, signal)| Effect::NotifyWatchers(signal)));
+    }
+}
+
+impl Host for NodeHost {
+    type ReadToken = ReadSender;
+    type UpdateToken = oneshot::Sender<UpdateOutcome>;
+
+    fn get_time(&self) -> Timestamp {
+        self.context.started_at.elapsed()
+    }
+
+    fn generate_random(&mut self) -> u64 {
+        self.context.environment.generate_random()
+    }
+
+    fn get_node_id(&self) -> NodeId {
+        self.context.node_id
+    }
+
+    fn get_group(&mut self) -> Option<Group> {
+        let revision = self.context.membership.get_revision();
+        match self.cached_group {
+            Some((cached_revision, group)) if cached_revision == revision => group,
+            _ => {
+                let group = self.context.membership.get_voting_group(self.repository.group);
+                self.cached_group = Some((revision, group));
+                group
+            }
+        }
+    }
+
+    fn get_round_trip(&self, peer: NodeId) -> Option<Duration> {
+        self.context.transport.get_round_trip(peer)
+    }
+
+    fn get_write_delay(&self) -> Duration {
+        self.context.transport.get_write_delay()
+    }
+
+    fn get_ballot_clock(&self) -> &BallotClock {
+        &self.context.ballot_clock
+    }
+
+    fn allocate_sequence(&mut self) -> Sequence {
+        self.context.allocate_sequence()
+    }
+
+    fn send_message(&mut self, peers: &[NodeId], epoch: Epoch, message: Message, attachment: Bytes) {
+        self.effects.push(Effect::Send { peers: peers.into(), epoch, message, attachment });
+    }
+
+    fn append_records(&mut self, records: Vec<Record>, digest: Option<u128>) -> LogPosition {
+        if !self.watchers.is_empty() {
+            for record in &records {
+                if let Record::Register { name, .. } = record {
+                    self.notify_watchers(name);
+                }
+            }
+        }
+        self.context.storage.append_batch(&self.repository, encode_records(&records, digest, &self.context))
+    }
+
+    fn append_ballot_ceiling(&self, round: u64) -> LogPosition {
+        self.context.storage.put_metadata(BALLOT_CEILING_KEY, Some(&encode_value(&round)))
+    }
+
+    /// No vote may precede the mark that covers it.
+    fn get_durable_position(&self) -> LogPosition {
+        self.context.membership.get_marked_position()
+    }
+
+    fn request_sync(&mut self, position: LogPosition) {
+        self.sync_position = self.sync_position.max(Some(position));
+    }
+
+    fn touch_objects(&mut self, oids: &[ObjectId]) -> bool {
+        oids.iter().all(|oid| self.recent_pins.contains_object(oid))
+            || self.objects.touch_objects(oids).unwrap_or_else(|error| {
+                tracing::error!(repository = ?self.repository, %error, "cannot look up objects");
+                false
+            })
+    }
+
+    fn fetch_objects(&mut self, request: FetchRequest) {
+        self.effects.push(Effect::Fetch(request));
+    }
+
+    fn complete_read(&mut self, token: Self::ReadToken, result: Result<Registers, ReadError>) {
+        self.effects.push(Effect::CompleteRead(token, result));
+    }
+
+    fn complete_update(&mut self, token: Self::UpdateToken, outcome: UpdateOutcome) {
+        self.effects.push(Effect::CompleteUpdate(token, outcome));
+    }
+}

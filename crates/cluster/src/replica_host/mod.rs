@@ -1,0 +1,67 @@
+//! The replicas that are in memory, and the host that connects each one to storage and transport.
+
+mod driver;
+mod frames;
+mod host;
+mod objects;
+mod pacing;
+mod recent_pins;
+mod records;
+pub(crate) mod register;
+mod table;
+mod timers;
+
+use std::io;
+use std::sync::Arc;
+
+use refquorum_replication::Settings;
+use tokio::sync::Semaphore;
+
+pub(crate) use self::driver::{Envelope, Event, ReadOptions};
+pub(crate) use self::objects::list_common_tips;
+pub(crate) use self::records::{read_stored_seat_copy, read_stored_value};
+pub(crate) use self::table::{ReplicaHandle, ReplicaTable};
+use self::timers::Timers;
+use crate::NodeContext;
+use crate::object_transfer::ObjectTransfer;
+use crate::rpc::{Router, Service};
+
+pub(crate) struct ReplicaHost {
+    pub context: Arc<NodeContext>,
+    pub transfer: Arc<ObjectTransfer>,
+    pub table: ReplicaTable,
+    settings: Arc<Settings>,
+    timers: Timers,
+    waiting_frames: Arc<Semaphore>,
+}
+
+impl Service for ReplicaHost {
+    fn get_context(&self) -> &NodeContext {
+        &self.context
+    }
+
+    fn add_routes(self: &Arc<Self>, router: &mut Router) {
+        router.add_rpc::<objects::PullObjects>(self);
+        router.add_rpc::<register::ReadRegister>(self);
+        router.add_rpc::<register::SwapRegister>(self);
+    }
+}
+
+impl ReplicaHost {
+    pub fn new(transfer: Arc<ObjectTransfer>) -> Self {
+        let max_registers_size = transfer.context.config.limits.max_refs_size as usize;
+        Self {
+            context: transfer.context.clone(),
+            transfer,
+            table: ReplicaTable::default(),
+            settings: Arc::new(Settings { max_registers_size, ..Settings::default() }),
+            timers: Timers::default(),
+            waiting_frames: Arc::new(Semaphore::new(frames::MAX_WAITING_FRAME_COUNT)),
+        }
+    }
+
+    pub fn start_tasks(self: &Arc<Self>) -> io::Result<()> {
+        self.context.spawn_task(self.clone().run_eviction());
+        self.start_timer()
+    }
+}

@@ -1,0 +1,126 @@
+//! The stored form of a replica: one state key per register, vote and cursor.
+
+use std::io;
+
+use refquorum_replication::{Record, SeatCopy, StoredRegister, StoredState, Value};
+use refquorum_storage::{StateBatch, Storage};
+use refquorum_types::{RefName, RepositoryId};
+use serde::Serialize;
+use smallvec::SmallVec;
+
+use crate::NodeContext;
+use crate::encoding::{decode_value, encode_value};
+use crate::repository::catalog::is_deletion_marker;
+use crate::repository::history::put_history_entry;
+
+/// Starts every key that a load reads. The second byte is one of the tags below.
+const STATE_PREFIX: u8 = b's';
+const REGISTER_TAG: u8 = b'r';
+const VOTE_TAG: u8 = b'v';
+const CURSOR_TAG: u8 = b'c';
+
+/// Holds a usual key without an allocation.
+type Buffer = SmallVec<[u8; 256]>;
+
+fn build_key(tag: u8, suffix: &[u8]) -> Buffer {
+    let mut key = Buffer::from_slice(&[STATE_PREFIX, tag]);
+    key.extend_from_slice(suffix);
+    key
+}
+
+/// Deletes `key` if `value` is `None`.
+fn write_entry(batch: &mut StateBatch, key: Buffer, value: Option<&impl Serialize>) {
+    match value {
+        Some(value) => batch.put_key(&key, &encode_value(value)),
+        None => batch.delete_key(&key),
+    }
+}
+
+pub(super) fn encode_records(records: &[Record], digest: Option<u128>, context: &NodeContext) -> StateBatch {
+    let (mut batch, retention) = (StateBatch::new(), context.config.retention);
+    for record in records {
+        match record {
+            Record::Register { name, new, .. } => {
+                write_entry(&mut batch, build_key(REGISTER_TAG, name.as_str().as_bytes()), new.as_ref());
+            }
+            Record::Vote { transaction, vote } => {
+                write_entry(&mut batch, build_key(VOTE_TAG, &encode_value(transaction)), vote.as_ref());
+            }
+            Record::Cursor { seat, cursor } => {
+                write_entry(&mut batch, build_key(CURSOR_TAG, &[*seat as u8]), Some(cursor));
+            }
+        }
+        if let Record::Register { name, old, new } = record {
+            let now = context.get_system_time();
+            let [old_oid, new_oid] = [old, new].map(|stored| stored.as_ref()?.register.get_oid());
+            if old_oid != new_oid {
+                // A register that is dropped was deleted at an unknown later version.
+                let old_version = old.as_ref().map_or(0, |old| old.register.version);
+                let version = new.as_ref().map_or(old_version + 1, |new| new.register.version);
+                if !retention.is_zero() {
+                    put_history_entry(&mut batch, name, version, old_oid, new_oid, now);
+                }
+                if old_oid.is_some() {
+                    batch.schedule_collection(now + retention);
+                }
+            } else if is_deletion_marker(name, new.as_ref().and_then(|new| new.register.value.as_ref())) {
+                batch.schedule_collection(now);
+            }
+        }
+    }
+    if let Some(digest) = digest {
+        batch.set_digest(digest);
+    }
+    batch
+}
+
+/// Reads the state of a replica, or returns `None` if it has `key_limit` keys or more.
+pub(super) fn load_state(
+    storage: &Storage,
+    repository: &RepositoryId,
+    key_limit: usize,
+) -> io::Result<Option<StoredState>> {
+    let entries = storage.scan_state(repository, &[STATE_PREFIX], None, key_limit)?;
+    if entries.len() == key_limit {
+        return Ok(None);
+    }
+    let mut state = StoredState::default();
+    for (key, value) in entries {
+        match key[1..] {
+            [REGISTER_TAG, ref name @ ..] => {
+                let name = str::from_utf8(name)
+                    .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+                state.registers.push((RefName::from_trusted(name), decode_value(&value)?));
+            }
+            [VOTE_TAG, ..] => state.votes.push(decode_value(&value)?),
+            [CURSOR_TAG, seat] if usize::from(seat) < state.cursors.len() => {
+                state.cursors[usize::from(seat)] = decode_value(&value)?;
+            }
+            _ => {
+                let message = format!("unknown state key \"{}\" in {repository:?}", key.escape_ascii());
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
+        }
+    }
+    Ok(Some(state))
+}
+
+/// Reads one register from the index, without loading its replica. The value may be outdated.
+pub(crate) fn read_stored_value(
+    storage: &Storage,
+    repository: &RepositoryId,
+    name: &RefName,
+) -> io::Result<Option<Value>> {
+    let Some(bytes) = storage.get_state(repository, &build_key(REGISTER_TAG, name.as_str().as_bytes()))?
+    else {
+        return Ok(None);
+    };
+    Ok(decode_value::<StoredRegister>(&bytes)?.register.value)
+}
+
+/// Reads one snapshot of the registers and votes from the index, without loading the replica.
+pub(crate) fn read_stored_seat_copy(storage: &Storage, repository: &RepositoryId) -> io::Result<SeatCopy> {
+    let state = load_state(storage, repository, usize::MAX)?.expect("no replica has usize::MAX keys");
+    let registers = state.registers.into_iter().map(|(name, stored)| (name, stored.register)).collect();
+    Ok(SeatCopy { registers, votes: state.votes })
+}

@@ -1,0 +1,127 @@
+//! Linearizable access to internal registers, from any node: locally, or through a node that has a seat.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use refquorum_replication::{Command, ReadError, Selector, UpdateOutcome, UpdateRequest, Value};
+use refquorum_types::{NodeId, RefName, RepositoryId};
+use serde::{Deserialize, Serialize};
+use smallvec::smallvec;
+
+use super::{ReadOptions, ReplicaHost};
+use crate::rpc::{Rpc, RpcResult, Service};
+use crate::{Error, Result};
+
+/// Selects `name` without the registers in its directory. No register name contains a NUL.
+pub(crate) fn select_register(name: &RefName) -> Selector {
+    Selector::Prefix(format!("{name}/\0").into())
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ReadRegister {
+    pub repository: RepositoryId,
+    pub name: RefName,
+}
+
+impl Rpc for ReadRegister {
+    const PATH: &'static str = "/read-register";
+    type Service = ReplicaHost;
+    type Response = Result<Option<Bytes>, String>;
+
+    async fn execute(self, replicas: &Arc<ReplicaHost>, _caller: NodeId) -> RpcResult<Self::Response> {
+        let handle = replicas.open_voting_replica(&self.repository).await?;
+        let result = replicas
+            .read_registers(&handle, smallvec![select_register(&self.name)], ReadOptions::WAITING, Vec::new())
+            .await;
+        if matches!(result, Err(ReadError::NotVoter)) {
+            return Err(ReadError::NotVoter.into());
+        }
+        let get_data = |registers: refquorum_replication::Registers| {
+            registers.get_value(self.name.as_str())?.get_data().cloned()
+        };
+        Ok(result.map(get_data).map_err(|error| error.to_string()))
+    }
+}
+
+/// A compare-and-swap. `None` means absent.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SwapRegister {
+    pub repository: RepositoryId,
+    pub name: RefName,
+    pub expected: Option<Bytes>,
+    pub new: Option<Bytes>,
+    /// Deletes every register in the directory of `name`.
+    pub removes_descendants: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum SwapOutcome {
+    Swapped,
+    Stale,
+    NotVoter,
+    Refused,
+    Unknown,
+}
+
+impl Rpc for SwapRegister {
+    const PATH: &'static str = "/swap-register";
+    const TIMEOUT: std::time::Duration = std::time::Duration::from_mins(5);
+    type Service = ReplicaHost;
+    type Response = SwapOutcome;
+
+    async fn execute(self, replicas: &Arc<ReplicaHost>, _caller: NodeId) -> RpcResult<SwapOutcome> {
+        let is_voter = || replicas.context.membership.get_voting_group(self.repository.group).is_some();
+        if !is_voter() {
+            return Ok(SwapOutcome::NotVoter);
+        }
+        let handle = replicas.open_replica(&self.repository).await?;
+        let request = UpdateRequest {
+            is_exclusive: handle.get_registers().iterate_prefix(&format!("{}/", self.name)).next().is_some(),
+            commands: vec![Command {
+                name: self.name,
+                expected: self.expected.map(Value::Data),
+                new: self.new.map(Value::Data),
+            }],
+            removes_descendants: self.removes_descendants,
+            ..UpdateRequest::default()
+        };
+        Ok(match replicas.update_registers(&handle, request).await {
+            UpdateOutcome::Committed => SwapOutcome::Swapped,
+            UpdateOutcome::Rejected(_) => SwapOutcome::Stale,
+            UpdateOutcome::Refused if !is_voter() => SwapOutcome::NotVoter,
+            UpdateOutcome::Refused | UpdateOutcome::Superseded => SwapOutcome::Refused,
+            UpdateOutcome::Unknown => SwapOutcome::Unknown,
+        })
+    }
+}
+
+const NO_REPLICA_MESSAGE: &str = "no voting replica is reachable";
+
+impl ReplicaHost {
+    pub(crate) async fn read_register(self: &Arc<Self>, request: ReadRegister) -> Result<Option<Bytes>> {
+        for node in self.context.list_coordinators(request.repository.group) {
+            if let Ok(result) = self.call_node(node, request.clone()).await {
+                return result.map_err(Error::NoQuorum);
+            }
+        }
+        Err(Error::NoQuorum(NO_REPLICA_MESSAGE.into()))
+    }
+
+    /// Returns whether the register held the expected value.
+    pub(crate) async fn swap_register(self: &Arc<Self>, request: SwapRegister) -> Result<bool> {
+        for node in self.context.list_coordinators(request.repository.group) {
+            match self.call_node(node, request.clone()).await {
+                Ok(SwapOutcome::Swapped) => return Ok(true),
+                Ok(SwapOutcome::Stale) => return Ok(false),
+                Ok(SwapOutcome::NotVoter) => {}
+                Ok(SwapOutcome::Refused) => return Err(Error::from_refused_update()),
+                Ok(SwapOutcome::Unknown) => return Err(Error::from_unknown_update()),
+                Err(error) if error.may_have_been_sent() => {
+                    return Err(Error::OutcomeUnknown(error.to_string()));
+                }
+                Err(_) => {}
+            }
+        }
+        Err(Error::NoQuorum(NO_REPLICA_MESSAGE.into()))
+    }
+}

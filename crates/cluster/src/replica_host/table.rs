@@ -1,0 +1,268 @@
+//! Loads a replica on first use, and unloads it when it is idle.
+
+use std::any::Any;
+use std::hash::BuildHasher;
+use std::io;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use refquorum_replication::{Registers, Replica};
+use refquorum_storage::{ObjectStore, SpinningMutex};
+use refquorum_types::{GroupId, NodeId, RefName, RepositoryId};
+
+use super::ReplicaHost;
+use super::driver::{EventQueue, ReplicaView};
+use super::host::NodeHost;
+use super::records::load_state;
+use crate::admission::Admission;
+use crate::environment::BlockingPool;
+use crate::object_transfer::TransferTarget;
+use crate::rpc::RpcResult;
+
+const SHARD_COUNT: usize = 64;
+/// A replica with fewer state keys loads on the calling thread.
+const MAX_INLINE_KEY_COUNT: usize = 256;
+const MAX_BASE_PACK_IDLE_TIME: Duration = Duration::from_hours(1);
+const EVICTION_INTERVAL: Duration = Duration::from_millis(500);
+/// Eviction passes without a use after which a replica is unloaded.
+const MAX_IDLE_PASSES: u32 = 120;
+/// With more replicas in memory than this, two idle passes are enough for a small replica.
+const MAX_RESIDENT_COUNT: usize = 8192;
+
+/// One repository in memory. A handle from [`ReplicaHost::open_replica`] is loaded, and is not evicted.
+pub(crate) struct ReplicaHandle {
+    pub id: RepositoryId,
+    pub objects: Arc<ObjectStore>,
+    pub admission: Admission,
+    pub transfer: Arc<TransferTarget>,
+    /// Known once a client has opened the repository on this node.
+    pub default_branch: OnceLock<RefName>,
+    pub caller_cache: OnceLock<Box<dyn Any + Send + Sync>>,
+    pub(super) queue: SpinningMutex<EventQueue>,
+    pub(super) view: RwLock<ReplicaView>,
+    replica: OnceLock<Mutex<Replica<NodeHost>>>,
+    load_lock: tokio::sync::Mutex<()>,
+    idle_passes: AtomicU32,
+}
+
+impl ReplicaHandle {
+    /// Locks the replica to inspect it. Calls that have effects go through [`ReplicaHost::drive_replica`].
+    pub fn lock_replica(&self) -> MutexGuard<'_, Replica<NodeHost>> {
+        self.replica.get().expect("the table returns only loaded replicas").lock()
+    }
+
+    /// Returns the local registers, which may be outdated.
+    pub fn get_registers(&self) -> Registers {
+        self.view.read().registers.clone()
+    }
+
+    /// See [`Replica::list_ahead_peers`].
+    pub fn list_ahead_peers(&self) -> Vec<NodeId> {
+        self.view.read().ahead_peers.clone()
+    }
+
+    fn is_loaded(&self) -> bool {
+        self.replica.get().is_some()
+    }
+}
+
+type Shard = RwLock<HashMap<RepositoryId, Arc<ReplicaHandle>>>;
+
+pub(crate) struct ReplicaTable {
+    shards: [Shard; SHARD_COUNT],
+    hasher: RandomState,
+}
+
+impl Default for ReplicaTable {
+    fn default() -> Self {
+        Self { shards: std::array::from_fn(|_| Shard::default()), hasher: RandomState::default() }
+    }
+}
+
+impl ReplicaTable {
+    fn get_shard(&self, repository: &RepositoryId) -> &Shard {
+        &self.shards[self.hasher.hash_one(repository) as usize % SHARD_COUNT]
+    }
+
+    /// Returns the replica if it is in memory. This does not count as a use.
+    pub fn find_replica(&self, repository: &RepositoryId) -> Option<Arc<ReplicaHandle>> {
+        self.get_shard(repository).read().get(repository).filter(|handle| handle.is_loaded()).cloned()
+    }
+
+    /// Returns the replicas in memory for which `predicate` holds. This does not count as a use.
+    pub fn list_replicas(&self, predicate: impl Fn(&RepositoryId) -> bool) -> Vec<Arc<ReplicaHandle>> {
+        let mut handles = Vec::new();
+        for shard in &self.shards {
+            handles.extend(
+                shard.read().values().filter(|handle| handle.is_loaded() && predicate(&handle.id)).cloned(),
+            );
+        }
+        handles
+    }
+
+    pub fn count_replicas(&self) -> usize {
+        self.shards.iter().map(|shard| shard.read().len()).sum()
+    }
+}
+
+impl ReplicaHost {
+    fn get_or_insert_handle(&self, repository: &RepositoryId) -> Arc<ReplicaHandle> {
+        let shard = self.table.get_shard(repository);
+        let existing = shard.read().get(repository).cloned();
+        let handle = existing.unwrap_or_else(|| {
+            let create_handle = || ReplicaHandle {
+                id: repository.clone(),
+                objects: self.context.storage.open_objects(repository),
+                admission: Admission::new(self.context.config.worker_threads),
+                transfer: self.transfer.create_target(repository),
+                default_branch: OnceLock::new(),
+                caller_cache: OnceLock::new(),
+                queue: SpinningMutex::default(),
+                view: RwLock::default(),
+                replica: OnceLock::new(),
+                load_lock: tokio::sync::Mutex::new(()),
+                idle_passes: AtomicU32::new(0),
+            };
+            shard.write().entry(repository.clone()).or_insert_with(|| Arc::new(create_handle())).clone()
+        });
+        if handle.idle_passes.load(Ordering::Relaxed) != 0 {
+            handle.idle_passes.store(0, Ordering::Relaxed);
+        }
+        handle
+    }
+
+    /// Returns whether the replica is loaded afterwards. Of two concurrent loads, the first is kept.
+    fn load_replica(&self, handle: &ReplicaHandle, key_limit: usize) -> io::Result<bool> {
+        let Some(state) = load_state(&self.context.storage, &handle.id, key_limit)? else { return Ok(false) };
+        let host = NodeHost::new(self.context.clone(), handle.id.clone(), handle.objects.clone());
+        handle.replica.get_or_init(|| {
+            let replica = Replica::new(host, self.settings.clone(), state);
+            handle.view.write().registers = replica.get_registers().clone();
+            Mutex::new(replica)
+        });
+        Ok(true)
+    }
+
+    /// Returns the replica, unless it is too large to load without blocking.
+    pub(crate) fn try_open_replica(
+        &self,
+        repository: &RepositoryId,
+    ) -> io::Result<Option<Arc<ReplicaHandle>>> {
+        let handle = self.get_or_insert_handle(repository);
+        let is_loaded = handle.is_loaded()
+            || (handle.load_lock.try_lock().is_ok() && self.load_replica(&handle, MAX_INLINE_KEY_COUNT)?);
+        Ok(is_loaded.then_some(handle))
+    }
+
+    pub(crate) async fn open_replica(
+        self: &Arc<Self>,
+        repository: &RepositoryId,
+    ) -> io::Result<Arc<ReplicaHandle>> {
+        if let Some(handle) = self.try_open_replica(repository)? {
+            return Ok(handle);
+        }
+        let handle = self.get_or_insert_handle(repository);
+        let load_guard = handle.load_lock.lock().await;
+        if !handle.is_loaded() {
+            let (replicas, handle) = (self.clone(), handle.clone());
+            self.context.run_blocking(move || replicas.load_replica(&handle, usize::MAX)).await?;
+        }
+        drop(load_guard);
+        Ok(handle)
+    }
+
+    /// Opens the replica for a peer's request that only a voter may answer.
+    pub(crate) async fn open_voting_replica(
+        self: &Arc<Self>,
+        repository: &RepositoryId,
+    ) -> RpcResult<Arc<ReplicaHandle>> {
+        let group = repository.group;
+        if self.context.membership.get_voting_group(group).is_none() {
+            return Err(format!("the node is not a voter of {group:?}").into());
+        }
+        Ok(self.open_replica(repository).await?)
+    }
+
+    pub(crate) fn get_local_digest(&self, repository: &RepositoryId) -> io::Result<u128> {
+        match self.table.find_replica(repository) {
+            Some(handle) => Ok(handle.lock_replica().get_digest()),
+            None => Ok(self.context.storage.get_digest(repository)?.unwrap_or(0)),
+        }
+    }
+
+    pub(super) async fn run_eviction(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(EVICTION_INTERVAL).await;
+            if self.transfer.object_cache.get_base_pack_bytes() > 0 {
+                let replicas = self.clone();
+                self.context
+                    .run_blocking(move || {
+                        replicas.transfer.object_cache.remove_idle_base_packs(MAX_BASE_PACK_IDLE_TIME)
+                    })
+                    .await;
+            }
+            let replica_count = self.table.count_replicas();
+            if replica_count > 0 {
+                let replicas = self.clone();
+                let evict = move || replicas.evict_idle_replicas(replica_count > MAX_RESIDENT_COUNT);
+                self.context.run_in_pool(BlockingPool::NormalPriority, evict).await;
+            }
+        }
+    }
+
+    fn evict_idle_replicas(&self, exceeds_resident_limit: bool) {
+        for shard in &self.table.shards {
+            let mut handles = shard.write();
+            let evicted = handles.extract_if(|_, handle| {
+                let idle_passes = handle.idle_passes.fetch_add(1, Ordering::Relaxed);
+                handle.transfer.deferred_attachments.remove_expired();
+                // The shard lock prevents new references, so a count of 1 proves that nobody uses the handle.
+                idle_passes >= 2
+                    && Arc::strong_count(handle) == 1
+                    && self.unload_replica(handle, idle_passes, exceeds_resident_limit)
+            });
+            let evicted: Vec<_> = evicted.collect();
+            let capacity = 2 * handles.len();
+            handles.shrink_to(capacity);
+            drop(handles);
+            drop(evicted);
+        }
+    }
+
+    /// Unloads the replicas of `group` that nobody uses, and returns whether none remains.
+    pub(crate) fn unload_group(&self, group: GroupId) -> bool {
+        let mut is_unloaded = true;
+        for shard in &self.table.shards {
+            shard.write().retain(|repository, handle| {
+                let is_kept = repository.group != group
+                    || Arc::strong_count(handle) > 1
+                    || !self.unload_replica(handle, MAX_IDLE_PASSES, true);
+                is_unloaded &= repository.group != group || !is_kept;
+                is_kept
+            });
+        }
+        is_unloaded
+    }
+
+    /// Returns whether the replica was unloaded. The next load reads the index, so that must be current.
+    fn unload_replica(&self, handle: &ReplicaHandle, idle_passes: u32, exceeds_resident_limit: bool) -> bool {
+        if !handle.is_loaded() {
+            return true;
+        }
+        let mut replica = handle.lock_replica();
+        let is_small = replica.get_registers().count_registers() < MAX_INLINE_KEY_COUNT;
+        if (idle_passes < MAX_IDLE_PASSES && !(exceeds_resident_limit && is_small))
+            || replica.has_requests()
+            || replica.get_last_position() > self.context.storage.get_indexed_position()
+        {
+            return false;
+        }
+        replica.prepare_unload();
+        self.timers.move_deadline(&handle.id, replica.get_host_mut().timer_deadline, None);
+        true
+    }
+}

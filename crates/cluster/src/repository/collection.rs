@@ -1,0 +1,194 @@
+//! Schedules object collections, and supplies their roots. Each replica collects by itself.
+
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use rand::RngExt;
+use refquorum_storage::{DueCollection, StateBatch};
+use refquorum_types::{ObjectId, RepositoryId};
+use tokio::time::Instant;
+
+use super::catalog::{ROOT_NAME, is_deletion_marker};
+use super::history::prune_history;
+use crate::environment::BlockingPool;
+use crate::replica_host::{ReadOptions, ReplicaHandle, ReplicaHost, read_stored_value};
+use crate::{NodeContext, Repository, Result};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Due collections that one poll examines. The next poll continues after them.
+const PAGE_SIZE: usize = 4096;
+/// After a background collection, the scheduler pauses for this multiple of its duration.
+const PAUSE_FACTOR: u32 = 2;
+/// A long collection has paced itself. A pause in proportion would let the garbage grow faster than it is removed.
+const MAX_PAUSE: Duration = Duration::from_secs(2);
+/// A repository with this many objects is collected by a second scheduler, so that it delays no small one.
+const LARGE_OBJECT_COUNT: u64 = 50_000;
+/// A collection costs time in proportion to the repository. It waits until a percentage of the repository
+/// is new, which bounds the cost per new byte, or until it is overdue by `OVERDUE_TIME_PER_OBJECT` for
+/// each object. The percentage is random, because the replicas would otherwise all collect at once.
+const GROWTH_PERCENTS: RangeInclusive<u64> = 20..=40;
+const OVERDUE_TIME_PER_OBJECT: Duration = Duration::from_millis(10);
+/// The minimum time between two background collections of a repository that keeps changing.
+const MIN_OVERDUE_TIME: Duration = Duration::from_secs(10);
+
+/// When the space of the removed objects is freed.
+#[derive(Clone, Copy)]
+enum Compaction {
+    Immediate,
+    Background,
+}
+
+impl Repository {
+    /// Removes this replica's unreachable objects, frees their space and returns their count. Values that a
+    /// ref had within `retention`, by default the configured one, count as reachable.
+    pub async fn collect_garbage(&self, retention: Option<Duration>) -> Result<u64> {
+        self.run_read([crate::Selector::Prefix("".into())].into_iter().collect(), &[], ReadOptions::WAITING)
+            .await?;
+        let retention = retention.unwrap_or(self.repositories.context.config.retention);
+        Ok(self
+            .repositories
+            .collector
+            .collect_garbage(self.handle.clone(), retention, Compaction::Immediate)
+            .await?)
+    }
+}
+
+pub(super) struct Collector {
+    context: Arc<NodeContext>,
+    replicas: Arc<ReplicaHost>,
+}
+
+impl Collector {
+    pub fn new(replicas: Arc<ReplicaHost>) -> Self {
+        Self { context: replicas.context.clone(), replicas }
+    }
+
+    async fn collect_garbage(
+        self: &Arc<Self>,
+        handle: Arc<ReplicaHandle>,
+        retention: Duration,
+        compaction: Compaction,
+    ) -> io::Result<u64> {
+        let collector = self.clone();
+        let collect = move || {
+            let (storage, get_roots) =
+                (&collector.context.storage, || collector.list_roots(&handle, retention));
+            let removed_count = match compaction {
+                Compaction::Immediate => storage.collect_and_compact_garbage(&handle.id, get_roots)?,
+                Compaction::Background => storage.collect_garbage(&handle.id, get_roots)?,
+            };
+            collector.context.counters.collections.inc();
+            // A request still pins objects, or the deletion happened during the collection.
+            if collector.is_repository_deleted(&handle.id)
+                && storage.get_object_usage(&handle.id)?.object_count > 0
+            {
+                collector.schedule_collection(&handle.id, collector.context.get_system_time());
+            }
+            Ok(removed_count)
+        };
+        self.context.run_in_pool(BlockingPool::NormalPriority, collect).await
+    }
+
+    fn schedule_collection(&self, repository: &RepositoryId, due_time: SystemTime) {
+        let mut batch = StateBatch::new();
+        batch.schedule_collection(due_time);
+        self.context.storage.append_batch(repository, batch);
+    }
+
+    /// Runs while the store tracks new pins, so an object that becomes a root later is traced as well.
+    fn list_roots(&self, handle: &ReplicaHandle, retention: Duration) -> io::Result<Vec<ObjectId>> {
+        let replica = handle.lock_replica();
+        let (registers, mut roots) = (replica.get_registers().clone(), replica.collect_vote_oids());
+        let (last_position, now) = (replica.get_last_position(), self.context.get_system_time());
+        drop(replica);
+        // The objects of a vote become garbage if its transaction fails.
+        let vote_time = (!roots.is_empty()).then_some(now);
+        roots.extend(registers.iterate_prefix("").filter_map(|(_, register)| register.get_oid()));
+
+        let storage = &self.context.storage;
+        storage.block_until_indexed(last_position)?;
+        let keeps_history =
+            !retention.is_zero() && !is_deletion_marker(&ROOT_NAME, registers.get_value(ROOT_NAME.as_str()));
+        let is_expired = |time| !keeps_history || now.duration_since(time).is_ok_and(|age| age >= retention);
+        let history = prune_history(storage, &handle.id, is_expired)?;
+        if let Some(oldest_time) = history.oldest_time.or(vote_time) {
+            self.schedule_collection(&handle.id, oldest_time + self.context.config.retention);
+        }
+        roots.extend(history.oids);
+        Ok(roots)
+    }
+
+    pub(crate) async fn run_collections(self: Arc<Self>) {
+        tokio::join!(
+            self.run_scheduler(0..=LARGE_OBJECT_COUNT - 1),
+            self.run_scheduler(LARGE_OBJECT_COUNT..=u64::MAX)
+        );
+    }
+
+    /// Cycles through the due collections, and runs those of the repositories in `object_counts`.
+    async fn run_scheduler(self: &Arc<Self>, object_counts: RangeInclusive<u64>) {
+        let (mut cursor, mut growth_percent) =
+            (None, self.context.create_generator().random_range(GROWTH_PERCENTS));
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            let (collector, object_counts, start_after) =
+                (self.clone(), object_counts.clone(), cursor.take());
+            let list_collections = move || {
+                let storage = &collector.context.storage;
+                let mut page = storage.list_due_collections(
+                    collector.context.get_system_time(),
+                    start_after.as_ref(),
+                    PAGE_SIZE,
+                )?;
+                let next_cursor = page.get(PAGE_SIZE - 1).cloned();
+                page.retain(|collection| {
+                    object_counts.contains(&collection.usage.object_count)
+                        && collector.should_run_collection(collection, growth_percent)
+                });
+                io::Result::Ok((page, next_cursor))
+            };
+            let page = match self.context.run_in_pool(BlockingPool::NormalPriority, list_collections).await {
+                Ok((page, next_cursor)) => {
+                    cursor = next_cursor;
+                    page
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot list the due collections");
+                    continue;
+                }
+            };
+            for DueCollection { repository, .. } in page {
+                let started_at = Instant::now();
+                if let Err(error) = self.run_background_collection(&repository).await {
+                    tracing::warn!(?repository, %error, "background collection failed");
+                }
+                growth_percent = self.context.create_generator().random_range(GROWTH_PERCENTS);
+                tokio::time::sleep(MAX_PAUSE.min(started_at.elapsed() * PAUSE_FACTOR)).await;
+            }
+        }
+    }
+
+    async fn run_background_collection(self: &Arc<Self>, repository: &RepositoryId) -> io::Result<u64> {
+        let handle = self.replicas.open_replica(repository).await?;
+        self.collect_garbage(handle, self.context.config.retention, Compaction::Background).await
+    }
+
+    fn should_run_collection(&self, collection: &DueCollection, growth_percent: u64) -> bool {
+        let (usage, overdue_time) = (
+            collection.usage,
+            self.context.get_system_time().duration_since(collection.due_time).unwrap_or_default(),
+        );
+        let has_grown = usage.added_bytes * 100 >= usage.stored_bytes * growth_percent;
+        let is_overdue =
+            overdue_time >= OVERDUE_TIME_PER_OBJECT * u32::try_from(usage.object_count).unwrap_or(u32::MAX);
+        (overdue_time >= MIN_OVERDUE_TIME && (has_grown || is_overdue))
+            || self.is_repository_deleted(&collection.repository)
+    }
+
+    fn is_repository_deleted(&self, repository: &RepositoryId) -> bool {
+        let root = read_stored_value(&self.context.storage, repository, &ROOT_NAME).ok().flatten();
+        is_deletion_marker(&ROOT_NAME, root.as_ref())
+    }
+}

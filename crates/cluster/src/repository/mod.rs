@@ -1,0 +1,85 @@
+//! What clients do with repositories: the catalog, reads, updates, receipts, history and collection.
+
+pub(crate) mod catalog;
+pub(crate) mod claims;
+mod clone_tips;
+mod collection;
+pub(crate) mod history;
+mod inspection;
+mod listing;
+mod peer_history;
+mod push;
+mod reads;
+mod receipts;
+mod snapshot;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use self::catalog::NameCache;
+pub use self::catalog::RepositorySettings;
+use self::claims::Claims;
+pub use self::claims::ProxiedWrite;
+use self::clone_tips::CloneTips;
+pub use self::clone_tips::ReceivedTip;
+use self::collection::Collector;
+pub use self::history::HistoryEntry;
+pub use self::inspection::{ReplicaDescription, ReplicaState};
+pub use self::listing::RepositoryPage;
+pub use self::push::{MAX_INLINE_PACK_SIZE, RefError, RefUpdate};
+pub use self::reads::Repository;
+pub use self::receipts::{Receipt, RequestDigest};
+pub use self::snapshot::RefSnapshot;
+use crate::NodeContext;
+use crate::admission::validation::ValidationQueue;
+use crate::object_transfer::ObjectTransfer;
+use crate::replica_host::ReplicaHost;
+use crate::rpc::{Router, Service};
+
+/// Creates, finds and lists repositories.
+pub struct Repositories {
+    context: Arc<NodeContext>,
+    transfer: Arc<ObjectTransfer>,
+    pub(crate) replicas: Arc<ReplicaHost>,
+    pub(crate) claims: Arc<Claims>,
+    collector: Arc<Collector>,
+    names: NameCache,
+    clone_tips: CloneTips,
+    validation_queue: ValidationQueue,
+    /// Set by the server while one repository has hot writes and another one has requests.
+    pub has_contention: Arc<AtomicBool>,
+}
+
+impl Service for Repositories {
+    fn get_context(&self) -> &NodeContext {
+        &self.context
+    }
+
+    fn add_routes(self: &Arc<Self>, router: &mut Router) {
+        self.claims.add_routes(router);
+        router.add_rpc::<clone_tips::RecordCloneTips>(self);
+        router.add_rpc::<inspection::InspectReplica>(self);
+        router.add_rpc::<listing::ListNames>(self);
+        router.add_rpc::<peer_history::ListRefChanges>(self);
+    }
+}
+
+impl Repositories {
+    pub(crate) fn new(replicas: Arc<ReplicaHost>) -> Self {
+        Self {
+            context: replicas.context.clone(),
+            transfer: replicas.transfer.clone(),
+            claims: Arc::new(Claims::new(replicas.clone())),
+            collector: Arc::new(Collector::new(replicas.clone())),
+            names: NameCache::default(),
+            clone_tips: CloneTips::default(),
+            validation_queue: ValidationQueue::new(replicas.context.config.limits.max_object_count),
+            has_contention: Arc::default(),
+            replicas,
+        }
+    }
+
+    pub(crate) fn start_tasks(self: &Arc<Self>) {
+        self.context.spawn_task(self.collector.clone().run_collections());
+    }
+}

@@ -1,0 +1,364 @@
+//! Updates of refs: checks, pack validation, replication of the objects, and the transaction.
+
+mod objects;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use foldhash::HashSet;
+use refquorum_git::{ObjectKind, PackData};
+use refquorum_replication::{
+    Command, Guard, Priority, Registers, Rejection, Selector, TransactionId, UpdateOutcome, UpdateRequest,
+    Value,
+};
+use refquorum_storage::Pin;
+use refquorum_types::{ObjectId, RefName, RefTarget, iterate_ancestors};
+use tokio::time::Instant;
+
+pub use self::objects::MAX_INLINE_PACK_SIZE;
+use crate::admission::Turn;
+use crate::object_transfer::pushed_pack::PushedPack;
+use crate::replica_host::{Event, ReadOptions};
+use crate::repository::catalog::ROOT_NAME;
+use crate::repository::claims::Claim;
+use crate::{Error, Repository, Result};
+
+/// Bounds the names of one request that are directories of another of its names. Every replica visits all
+/// refs in the directory of each name, so nested names multiply the time and memory of a transaction.
+const MAX_UPDATED_DIRECTORY_COUNT: usize = 8;
+/// Bounds the transactions of one update whose refs change their versions but keep the expected values.
+const MAX_SUPERSEDED_COUNT: usize = 16;
+/// A push releases the turn of its ref if the node that has proxied it does not answer in this time.
+const CLAIM_TURN_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// One compare-and-swap. `None` means absent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RefUpdate {
+    pub name: RefName,
+    pub old_oid: Option<ObjectId>,
+    pub new_oid: Option<ObjectId>,
+}
+
+/// Why one update was rejected. It did not happen and never will.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RefError {
+    #[error("stale ref: expected {}, actual {}", describe_oid(.expected), describe_oid(.actual))]
+    Stale { expected: Option<ObjectId>, actual: Option<ObjectId> },
+    #[error("name conflicts with {other}")]
+    NameConflict { other: RefName },
+    #[error("missing object {oid}")]
+    MissingObject { oid: ObjectId },
+    #[error("a branch must point to a commit, but {oid} is a {kind}")]
+    NotCommit { oid: ObjectId, kind: ObjectKind },
+    #[error("deleting the default branch is not allowed")]
+    DeletesDefaultBranch,
+    #[error("the repository's refs exceed the limit of {max_size} bytes; delete some before creating more")]
+    TooManyRefs { max_size: usize },
+    #[error("the request updates this ref more than once")]
+    Duplicate,
+    #[error("atomic update failed for another ref")]
+    AtomicFailure,
+}
+
+fn is_internal((_, command): &(usize, Command)) -> bool {
+    command.expected.iter().chain(&command.new).any(|value| value.get_data().is_some())
+}
+
+fn describe_oid(oid: &Option<ObjectId>) -> String {
+    oid.map_or_else(|| "no ref".into(), |oid| oid.to_string())
+}
+
+/// The progress of one call of [`Repository::update_refs`].
+struct Push<'a> {
+    repository: &'a Repository,
+    is_atomic: bool,
+    results: Vec<Result<(), RefError>>,
+    /// The updates that have not failed, with their indexes in `results`.
+    commands: Vec<(usize, Command)>,
+    /// Set once a read has covered the names, which makes a failed check against the local refs final.
+    has_barrier: bool,
+    /// Set once a read has covered all refs, which makes a missing object final.
+    has_full_barrier: bool,
+    turn: Option<Turn<'a>>,
+    pins: Vec<Pin>,
+    pushed_pack: Option<Arc<PushedPack>>,
+}
+
+impl Repository {
+    /// Applies `updates` with the objects in `pack`, and returns the result of each. Without `is_atomic`,
+    /// the updates that pass their checks commit together and the others fail by themselves.
+    pub async fn update_refs(
+        &self,
+        updates: &[RefUpdate],
+        is_atomic: bool,
+        pack: Option<PackData>,
+    ) -> Result<Vec<Result<(), RefError>>> {
+        self.update_refs_and_registers(updates, Vec::new(), is_atomic, pack).await
+    }
+
+    /// Like [`Self::update_refs`], with `commands` on internal registers. Their results follow the others.
+    pub(crate) async fn update_refs_and_registers(
+        &self,
+        updates: &[RefUpdate],
+        commands: Vec<Command>,
+        is_atomic: bool,
+        pack: Option<PackData>,
+    ) -> Result<Vec<Result<(), RefError>>> {
+        self.repositories.context.check_load()?;
+        let mut push = Push::new(self, updates, is_atomic)?;
+        push.results.resize(updates.len() + commands.len(), Ok(()));
+        push.commands.extend((updates.len()..).zip(commands));
+        match push.run_steps(pack).await {
+            Err(Error::NoQuorum(_)) if self.has_left_seat() => return Err(Error::Moved),
+            result => result?,
+        }
+        if let ([update], [result, ..]) = (updates, &push.results[..]) {
+            self.record_result(&update.name, result);
+        }
+        Ok(push.results)
+    }
+
+    fn has_left_seat(&self) -> bool {
+        self.repositories.context.membership.get_voting_group(self.handle.id.group).is_none()
+    }
+
+    fn record_result(&self, name: &RefName, result: &Result<(), RefError>) {
+        let admission = &self.handle.admission;
+        match result {
+            Ok(()) => admission.record_win(name),
+            Err(RefError::Stale { .. }) => {
+                admission.record_loss(name);
+                // A reservation with an advertisement is better timed, so this one comes later.
+                if admission.take_reservation(name, 2) {
+                    self.repositories
+                        .replicas
+                        .submit_events(&self.handle, [Event::HoldBallot(name.clone(), Priority::Reserved)]);
+                }
+            }
+            Err(_) => {}
+        }
+    }
+}
+
+impl<'a> Push<'a> {
+    fn new(repository: &'a Repository, updates: &[RefUpdate], is_atomic: bool) -> Result<Self> {
+        let max_count = repository.repositories.context.config.limits.max_refs_per_push;
+        if updates.len() > max_count {
+            return Err(Error::InvalidRequest(format!(
+                "{} updates exceed max_refs_per_push={max_count}",
+                updates.len()
+            )));
+        }
+        let to_value = |oid: Option<ObjectId>| oid.map(|oid| Value::Object(RefTarget { oid, peeled: None }));
+        let to_command = |update: &RefUpdate| Command {
+            name: update.name.clone(),
+            expected: to_value(update.old_oid),
+            new: to_value(update.new_oid),
+        };
+        let mut push = Self {
+            repository,
+            is_atomic,
+            results: vec![Ok(()); updates.len()],
+            commands: updates.iter().map(to_command).enumerate().collect(),
+            has_barrier: repository.has_full_barrier,
+            has_full_barrier: repository.has_full_barrier,
+            turn: None,
+            pins: Vec::new(),
+            pushed_pack: None,
+        };
+        let mut seen_names = HashSet::default();
+        let repeated_names: HashSet<_> = updates
+            .iter()
+            .map(|update| &update.name)
+            .filter(|name| !seen_names.insert(name.as_str()))
+            .collect();
+        let is_too_nested = |name: &&RefName| {
+            let mut directories = iterate_ancestors(name.as_str()).filter(|name| seen_names.contains(name));
+            directories.nth(MAX_UPDATED_DIRECTORY_COUNT).is_some()
+        };
+        if let Some(name) = updates.iter().map(|update| &update.name).find(is_too_nested) {
+            return Err(Error::InvalidRequest(format!(
+                "the updated names that are directories of {name} exceed \
+                 max_updated_directory_count={MAX_UPDATED_DIRECTORY_COUNT}"
+            )));
+        }
+        let check_update = |update: &RefUpdate| match update.new_oid {
+            _ if repeated_names.contains(&update.name) => Some(RefError::Duplicate),
+            None if update.name == *repository.get_default_branch() => Some(RefError::DeletesDefaultBranch),
+            _ => None,
+        };
+        push.fail_commands(
+            updates
+                .iter()
+                .enumerate()
+                .filter_map(|(index, update)| Some((index, check_update(update)?)))
+                .collect(),
+        );
+        Ok(push)
+    }
+
+    /// Fails the commands at the given indexes of `commands`, and all others too if the push is atomic.
+    fn fail_commands(&mut self, failures: Vec<(usize, RefError)>) {
+        if self.is_atomic && !failures.is_empty() {
+            self.results.fill(Err(RefError::AtomicFailure));
+        }
+        for (index, error) in failures {
+            self.results[self.commands[index].0] = Err(error);
+        }
+        self.commands.retain(|(index, _)| self.results[*index].is_ok());
+    }
+
+    fn reject_commands(&mut self, rejections: Vec<(usize, Rejection)>) {
+        let get_oid = |value: &Option<Value>| value.as_ref().and_then(Value::get_oid);
+        let failures = rejections.into_iter().filter_map(|(index, rejection)| match rejection {
+            Rejection::Stale { actual } => Some((
+                index,
+                RefError::Stale {
+                    expected: get_oid(&self.commands[index].1.expected),
+                    actual: get_oid(&actual),
+                },
+            )),
+            Rejection::NameConflict { other } => Some((index, RefError::NameConflict { other })),
+            Rejection::SizeLimit { max_size } => Some((index, RefError::TooManyRefs { max_size })),
+            // The next request checks the new root.
+            Rejection::GuardFailed => None,
+        });
+        self.fail_commands(failures.collect());
+    }
+
+    fn build_request(&self, registers: &Registers) -> UpdateRequest {
+        UpdateRequest {
+            commands: self.commands.iter().map(|(_, command)| command.clone()).collect(),
+            guard: Some(Guard {
+                name: ROOT_NAME.clone(),
+                expected: registers.get_value(ROOT_NAME.as_str()).cloned(),
+            }),
+            ..UpdateRequest::default()
+        }
+    }
+
+    /// Checks the commands against the local refs. Returns false if a failure still needs a barrier.
+    fn check_commands(&mut self) -> Result<bool> {
+        loop {
+            let registers = self.repository.handle.get_registers();
+            let root_result = self.repository.check_root(&registers);
+            let rejections = self.build_request(&registers).find_rejections(&registers);
+            if rejections.is_empty() && root_result.is_ok() {
+                return Ok(true);
+            } else if !self.has_barrier {
+                return Ok(false);
+            }
+            root_result?;
+            self.reject_commands(rejections);
+        }
+    }
+
+    async fn run_barrier(&mut self, covers_all_refs: bool) -> Result<()> {
+        let selectors = match covers_all_refs {
+            true => [Selector::Prefix("".into())].into_iter().collect(),
+            false => self.commands.iter().map(|(_, command)| Selector::Name(command.name.clone())).collect(),
+        };
+        // Nothing has been proposed yet, so another replica can take the push unless it has a spooled pack.
+        let waits_while_lagging = self.repository.has_full_barrier || self.repository.waits_while_lagging();
+        self.repository
+            .run_read(selectors, &[], ReadOptions { waits_while_lagging, is_deferrable: false })
+            .await?;
+        self.has_barrier = true;
+        self.has_full_barrier |= covers_all_refs;
+        Ok(())
+    }
+
+    async fn run_steps(&mut self, pack: Option<PackData>) -> Result<()> {
+        let repository = self.repository;
+        let is_small = !matches!(pack, Some(PackData::File(_)));
+        // The default branch may be that of an earlier repository with this name.
+        if self.results.contains(&Err(RefError::DeletesDefaultBranch)) {
+            self.run_barrier(false).await?;
+        }
+        self.turn = loop {
+            if self.check_commands()? {
+                let turn = match &self.commands[..] {
+                    [(_, command), others @ ..] if is_small && others.iter().all(is_internal) => {
+                        Some(repository.handle.admission.wait_for_turn(&command.name).await?)
+                    }
+                    _ => None,
+                };
+                if self.check_commands()? {
+                    break turn;
+                }
+            }
+            self.run_barrier(false).await?;
+        };
+        let _permit =
+            if is_small { Some(repository.handle.admission.wait_for_capacity().await?) } else { None };
+        let share = match is_small && repository.repositories.has_contention.load(Ordering::Relaxed) {
+            true => Some(repository.handle.admission.wait_for_share().await?),
+            false => None,
+        };
+        let attachment = match pack {
+            Some(data) if !self.commands.is_empty() => self.store_pack(data).await?,
+            _ => Some(Bytes::new()),
+        };
+        self.resolve_new_values().await?;
+        if attachment.is_none() && !self.commands.is_empty() {
+            let (wants, mut haves) =
+                (self.list_oids(|command| &command.new), self.list_oids(|command| &command.expected));
+            haves.extend(self.pushed_pack.iter().flat_map(|pack| &pack.prerequisites));
+            repository.repositories.replicas.replicate_objects(&repository.handle, wants, haves).await?;
+        }
+        self.commit_commands(attachment.unwrap_or_default()).await?;
+        if let Some(share) = share.filter(|_| !self.commands.is_empty()) {
+            share.record_commit(Instant::now());
+        }
+        Ok(())
+    }
+
+    fn list_oids(&self, get_value: fn(&Command) -> &Option<Value>) -> Vec<ObjectId> {
+        self.commands.iter().filter_map(|(_, command)| get_value(command).as_ref()?.get_oid()).collect()
+    }
+
+    async fn commit_commands(&mut self, attachment: Bytes) -> Result<()> {
+        let Repository { repositories, handle, proxied_write, .. } = self.repository;
+        let (context, mut superseded_count) = (&repositories.context, 0);
+        while !self.commands.is_empty() {
+            let registers = handle.get_registers();
+            self.repository.check_root(&registers)?;
+            let mut request =
+                UpdateRequest { attachment: attachment.clone(), ..self.build_request(&registers) };
+            let proposer = context.ballot_clock.get_proposer();
+            let id = TransactionId { proposer, counter: context.allocate_sequence().counter };
+            let transaction = Arc::new(request.build_transaction(id, &registers));
+            drop(registers);
+            request.fixed_transaction = Some(transaction.clone());
+            let claim = Claim { repository: handle.id.clone(), transaction };
+            if let Some(write) = proxied_write {
+                let mut grant = repositories.claims.claim_transaction(*write, claim.clone());
+                match tokio::time::timeout(CLAIM_TURN_TIMEOUT, &mut grant).await {
+                    Ok(result) => result?,
+                    Err(_) => {
+                        self.turn = None;
+                        grant.await?;
+                    }
+                }
+            }
+            match repositories.replicas.update_registers(handle, request).await {
+                UpdateOutcome::Committed => break,
+                UpdateOutcome::Rejected(rejections) => self.reject_commands(rejections),
+                UpdateOutcome::Refused => return Err(Error::from_refused_update()),
+                UpdateOutcome::Superseded if superseded_count < MAX_SUPERSEDED_COUNT => superseded_count += 1,
+                UpdateOutcome::Superseded => {
+                    return Err(Error::Overloaded("other updates keep changing the same refs".into()));
+                }
+                UpdateOutcome::Unknown if self.repository.has_left_seat() => {
+                    let is_committed =
+                        Box::pin(repositories.claims.settle_claim(&claim, context.node_id)).await?;
+                    return if is_committed { Ok(()) } else { Err(Error::Moved) };
+                }
+                UpdateOutcome::Unknown => return Err(Error::from_unknown_update()),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,235 @@
+//! Reads of one repository.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::time::Duration;
+
+use refquorum_git::ObjectReader;
+use refquorum_replication::{Priority, ReadError, Registers, Selector, Value};
+use refquorum_storage::Pin;
+use refquorum_types::{NodeId, ObjectFormat, ObjectId, RefName, RefTarget, RepositoryId, RepositoryName};
+use smallvec::SmallVec;
+
+use super::Repositories;
+use super::catalog::{CatalogEntry, ROOT_NAME};
+use crate::replica_host::register::select_register;
+use crate::replica_host::{Event, ReadOptions, ReplicaHandle};
+use crate::{Error, ProxiedWrite, RefSnapshot, Result};
+
+/// A push advertisement prepares ballots for at most this many scopes.
+const MAX_PREPARED_SCOPE_COUNT: usize = 2;
+/// A scope with more registers is probably shared by many writers, whose ballots a Prepare would void.
+const MAX_PREPARED_REGISTER_COUNT: usize = 64;
+
+/// The local replica of a repository, opened for one request. Cloning it is cheap.
+#[derive(Clone)]
+pub struct Repository {
+    pub(crate) repositories: Arc<Repositories>,
+    pub(crate) handle: Arc<ReplicaHandle>,
+    pub(crate) entry: Arc<CatalogEntry>,
+    pub(crate) hop_count: u8,
+    pub(crate) proxied_write: Option<ProxiedWrite>,
+    /// Set by [`Self::confirm_all_refs`].
+    pub(crate) has_full_barrier: bool,
+}
+
+impl Repository {
+    /// Must be called before an update for a request that has a [`ProxiedWrite`] extension.
+    pub fn set_proxied_write(&mut self, write: Option<ProxiedWrite>) {
+        self.proxied_write = write;
+    }
+
+    /// Returns the number of other nodes that the request has passed.
+    pub fn get_hop_count(&self) -> u8 {
+        self.hop_count
+    }
+
+    pub fn get_name(&self) -> &RepositoryName {
+        &self.entry.name
+    }
+
+    pub fn get_id(&self) -> &RepositoryId {
+        &self.entry.repository
+    }
+
+    pub fn get_default_branch(&self) -> &RefName {
+        &self.entry.default_branch
+    }
+
+    pub fn get_object_format(&self) -> ObjectFormat {
+        self.entry.repository.get_object_format()
+    }
+
+    /// Returns a reader of the local objects. Pin what it reads, with [`Self::pin_objects`].
+    pub fn get_reader(&self) -> ObjectReader<'_> {
+        self.repositories.transfer.build_reader(&self.handle.transfer)
+    }
+
+    /// Returns the caller's cache for this repository, which is dropped when the repository is idle.
+    /// Every call must use the same `T`.
+    pub fn get_cache<T: Any + Default + Send + Sync>(&self) -> &T {
+        let cache = self.handle.caller_cache.get_or_init(|| Box::new(T::default()));
+        cache.downcast_ref().expect("every call of get_cache uses the same type")
+    }
+
+    /// Keeps those of `oids` that are present, and all that they reach, until the pin is dropped.
+    /// An object may be reported as unknown only if it is still absent after [`Self::read_all_refs`].
+    pub async fn pin_objects(&self, oids: Vec<ObjectId>) -> Result<Pin> {
+        Ok(self.repositories.transfer.pin_objects(&self.handle.transfer, oids).await?)
+    }
+
+    /// Returns the local refs without a barrier. They may be outdated, so they serve only as a hint.
+    pub fn get_local_refs(&self) -> RefSnapshot {
+        RefSnapshot(self.handle.get_registers())
+    }
+
+    /// Fails with [`Error::Elsewhere`] if another replica would serve a write sooner.
+    pub fn check_current(&self) -> Result<()> {
+        let is_leaving =
+            self.hop_count == 0 && self.repositories.context.membership.is_leaving_seat(self.handle.id.group);
+        if is_leaving || (!self.waits_while_lagging() && !self.handle.list_ahead_peers().is_empty()) {
+            let nodes = self.list_proxy_targets();
+            if !nodes.is_empty() {
+                return Err(Error::Elsewhere(nodes));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the responsive replicas, nearest first, except that those known to be far ahead precede the others.
+    fn list_proxy_targets(&self) -> Vec<NodeId> {
+        let ahead_peers = self.handle.list_ahead_peers();
+        let mut nodes = self.repositories.context.list_responsive_replicas(self.handle.id.group);
+        nodes.sort_by_key(|node| !ahead_peers.contains(node));
+        nodes
+    }
+
+    /// A node without a seat does not know which replica is current, so the second node may still proxy.
+    pub(crate) fn waits_while_lagging(&self) -> bool {
+        self.hop_count >= 2
+    }
+
+    pub(crate) fn has_valid_root(&self) -> bool {
+        self.check_root(&self.handle.get_registers()).is_ok()
+    }
+
+    pub(crate) fn check_root(&self, registers: &Registers) -> Result<()> {
+        let root = registers.get_value(ROOT_NAME.as_str()).and_then(Value::get_data);
+        if self.entry.is_valid(root) { Ok(()) } else { Err(Error::Moved) }
+    }
+
+    /// Returns a snapshot in which the selected refs are at least as new as every update that was
+    /// acknowledged before the call. With no selector, it only proves that the repository exists.
+    pub async fn read_refs(&self, selectors: impl IntoIterator<Item = Selector>) -> Result<RefSnapshot> {
+        self.run_read(selectors.into_iter().collect(), &[], self.get_read_options()).await
+    }
+
+    /// Like [`Self::read_refs`], but may take 2 ms longer, so that concurrent fetches share a barrier.
+    pub async fn read_refs_for_fetch(&self, selectors: SmallVec<[Selector; 2]>) -> Result<RefSnapshot> {
+        self.run_read(selectors, &[], ReadOptions { is_deferrable: true, ..self.get_read_options() }).await
+    }
+
+    pub async fn read_all_refs(&self) -> Result<RefSnapshot> {
+        self.read_refs([Selector::Prefix("".into())]).await
+    }
+
+    /// Reads all refs after a write's request has arrived, so that the write needs no barrier of its own,
+    /// and does not fail with [`Error::Elsewhere`].
+    pub async fn confirm_all_refs(&mut self) -> Result<()> {
+        self.read_all_refs().await?;
+        self.has_full_barrier = true;
+        Ok(())
+    }
+
+    /// Like [`Self::read_refs`], and meanwhile prepares a ballot for each of `scopes`, so that the push that
+    /// follows needs one round trip. A scope is a ref name or a directory, such as `refs/heads/agents/42`.
+    pub async fn read_refs_for_push(
+        &self,
+        selectors: impl IntoIterator<Item = Selector>,
+        scopes: &[RefName],
+    ) -> Result<RefSnapshot> {
+        let scopes = if scopes.len() <= MAX_PREPARED_SCOPE_COUNT { scopes } else { &[] };
+        self.run_read(selectors.into_iter().collect(), scopes, self.get_read_options()).await
+    }
+
+    pub(crate) fn get_read_options(&self) -> ReadOptions {
+        ReadOptions { waits_while_lagging: self.waits_while_lagging(), is_deferrable: false }
+    }
+
+    pub(crate) async fn run_read(
+        &self,
+        mut selectors: SmallVec<[Selector; 2]>,
+        scopes: &[RefName],
+        options: ReadOptions,
+    ) -> Result<RefSnapshot> {
+        // Each remaining selector covers the root register.
+        selectors.retain(|selector| match selector {
+            Selector::Name(name) => ROOT_NAME.covers_name(name.as_str()),
+            Selector::Prefix(prefix) => prefix.starts_with("refs/") || "refs".starts_with(&**prefix),
+        });
+        if selectors.is_empty() {
+            selectors.push(select_register(&ROOT_NAME));
+        }
+        let hold_ballot = |scope: &RefName| {
+            let is_starved = self.handle.admission.take_reservation(scope, 1);
+            Event::HoldBallot(
+                scope.clone(),
+                if is_starved { Priority::Reserved } else { Priority::Speculative },
+            )
+        };
+        let holds = scopes.iter().filter(|scope| self.is_private_scope(scope)).map(hold_ballot).collect();
+        match self.repositories.replicas.read_registers(&self.handle, selectors, options, holds).await {
+            Ok(registers) => self.check_root(&registers).map(|()| RefSnapshot(registers)),
+            Err(ReadError::Lagging | ReadError::NotVoter) if !options.waits_while_lagging => {
+                Err(Error::Elsewhere(self.list_proxy_targets()))
+            }
+            Err(error) => Err(Error::NoQuorum(error.to_string())),
+        }
+    }
+
+    fn is_private_scope(&self, scope: &RefName) -> bool {
+        let (default_branch, registers) = (self.get_default_branch(), self.handle.get_registers());
+        scope == default_branch
+            || (!scope.covers_name(default_branch.as_str())
+                && registers.iterate_prefix(&format!("{scope}/")).nth(MAX_PREPARED_REGISTER_COUNT).is_none())
+    }
+
+    /// Waits until the ref differs from `known_oid` or `timeout` has passed, and returns its current value.
+    pub async fn wait_for_change(
+        &self,
+        name: &RefName,
+        known_oid: Option<ObjectId>,
+        timeout: Duration,
+    ) -> Result<Option<RefTarget>> {
+        let deadline = tokio::time::Instant::now() + timeout;
+        loop {
+            let signal = self.handle.lock_replica().get_host_mut().watch_register(name);
+            let change = signal.notified();
+            // An unchanged value is returned only from a read that began after the deadline.
+            let is_last = tokio::time::Instant::now() >= deadline;
+            let snapshot = self.read_refs([Selector::Name(name.clone())]).await?;
+            let (target, version) = (snapshot.get_ref(name.as_str()), snapshot.0.get_version(name.as_str()));
+            // A waiter must not retain the registers that later updates replace.
+            drop(snapshot);
+            if target.map(|target| target.oid) != known_oid || is_last {
+                return Ok(target);
+            }
+            // The signal has already notified its waiters if the register changed before `change` was created.
+            if Arc::ptr_eq(&signal, &self.handle.lock_replica().get_host_mut().watch_register(name))
+                && self.get_local_refs().get_ref(name.as_str()) == target
+            {
+                tokio::time::timeout_at(deadline, change).await.ok();
+            }
+            // Local registers hold only committed values. One that is newer than the result of the read
+            // was therefore current at some time during this call, and needs no second barrier.
+            let local = self.get_local_refs();
+            let target = local.get_ref(name.as_str());
+            if local.0.get_version(name.as_str()) > version
+                && target.map(|target| target.oid) != known_oid
+                && self.check_root(&local.0).is_ok()
+            {
+                return Ok(target);
+            }
+        }
+    }
+}
