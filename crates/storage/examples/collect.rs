@@ -2,6 +2,7 @@
 //! commit is on an unreachable branch.
 //!
 //! `cargo run --release -p refquorum-storage --example collect -- OBJECTS`
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this is never simulated")]
 
 use std::time::Instant;
 

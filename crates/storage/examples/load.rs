@@ -1,6 +1,7 @@
 //! Measures the storage under open-loop pushes: each is a 6 KB pack of 9 objects, a vote and a commit.
 //!
 //! `cargo run --release -p refquorum-storage --example load -- NODES PUSHES_PER_SECOND SECONDS REPOSITORIES`
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this is never simulated")]
 
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};

@@ -1,31 +1,15 @@
-//! Threads, signals and I/O rate limits for the background tasks.
+//! Signals and I/O rate limits for the background tasks.
 
-use std::cell::Cell;
 use std::fs::File;
 use std::io;
 use std::num::NonZeroU64;
-use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use rustix::fs::Advice;
 
 use crate::error::create_stopped_error;
-
-thread_local! {
-    static IS_STORAGE_THREAD: Cell<bool> = const { Cell::new(false) };
-}
-
-pub fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
-    thread::Builder::new().name(name.into()).spawn(|| {
-        IS_STORAGE_THREAD.set(true);
-        run();
-    })
-}
-
-pub fn is_storage_thread() -> bool {
-    IS_STORAGE_THREAD.get()
-}
+use crate::scheduler::Condvar;
 
 /// Wakes or stops one background task.
 #[derive(Default)]

@@ -1,8 +1,8 @@
 //! The components that the storage, its object stores and its threads share, and their recovery.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
 use refquorum_types::LogPosition;
@@ -16,6 +16,7 @@ use crate::log::{Callback, FrameWriter, Log, Ring, create_log, recover_log};
 use crate::objects::{DataFiles, DataWriter, StoreRegistry};
 use crate::pacing::WriteLoad;
 use crate::record::{Header, Record};
+use crate::scheduler::{block_until_callback, generate_random};
 use crate::{OpenError, StorageOptions};
 
 pub struct Engine {
@@ -50,7 +51,7 @@ impl Engine {
     ) -> Result<(Self, ThreadState), OpenError> {
         let stored_seed = directory.read_format()?;
         let is_new = stored_seed.is_none();
-        let seed = stored_seed.unwrap_or_else(rand::random);
+        let seed = stored_seed.unwrap_or_else(generate_random);
         directory.prepare_subdirectories()?;
         let health = Arc::new(Health::new(&options, directory.clone()));
         let write_load = WriteLoad::default();
@@ -116,9 +117,8 @@ impl Engine {
     }
 
     pub fn block_until_indexed(&self, position: LogPosition) -> io::Result<()> {
-        let (sender, receiver) = mpsc::sync_channel(1);
-        self.notify_when_indexed(position, Box::new(move || _ = sender.send(())));
-        receiver.recv().map_err(|_| create_stopped_error())
+        let is_indexed = block_until_callback(|callback| self.notify_when_indexed(position, callback));
+        is_indexed.then_some(()).ok_or_else(create_stopped_error)
     }
 
     pub fn block_until_all_indexed(&self) -> io::Result<()> {

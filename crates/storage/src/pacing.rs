@@ -4,9 +4,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::scheduler::sleep_thread;
 
 /// A task pauses after it has run for this long.
 const TIME_SLICE: Duration = Duration::from_micros(400);
@@ -118,7 +121,7 @@ impl Pacer {
         let slice = slice_start.elapsed();
         if slice >= TIME_SLICE {
             if self.load.get_item_count() < self.end_item_count {
-                std::thread::sleep(self.load.compute_pause(slice, self.urgency));
+                sleep_thread(self.load.compute_pause(slice, self.urgency));
             }
             *slice_start = Instant::now();
         }

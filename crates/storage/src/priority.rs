@@ -3,6 +3,8 @@
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 use rustix::thread::gettid;
 
+use crate::scheduler::get_virtual_scheduler;
+
 /// An offset from the nice value of the main thread.
 #[derive(Clone, Copy, Debug)]
 pub enum ThreadPriority {
@@ -15,6 +17,9 @@ pub enum ThreadPriority {
 
 /// Sets the priority of this thread and of those that it starts.
 pub fn set_thread_priority(priority: ThreadPriority) {
+    if get_virtual_scheduler().is_some() {
+        return;
+    }
     let result = getpriority_process(Some(getpid()))
         .and_then(|nice_value| setpriority_process(Some(gettid()), nice_value + priority as i32));
     if let Err(error) = result {

@@ -4,7 +4,6 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::thread::JoinHandle;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -12,7 +11,6 @@ use refquorum_types::{GroupId, LogPosition, ObjectId, RepositoryId};
 use tempfile::NamedTempFile;
 use tokio::sync::oneshot;
 
-use crate::background::{is_storage_thread, spawn_thread};
 use crate::directory::{Directory, DirectoryLock};
 use crate::engine::{Engine, ThreadState};
 use crate::index::keys::{Key, Table};
@@ -22,6 +20,7 @@ use crate::objects::{ExternalDataWriter, compact_data_files, compact_listed_file
 use crate::pacing::Urgency;
 use crate::priority::{ThreadPriority, set_thread_priority};
 use crate::record::{Header, Record};
+use crate::scheduler::{JoinHandle, get_virtual_scheduler, is_storage_thread, spawn_thread};
 use crate::scrub::{run_scrub, scrub_storage};
 use crate::{ObjectStore, OpenError, Pacer, StateBatch, StorageOptions};
 
@@ -38,7 +37,7 @@ pub struct Storage {
 #[derive(Default)]
 struct Threads {
     /// Joined in this order, after the log is closed.
-    handles: Vec<JoinHandle<()>>,
+    handles: Vec<JoinHandle>,
     directory_lock: Option<DirectoryLock>,
 }
 
@@ -60,6 +59,10 @@ pub struct Statistics {
 impl Storage {
     /// Locks the directory and replays the log into the index.
     pub fn open_directory(options: StorageOptions) -> Result<Arc<Self>, OpenError> {
+        let options = match get_virtual_scheduler() {
+            Some(scheduler) => scheduler.adjust_options(options),
+            None => options,
+        };
         let directory = Arc::new(Directory::new(&options.data_directory)?);
         let directory_lock = Some(directory.acquire_lock()?);
         let (engine, thread_state) = Engine::open_directory(options, directory)?;
@@ -128,7 +131,7 @@ impl Storage {
         } else if let Some(mut threads) = self.threads.try_lock() {
             // A callback dropped the last reference, and its thread cannot join itself.
             let threads = std::mem::take(&mut *threads);
-            std::thread::spawn(move || join_threads(threads));
+            spawn_thread("shutdown", move || join_threads(threads)).expect("cannot start a thread");
         }
     }
 

@@ -5,19 +5,18 @@ use std::mem::take;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::thread::JoinHandle;
 use std::time::Duration;
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use refquorum_types::LogPosition;
 
 use super::Applier;
-use crate::background::spawn_thread;
 use crate::engine::Engine;
 use crate::log::Callback;
 use crate::objects::DataWriter;
 use crate::pacing::WriteRateMeter;
 use crate::record::Record;
+use crate::scheduler::{Condvar, JoinHandle, generate_random, simulate_disk_latency, spawn_thread};
 
 /// The pause between two groups while nobody waits. A key that changes several times in a group is written
 /// once, and most votes are deleted in the group that puts them.
@@ -114,10 +113,15 @@ struct Indexer {
     engine: Arc<Engine>,
     data_writer: DataWriter,
     checkpoint_position: LogPosition,
-    checkpoint_thread: Option<JoinHandle<()>>,
+    checkpoint_thread: Option<JoinHandle>,
     /// The next checkpoint is due at this percentage of the limits.
     checkpoint_percent: u64,
     write_rate: WriteRateMeter,
+}
+
+fn choose_checkpoint_percent() -> u64 {
+    let (min_percent, max_percent) = CHECKPOINT_PERCENTS.into_inner();
+    min_percent + generate_random() % (max_percent - min_percent + 1)
 }
 
 /// `checkpoint_position` is the last record in the synced index.
@@ -128,7 +132,7 @@ pub fn run_indexer(engine: Arc<Engine>, data_writer: DataWriter, checkpoint_posi
         data_writer,
         checkpoint_position,
         checkpoint_thread: None,
-        checkpoint_percent: rand::random_range(CHECKPOINT_PERCENTS),
+        checkpoint_percent: choose_checkpoint_percent(),
     };
     if let Err(error) = indexer.index_records() {
         indexer.engine.stop_after_error("cannot update the index", error);
@@ -150,6 +154,7 @@ impl Indexer {
                 engine.stores.evict_overlays(engine.index_queue.get_indexed_position(), 0);
             }
             for group in records.chunks(MAX_GROUP_RECORD_COUNT) {
+                simulate_disk_latency();
                 let position = self.apply_group(group)?;
                 engine.index_queue.advance_position(position);
                 engine.stores.evict_overlays(position, OVERLAY_RETENTION_BYTES);
@@ -196,7 +201,7 @@ impl Indexer {
         let position = engine.index_queue.get_indexed_position();
         let unsynced_files = self.data_writer.take_unsynced_files();
         self.checkpoint_position = position;
-        self.checkpoint_percent = rand::random_range(CHECKPOINT_PERCENTS);
+        self.checkpoint_percent = choose_checkpoint_percent();
         self.checkpoint_thread = Some(spawn_thread("checkpoint", move || {
             let signal = &engine.index_compaction_signal;
             while engine.index.needs_compaction_first() && signal.pause_task(COMPACTION_POLL_INTERVAL).is_ok()

@@ -49,6 +49,7 @@ use crate::error::create_corruption_error;
 use crate::health::Health;
 use crate::pacing::{Pacer, Urgency, WriteLoad};
 use crate::record::decode_value;
+use crate::scheduler::sleep_thread;
 
 const MAX_OPEN_TABLE_COUNT: usize = 256;
 const READER_GRACE_PERIOD: Duration = Duration::from_millis(5);
@@ -265,7 +266,7 @@ impl Index {
         self.drop_old_versions()?;
         self.update_view(|view| view.sealed = None);
         // Deallocation takes tens of milliseconds, so no reader should be left with the last reference.
-        std::thread::sleep(READER_GRACE_PERIOD);
+        sleep_thread(READER_GRACE_PERIOD);
         drop(memtable);
         Ok(())
     }

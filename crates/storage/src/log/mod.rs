@@ -8,16 +8,18 @@ mod writer;
 use std::io;
 use std::mem::take;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 pub use recovery::{create_log, recover_log};
 use refquorum_types::LogPosition;
 pub use ring::Ring;
+use tokio::time::Instant;
 pub use writer::FrameWriter;
 
 use crate::health::Health;
 use crate::record::Record;
+use crate::scheduler::Condvar;
 
 /// Unsynced bytes from which the log syncs although nobody waits.
 const EAGER_SYNC_BYTES: u64 = 256 << 10;
@@ -41,6 +43,17 @@ struct Queue {
     /// Whether the writer sleeps without a timeout. Otherwise an append needs no wakeup.
     is_writer_idle: bool,
     is_closed: bool,
+}
+
+/// Closes the log and drops its waiters when the writer ends, also by unwinding. They may refer to the storage.
+struct WriterGuard<'a>(&'a Log);
+
+impl Drop for WriterGuard<'_> {
+    fn drop(&mut self) {
+        let closed_queue = Queue { is_closed: true, ..Queue::default() };
+        let abandoned_queue = std::mem::replace(&mut *self.0.queue.lock(), closed_queue);
+        drop(abandoned_queue);
+    }
 }
 
 impl Log {
@@ -112,15 +125,13 @@ impl Log {
         write_external_data: impl FnMut(&[Record]) -> io::Result<()>,
         forward_records: impl Fn(Vec<Record>),
     ) {
+        let _guard = WriterGuard(self);
         if let Err(error) =
             self.write_records(writer, lazy_sync_delay, health, write_external_data, forward_records)
         {
             health
                 .report_fatal_error(&io::Error::new(error.kind(), format!("cannot write the log: {error}")));
         }
-        let closed_queue = Queue { is_closed: true, ..Queue::default() };
-        let abandoned_queue = std::mem::replace(&mut *self.queue.lock(), closed_queue);
-        drop(abandoned_queue);
     }
 
     fn write_records(
@@ -146,7 +157,7 @@ impl Log {
                     queue.is_writer_idle = false;
                     deadline = Instant::now() + lazy_sync_delay;
                 } else {
-                    is_due = self.queue_changed.wait_until(&mut queue, deadline).timed_out();
+                    is_due = self.queue_changed.wait_until(&mut queue, deadline);
                 }
             }
             let mut waiters = take(&mut queue.waiters);

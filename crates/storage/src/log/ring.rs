@@ -9,13 +9,14 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use rustix::fs::OFlags;
 
 use super::frame::{AlignedBuffer, BLOCK_BYTES};
 use crate::StorageOptions;
 use crate::directory::sync_directory;
 use crate::error::{create_corruption_error, create_stopped_error};
+use crate::scheduler::Condvar;
 
 const FIRST_SEGMENT_BYTES: u64 = 1 << 20;
 const FILL_CHUNK_BYTES: u64 = 256 << 10;

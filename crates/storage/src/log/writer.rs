@@ -7,8 +7,10 @@ use std::sync::atomic::Ordering;
 
 use super::frame::{AlignedBuffer, FrameHeader, HEADER_BYTES};
 use super::ring::{Ring, Segment};
+use crate::scheduler::{get_virtual_scheduler, simulate_disk_latency};
 
 const MAX_FRAME_BYTES: usize = 4 << 20;
+const MAX_SIMULATED_CAPACITY: u64 = 2048;
 
 /// Each frame is synced before the next is written, so only the last frame can be torn.
 pub struct FrameWriter {
@@ -40,6 +42,10 @@ impl FrameWriter {
     /// Writes and syncs `parts` in as many frames as they need, and at least one.
     pub fn write_parts<'a>(&mut self, parts: impl IntoIterator<Item = &'a [u8]>) -> io::Result<()> {
         let mut capacity = self.reserve_frame()?;
+        // No coroutine is preempted between two appends, so only this lets a simulated crash separate them.
+        if let Some(scheduler) = get_virtual_scheduler() {
+            capacity = capacity.min(1 + (scheduler.generate_random() % MAX_SIMULATED_CAPACITY) as usize);
+        }
         for mut part in parts {
             while !part.is_empty() {
                 if self.payload_length == capacity {
@@ -74,8 +80,10 @@ impl FrameWriter {
         let frame = &mut buffer[..header.get_padded_length()];
         header.encode_into(self.seed, frame);
         frame[payload_end..].fill(0);
+        simulate_disk_latency();
         tail.segment.file.write_all_at(frame, tail.offset)?;
         tail.segment.file.sync_data()?;
+        simulate_disk_latency();
         tail.offset += frame.len() as u64;
         self.ring.current_offset.store(tail.offset, Ordering::Relaxed);
         tail.sequence += 1;

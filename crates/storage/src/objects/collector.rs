@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::time::SystemTime;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -19,6 +18,7 @@ use super::{ObjectStore, OidSet, convert_git_error};
 use crate::batch::to_unix_ms;
 use crate::pacing::{Pacer, Urgency};
 use crate::record::Header;
+use crate::scheduler::get_system_time;
 
 const MAX_OBJECT_CACHE_BYTES: u64 = 64 << 20;
 /// The object cache is sized for this many bytes per object, up to its maximum.
@@ -110,7 +110,7 @@ impl ObjectStore {
         get_roots: impl FnOnce() -> io::Result<Vec<ObjectId>>,
     ) -> io::Result<CollectionResult> {
         let _guard = self.maintenance_lock.lock();
-        let start_ms = to_unix_ms(SystemTime::now());
+        let start_ms = to_unix_ms(get_system_time());
         let start_position =
             self.engine.append_header(&Header::BeginCollection { repository: self.repository.clone() });
         self.is_collection_scheduled.store(false, Ordering::SeqCst);
@@ -134,7 +134,7 @@ impl ObjectStore {
     /// the last collection began.
     pub(super) fn schedule_collection(&self) {
         if !self.is_collection_scheduled.swap(true, Ordering::SeqCst) {
-            let due_time = SystemTime::now().checked_add(self.engine.options.unreferenced_object_lifetime);
+            let due_time = get_system_time().checked_add(self.engine.options.unreferenced_object_lifetime);
             self.engine.append_header(&Header::UpdateState {
                 repository: self.repository.clone(),
                 digest: None,
@@ -218,7 +218,7 @@ impl Collection<'_> {
         let batch_length = self.store.engine.options.deletion_batch_length;
         let batches = self.garbage.split_into_batches(&self.reader, marks, batch_length);
         self.source.is_census_outdated.store(true, Ordering::Relaxed);
-        let _guard = (batches.len() > 1).then(|| self.store.engine.data_files.deletion_lock.read());
+        let _guard = (batches.len() > 1).then(|| self.store.engine.data_files.deletion_lock.lock_shared());
         for batch in batches.into_iter().rev() {
             self.delete_batch(batch)?;
             self.source.pacer.pace_task();

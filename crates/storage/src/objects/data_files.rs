@@ -21,6 +21,7 @@ use crate::directory::sync_directory;
 use crate::index::Index;
 use crate::index::keys::{FileUsage, Key, Table, decode_number};
 use crate::record::decode_value;
+use crate::scheduler::BlockingLock;
 
 const MAX_OPEN_FILE_COUNT: usize = 256;
 /// The background compaction waits until 1 in this many bytes of a file is dead.
@@ -44,10 +45,10 @@ pub struct DataFiles {
     /// A record that allocates from it is appended under this lock.
     pub shared_file: Mutex<SharedFile>,
     pub compaction_signal: Signal,
-    pub compaction_lock: Mutex<()>,
+    pub compaction_lock: BlockingLock,
     /// Shared by the collections that are deleting several batches. Compaction waits for them,
     /// because it would otherwise copy entries that are about to die.
-    pub deletion_lock: RwLock<()>,
+    pub deletion_lock: BlockingLock,
 }
 
 #[derive(Default)]
@@ -67,8 +68,8 @@ impl DataFiles {
             hidden_files: RwLock::default(),
             shared_file: Mutex::new(SharedFile::new(options)),
             compaction_signal: Signal::default(),
-            compaction_lock: Mutex::default(),
-            deletion_lock: RwLock::default(),
+            compaction_lock: BlockingLock::default(),
+            deletion_lock: BlockingLock::default(),
         };
         for item in index.scan_prefix(&Key::new(Table::File), None) {
             let (key, value) = item?;

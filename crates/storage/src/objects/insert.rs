@@ -56,7 +56,7 @@ impl ObjectStore {
         if self.engine.log.is_closed() {
             return Err(create_stopped_error().into());
         }
-        let _guard = self.removal_lock.try_read().ok_or_else(|| {
+        let _guard = self.removal_lock.try_lock_shared().ok_or_else(|| {
             io::Error::other(format!("{:?} is being removed from this node", self.repository))
         })?;
         let IndexedPack { manifest, data } = pack;
@@ -176,7 +176,7 @@ impl ObjectStore {
         payload: Payload,
         indexed_position: LogPosition,
     ) -> io::Result<LogPosition> {
-        let _guard = self.removal_lock.read();
+        let _guard = self.removal_lock.lock_shared();
         let mut overlay = self.overlay.write();
         if let Some(&StoredEntry { file, .. }) = originals.first()
             && overlay.superseding_position <= indexed_position

@@ -26,7 +26,6 @@ pub(crate) use compaction::{
 };
 pub(crate) use data_files::{DataFiles, DataWriter};
 pub use insert::MAX_LOGGED_PACK_BYTES;
-use parking_lot::{Mutex, RwLock};
 pub use pin::Pin;
 use refquorum_git::{EntryScanner, EntrySource, StoredEntry};
 use refquorum_types::{ObjectFormat, ObjectId, RepositoryId};
@@ -38,6 +37,7 @@ use self::pin::PinTable;
 use crate::Corruption;
 use crate::engine::Engine;
 use crate::pacing::Urgency;
+use crate::scheduler::BlockingLock;
 use crate::spinning_lock::{SpinningLock, SpinningMutex};
 
 const COPY_CHUNK_BYTES: u64 = 256 << 10;
@@ -52,10 +52,10 @@ pub struct ObjectStore {
     overlay: SpinningLock<Overlay>,
     pins: SpinningMutex<PinTable>,
     /// Held by a collection, a repair or a removal.
-    maintenance_lock: Mutex<()>,
+    maintenance_lock: BlockingLock,
     /// Shared by insertions and moves, so that no removal comes between their lookups and their record.
-    removal_lock: RwLock<()>,
-    bulk_insert_lock: Mutex<()>,
+    removal_lock: BlockingLock,
+    bulk_insert_lock: BlockingLock,
     is_collection_scheduled: AtomicBool,
 }
 
@@ -68,9 +68,9 @@ impl ObjectStore {
                 weak_self: weak_self.clone(),
                 overlay: SpinningLock::default(),
                 pins: SpinningMutex::default(),
-                maintenance_lock: Mutex::default(),
-                removal_lock: RwLock::default(),
-                bulk_insert_lock: Mutex::default(),
+                maintenance_lock: BlockingLock::default(),
+                removal_lock: BlockingLock::default(),
+                bulk_insert_lock: BlockingLock::default(),
                 is_collection_scheduled: AtomicBool::new(false),
             })
         })

@@ -16,7 +16,7 @@ impl ObjectStore {
     /// Removes the repositories of `stores`, which are sorted and distinct. They share two syncs of the log.
     pub(crate) fn remove_repositories(engine: &Engine, stores: &[Arc<Self>]) -> io::Result<()> {
         let _guards: Vec<_> =
-            stores.iter().map(|store| (store.maintenance_lock.lock(), store.removal_lock.write())).collect();
+            stores.iter().map(|store| (store.maintenance_lock.lock(), store.removal_lock.lock())).collect();
         for store in stores {
             store.overlay.write().is_removing = true;
             store.is_collection_scheduled.store(false, Ordering::SeqCst);

@@ -7,12 +7,14 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use nix::libc;
+use tokio::time::Instant;
 
 use crate::background::WRITEBACK_BYTES;
 use crate::log::Log;
+use crate::scheduler::sleep_thread;
 
 /// The ratio of the pause after a chunk to the time of its write.
 const PAUSE_RATIO: u32 = 3;
@@ -26,7 +28,7 @@ pub fn write_back_gradually(file: &File, log: &Log) -> io::Result<()> {
         let started_at = Instant::now();
         write_chunk(file, chunk_index * WRITEBACK_BYTES)?;
         if log.sync_count.load(Ordering::Relaxed) != initial_sync_count {
-            std::thread::sleep(MAX_PAUSE.min(started_at.elapsed() * PAUSE_RATIO));
+            sleep_thread(MAX_PAUSE.min(started_at.elapsed() * PAUSE_RATIO));
         }
     }
     Ok(())

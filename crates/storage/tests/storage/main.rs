@@ -1,4 +1,5 @@
 //! Tests of the storage through its public interface, on real files.
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this is never simulated")]
 
 mod collector;
 mod damage;
