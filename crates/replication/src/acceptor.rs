@@ -81,8 +81,8 @@ impl<H: Host> Replica<H> {
                 self.discard_vote(other_id);
             }
         }
-        self.latest_sequence = self.host.allocate_sequence();
-        self.pending.set_vote(&vote, self.latest_sequence, self.now);
+        let sequence = Self::advance_sequence(&mut self.host, &mut self.latest_sequence);
+        self.pending.set_vote(&vote, sequence, self.now);
         self.records.push(Record::Vote { transaction: id, vote: Some(vote) });
     }
 
@@ -98,8 +98,8 @@ impl<H: Host> Replica<H> {
         ballot: Ballot,
         transaction: Option<TransactionId>,
     ) {
-        let round = self.host.get_ballot_clock().get_round();
-        self.send_message(&[coordinator], Message::Refusal { ballot, transaction, round });
+        let (round, floor) = (self.host.get_ballot_clock().get_round(), self.promises.get_floor());
+        self.send_message(&[coordinator], Message::Refusal { ballot, transaction, round, floor });
     }
 
     fn raise_ceiling(&self, ballot: Ballot) -> LogPosition {

@@ -74,7 +74,7 @@ impl<H: Host> Replica<H> {
             + self.get_size_allowance(proposal.register_count)
     }
 
-    fn start_phase(&mut self, proposal: &mut HostProposal<H>, phase: Phase) {
+    pub(crate) fn start_phase(&mut self, proposal: &mut HostProposal<H>, phase: Phase) {
         let timeout_at = self.now + self.get_attempt_timeout(proposal);
         self.proposals.set_phase(proposal, phase, timeout_at);
     }
@@ -163,7 +163,9 @@ impl<H: Host> Replica<H> {
             self.held_ballots.insert_ballot(prepared);
             return Some(UpdateOutcome::Superseded);
         };
-        proposal.transaction = Some(transaction.clone());
+        if proposal.transaction.replace(transaction.clone()).is_none() {
+            proposal.proposed_at = self.now;
+        }
         self.send_accept(proposal, prepared.ballot, transaction);
         self.start_phase(proposal, Phase::Accepting { prepared });
         None

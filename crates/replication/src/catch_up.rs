@@ -133,7 +133,7 @@ impl<H: Host> Replica<H> {
         self.get_max_missing_count() > self.settings.max_missing_count
     }
 
-    fn get_max_missing_count(&self) -> usize {
+    pub(crate) fn get_max_missing_count(&self) -> usize {
         self.catch_up.peers.iter().map(|peer| peer.missing_registers.count_registers()).max().unwrap_or(0)
     }
 

@@ -78,6 +78,12 @@ impl Committed {
         records: &mut Vec<Record>,
     ) {
         self.registers.insert_registers(registers, allocate_sequence, |name, old, new| {
+            if let (Some(old), Some(new)) = (&old, &new) {
+                assert!(
+                    new.register.version > old.register.version,
+                    "the version of {name} does not rise from {old:?} to {new:?}"
+                );
+            }
             if let Some(old) = &old {
                 self.statistics.remove_register(name, old);
             }

@@ -60,6 +60,7 @@ impl<H: Host> Replica<H> {
         let timeout_at = self.now + self.add_round_trips(allowance, 2);
         self.proposals.set_phase(proposal, Phase::Delegated, timeout_at);
         proposal.transaction = Some(transaction.clone());
+        proposal.proposed_at = self.now;
         self.catch_up.peers[seat].unanswered_since.get_or_insert(self.now);
         self.send_with_attachment(
             &self.list_nodes(),

@@ -28,7 +28,7 @@ impl HeldBallots {
 
     /// Discards the ballots up to `max_round`, including those that a transaction puts back later.
     pub fn discard_rounds(&mut self, max_round: u64) {
-        self.max_discarded_round = max_round;
+        self.max_discarded_round = self.max_discarded_round.max(max_round);
     }
 
     pub fn insert_ballot(&mut self, prepared: PreparedBallot) {

@@ -79,9 +79,9 @@ impl<H: Host> Replica<H> {
         pending.lacks_objects = false;
         match transaction.get_status(&self.committed.registers) {
             Status::Superseded => {
-                if let Some(accept) = pending.open_accept
-                    && !pending.is_committed
-                {
+                if pending.is_committed {
+                    self.remember_commit(transaction);
+                } else if let Some(accept) = pending.open_accept {
                     self.send_refusal(accept.coordinator, accept.ballot, Some(id));
                 }
                 self.discard_vote(id);
@@ -122,10 +122,7 @@ impl<H: Host> Replica<H> {
             self.promises.end_protection(name, register.transaction.proposer);
             deleted_names.extend(register.value.is_none().then(|| name.clone()));
         }
-        let allocate_sequence = || {
-            self.latest_sequence = self.host.allocate_sequence();
-            self.latest_sequence
-        };
+        let allocate_sequence = || Self::advance_sequence(&mut self.host, &mut self.latest_sequence);
         self.committed.insert_registers(registers, allocate_sequence, &mut self.records);
         self.have_registers_changed |= !names.is_empty();
         self.woken_transactions.extend(self.pending.ids_by_name.find_overlapping(&names));

@@ -20,6 +20,7 @@ mod learner;
 mod maintenance;
 mod message;
 mod name_index;
+mod outcome;
 mod pending;
 mod promises;
 mod proposal;

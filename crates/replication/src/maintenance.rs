@@ -22,6 +22,7 @@ impl<H: Host> Replica<H> {
             return;
         }
         let has_transient_state = !(self.pending.by_id.is_empty()
+            && self.recent_commits.is_empty()
             && self.tallies.is_empty()
             && self.promises.is_empty()
             && self.held_ballots.is_empty());
@@ -39,6 +40,7 @@ impl<H: Host> Replica<H> {
         }
         self.store_cursors();
         self.held_ballots.remove_expired(now);
+        self.recent_commits.remove_expired(now);
         self.promises.forget_promises(now.saturating_sub(2 * self.settings.ballot_lifetime));
         self.tallies.retain(|_, tally| match tally.proposal {
             Some(id) => self.proposals.by_id.contains_key(&id),

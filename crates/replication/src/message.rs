@@ -69,11 +69,13 @@ pub enum Message {
         ballot: Ballot,
         transaction: TransactionId,
     },
-    /// Refuses a Prepare, or the Accept of `transaction`. `round` is the sender's ballot clock.
+    /// Refuses a Prepare, or the Accept of `transaction`. `round` is the sender's ballot clock, and it
+    /// refuses every round up to `floor`.
     Refusal {
         ballot: Ballot,
         transaction: Option<TransactionId>,
         round: u64,
+        floor: u64,
     },
     /// Asks `delegate` to propose the transaction. The other receivers only store its objects.
     Delegate {
@@ -89,5 +91,16 @@ pub enum Message {
     Release {
         proposer: u64,
         names: Vec<RefName>,
+    },
+    /// Asks whether a superseded transaction has committed. Only a replica that knows replies.
+    OutcomeQuery {
+        proposal: u64,
+        transaction: Arc<Transaction>,
+    },
+    /// Unless `is_committed`, the transaction never commits.
+    Outcome {
+        proposal: u64,
+        transaction: TransactionId,
+        is_committed: bool,
     },
 }

@@ -37,6 +37,14 @@ impl Promises {
         self.by_name.is_empty()
     }
 
+    pub fn get_floor(&self) -> u64 {
+        self.floor
+    }
+
+    pub fn has_exclusive_promise(&self, names: &[RefName]) -> bool {
+        !self.check_overlapping(names, |promise| promise.priority != Priority::Exclusive)
+    }
+
     /// Returns whether `ballot` is at least every promise on a name that overlaps one of `names`.
     pub fn allows_ballot<'a>(&self, names: impl IntoIterator<Item = &'a RefName>, ballot: Ballot) -> bool {
         ballot.round > self.floor && self.check_overlapping(names, |promise| promise.ballot <= ballot)

@@ -42,6 +42,8 @@ pub(crate) enum Phase {
     Accepting { prepared: PreparedBallot },
     /// Waits for a peer to commit the proposal's own transaction.
     Delegated,
+    /// Waits for a peer to tell whether a superseded transaction has committed.
+    Querying,
 }
 
 impl Phase {
@@ -49,7 +51,7 @@ impl Phase {
         match self {
             Self::Preparing { ballot, .. } => Some(*ballot),
             Self::Recovering { prepared, .. } | Self::Accepting { prepared } => Some(prepared.ballot),
-            Self::Queued | Self::Confirming | Self::Backoff | Self::Delegated => None,
+            Self::Queued | Self::Confirming | Self::Backoff | Self::Delegated | Self::Querying => None,
         }
     }
 }
@@ -65,18 +67,38 @@ pub(crate) struct Proposal<T> {
     pub transaction: Option<Arc<Transaction>>,
     /// Set by the change of the registers that supersedes `transaction`.
     pub resolution: Option<Resolution>,
+    /// The outcome of the transaction of [`Goal::Settle`], if a recent commit has shown it.
+    pub settled_resolution: Option<Resolution>,
     pub has_lock: bool,
     pub attempt_count: u32,
     pub refusers: SeatSet,
     /// The number of registers that the proposal involves, which extends its timeouts.
     pub register_count: usize,
-    /// When the current attempt or backoff ends. It is at most `deadline`.
+    /// The most registers of a transaction or merge that the proposal has waited for at its deadline.
+    pub blocking_count: usize,
+    /// When the current attempt or backoff ends.
+    pub phase_ends_at: Timestamp,
+    /// The earlier of `phase_ends_at` and `deadline`.
     pub timeout_at: Timestamp,
     pub started_at: Timestamp,
+    /// When `transaction` was first sent.
+    pub proposed_at: Timestamp,
+    /// When the peers were first asked for an outcome.
+    pub queried_at: Option<Timestamp>,
     pub deadline: Timestamp,
+    /// Set once `deadline` has been extended. The proposal then builds no further transaction for an update.
+    pub is_overdue: bool,
 }
 
 impl<T> Proposal<T> {
+    /// Records the outcome of the transaction that the caller waits for.
+    pub fn set_resolution(&mut self, resolution: Resolution) {
+        match self.goal {
+            Goal::Settle(..) => self.settled_resolution = Some(resolution),
+            _ => self.resolution = Some(resolution),
+        }
+    }
+
     /// Updates and purges queue behind each other. The others must not delay an update.
     pub fn needs_lock(&self) -> bool {
         matches!(self.goal, Goal::Update { .. } | Goal::Delegated(_) | Goal::Purge(_))
@@ -175,7 +197,7 @@ impl<T> Proposals<T> {
 
     pub fn set_timeout(&mut self, proposal: &mut Proposal<T>, timeout_at: Timestamp) {
         self.timeouts.remove(&(proposal.timeout_at, proposal.id));
-        proposal.timeout_at = timeout_at.min(proposal.deadline);
+        (proposal.phase_ends_at, proposal.timeout_at) = (timeout_at, timeout_at.min(proposal.deadline));
         self.timeouts.insert((proposal.timeout_at, proposal.id));
     }
 

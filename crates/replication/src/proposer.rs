@@ -70,7 +70,7 @@ impl<H: Host> Replica<H> {
             (_, Priority::Exclusive) => self.committed.registers.count_registers(),
             _ => 2 * names.len(),
         };
-        let deadline = self.now + self.settings.request_timeout + 4 * self.get_size_allowance(register_count);
+        let deadline = self.now + self.get_request_timeout(register_count);
         self.proposals.ids_by_name.insert_key(&names, id);
         self.proposals.timeouts.insert((deadline, id));
         self.proposals.woken_ids.insert(id);
@@ -82,19 +82,25 @@ impl<H: Host> Replica<H> {
             phase: Phase::Queued,
             transaction: None,
             resolution: None,
+            settled_resolution: None,
             has_lock: false,
             attempt_count: 0,
             refusers: SeatSet::default(),
             register_count,
+            blocking_count: 0,
+            phase_ends_at: deadline,
             timeout_at: deadline,
             started_at: self.now,
+            proposed_at: self.now,
+            queried_at: None,
             deadline,
+            is_overdue: false,
         };
         self.proposals.by_id.insert(id, Box::new(proposal));
     }
 
     /// Runs `action` on a proposal, and ends the proposal if it returns an outcome.
-    fn modify_proposal(
+    pub(crate) fn modify_proposal(
         &mut self,
         id: ProposalId,
         action: impl FnOnce(&mut Self, &mut HostProposal<H>) -> Progress,
@@ -113,7 +119,8 @@ impl<H: Host> Replica<H> {
         match proposal.goal {
             Goal::Update { token, .. } => self.host.complete_update(token, outcome),
             Goal::Settle(transaction, Some(token)) => {
-                let outcome = match transaction.find_resolution(&self.committed.registers, None) {
+                let find_resolution = || transaction.find_resolution(&self.committed.registers, None);
+                let outcome = match proposal.settled_resolution.or_else(find_resolution) {
                     Some(Resolution::Applied) => UpdateOutcome::Committed,
                     Some(Resolution::NotApplied) => UpdateOutcome::Superseded,
                     Some(Resolution::Unknown) | None => UpdateOutcome::Unknown,
@@ -199,7 +206,10 @@ impl<H: Host> Replica<H> {
             && timeout_at <= self.now
         {
             self.modify_proposal(id, |replica, proposal| match proposal.phase {
-                _ if proposal.deadline <= replica.now => abandon_proposal(proposal),
+                _ if proposal.deadline <= replica.now => match replica.extend_deadline(proposal) {
+                    true => None,
+                    false => abandon_proposal(proposal),
+                },
                 Phase::Backoff => replica.requeue_proposal(proposal),
                 _ => replica.end_attempt(proposal),
             });
@@ -238,6 +248,9 @@ impl<H: Host> Replica<H> {
             if replica.own_seat.is_none() {
                 return abandon_proposal(proposal);
             }
+            if replica.query_outcome(proposal) {
+                return None;
+            }
             if let Some(outcome) =
                 replica.check_own_transaction(proposal).or_else(|| replica.check_goal(proposal))
             {
@@ -247,7 +260,7 @@ impl<H: Host> Replica<H> {
                 Phase::Queued | Phase::Backoff => replica.start_attempt(proposal),
                 Phase::Preparing { .. } => replica.start_recovery(proposal),
                 Phase::Recovering { .. } => replica.finish_recovery(proposal),
-                Phase::Confirming | Phase::Accepting { .. } | Phase::Delegated => None,
+                Phase::Confirming | Phase::Accepting { .. } | Phase::Delegated | Phase::Querying => None,
             }
         });
     }
@@ -259,12 +272,18 @@ impl<H: Host> Replica<H> {
         if let Phase::Accepting { prepared } = &proposal.phase
             && self.is_chosen(transaction.id, prepared.ballot)
         {
+            assert!(
+                resolution != Resolution::NotApplied,
+                "{:?} and a transaction that excludes it are both chosen",
+                transaction.id
+            );
             self.held_ballots.insert_ballot(prepared.clone());
             return Some(UpdateOutcome::Committed);
         }
         match resolution {
             Resolution::Applied => Some(UpdateOutcome::Committed),
             Resolution::Unknown => Some(UpdateOutcome::Unknown),
+            Resolution::NotApplied if proposal.is_overdue => Some(UpdateOutcome::Superseded),
             Resolution::NotApplied => {
                 self.proposals.set_phase(proposal, Phase::Queued, Timestamp::MAX);
                 None

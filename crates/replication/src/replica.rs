@@ -12,6 +12,7 @@ use crate::catch_up::CatchUp;
 use crate::committed::Committed;
 use crate::held_ballots::HeldBallots;
 use crate::learner::Tally;
+use crate::outcome::RecentCommits;
 use crate::pending::PendingTable;
 use crate::promises::Promises;
 use crate::proposal::Proposals;
@@ -42,6 +43,7 @@ pub struct Replica<H: Host> {
 
     pub(crate) committed: Committed,
     pub(crate) pending: PendingTable,
+    pub(crate) recent_commits: RecentCommits,
     pub(crate) promises: Promises,
     pub(crate) tallies: BTreeMap<(TransactionId, Ballot), Tally>,
     pub(crate) proposals: Proposals<H::UpdateToken>,
@@ -81,6 +83,7 @@ impl<H: Host> Replica<H> {
             own_seat: None,
             committed: Committed::new(stored.registers),
             pending,
+            recent_commits: RecentCommits::default(),
             promises: Promises::new(host.get_ballot_clock().get_floor()),
             tallies: BTreeMap::new(),
             proposals: Proposals::default(),
@@ -214,7 +217,8 @@ impl<H: Host> Replica<H> {
             Message::Promise(promise) => self.handle_promise(seat, promise),
             Message::Accept { vote, broadcast } => self.handle_accept(seat, vote, broadcast),
             Message::Accepted { ballot, transaction } => self.handle_accepted(seat, ballot, transaction),
-            Message::Refusal { ballot, transaction, round } => {
+            Message::Refusal { ballot, transaction, round, floor } => {
+                self.held_ballots.discard_rounds(floor);
                 self.handle_refusal(seat, ballot, transaction, round)
             }
             Message::Delegate { delegate, transaction } if delegate == self.host.get_node_id() => {
@@ -222,6 +226,12 @@ impl<H: Host> Replica<H> {
             }
             Message::Delegate { .. } => {}
             Message::Commit { transaction } => self.mark_committed(transaction),
+            Message::OutcomeQuery { proposal, transaction } => {
+                self.handle_outcome_query(seat, proposal, &transaction)
+            }
+            Message::Outcome { proposal, transaction, is_committed } => {
+                self.handle_outcome(proposal, transaction, is_committed)
+            }
             Message::Barrier(request) => self.handle_barrier(seat, request),
             Message::BarrierReply(reply) => self.handle_barrier_reply(seat, reply),
             Message::Release { proposer, names } => {
@@ -251,6 +261,7 @@ impl<H: Host> Replica<H> {
 
     fn flush_records(&mut self) {
         if self.records.is_empty() {
+            assert!(self.unlogged_messages.is_empty(), "a vote has no log record");
             return;
         }
         let digest = std::mem::take(&mut self.have_registers_changed).then(|| self.get_digest());
@@ -260,6 +271,14 @@ impl<H: Host> Replica<H> {
                 .extend(self.unlogged_messages.drain(..).map(|message| (self.last_position, message)));
             self.host.request_sync(self.last_position);
         }
+    }
+
+    /// Returns the sequence of a new change. Peers would never receive a change below their cursors.
+    pub(crate) fn advance_sequence(host: &mut H, latest_sequence: &mut Sequence) -> Sequence {
+        let sequence = host.allocate_sequence();
+        assert!(sequence > *latest_sequence, "{sequence:?} does not exceed {latest_sequence:?}");
+        *latest_sequence = sequence;
+        sequence
     }
 
     pub(crate) fn send_message(&mut self, nodes: &[NodeId], message: Message) {
@@ -292,6 +311,10 @@ impl<H: Host> Replica<H> {
 
     pub(crate) fn list_nodes(&self) -> Nodes {
         self.group.seats.iter().map(|seat| seat.node).collect()
+    }
+
+    pub(crate) fn list_peers(&self) -> Nodes {
+        self.iterate_peer_seats().map(|seat| self.group.seats[seat].node).collect()
     }
 
     pub(crate) fn iterate_peer_seats(&self) -> impl Iterator<Item = usize> + use<H> {
@@ -336,6 +359,10 @@ impl<H: Host> Replica<H> {
     pub(crate) fn add_round_trips(&self, base: Duration, round_trip_count: u32) -> Duration {
         base + (self.get_quorum_round_trip().unwrap_or_default() + self.host.get_write_delay())
             * round_trip_count
+    }
+
+    pub(crate) fn get_request_timeout(&self, register_count: usize) -> Duration {
+        self.settings.request_timeout + 4 * self.get_size_allowance(register_count)
     }
 
     /// Returns the time that the processing of `register_count` registers may add to a timeout.

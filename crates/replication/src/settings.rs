@@ -34,6 +34,8 @@ pub struct Settings {
     pub near_round_trip: Duration,
     /// A coordinator uses a ballot for this long. Acceptors keep each promise for twice as long.
     pub ballot_lifetime: Duration,
+    /// A replica remembers a committed transaction for this long, for peers that ask for an outcome.
+    pub commit_retention: Duration,
     /// Interval of the maintenance pass, while the replica has transient state.
     pub maintenance_interval: Duration,
     /// Tombstones are purged when they outnumber both this count and the live refs, in the repository or in a
@@ -61,6 +63,7 @@ impl Default for Settings {
             settle_timeout: Duration::from_millis(75),
             near_round_trip: Duration::from_millis(5),
             ballot_lifetime: Duration::from_secs(15),
+            commit_retention: Duration::from_secs(5),
             maintenance_interval: Duration::from_secs(1),
             min_purge_count: 2048,
             max_registers_size: 192 << 20,

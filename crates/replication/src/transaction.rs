@@ -86,7 +86,7 @@ impl Transaction {
     }
 
     /// Returns the version of `name` in the read set, by the rule of [`Registers::get_version`].
-    fn get_read_version(&self, name: &RefName) -> u64 {
+    pub(crate) fn get_read_version(&self, name: &RefName) -> u64 {
         let find_version = |name: &str| {
             let index = self.read_set.binary_search_by(|(other, _)| other.as_str().cmp(name)).ok()?;
             Some(self.read_set[index].1)

@@ -10,6 +10,7 @@ use crate::{NODE_COUNT, OperationId, Outcome, Simulation, Violation};
 
 /// With arbitrary timeouts a request may expire before a blocking transaction is settled.
 const ARBITRARY_TIMEOUT_ATTEMPT_COUNT: usize = 200;
+const CONCURRENT_UPDATE_COUNT: usize = 6;
 
 impl Simulation {
     /// Ends all faults and checks the cluster's recovery.
@@ -25,6 +26,9 @@ impl Simulation {
             })?;
             let name = NAMES[self.random.random_range(1..NAMES.len())];
             self.probe_node(node, |simulation| simulation.start_push(node, &[name]))?;
+        }
+        if !self.scenario.has_arbitrary_timeouts {
+            self.check_known_outcomes()?;
         }
         self.await_convergence()?;
         self.check_durability();
@@ -95,6 +99,31 @@ impl Simulation {
             }
         }
         Err(Violation(format!("liveness: {outcome:?} from n{node} in a healed cluster")))
+    }
+
+    /// Requires concurrent updates and writes of the root to end without an unknown outcome.
+    fn check_known_outcomes(&mut self) -> Result<(), Violation> {
+        let (voters, first_id) = (self.iterate_voters().collect::<Vec<_>>(), self.checker.operations.len());
+        for _ in 0..CONCURRENT_UPDATE_COUNT {
+            let node = voters[self.random.random_range(0..voters.len())];
+            // The barrier makes the node merge snapshots, which can skip the version of its transaction.
+            self.start_read(node, Selector::Prefix("".into()), true);
+            let (name_index, removes_descendants) = (self.random.random_range(0..3), self.random.random());
+            match name_index {
+                0 => self.start_rename(node, removes_descendants),
+                _ => self.start_push(node, &[NAMES[NAMES.len() - name_index]]),
+            };
+            let interval = self.sample_duration(32 * self.scenario.sync_latency);
+            self.advance_time(interval)?;
+        }
+        for id in first_id..self.checker.operations.len() {
+            if self.await_operation(id)?.outcome == Some(Outcome::Update(UpdateOutcome::Unknown)) {
+                return Err(Violation(format!(
+                    "liveness: update {id} has an unknown outcome in a healed cluster"
+                )));
+            }
+        }
+        Ok(())
     }
 
     fn await_convergence(&mut self) -> Result<(), Violation> {

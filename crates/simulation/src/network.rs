@@ -12,7 +12,7 @@ use crate::workload::Attachment;
 use crate::{NODE_COUNT, Simulation};
 
 /// The number of values of [`get_message_kind`].
-pub(crate) const MESSAGE_KIND_COUNT: usize = 10;
+pub(crate) const MESSAGE_KIND_COUNT: usize = 12;
 
 #[derive(Clone, Debug)]
 pub struct Envelope {
@@ -63,6 +63,8 @@ fn get_message_kind(message: &Message) -> usize {
         Message::BarrierReply(_) => 7,
         Message::Release { .. } => 8,
         Message::Delegate { .. } => 9,
+        Message::OutcomeQuery { .. } => 10,
+        Message::Outcome { .. } => 11,
     }
 }
 

@@ -129,10 +129,22 @@ impl Simulation {
         id
     }
 
-    fn start_settlement(&mut self, node: usize, transaction: Arc<Transaction>) {
+    /// Builds the transaction of `request` from the registers of `node`, as a replica does before it claims one.
+    pub fn fix_transaction(&mut self, node: usize, request: &mut UpdateRequest) -> Arc<Transaction> {
+        let transaction = self.call_replica(node, |replica| {
+            let host = replica.get_host_mut();
+            let counter = host.allocate_sequence().counter;
+            let id = TransactionId { proposer: host.get_ballot_clock().get_proposer(), counter };
+            request.build_transaction(id, replica.get_registers())
+        });
+        request.fixed_transaction.insert(Arc::new(transaction)).clone()
+    }
+
+    pub fn start_settlement(&mut self, node: usize, transaction: Arc<Transaction>) -> OperationId {
         let id = self.checker.start_operation(node, Input::Settlement(transaction.id), self.now);
         trace!(self, "n{node} starts settlement {id}: {transaction:?}");
         self.call_replica(node, |replica| replica.start_settlement(transaction, id));
+        id
     }
 
     pub fn hold_ballot(&mut self, node: usize, name: &str, priority: Priority) {
@@ -171,7 +183,7 @@ impl Simulation {
             Request::Settlement => {
                 let index = self.random.random_range(0..3);
                 let transaction = self.checker.iterate_fixed_transactions().nth(index).cloned();
-                transaction.into_iter().for_each(|transaction| self.start_settlement(node, transaction));
+                transaction.into_iter().for_each(|transaction| _ = self.start_settlement(node, transaction));
             }
             Request::NameRead => {
                 self.start_read(node, Selector::Name(RefName::from_trusted(name)), waits_while_lagging);
@@ -212,12 +224,7 @@ impl Simulation {
         let guard = Guard { name: RefName::from_trusted(ROOT_NAME), expected: get_expected(self, ROOT_NAME) };
         let mut request = UpdateRequest { commands, guard: Some(guard), ..UpdateRequest::default() };
         if self.random.random_bool(0.4) {
-            let id = self.call_replica(node, |replica| {
-                let host = replica.get_host_mut();
-                let counter = host.allocate_sequence().counter;
-                TransactionId { proposer: host.get_ballot_clock().get_proposer(), counter }
-            });
-            request.fixed_transaction = Some(Arc::new(request.build_transaction(id, &local_registers)));
+            self.fix_transaction(node, &mut request);
         }
         let attaches_objects = self.random.random_bool(workload.attachment_probability);
         self.start_update(node, request, attaches_objects);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use refquorum_replication::{
     Command, Priority, ReadError, Rejection, Selector, Settings, UpdateOutcome, UpdateRequest,
 };
-use refquorum_simulation::{Operation, OperationId, Outcome, Scenario, Simulation};
+use refquorum_simulation::{Delivery, Operation, OperationId, Outcome, Scenario, Simulation};
 use refquorum_types::{NodeId, RefName, SEAT_COUNT};
 
 const NEAR_ROUND_TRIP: Duration = Duration::from_millis(1);
@@ -260,6 +260,42 @@ fn rejects_only_creations_at_the_size_limit() {
 
 #[test]
 fn replaces_the_held_ballots_that_a_restarted_replica_refuses() {
+    let simulation = &mut start_cluster(0, 0);
+    measure_push(simulation, 1, "refs/d");
+    measure_push(simulation, 1, "refs/a/c");
+    simulation.crash_node(0);
+    simulation.start_node(0);
+    simulation.advance_time(4 * FAR_ROUND_TRIP).unwrap();
+    // The other replicas commit this push, and the refusal of node 0 reports its floor.
+    assert_eq!(measure_push(simulation, 1, "refs/a/c"), NEAR_ROUND_TRIP + SYNC_LATENCY);
+    simulation.pause_node(2);
+    simulation.hold_ballot(1, "refs/d", Priority::Speculative);
+    simulation.advance_time(2 * FAR_ROUND_TRIP).unwrap();
+    assert_eq!(measure_push(simulation, 1, "refs/d"), NEAR_ROUND_TRIP + SYNC_LATENCY);
+}
+
+#[test]
+fn replaces_the_held_ballots_that_a_replica_refuses_after_a_partition() {
+    let simulation = &mut start_cluster(0, 0);
+    measure_push(simulation, 1, "refs/d");
+    simulation.set_message_filter(|envelope| match envelope.sender == 0 || envelope.receiver == 0 {
+        true => Delivery::Drop,
+        false => Delivery::Deliver,
+    });
+    // Node 0 promises its own, higher ballot, and its floor stays 0.
+    simulation.hold_ballot(0, "refs/d", Priority::Speculative);
+    measure_read(simulation, 1, "refs/d");
+    simulation.advance_time(Settings::default().attempt_timeout).unwrap();
+    simulation.set_message_filter(|_| Delivery::Deliver);
+    measure_read(simulation, 1, "refs/d");
+    simulation.pause_node(2);
+    simulation.hold_ballot(1, "refs/d", Priority::Speculative);
+    simulation.advance_time(2 * FAR_ROUND_TRIP).unwrap();
+    assert_eq!(measure_push(simulation, 1, "refs/d"), NEAR_ROUND_TRIP + SYNC_LATENCY);
+}
+
+#[test]
+fn replaces_the_held_ballots_when_a_stopped_replica_returns() {
     let simulation = &mut start_cluster(0, 0);
     measure_push(simulation, 1, "refs/d");
     simulation.crash_node(0);

@@ -212,8 +212,8 @@ pub(super) const MUTATIONS: &[Mutation] = &[
         expectation: Unsafe,
         substitutions: &[[
             "replication/proposer",
-            "Resolution::Unknown => Some(UpdateOutcome::Unknown)",
-            "Resolution::Unknown => Some(UpdateOutcome::Refused)",
+            "Some(if proposal.transaction.is_some() {",
+            "Some(if proposal.transaction.is_some() && proposal.resolution.is_none() {",
         ]],
     },
     Mutation {

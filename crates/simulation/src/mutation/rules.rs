@@ -19,6 +19,44 @@ pub(super) const MUTATIONS: &[Mutation] = &[
             "Some(Resolution::Unknown) => UpdateOutcome::Unknown, None => UpdateOutcome::Superseded,",
         ]],
     },
+    // Recent commits show the outcomes that the registers no longer do.
+    Mutation {
+        name: "later-commit-excludes-transaction",
+        expectation: Unsafe,
+        substitutions: &[[
+            "replication/outcome",
+            "other.get_read_version(name) < transaction.version",
+            "true",
+        ]],
+    },
+    Mutation {
+        name: "earlier-commit-excludes-transaction",
+        expectation: Unsafe,
+        substitutions: &[[
+            "replication/outcome",
+            "transaction.get_read_version(name) < other.version",
+            "true",
+        ]],
+    },
+    Mutation {
+        name: "peer-without-evidence-reports-outcome",
+        expectation: Unsafe,
+        substitutions: &[[
+            "replication/outcome",
+            "if resolution != Resolution::Unknown {\n            let",
+            "if true { let",
+        ]],
+    },
+    Mutation {
+        name: "superseded-transaction-is-remembered",
+        expectation: Unsafe,
+        substitutions: &[["replication/learner", "if pending.is_committed {", "if true {"]],
+    },
+    Mutation {
+        name: "commits-are-not-remembered",
+        expectation: Stuck,
+        substitutions: &[["replication/learner", "self.remember_commit(transaction);", ""]],
+    },
     // Ballots order by epoch, and a new occupant copies no promises.
     Mutation {
         name: "ballots-order-by-round",
