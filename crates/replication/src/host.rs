@@ -8,7 +8,8 @@ use refquorum_types::{Epoch, Group, LogPosition, NodeId, ObjectId, RefName, SEAT
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BallotClock, Message, ReadError, Registers, Sequence, StoredRegister, TransactionId, UpdateOutcome, Vote,
+    BallotClock, Message, ReadError, Registers, ReplacedValue, Sequence, StoredRegister, TransactionId,
+    UpdateOutcome, Vote,
 };
 
 /// Time since an arbitrary origin.
@@ -24,9 +25,21 @@ pub struct Cursor {
 /// One change to the [`StoredState`]. `None` removes the item.
 #[derive(Clone, Debug)]
 pub enum Record {
-    Register { name: RefName, old: Option<Arc<StoredRegister>>, new: Option<Arc<StoredRegister>> },
-    Vote { transaction: TransactionId, vote: Option<Vote> },
-    Cursor { seat: usize, cursor: Cursor },
+    Register {
+        name: RefName,
+        old: Option<Arc<StoredRegister>>,
+        new: Option<Arc<StoredRegister>>,
+    },
+    Vote {
+        transaction: TransactionId,
+        vote: Option<Vote>,
+    },
+    Cursor {
+        seat: usize,
+        cursor: Cursor,
+    },
+    /// Follows the registers of its change. It is not part of the [`StoredState`].
+    Replaced(ReplacedValue),
 }
 
 /// The result of applying a prefix of a replica's record batches in order.

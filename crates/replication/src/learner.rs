@@ -122,8 +122,11 @@ impl<H: Host> Replica<H> {
             self.promises.end_protection(name, register.transaction.proposer);
             deleted_names.extend(register.value.is_none().then(|| name.clone()));
         }
+        let (start_index, voted_values) =
+            (self.records.len(), applied_id.is_none().then(|| self.list_voted_values(&names)));
         let allocate_sequence = || Self::advance_sequence(&mut self.host, &mut self.latest_sequence);
         self.committed.insert_registers(registers, allocate_sequence, &mut self.records);
+        self.record_replaced_values(start_index, voted_values);
         self.have_registers_changed |= !names.is_empty();
         self.woken_transactions.extend(self.pending.ids_by_name.find_overlapping(&names));
         self.proposals.handle_change(&names, &self.committed.registers, applied_id);

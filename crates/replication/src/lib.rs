@@ -28,6 +28,7 @@ mod proposer;
 mod reader;
 mod recovery;
 mod registers;
+mod replaced_values;
 mod replica;
 mod seat_copy;
 mod settings;
@@ -39,6 +40,7 @@ pub use host::{Cursor, FetchKind, FetchRequest, Host, Record, StoredState, Times
 pub use message::{Message, Vote};
 pub use reader::{ReadError, Selector};
 pub use registers::{Register, Registers, Sequence, StoredRegister, Value};
+pub use replaced_values::ReplacedValue;
 pub use replica::Replica;
 pub use seat_copy::SeatCopy;
 pub use settings::Settings;

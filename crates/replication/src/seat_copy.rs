@@ -22,6 +22,29 @@ impl<H: Host> Replica<H> {
         }
     }
 
+    /// Returns the objects that an import of `copies` needs.
+    pub fn list_import_oids(&self, copies: &[SeatCopy]) -> Vec<ObjectId> {
+        self.merge_seat_copies(copies).2
+    }
+
+    /// Returns the registers and votes that an import of `copies` stores, and their objects.
+    fn merge_seat_copies(&self, copies: &[SeatCopy]) -> (Vec<(RefName, Register)>, Vec<Vote>, Vec<ObjectId>) {
+        let mut merged = self.committed.registers.clone();
+        let mut votes = self.pending.collect_all_votes();
+        for copy in copies {
+            merged.merge_registers(copy.registers.clone());
+            votes.extend(copy.votes.iter().cloned());
+        }
+        let votes = select_votes(collect_undecided_votes(votes, &merged));
+        let mut registers = merged.collect_registers();
+        self.committed.registers.retain_newer(&mut registers);
+
+        let mut oids: Vec<ObjectId> =
+            registers.iter().filter_map(|(_, register)| register.get_oid()).collect();
+        oids.extend(votes.iter().flat_map(|vote| vote.transaction.collect_oids()));
+        (registers, votes, oids)
+    }
+
     /// Adopts `copies` while this node does not vote yet. Before it votes, the host imports those of three
     /// distinct other seats in one call, and makes the resulting records durable.
     ///
@@ -29,19 +52,7 @@ impl<H: Host> Replica<H> {
     /// fetches them and calls again, with new copies if the sources no longer have them.
     pub fn import_seat_copies(&mut self, copies: &[SeatCopy]) -> Result<(), Vec<ObjectId>> {
         self.run_step(|replica| {
-            let mut merged = replica.committed.registers.clone();
-            let mut votes = replica.pending.collect_all_votes();
-            for copy in copies {
-                merged.merge_registers(copy.registers.clone());
-                votes.extend(copy.votes.iter().cloned());
-            }
-            let votes = select_votes(collect_undecided_votes(votes, &merged));
-            let mut registers = merged.collect_registers();
-            replica.committed.registers.retain_newer(&mut registers);
-
-            let mut oids: Vec<ObjectId> =
-                registers.iter().filter_map(|(_, register)| register.get_oid()).collect();
-            oids.extend(votes.iter().flat_map(|vote| vote.transaction.collect_oids()));
+            let (registers, votes, oids) = replica.merge_seat_copies(copies);
             if !replica.host.touch_objects(&oids) {
                 return Err(oids);
             }

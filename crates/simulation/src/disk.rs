@@ -95,6 +95,7 @@ impl Image {
             }
             Record::Vote { transaction, vote: None } => drop(self.votes.remove(transaction)),
             Record::Cursor { seat, cursor } => self.cursors[*seat] = *cursor,
+            Record::Replaced(_) => {}
         }
     }
 }

@@ -49,6 +49,7 @@ pub(super) fn encode_records(records: &[Record], digest: Option<u128>, context: 
             Record::Cursor { seat, cursor } => {
                 write_entry(&mut batch, build_key(CURSOR_TAG, &[*seat as u8]), Some(cursor));
             }
+            Record::Replaced(_) => {}
         }
         if let Record::Register { name, old, new } = record {
             let now = context.get_system_time();
