@@ -109,6 +109,15 @@ impl ObjectCache {
         self.base_packs.iter().for_each(|base_packs| base_packs.remove_idle_packs(max_idle_time));
     }
 
+    /// Drops everything that is cached for a repository. Blocks on the file system.
+    pub fn remove_repository(&self, key: CacheKey) {
+        self.objects.retain(|item_key, _| item_key.0 != key);
+        self.entries.retain(|item_key, _| item_key.0 != key);
+        self.commit_changes.retain(|item_key, _| item_key.0 != key);
+        self.packs.retain(|item_key, _| item_key.0 != key);
+        self.base_packs.iter().for_each(|base_packs| base_packs.remove_repository(key));
+    }
+
     pub fn get_base_pack_bytes(&self) -> u64 {
         self.base_packs.as_ref().map_or(0, BasePackCache::get_size_bytes)
     }

@@ -16,7 +16,7 @@ use crate::log::{Callback, FrameWriter, Log, Ring, create_log, recover_log};
 use crate::objects::{DataFiles, DataWriter, StoreRegistry};
 use crate::pacing::WriteLoad;
 use crate::record::{Header, Record};
-use crate::scheduler::{block_until_callback, generate_random};
+use crate::scheduler::{BlockingLock, block_until_callback, generate_random};
 use crate::{OpenError, StorageOptions};
 
 pub struct Engine {
@@ -32,6 +32,7 @@ pub struct Engine {
     pub write_load: WriteLoad,
     pub index_compaction_signal: Signal,
     pub scrub_signal: Signal,
+    pub erasure_lock: BlockingLock,
     pub removed_object_count: AtomicU64,
     pub scrubbed_bytes: AtomicU64,
 }
@@ -98,6 +99,7 @@ impl Engine {
             write_load,
             index_compaction_signal: Signal::default(),
             scrub_signal: Signal::default(),
+            erasure_lock: BlockingLock::default(),
             removed_object_count: AtomicU64::new(0),
             scrubbed_bytes: AtomicU64::new(0),
         };

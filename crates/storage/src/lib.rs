@@ -7,6 +7,7 @@ mod background;
 mod batch;
 mod directory;
 mod engine;
+mod erasure;
 mod error;
 mod health;
 mod index;

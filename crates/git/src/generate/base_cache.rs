@@ -78,6 +78,10 @@ impl BasePackCache {
         let _removed: Vec<_> = self.state.lock().packs.extract_if(.., is_idle).collect();
     }
 
+    pub(crate) fn remove_repository(&self, key: CacheKey) {
+        let _removed: Vec<_> = self.state.lock().packs.extract_if(.., |cached| cached.key == key).collect();
+    }
+
     pub(crate) fn get_size_bytes(&self) -> u64 {
         self.state.lock().packs.iter().map(|cached| cached.pack.file_size).sum()
     }

@@ -4,7 +4,7 @@ use std::io;
 use std::mem::take;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -37,6 +37,7 @@ pub struct IndexQueue {
     state: Mutex<QueueState>,
     changed: Condvar,
     indexed_position: AtomicU64,
+    is_checkpoint_requested: AtomicBool,
 }
 
 #[derive(Default)]
@@ -50,11 +51,21 @@ struct QueueState {
 
 impl IndexQueue {
     pub fn new(position: u64) -> Self {
-        Self { state: Mutex::default(), changed: Condvar::new(), indexed_position: AtomicU64::new(position) }
+        Self {
+            state: Mutex::default(),
+            changed: Condvar::new(),
+            indexed_position: AtomicU64::new(position),
+            is_checkpoint_requested: AtomicBool::new(false),
+        }
     }
 
     pub fn get_indexed_position(&self) -> LogPosition {
         LogPosition(self.indexed_position.load(Ordering::Acquire))
+    }
+
+    /// Makes the indexer start a checkpoint after the group of records that it applies now or next.
+    pub fn request_checkpoint(&self) {
+        self.is_checkpoint_requested.store(true, Ordering::Release);
     }
 
     pub fn push_records(&self, records: Vec<Record>) {
@@ -158,7 +169,9 @@ impl Indexer {
                 let position = self.apply_group(group)?;
                 engine.index_queue.advance_position(position);
                 engine.stores.evict_overlays(position, OVERLAY_RETENTION_BYTES);
-                if self.is_checkpoint_due(position) {
+                if engine.index_queue.is_checkpoint_requested.swap(false, Ordering::AcqRel)
+                    || self.is_checkpoint_due(position)
+                {
                     self.start_checkpoint()?;
                 }
             }

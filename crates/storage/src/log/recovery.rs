@@ -78,7 +78,7 @@ pub fn recover_log(
     let mut used_indexes = Vec::new();
     for frame in frames {
         let segment = &mut segments[frame.segment_index];
-        segment.end_position = segment.end_position.max(frame.header.get_end());
+        segment.end_position = segment.end_position.max(frame.header.get_end().min(position));
         used_indexes.push(frame.segment_index);
     }
     used_indexes.dedup();

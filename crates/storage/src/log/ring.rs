@@ -32,11 +32,13 @@ pub struct Segment {
     pub size: u64,
     /// The greatest stream offset of the frames written since the segment was last recycled.
     pub end_position: u64,
+    /// The file has no byte of the stream before this offset, not even from before it was recycled.
+    oldest_position: u64,
 }
 
 impl Segment {
     fn open_path(path: PathBuf, size: u64) -> io::Result<Self> {
-        Ok(Self { file: open_direct(&path)?, path, size, end_position: 0 })
+        Ok(Self { file: open_direct(&path)?, path, size, end_position: 0, oldest_position: 0 })
     }
 }
 
@@ -57,6 +59,10 @@ pub struct Ring {
     total_bytes: AtomicU64,
     /// Bytes written to the current segment.
     pub current_offset: AtomicU64,
+    /// If this is not 0, the writer resets it and leaves its segment if that has bytes before this stream offset.
+    pub erasure_position: AtomicU64,
+    /// Held while a segment has left `state` and its file still exists.
+    recycling_lock: Mutex<()>,
     state: Mutex<RingState>,
     changed: Condvar,
 }
@@ -67,13 +73,16 @@ struct RingState {
     /// Segments that recovery may need, oldest first.
     full: VecDeque<Segment>,
     current_size: u64,
+    current_oldest_position: u64,
+    /// The size of the free segment that is being erased.
+    erasing_size: u64,
     is_writer_waiting: bool,
     is_closed: bool,
 }
 
 impl RingState {
     fn get_free_bytes(&self) -> u64 {
-        self.free.iter().map(|segment| segment.size).sum()
+        self.erasing_size + self.free.iter().map(|segment| segment.size).sum::<u64>()
     }
 }
 
@@ -102,6 +111,8 @@ impl Ring {
             next_number: AtomicU64::new(next_number),
             total_bytes: AtomicU64::new(segments.iter().map(|segment| segment.size).sum()),
             current_offset: AtomicU64::new(0),
+            erasure_position: AtomicU64::new(0),
+            recycling_lock: Mutex::default(),
             state: Mutex::default(),
             changed: Condvar::new(),
         };
@@ -122,16 +133,20 @@ impl Ring {
     }
 
     /// Retires `current` and replaces it with a free segment, for which it may have to wait.
-    pub fn advance_segment(&self, current: &mut Segment) -> io::Result<()> {
+    /// The next frame starts at the stream offset `position`.
+    pub fn advance_segment(&self, current: &mut Segment, position: u64) -> io::Result<()> {
         let mut state = self.state.lock();
         state.is_writer_waiting = true;
         self.changed.notify_all();
         self.changed.wait_while(&mut state, |state| state.free.is_empty() && !state.is_closed);
         state.is_writer_waiting = false;
         let next = state.free.pop_front().ok_or_else(create_stopped_error)?;
-        state.current_size = next.size;
+        let oldest_position = next.oldest_position.min(position);
+        (state.current_size, state.current_oldest_position) = (next.size, oldest_position);
         self.current_offset.store(0, Ordering::Relaxed);
-        state.full.push_back(std::mem::replace(current, Segment { end_position: 0, ..next }));
+        state
+            .full
+            .push_back(std::mem::replace(current, Segment { end_position: 0, oldest_position, ..next }));
         self.changed.notify_all();
         Ok(())
     }
@@ -139,6 +154,7 @@ impl Ring {
     /// Frees the segments that end before `checkpoint`. The frame that ends exactly there is kept, so that
     /// recovery can tell a log without later records from a log that has lost them.
     pub fn recycle_segments(&self, checkpoint: u64) -> io::Result<()> {
+        let _guard = self.recycling_lock.lock();
         let mut state = self.state.lock();
         let mut excess_segments = Vec::new();
         while let Some(segment) = state.full.pop_front_if(|segment| segment.end_position < checkpoint) {
@@ -154,6 +170,41 @@ impl Ring {
             self.total_bytes.fetch_sub(segment.size, Ordering::Relaxed);
             fs::remove_file(segment.path)
         })
+    }
+
+    pub fn should_leave_segment(&self, current: &Segment) -> bool {
+        self.erasure_position.load(Ordering::Acquire) > 0
+            && current.oldest_position < self.erasure_position.swap(0, Ordering::AcqRel)
+    }
+
+    /// Returns whether a segment may have a byte of the stream before `position`.
+    pub fn has_bytes_before(&self, position: u64) -> bool {
+        let (_guard, state) = (self.recycling_lock.lock(), self.state.lock());
+        state.current_oldest_position < position
+            || state.free.iter().chain(&state.full).any(|segment| segment.oldest_position < position)
+    }
+
+    /// Returns whether a checkpoint at `position` would free a segment.
+    pub fn has_full_segment_before(&self, position: u64) -> bool {
+        self.state.lock().full.front().is_some_and(|segment| segment.end_position < position)
+    }
+
+    /// Writes zeros to each free segment that may have a byte of the stream before `position`.
+    pub fn erase_free_segments(&self, position: u64) -> io::Result<()> {
+        loop {
+            let mut state = self.state.lock();
+            let index = state.free.iter().rposition(|segment| segment.oldest_position < position);
+            let Some(segment) = index.and_then(|index| state.free.remove(index)) else { break };
+            state.erasing_size = segment.size;
+            drop(state);
+            write_zeros(&segment.file, segment.size, |_| true)?;
+            let mut state = self.state.lock();
+            state.erasing_size = 0;
+            state.free.push_front(Segment { oldest_position: u64::MAX, ..segment });
+            self.changed.notify_all();
+        }
+        // A deleted segment must not return after a crash.
+        sync_directory(&self.directory)
     }
 
     /// Keeps at least as much free space as the current segment has, until the ring is closed.
@@ -174,8 +225,8 @@ impl Ring {
     }
 
     pub fn create_first_segment(&self) -> io::Result<Segment> {
-        self.create_segment(FIRST_SEGMENT_BYTES.min(self.max_segment_bytes), |_| true)?
-            .ok_or_else(create_stopped_error)
+        let segment = self.create_segment(FIRST_SEGMENT_BYTES.min(self.max_segment_bytes), |_| true)?;
+        Ok(Segment { oldest_position: 0, ..segment.ok_or_else(create_stopped_error)? })
     }
 
     pub fn close_ring(&self) {
@@ -207,21 +258,28 @@ impl Ring {
         let partial_path = self.directory.join(PARTIAL_SEGMENT_NAME);
         let file = open_direct(&partial_path)?;
         file.set_len(0)?;
-        let mut zeros = AlignedBuffer::new(FILL_CHUNK_BYTES as usize);
-        for offset in (0..size).step_by(FILL_CHUNK_BYTES as usize) {
-            if !should_continue(offset) {
-                return fs::remove_file(partial_path).map(|()| None);
-            }
-            file.write_all_at(&zeros.as_mut_slice()[..FILL_CHUNK_BYTES.min(size - offset) as usize], offset)?;
+        if !write_zeros(&file, size, should_continue)? {
+            return fs::remove_file(partial_path).map(|()| None);
         }
-        file.sync_all()?;
         let path =
             self.directory.join(format!("{}-{size}", self.next_number.fetch_add(1, Ordering::Relaxed)));
         fs::rename(partial_path, &path)?;
         sync_directory(&self.directory)?;
         self.total_bytes.fetch_add(size, Ordering::Relaxed);
-        Ok(Some(Segment { file, path, size, end_position: 0 }))
+        Ok(Some(Segment { file, path, size, end_position: 0, oldest_position: u64::MAX }))
     }
+}
+
+/// Fills and syncs `file`. Returns false if `should_continue`, which gets the offset of each chunk, returns false.
+fn write_zeros(file: &File, size: u64, should_continue: impl Fn(u64) -> bool) -> io::Result<bool> {
+    let mut zeros = AlignedBuffer::new(FILL_CHUNK_BYTES as usize);
+    for offset in (0..size).step_by(FILL_CHUNK_BYTES as usize) {
+        if !should_continue(offset) {
+            return Ok(false);
+        }
+        file.write_all_at(&zeros.as_mut_slice()[..FILL_CHUNK_BYTES.min(size - offset) as usize], offset)?;
+    }
+    file.sync_all().map(|()| true)
 }
 
 fn parse_segment_name(path: &Path) -> Option<(u64, u64)> {

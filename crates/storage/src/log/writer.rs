@@ -65,8 +65,8 @@ impl FrameWriter {
     /// Returns the payload capacity of the next frame.
     fn reserve_frame(&mut self) -> io::Result<usize> {
         let tail = &mut self.tail;
-        if tail.offset == tail.segment.size {
-            self.ring.advance_segment(&mut tail.segment)?;
+        if tail.offset == tail.segment.size || self.ring.should_leave_segment(&tail.segment) {
+            self.ring.advance_segment(&mut tail.segment, tail.position)?;
             tail.offset = 0;
         }
         Ok(((tail.segment.size - tail.offset) as usize).min(MAX_FRAME_BYTES) - HEADER_BYTES)

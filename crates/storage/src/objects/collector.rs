@@ -40,6 +40,8 @@ pub(crate) struct CollectionResult {
     pub files: BTreeSet<u64>,
     /// Whether some objects survived only because of a pin.
     has_pinned_garbage: bool,
+    /// Those objects. A background collection does not list them.
+    pub pinned_garbage: OidSet,
 }
 
 /// Looks up entries in the census and then in the index, so that a trace does not evict the entry cache.
@@ -100,6 +102,7 @@ struct Collection<'a> {
     garbage: Garbage,
     /// Whether a marked delta may have an unmarked base.
     needs_rewrite: bool,
+    urgency: Urgency,
     result: CollectionResult,
 }
 
@@ -166,6 +169,7 @@ impl ObjectStore {
             reachable: ReachableSet::from_marks(Marks::new(&census)),
             garbage: Garbage::default(),
             needs_rewrite: true,
+            urgency,
             result: CollectionResult::default(),
         };
         collection.mark_roots(roots)?;
@@ -194,7 +198,12 @@ impl Collection<'_> {
             return Ok(false);
         }
         self.result.has_pinned_garbage = true;
-        self.mark_roots(revived).map(|()| true)
+        self.reachable.get_marks_mut().journal = (self.urgency != Urgency::Background).then(Vec::new);
+        self.mark_roots(revived)?;
+        for rank in self.reachable.get_marks_mut().journal.take().into_iter().flatten() {
+            self.result.pinned_garbage.insert(self.source.census.read_oid(rank)?);
+        }
+        Ok(true)
     }
 
     /// Returns whether a short check without I/O shows that no untraced root is garbage.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 use refquorum_git::{PackEntry, StoredEntry};
-use refquorum_types::LogPosition;
+use refquorum_types::{LogPosition, RepositoryId};
 use tempfile::NamedTempFile;
 
 use super::ObjectStore;
@@ -15,7 +15,7 @@ use super::data_files::{DEAD_SHARE_DIVISOR, HiddenState, needs_compaction};
 use super::insert::Payload;
 use crate::background::{RateLimiter, WritebackCursor};
 use crate::engine::Engine;
-use crate::index::keys::{Extent, Key, Table, decode_number};
+use crate::index::keys::{Extent, FileUsage, Key, Table, decode_number};
 use crate::pacing::{Pacer, Urgency};
 use crate::record::{Header, decode_value};
 
@@ -49,7 +49,12 @@ pub fn run_data_compactor(engine: Arc<Engine>) {
 
 /// A file that fails becomes a candidate again at its next change, such as a repair, or at a restart.
 pub fn compact_data_files(engine: &Arc<Engine>, urgency: Urgency) -> io::Result<()> {
-    compact_files(engine, || engine.data_files.take_compaction_candidates(), DEAD_SHARE_DIVISOR, urgency)
+    compact_files(
+        engine,
+        || Ok(engine.data_files.take_compaction_candidates()),
+        |usage| needs_compaction(usage, DEAD_SHARE_DIVISOR),
+        urgency,
+    )
 }
 
 /// Has a lower threshold and a larger share of a core than the background compaction.
@@ -57,25 +62,53 @@ pub fn compact_listed_files(engine: &Arc<Engine>, files: BTreeSet<u64>) -> io::R
     if files.is_empty() {
         return Ok(());
     }
-    compact_files(engine, || files, REQUESTED_DEAD_SHARE_DIVISOR, Urgency::Requested)
+    compact_files(
+        engine,
+        || Ok(files),
+        |usage| needs_compaction(usage, REQUESTED_DEAD_SHARE_DIVISOR),
+        Urgency::Requested,
+    )
+}
+
+/// Compacts each file that has any dead bytes and has received a pack of one of `repositories`. The index does not
+/// tell whose bytes are dead: a duplicate never had an entry.
+pub fn compact_files_of_repositories(engine: &Arc<Engine>, repositories: &[RepositoryId]) -> io::Result<()> {
+    let has_dead_bytes = |usage: &FileUsage| !usage.is_hidden && usage.live_bytes < usage.total_bytes;
+    let list_files = || {
+        engine.block_until_all_indexed()?;
+        let (data_files, pacer) = (&engine.data_files, engine.write_load.create_pacer(Urgency::Requested));
+        let (repositories, mut files) = (HashSet::from_iter(repositories), BTreeSet::new());
+        for file in data_files.list_files() {
+            if data_files.get_hidden_state(file) == Some(HiddenState::Abandoned) {
+                files.insert(file);
+            } else if data_files.get_usage(file).is_some_and(|usage| has_dead_bytes(&usage)) {
+                visit_extents(engine, file, &pacer, |_, extent| {
+                    files.extend(repositories.contains(&extent.repository).then_some(file));
+                    Ok(())
+                })?;
+            }
+        }
+        Ok(files)
+    };
+    compact_files(engine, list_files, has_dead_bytes, Urgency::Requested)
 }
 
 fn compact_files(
     engine: &Arc<Engine>,
-    list_files: impl FnOnce() -> BTreeSet<u64>,
-    dead_share_divisor: u64,
+    list_files: impl FnOnce() -> io::Result<BTreeSet<u64>>,
+    should_compact: fn(&FileUsage) -> bool,
     urgency: Urgency,
 ) -> io::Result<()> {
     let _guard = engine.data_files.compaction_lock.lock();
     let mut result = Ok(());
-    for file in list_files() {
+    for file in list_files()? {
         engine.data_files.compaction_signal.pause_task(Duration::ZERO)?;
         while engine.data_files.deletion_lock.is_locked() {
             engine.data_files.compaction_signal.pause_task(DELETION_POLL_INTERVAL)?;
         }
         let add_context =
             |error: io::Error| io::Error::new(error.kind(), format!("data file {file}: {error}"));
-        result = result.and(compact_file(engine, file, dead_share_divisor, urgency).map_err(add_context));
+        result = result.and(compact_file(engine, file, should_compact, urgency).map_err(add_context));
     }
     result
 }
@@ -83,14 +116,12 @@ fn compact_files(
 fn compact_file(
     engine: &Arc<Engine>,
     file: u64,
-    dead_share_divisor: u64,
+    should_compact: fn(&FileUsage) -> bool,
     urgency: Urgency,
 ) -> io::Result<()> {
     let data_files = &engine.data_files;
     let is_abandoned = data_files.get_hidden_state(file) == Some(HiddenState::Abandoned);
-    if !is_abandoned
-        && !data_files.get_usage(file).is_some_and(|usage| needs_compaction(&usage, dead_share_divisor))
-    {
+    if !is_abandoned && !data_files.get_usage(file).is_some_and(|usage| should_compact(&usage)) {
         return Ok(());
     }
     data_files.shared_file.lock().seal_file(file);

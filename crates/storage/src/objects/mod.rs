@@ -22,7 +22,8 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 
 pub(crate) use compaction::{
-    compact_data_files, compact_listed_files, run_data_compactor, visit_live_entries,
+    compact_data_files, compact_files_of_repositories, compact_listed_files, run_data_compactor,
+    visit_live_entries,
 };
 pub(crate) use data_files::{DataFiles, DataWriter};
 pub use insert::MAX_LOGGED_PACK_BYTES;

@@ -3,6 +3,7 @@
 
 mod collector;
 mod damage;
+mod erasure;
 mod fixture;
 mod objects;
 mod recovery;

@@ -1,0 +1,88 @@
+//! Removes the bytes of deleted objects from the data files and the log.
+
+use std::io;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use refquorum_types::{ObjectId, RepositoryId};
+use tokio::time::Instant;
+
+use crate::Storage;
+use crate::objects::compact_files_of_repositories;
+use crate::pacing::Urgency;
+use crate::record::Header;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The first pause between two collections that wait for pins. It doubles each time.
+const FIRST_PIN_DELAY: Duration = Duration::from_millis(50);
+
+impl Storage {
+    /// Repeats [`Storage::collect_garbage`] until each object that only a pin kept in the first collection is
+    /// removed or has been reached by a root. Fails if pins still keep one after `pin_timeout`.
+    pub fn collect_all_garbage(
+        &self,
+        repository: &RepositoryId,
+        get_roots: impl Fn() -> io::Result<Vec<ObjectId>>,
+        pin_timeout: Duration,
+    ) -> io::Result<u64> {
+        let store = self.open_objects(repository);
+        let first = store.collect_garbage(Urgency::Requested, &get_roots)?;
+        let (mut removed_count, mut remaining) = (first.removed_count, first.pinned_garbage);
+        let (deadline, mut delay) = (Instant::now() + pin_timeout, FIRST_PIN_DELAY);
+        while !remaining.is_empty() {
+            let remaining_time = deadline.saturating_duration_since(Instant::now());
+            if remaining_time.is_zero() {
+                let count = remaining.len();
+                return Err(io::Error::other(format!(
+                    "requests still use {count} unreachable objects after {pin_timeout:?}"
+                )));
+            }
+            self.pause_erasure(delay.min(remaining_time))?;
+            delay *= 2;
+            let result = store.collect_garbage(Urgency::Requested, &get_roots)?;
+            removed_count += result.removed_count;
+            remaining.retain(|oid| result.pinned_garbage.contains(oid));
+        }
+        Ok(removed_count)
+    }
+
+    /// Blocks until no file of the storage has the bytes of an object that was removed from `repositories`
+    /// before the call. After a crash during the call, call it again.
+    pub fn erase_dead_bytes(&self, repositories: &[RepositoryId]) -> io::Result<()> {
+        let _guard = self.engine.erasure_lock.lock();
+        compact_files_of_repositories(&self.engine, repositories)?;
+        self.erase_log()?;
+        self.engine.data_files.sync_directory()
+    }
+
+    /// Overwrites all records so far with zeros.
+    fn erase_log(&self) -> io::Result<()> {
+        let engine = &self.engine;
+        let end_position = engine.log.get_last_position();
+        engine.block_until_indexed(end_position)?;
+        loop {
+            // The free segments come first, so that the writer continues in one that is erased.
+            if let Err(error) = engine.ring.erase_free_segments(end_position.0) {
+                engine.stop_after_error("cannot erase a log segment", error);
+            }
+            self.pause_erasure(Duration::ZERO)?;
+            if !engine.ring.has_bytes_before(end_position.0) {
+                return Ok(());
+            }
+            engine.ring.erasure_position.store(end_position.0, Ordering::Release);
+            // The writer leaves an old segment with its next frame, and a checkpoint after that frame frees it.
+            let position = engine.append_header(&Header::UpdateMetadata);
+            engine.block_until_indexed(position)?;
+            engine.index_queue.request_checkpoint();
+            engine.block_until_indexed(engine.append_header(&Header::UpdateMetadata))?;
+            while engine.ring.has_full_segment_before(position.0) {
+                self.pause_erasure(POLL_INTERVAL)?;
+            }
+        }
+    }
+
+    /// Fails once the storage has stopped.
+    fn pause_erasure(&self, duration: Duration) -> io::Result<()> {
+        self.engine.data_files.compaction_signal.pause_task(duration)
+    }
+}

@@ -1,0 +1,131 @@
+//! The bytes of removed objects leave every file.
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use refquorum_storage::Storage;
+use refquorum_types::ObjectId;
+
+use crate::fixture::*;
+
+const PIN_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Returns incompressible content, which zlib stores verbatim.
+fn generate_secret(seed: u64) -> Vec<u8> {
+    generate_bytes(u64::MAX - seed, 2000)
+}
+
+/// A frame header can split the content, so either of two samples counts.
+fn find_files(fixture: &Fixture, content: &[u8]) -> Vec<PathBuf> {
+    let has_sample = |bytes: Vec<u8>| {
+        bytes.windows(16).any(|window| window == &content[100..116] || window == &content[1000..1016])
+    };
+    fixture.list_files("").into_iter().filter(|path| std::fs::read(path).is_ok_and(has_sample)).collect()
+}
+
+fn erase_garbage(storage: &Storage, roots: &[ObjectId]) {
+    storage.collect_all_garbage(&REPOSITORY, || Ok(roots.into()), PIN_TIMEOUT).unwrap();
+    storage.erase_dead_bytes(&[REPOSITORY]).unwrap();
+}
+
+#[test]
+fn erases_every_copy_of_an_object_that_an_earlier_run_removed() {
+    for bypasses_log in [false, true] {
+        let (fixture, secret) = (Fixture::with_checkpoints().bypass_log_if(bypasses_log), generate_secret(0));
+        let (storage, mut roots) = (fixture.open_storage(), Vec::new());
+        // All copies but the first are duplicates, which have no entry in the index.
+        for seed in 0..40 {
+            let mut builder = PackBuilder::default();
+            builder.add_blob(&secret);
+            roots.push(builder.add_blob(&generate_bytes(seed, 20_000)));
+            let pack = if seed % 10 == 9 { builder.build_file_pack(&storage) } else { builder.build_pack() };
+            storage.open_objects(&REPOSITORY).insert_pack(pack).unwrap();
+            index_all_records(&storage);
+        }
+        assert_eq!(storage.collect_and_compact_garbage(&REPOSITORY, || Ok(roots.clone())).unwrap(), 1);
+        drop(storage);
+        let paths = find_files(&fixture, &secret);
+        let is_in_directory = |name| paths.iter().any(|path| path.starts_with(fixture.get_path(name)));
+        assert_eq!((is_in_directory("data"), is_in_directory("log")), (true, !bypasses_log));
+
+        let storage = fixture.open_storage();
+        storage.erase_dead_bytes(&[REPOSITORY]).unwrap();
+        assert_eq!(find_files(&fixture, &secret), [] as [PathBuf; 0], "bypasses_log={bypasses_log}");
+
+        drop(storage);
+        let storage = fixture.open_storage();
+        for (seed, oid) in (0..).zip(&roots) {
+            assert_eq!(
+                read_blob(&storage.open_objects(&REPOSITORY), oid).unwrap(),
+                generate_bytes(seed, 20_000)
+            );
+        }
+        fixture.assert_healthy();
+    }
+}
+
+#[test]
+fn erases_a_removed_group() {
+    let (fixture, secret) = (Fixture::new(), generate_secret(0));
+    let storage = fixture.open_storage();
+    insert_blob(&storage.open_objects(&REPOSITORY), &secret);
+    let other_store = storage.open_objects(&create_repository_id(2, 2));
+    let other_oid = insert_blob(&other_store, b"other");
+    storage.remove_group(REPOSITORY.group).unwrap();
+    assert_eq!(find_files(&fixture, &secret).len(), 2);
+    storage.erase_dead_bytes(&[REPOSITORY]).unwrap();
+    assert_eq!(find_files(&fixture, &secret), [] as [PathBuf; 0]);
+    assert_eq!(read_blob(&other_store, &other_oid).unwrap(), b"other");
+}
+
+#[test]
+fn waits_for_a_pin_and_fails_at_the_timeout() {
+    let fixture = Fixture::new();
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let pin = store.pin_objects(&[insert_blob(&store, b"secret")]).unwrap();
+    let result = storage.collect_all_garbage(&REPOSITORY, || Ok(Vec::new()), Duration::from_millis(100));
+    assert_eq!(result.unwrap_err().to_string(), "requests still use 1 unreachable objects after 100ms");
+
+    let pins = parking_lot::Mutex::new(vec![Some(pin), None, None]);
+    let release_pin_in_third_call = || {
+        pins.lock().pop();
+        Ok(Vec::new())
+    };
+    assert_eq!(storage.collect_all_garbage(&REPOSITORY, release_pin_in_third_call, PIN_TIMEOUT).unwrap(), 1);
+}
+
+#[test]
+fn erases_while_another_repository_is_written() {
+    let fixture = Fixture::with_checkpoints();
+    let (storage, other_repository) = (fixture.open_storage(), create_repository_id(2, 2));
+    let is_finished = AtomicBool::new(false);
+    let write_blobs = || {
+        let seeds = (0..2000).take_while(|_| !is_finished.load(Ordering::Relaxed));
+        let write_blob = |seed| {
+            index_all_records(&storage);
+            insert_blob(&storage.open_objects(&other_repository), &generate_bytes(seed, 3000))
+        };
+        seeds.map(write_blob).collect::<Vec<_>>()
+    };
+    let oids = std::thread::scope(|scope| {
+        let writer = scope.spawn(write_blobs);
+        for seed in 0..8 {
+            insert_blob(&storage.open_objects(&REPOSITORY), &generate_secret(seed));
+            erase_garbage(&storage, &[]);
+            assert_eq!(find_files(&fixture, &generate_secret(seed)), [] as [PathBuf; 0], "seed={seed}");
+        }
+        is_finished.store(true, Ordering::Relaxed);
+        writer.join().unwrap()
+    });
+    drop(storage);
+    let storage = fixture.open_storage();
+    for (seed, oid) in (0..).zip(&oids) {
+        assert_eq!(
+            read_blob(&storage.open_objects(&other_repository), oid).unwrap(),
+            generate_bytes(seed, 3000)
+        );
+    }
+    fixture.assert_healthy();
+}
