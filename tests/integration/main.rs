@@ -28,6 +28,7 @@ mod other_clients;
 mod proxy;
 mod push;
 mod recovery;
+mod revocation;
 mod smart_http;
 mod stored_formats;
 mod system_faults;

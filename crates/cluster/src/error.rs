@@ -21,6 +21,8 @@ pub enum Error {
     /// The repository was renamed, deleted or moved to other nodes after it was opened. The caller opens it again.
     #[error("overloaded: the repository was renamed, deleted or moved during the request")]
     Moved,
+    #[error("the token has been revoked")]
+    RevokedToken,
     #[error("no quorum: {0}")]
     NoQuorum(String),
     #[error("overloaded: {0}")]

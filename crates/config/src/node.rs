@@ -166,6 +166,9 @@ pub struct Limits {
     /// How long a client may send or receive nothing during a request.
     #[serde(deserialize_with = "deserialize_duration")]
     pub slow_client_timeout: Duration,
+    /// How long a request body may take to arrive, not counting a pack.
+    #[serde(deserialize_with = "deserialize_duration")]
+    pub command_timeout: Duration,
 }
 
 impl Default for Limits {
@@ -179,6 +182,7 @@ impl Default for Limits {
             max_request_size: 32 * MIB,
             max_connection_count: 100_000,
             slow_client_timeout: Duration::from_secs(60),
+            command_timeout: Duration::from_secs(120),
         }
     }
 }

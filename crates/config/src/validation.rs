@@ -125,6 +125,7 @@ fn check_ranges(config: &NodeConfig) -> Result<(), Violation> {
         ("replacement_timeout", config.replacement_timeout),
         ("scrub_interval", config.scrub_interval),
         ("limits.slow_client_timeout", limits.slow_client_timeout),
+        ("limits.command_timeout", limits.command_timeout),
     ];
     for (key, timeout) in timeouts {
         require_valid(

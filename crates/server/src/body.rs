@@ -2,7 +2,7 @@
 
 use std::io::Write;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use flate2::write::GzDecoder;
@@ -10,6 +10,7 @@ use http::header::{CONTENT_ENCODING, EXPECT};
 use http::{HeaderMap, StatusCode};
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
+use refquorum_config::Limits;
 use refquorum_transport::Body;
 
 use crate::budget::{ByteBudget, Reservation};
@@ -23,6 +24,8 @@ const MAX_UNBUDGETED_SIZE: usize = 4096;
 pub(crate) struct RequestBody {
     body: Body,
     timeout: Duration,
+    /// The start and the total time limit of the body, until a pack begins.
+    command_limit: Option<(Instant, Duration)>,
     decoder: Option<Box<Decoder>>,
     /// The client sends the body only after the first read, which answers `Expect: 100-continue`.
     awaits_continue: bool,
@@ -36,10 +39,18 @@ struct Decoder {
 }
 
 impl RequestBody {
-    pub fn new(body: Body, headers: &HeaderMap, timeout: Duration) -> Self {
+    pub fn new(body: Body, headers: &HeaderMap, limits: &Limits) -> Self {
         let is_finished = body.is_end_stream();
         let awaits_continue = !is_finished && headers.contains_key(EXPECT);
-        Self { body, timeout, decoder: None, awaits_continue, is_finished, has_failed: false }
+        Self {
+            body,
+            timeout: limits.slow_client_timeout,
+            command_limit: (!is_finished).then(|| (Instant::now(), limits.command_timeout)),
+            decoder: None,
+            awaits_continue,
+            is_finished,
+            has_failed: false,
+        }
     }
 
     /// Applies the `Content-Encoding` header. Call it before the first read.
@@ -61,6 +72,11 @@ impl RequestBody {
         Ok(())
     }
 
+    /// Lifts `command_timeout`, because a pack may take any time.
+    pub fn end_command_section(&mut self) {
+        self.command_limit = None;
+    }
+
     /// Returns whether it is known that [`Self::read_chunk`] would return `None`.
     pub fn is_finished(&self) -> bool {
         self.is_finished && self.decoder.is_none()
@@ -71,10 +87,15 @@ impl RequestBody {
             return Ok(None);
         }
         self.awaits_continue = false;
-        let frame = tokio::time::timeout(self.timeout, self.body.frame()).await;
+        let remaining_time =
+            self.command_limit.map_or(Duration::MAX, |(start, limit)| limit.saturating_sub(start.elapsed()));
+        let frame = tokio::time::timeout(self.timeout.min(remaining_time), self.body.frame()).await;
         self.has_failed = matches!(frame, Err(_) | Ok(Some(Err(_))));
         let frame = frame.map_err(|_| {
-            let message = format!("the client sent nothing for slow_client_timeout={:?}", self.timeout);
+            let message = match self.command_limit.filter(|_| remaining_time < self.timeout) {
+                Some((_, limit)) => format!("the request did not arrive within command_timeout={limit:?}"),
+                None => format!("the client sent nothing for slow_client_timeout={:?}", self.timeout),
+            };
             Error::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message)
         })?;
         let frame = frame
@@ -197,7 +218,7 @@ mod tests {
         let frames: Vec<_> = encoded.chunks(chunk_size).map(create_frame).collect();
         let headers = HeaderMap::from_iter([(CONTENT_ENCODING, "gzip".parse().unwrap())]);
         let body = box_body(StreamBody::new(futures_util::stream::iter(frames)));
-        let mut body = RequestBody::new(body, &headers, Duration::from_secs(60));
+        let mut body = RequestBody::new(body, &headers, &Limits::default());
         body.select_encoding(&headers).unwrap();
         let result = body.read_to_end(&ByteBudget::new("buffers", budget_size), MAX_SIZE as u64).await;
         result.map_err(|error| error.classify_error().0.as_u16())

@@ -73,6 +73,7 @@ impl Call<'_> {
     /// Opens the local replica, if the token is valid for it.
     pub async fn open_repository(&self, name: &RepositoryName) -> Result<Repository> {
         let mut repository = self.server.cluster.repositories.open_repository(name, self.hop_count).await?;
+        repository.set_token_id(self.claims.get_id());
         repository.set_proxied_write(self.head.extensions.get().copied());
         if let Err(error) = self.claims.check_serial(repository.get_id()) {
             // The cached name may belong to an earlier repository, in which case this fails with `Moved`.

@@ -11,6 +11,7 @@ use refquorum_cluster::Error as ClusterError;
 use refquorum_transport::Body;
 use refquorum_types::RepositoryName;
 
+use crate::access::check_token;
 use crate::api::{cluster, commits, contents, openapi, refs, repositories, tokens};
 use crate::body::RequestBody;
 use crate::call::{Call, Origin, RequestId, parse_repository_name};
@@ -22,7 +23,6 @@ use crate::read_batch::ReadBatch;
 use crate::response::{Response, TEXT_TYPE, build_error_response, build_ok_response};
 use crate::route::{API_PREFIX, AdminRoute, PublicRoute, RepositoryRoute, Route};
 use crate::smart_http::{advertisement, fetch, push};
-use crate::token::build_unauthorized_error;
 
 pub(crate) const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-request-id");
 /// Bounds the attempts of a request whose repository keeps being renamed or deleted.
@@ -37,7 +37,7 @@ pub(crate) async fn handle_request(
 ) -> Response {
     let started_at = Instant::now();
     let (head, body) = request.into_parts();
-    let mut body = RequestBody::new(body, &head.headers, server.get_limits().slow_client_timeout);
+    let mut body = RequestBody::new(body, &head.headers, server.get_limits());
     let request_id = match origin {
         Origin::Client(_) => None,
         Origin::Peer { .. } => head.headers.get(REQUEST_ID_HEADER),
@@ -79,13 +79,11 @@ async fn serve_route(
     origin: Origin<'_>,
     request_id: RequestId,
 ) -> Result<Response> {
+    let hop_count = if let Origin::Peer { hop_count } = origin { hop_count } else { 0 };
     let authenticate = || {
         admit_request(server, route, origin)?;
         let claims = server.tokens.verify_header(head.headers.get(AUTHORIZATION))?;
-        match server.cluster.membership.is_token_revoked(u128::from_be_bytes(claims.id)) {
-            true => Err(build_unauthorized_error("the token has been revoked")),
-            false => Ok(claims),
-        }
+        check_token(server, &claims, hop_count).map(|()| claims)
     };
     let (claims, name) = match route {
         Route::Public(route) => return serve_public_route(server, route),
@@ -100,13 +98,9 @@ async fn serve_route(
     let is_read = route.is_read();
     let is_hot =
         route.get_repository_name().is_some_and(|name| server.hot_repositories.record_request(name, is_read));
-    let hop_count = match origin {
-        Origin::Client(connection) => {
-            connection.classify_request(is_hot);
-            0
-        }
-        Origin::Peer { hop_count } => hop_count,
-    };
+    if let Origin::Client(connection) = origin {
+        connection.classify_request(is_hot);
+    }
     let mut call = Call { server, head, claims: &claims, request_id, hop_count, body: Bytes::new() };
     if let (Route::Push(_), Some(name)) = (route, &name) {
         return Box::pin(push::serve_push(&call, name, body, origin)).await;
@@ -120,21 +114,35 @@ async fn serve_route(
         }
         (result, _) => result?,
     };
+    if route.is_write() {
+        call.check_token()?;
+        return serve_call(&call, route, name).await;
+    }
+    // The barrier of the read has made the revocation list current. An error may reveal something too.
+    let result = serve_call(&call, route, name).await;
+    call.check_token().and(result)
+}
 
+async fn serve_call(call: &Call<'_>, route: Route<'_>, name: Option<RepositoryName>) -> Result<Response> {
+    if let Route::Admin(route) = route {
+        call.check_token()?;
+        Box::pin(call.confirm_admin_token(route)).await?;
+    }
+    let is_read = route.is_read();
     for attempt_index in 0..MAX_ATTEMPT_COUNT {
         let result = match (route, &name) {
             (Route::Repository(_, route), Some(name)) => {
                 // A batch may have opened the repository before the change that failed the first attempt.
                 let is_batched = is_read && attempt_index == 0;
-                serve_repository_route(&call, name, route, is_batched).await
+                serve_repository_route(call, name, route, is_batched).await
             }
-            (Route::Admin(route), _) => Box::pin(serve_admin_route(&call, route)).await,
+            (Route::Admin(route), _) => Box::pin(serve_admin_route(call, route)).await,
             _ => unreachable!("the other routes have returned"),
         };
         match result {
             Err(Error::Cluster(ClusterError::Moved)) => {}
             Err(Error::Cluster(ClusterError::Elsewhere(nodes))) => {
-                return Box::pin(forward_route(&call, &nodes, route)).await;
+                return Box::pin(forward_route(call, &nodes, route)).await;
             }
             result => return result,
         }
@@ -225,6 +233,10 @@ async fn serve_repository_route(
         }
         RepositoryRoute::ReadTree { path } => Box::pin(contents::read_tree(call, repository, path)).await,
         RepositoryRoute::ReadFile { path } => Box::pin(contents::read_file(call, repository, path)).await,
-        RepositoryRoute::CreateCommit => Box::pin(commits::create_commit(call, repository)).await,
+        RepositoryRoute::CreateCommit => {
+            // It reads receipts and trees before it writes.
+            Box::pin(repository.check_token()).await?;
+            Box::pin(commits::create_commit(call, repository)).await
+        }
     }
 }

@@ -111,6 +111,7 @@ impl Error {
             ClusterError::Moved | ClusterError::Overloaded(_) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "overloaded")
             }
+            ClusterError::RevokedToken => (StatusCode::UNAUTHORIZED, "unauthorized"),
             ClusterError::OutcomeUnknown(_) => (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown"),
             ClusterError::Git(GitError::MissingObject { .. }) => {
                 (StatusCode::UNPROCESSABLE_ENTITY, "missing_object")

@@ -3,6 +3,7 @@
 //! `route` parses a request, `dispatch` authenticates it and calls a handler in `smart_http` or `api`, and
 //! `proxy` passes it to a peer if the handler cannot answer here. `docs/api.md` is the reference.
 
+mod access;
 mod api;
 mod blocking;
 mod body;

@@ -32,7 +32,7 @@ const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) struct Report {
     cluster_id: Option<u64>,
     pub(super) map_version: u64,
-    revocation_version: u64,
+    pub(super) revocation_version: u64,
     is_member: bool,
     can_vote: bool,
     nonvoting_groups: GroupSet,

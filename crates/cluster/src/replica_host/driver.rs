@@ -7,13 +7,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use refquorum_replication::{
     FetchKind, Message, Priority, ReadError, Registers, Replica, Selector, UpdateOutcome, UpdateRequest,
 };
 use refquorum_storage::Pin;
 use refquorum_transport::Frame;
-use refquorum_types::{Epoch, LogPosition, NodeId, RefName, RepositoryId};
+use refquorum_types::{Epoch, LogPosition, NodeId, RefName};
 use smallvec::SmallVec;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
@@ -21,9 +20,7 @@ use tokio::time::Instant;
 use super::host::{Effect, NodeHost, ReadSender};
 use super::pacing::Pacing;
 use super::{ReplicaHandle, ReplicaHost};
-use crate::encoding::encode_value;
 use crate::environment::Executor;
-use crate::membership::RunPosition;
 use crate::object_transfer::attachment::PinnedObjects;
 
 /// Batches that a thread runs before it leaves the queue to a task and returns to its own work.
@@ -34,9 +31,6 @@ const MAX_PACED_BATCH_LENGTH: usize = 192;
 const MAX_QUEUED_OUTPUT_COUNT: usize = 16;
 /// Messages from peers are dropped while this many events are queued.
 const MAX_QUEUE_LENGTH: usize = 32_768;
-
-/// The header of a frame. A message that implies the sender's vote carries its mark.
-pub(crate) type Envelope = (RepositoryId, Epoch, Message, Option<RunPosition>);
 
 #[derive(Clone, Copy)]
 pub(crate) struct ReadOptions {
@@ -334,9 +328,7 @@ impl ReplicaHost {
     fn perform_effect(self: &Arc<Self>, handle: &Arc<ReplicaHandle>, effect: Effect) {
         match effect {
             Effect::Send { peers, epoch, message, attachment } => {
-                let position = matches!(message, Message::Accepted { .. } | Message::Commit { .. })
-                    .then(|| self.context.membership.get_run_position());
-                let header = Bytes::from(encode_value(&(&handle.id, epoch, message, position)));
+                let header = self.encode_envelope(&handle.id, epoch, message);
                 let frame = Frame { header, attachment };
                 for peer in peers {
                     self.context.transport.enqueue_frame(peer, frame.clone());
@@ -359,6 +351,7 @@ impl ReplicaHost {
     }
 
     /// Runs a linearizable read. `first_events` run before it in the same batch, and share its packets.
+    /// Afterwards, this node has every revocation that was acknowledged before the call.
     pub(crate) async fn read_registers(
         self: &Arc<Self>,
         handle: &Arc<ReplicaHandle>,
@@ -366,12 +359,14 @@ impl ReplicaHost {
         options: ReadOptions,
         first_events: Vec<Event>,
     ) -> Result<Registers, ReadError> {
-        let (sender, receiver) = oneshot::channel();
+        let (started_at, (sender, receiver)) = (self.context.started_at.elapsed(), oneshot::channel());
         self.submit_events(
             handle,
             first_events.into_iter().chain([Event::Read { selectors, options, sender }]),
         );
-        receiver.await.unwrap_or(Err(ReadError::NotVoter))
+        let registers = receiver.await.unwrap_or(Err(ReadError::NotVoter))?;
+        self.adopt_revealed_revocations(handle, started_at).await?;
+        Ok(registers)
     }
 
     pub(crate) async fn update_registers(

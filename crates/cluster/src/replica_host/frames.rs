@@ -4,10 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use refquorum_types::NodeId;
+use refquorum_replication::Message;
+use refquorum_types::{Epoch, NodeId, RepositoryId};
+use serde::{Deserialize, Serialize};
 
-use super::{Envelope, Event, ReplicaHandle, ReplicaHost};
-use crate::encoding::decode_value;
+use super::{Event, ReplicaHandle, ReplicaHost};
+use crate::encoding::{decode_value, encode_value};
+use crate::membership::RunPosition;
 use crate::object_transfer::attachment::store_attachment;
 
 /// How long a frame of a newer epoch waits for this node to adopt that epoch.
@@ -16,7 +19,26 @@ const EPOCH_TIMEOUT: Duration = Duration::from_millis(200);
 /// Bounds the frames that wait for a large replica to load, or for their epoch. Further ones are dropped.
 pub(super) const MAX_WAITING_FRAME_COUNT: usize = 1024;
 
+/// The header of a frame.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    pub repository: RepositoryId,
+    pub epoch: Epoch,
+    pub message: Message,
+    /// The sender's mark, if the message implies its vote.
+    pub position: Option<RunPosition>,
+    pub revocation_version: u64,
+}
+
 impl ReplicaHost {
+    pub(super) fn encode_envelope(&self, repository: &RepositoryId, epoch: Epoch, message: Message) -> Bytes {
+        let membership = &self.context.membership;
+        let position = matches!(message, Message::Accepted { .. } | Message::Commit { .. })
+            .then(|| membership.get_run_position());
+        let (repository, revocation_version) = (repository.clone(), membership.get_revocation_version());
+        encode_value(&Envelope { repository, epoch, message, position, revocation_version }).into()
+    }
+
     pub(crate) fn receive_frame(
         self: &Arc<Self>,
         sender: NodeId,
@@ -24,13 +46,14 @@ impl ReplicaHost {
         attachment: Bytes,
     ) -> std::io::Result<()> {
         let envelope: Envelope = decode_value(header)?;
-        let (membership, group, epoch) = (&self.context.membership, envelope.0.group, envelope.1);
-        envelope.3.into_iter().for_each(|position| membership.raise_peer_mark(sender, position));
+        let (membership, group, epoch) =
+            (&self.context.membership, envelope.repository.group, envelope.epoch);
+        envelope.position.into_iter().for_each(|position| membership.raise_peer_mark(sender, position));
         let is_current = membership.get_voting_group(group).is_some_and(|group| group.epoch == epoch);
         if membership.is_foreign_peer(sender) || !(is_current || membership.is_future_epoch(group, epoch)) {
             return Ok(());
         }
-        if is_current && let Some(handle) = self.try_open_replica(&envelope.0)? {
+        if is_current && let Some(handle) = self.try_open_replica(&envelope.repository)? {
             self.deliver_message(&handle, sender, envelope, attachment);
         } else if let Ok(permit) = self.waiting_frames.clone().try_acquire_owned() {
             let replicas = self.clone();
@@ -44,9 +67,11 @@ impl ReplicaHost {
                         return;
                     }
                 }
-                match replicas.open_replica(&envelope.0).await {
+                match replicas.open_replica(&envelope.repository).await {
                     Ok(handle) => replicas.deliver_message(&handle, sender, envelope, attachment),
-                    Err(error) => tracing::error!(repository = ?envelope.0, %error, "cannot load a replica"),
+                    Err(error) => {
+                        tracing::error!(repository = ?envelope.repository, %error, "cannot load a replica")
+                    }
                 }
                 replicas.context.transport.flush();
                 drop(permit);
@@ -62,7 +87,8 @@ impl ReplicaHost {
         envelope: Envelope,
         attachment: Bytes,
     ) {
-        let (_, epoch, message, _) = envelope;
+        let Envelope { epoch, message, revocation_version, .. } = envelope;
+        self.observe_revocation_version(sender, revocation_version);
         let objects = if attachment.is_empty() {
             None
         } else if self.context.storage.is_overloaded() {

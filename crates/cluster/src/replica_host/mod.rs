@@ -1,13 +1,14 @@
 //! The replicas that are in memory, and the host that connects each one to storage and transport.
 
 mod driver;
-mod frames;
+pub(crate) mod frames;
 mod host;
 mod objects;
 mod pacing;
 mod recent_pins;
 mod records;
 pub(crate) mod register;
+pub(crate) mod revocation;
 mod table;
 mod timers;
 
@@ -17,9 +18,10 @@ use std::sync::Arc;
 use refquorum_replication::Settings;
 use tokio::sync::Semaphore;
 
-pub(crate) use self::driver::{Envelope, Event, ReadOptions};
+pub(crate) use self::driver::{Event, ReadOptions};
 pub(crate) use self::objects::list_common_tips;
 pub(crate) use self::records::{read_stored_seat_copy, read_stored_value};
+use self::revocation::RevocationTracker;
 pub(crate) use self::table::{ReplicaHandle, ReplicaTable};
 use self::timers::Timers;
 use crate::NodeContext;
@@ -32,6 +34,7 @@ pub(crate) struct ReplicaHost {
     pub table: ReplicaTable,
     settings: Arc<Settings>,
     timers: Timers,
+    revocations: RevocationTracker,
     waiting_frames: Arc<Semaphore>,
 }
 
@@ -44,6 +47,7 @@ impl Service for ReplicaHost {
         router.add_rpc::<objects::PullObjects>(self);
         router.add_rpc::<register::ReadRegister>(self);
         router.add_rpc::<register::SwapRegister>(self);
+        router.add_rpc::<revocation::CheckToken>(self);
     }
 }
 
@@ -56,6 +60,7 @@ impl ReplicaHost {
             table: ReplicaTable::default(),
             settings: Arc::new(Settings { max_registers_size, ..Settings::default() }),
             timers: Timers::default(),
+            revocations: RevocationTracker::default(),
             waiting_frames: Arc::new(Semaphore::new(frames::MAX_WAITING_FRAME_COUNT)),
         }
     }

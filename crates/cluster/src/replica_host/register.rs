@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use refquorum_replication::{Command, ReadError, Selector, UpdateOutcome, UpdateRequest, Value};
-use refquorum_types::{NodeId, RefName, RepositoryId};
+use refquorum_types::{GroupId, NodeId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 
@@ -99,7 +99,15 @@ const NO_REPLICA_MESSAGE: &str = "no voting replica is reachable";
 
 impl ReplicaHost {
     pub(crate) async fn read_register(self: &Arc<Self>, request: ReadRegister) -> Result<Option<Bytes>> {
-        for node in self.context.list_coordinators(request.repository.group) {
+        self.call_coordinator(request.repository.group, request).await
+    }
+
+    /// Executes the read `request` on the first voter of `group` that answers.
+    pub(super) async fn call_coordinator<T, R>(self: &Arc<Self>, group: GroupId, request: R) -> Result<T>
+    where
+        R: Rpc<Service = Self, Response = Result<T, String>> + Clone + Sync,
+    {
+        for node in self.context.list_coordinators(group) {
             if let Ok(result) = self.call_node(node, request.clone()).await {
                 return result.map_err(Error::NoQuorum);
             }

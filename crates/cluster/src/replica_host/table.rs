@@ -18,6 +18,7 @@ use super::ReplicaHost;
 use super::driver::{EventQueue, ReplicaView};
 use super::host::NodeHost;
 use super::records::load_state;
+use super::revocation::Confirmation;
 use crate::admission::Admission;
 use crate::environment::BlockingPool;
 use crate::object_transfer::TransferTarget;
@@ -42,6 +43,7 @@ pub(crate) struct ReplicaHandle {
     /// Known once a client has opened the repository on this node.
     pub default_branch: OnceLock<RefName>,
     pub caller_cache: OnceLock<Box<dyn Any + Send + Sync>>,
+    pub(super) confirmation: Arc<Confirmation>,
     pub(super) queue: SpinningMutex<EventQueue>,
     pub(super) view: RwLock<ReplicaView>,
     replica: OnceLock<Mutex<Replica<NodeHost>>>,
@@ -121,6 +123,7 @@ impl ReplicaHost {
                 transfer: self.transfer.create_target(repository),
                 default_branch: OnceLock::new(),
                 caller_cache: OnceLock::new(),
+                confirmation: self.revocations.get_confirmation(repository.group),
                 queue: SpinningMutex::default(),
                 view: RwLock::default(),
                 replica: OnceLock::new(),

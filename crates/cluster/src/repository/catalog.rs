@@ -102,7 +102,7 @@ fn build_contention_error(name: &RepositoryName) -> Error {
 }
 
 impl Repositories {
-    fn get_catalog_id(&self, name: &RepositoryName) -> Result<RepositoryId> {
+    pub(super) fn get_catalog_id(&self, name: &RepositoryName) -> Result<RepositoryId> {
         let map = self.context.require_map()?;
         Ok(RepositoryId {
             group: map.get_group_for_name(name),
@@ -163,6 +163,7 @@ impl Repositories {
             entry,
             hop_count,
             proxied_write: None,
+            token_id: None,
             has_full_barrier: false,
         })
     }

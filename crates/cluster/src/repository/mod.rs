@@ -1,5 +1,6 @@
 //! What clients do with repositories: the catalog, reads, updates, receipts, history and collection.
 
+mod access;
 pub(crate) mod catalog;
 pub(crate) mod claims;
 mod clone_tips;

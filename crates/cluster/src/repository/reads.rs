@@ -29,6 +29,7 @@ pub struct Repository {
     pub(crate) entry: Arc<CatalogEntry>,
     pub(crate) hop_count: u8,
     pub(crate) proxied_write: Option<ProxiedWrite>,
+    pub(crate) token_id: Option<u128>,
     /// Set by [`Self::confirm_all_refs`].
     pub(crate) has_full_barrier: bool,
 }
@@ -228,7 +229,7 @@ impl Repository {
                 && target.map(|target| target.oid) != known_oid
                 && self.check_root(&local.0).is_ok()
             {
-                return Ok(target);
+                return self.check_token().await.map(|()| target);
             }
         }
     }

@@ -67,10 +67,15 @@ pub(crate) async fn serve_push(
         }
         Err(error) => return Err(error),
     };
+    body.end_command_section();
     if section.request.commands.is_empty() {
         return Ok(build_ok_response(RESULT_TYPE, ""));
     }
-    let upload = match open_result.and_then(|()| check_command_count(call, &section.request)) {
+    let upload = match call
+        .check_token()
+        .and(open_result)
+        .and_then(|()| check_command_count(call, &section.request))
+    {
         Ok(()) => section.read_pack(call.server, body).await,
         Err(error) => Err(error),
     };

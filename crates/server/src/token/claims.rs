@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use refquorum_types::{RefName, RepositoryId, RepositoryKey, RepositoryName};
 use serde::{Deserialize, Serialize};
 
-use super::{RefPattern, WriteScope};
+use super::{RefPattern, WriteScope, build_unauthorized_error};
 use crate::error::{Error, Result};
 
 static FULL_SCOPE: LazyLock<WriteScope> =
@@ -43,8 +43,15 @@ impl Claims {
         Self { id: rand::random(), expiry_unix_milliseconds, grant }
     }
 
-    pub fn is_expired(&self) -> bool {
-        get_unix_milliseconds() >= self.expiry_unix_milliseconds
+    pub fn get_id(&self) -> u128 {
+        u128::from_be_bytes(self.id)
+    }
+
+    pub fn check_expiry(&self) -> Result<()> {
+        match get_unix_milliseconds() < self.expiry_unix_milliseconds {
+            true => Ok(()),
+            false => Err(build_unauthorized_error("the token has expired")),
+        }
     }
 
     pub fn check_admin(&self) -> Result<()> {

@@ -117,7 +117,7 @@ impl TokenAuthority {
         verify_token(&self.0.read().keys, token)
     }
 
-    /// Returns the claims of the unexpired token in an `Authorization` header.
+    /// Returns the claims of the token in an `Authorization` header, which may have expired.
     pub fn verify_header(&self, header: Option<&HeaderValue>) -> Result<Arc<Claims>> {
         let header = header.ok_or_else(|| {
             build_unauthorized_error("expected a token, as a bearer token or as the password of HTTP Basic")
@@ -130,11 +130,7 @@ impl TokenAuthority {
             state.verified_headers.insert(digest, claims.clone());
             Some(claims)
         });
-        match claims {
-            None => Err(build_unauthorized_error("the token is invalid")),
-            Some(claims) if claims.is_expired() => Err(build_unauthorized_error("the token has expired")),
-            Some(claims) => Ok(claims),
-        }
+        claims.ok_or_else(|| build_unauthorized_error("the token is invalid"))
     }
 }
 
@@ -149,7 +145,9 @@ mod tests {
 
     fn verify_text(authority: &TokenAuthority, header: &str) -> Result<(), String> {
         let claims = authority.verify_header(Some(&header.parse().unwrap()));
-        claims.and_then(|claims| claims.check_admin()).map_err(|error| error.to_string())
+        claims
+            .and_then(|claims| claims.check_expiry().and(claims.check_admin()))
+            .map_err(|error| error.to_string())
     }
 
     #[test]

@@ -107,6 +107,7 @@ impl Repository {
         pack: Option<PackData>,
     ) -> Result<Vec<Result<(), RefError>>> {
         self.repositories.context.check_load()?;
+        self.check_token().await?;
         let mut push = Push::new(self, updates, is_atomic)?;
         push.results.resize(updates.len() + commands.len(), Ok(()));
         push.commands.extend((updates.len()..).zip(commands));

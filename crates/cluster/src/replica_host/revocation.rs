@@ -1,0 +1,145 @@
+//! Keeps a node that has missed a revocation from serving the token. See `journal/revocation.md`.
+//!
+//! An acknowledged revocation is durable on a majority of every group, and every frame carries the version of its
+//! sender's list. A barrier therefore reveals it. A write may have no barrier, so it relies on one of its group that
+//! began within [`CONFIRMATION_LIFETIME`], and a revocation that a node may have missed waits longer than that.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use refquorum_replication::{ReadError, Timestamp};
+use refquorum_types::{GroupId, NodeId, RefName, RepositoryId};
+use serde::{Deserialize, Serialize};
+use smallvec::smallvec;
+
+use super::register::select_register;
+use super::{ReadOptions, ReplicaHandle, ReplicaHost};
+use crate::rpc::{Rpc, RpcResult};
+use crate::{Error, Result};
+
+pub(crate) const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(2);
+/// How long a read waits for a revocation list that its barrier has revealed.
+const ADOPTION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Times at which barriers of one group began, in milliseconds since the start of the node.
+#[derive(Default)]
+pub(super) struct Confirmation {
+    /// [`CONFIRMATION_LIFETIME`] after the latest barrier whose revocations this node has adopted.
+    valid_until: AtomicU64,
+    /// The value of `valid_until` for which a renewal was last started.
+    renewed_for: AtomicU64,
+}
+
+#[derive(Default)]
+pub(super) struct RevocationTracker {
+    confirmations: Mutex<HashMap<GroupId, Arc<Confirmation>>>,
+    /// The highest version in any frame.
+    announced_version: AtomicU64,
+    /// The sender and time of the latest frame whose version this node had not adopted.
+    last_announcement: Mutex<Option<(NodeId, Timestamp)>>,
+}
+
+impl RevocationTracker {
+    pub fn get_confirmation(&self, group: GroupId) -> Arc<Confirmation> {
+        self.confirmations.lock().entry(group).or_default().clone()
+    }
+}
+
+/// Asks a voter for `repository` whether the token is revoked. The error is the cause of a refusal.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct CheckToken {
+    repository: RepositoryId,
+    token_id: u128,
+}
+
+impl Rpc for CheckToken {
+    const PATH: &'static str = "/check-token";
+    type Service = ReplicaHost;
+    type Response = Result<bool, String>;
+
+    async fn execute(self, replicas: &Arc<ReplicaHost>, _caller: NodeId) -> RpcResult<Self::Response> {
+        match replicas.confirm_revocations(&replicas.open_voting_replica(&self.repository).await?).await {
+            Ok(()) => Ok(Ok(replicas.context.is_token_revoked(self.token_id))),
+            Err(ReadError::NotVoter) => Err(ReadError::NotVoter.into()),
+            Err(error) => Ok(Err(error.to_string())),
+        }
+    }
+}
+
+impl ReplicaHost {
+    /// Must precede the delivery of the frame that carries `version`.
+    pub(super) fn observe_revocation_version(&self, sender: NodeId, version: u64) {
+        if version > self.context.membership.get_revocation_version() {
+            *self.revocations.last_announcement.lock() = Some((sender, self.context.started_at.elapsed()));
+            self.revocations.announced_version.fetch_max(version, Release);
+        }
+    }
+
+    /// Adopts the revocations that a complete barrier, which began after `started_at`, has revealed.
+    pub(super) async fn adopt_revealed_revocations(
+        &self,
+        handle: &ReplicaHandle,
+        started_at: Timestamp,
+    ) -> Result<(), ReadError> {
+        let (membership, version) =
+            (&self.context.membership, self.revocations.announced_version.load(Acquire));
+        if version > membership.get_revocation_version() {
+            let announcement =
+                self.revocations.last_announcement.lock().filter(|(_, time)| *time >= started_at);
+            if let Some((peer, _)) = announcement {
+                let adoption =
+                    tokio::time::timeout(ADOPTION_TIMEOUT, membership.wait_for_revocations(peer, version));
+                Box::pin(adoption).await.map_err(|_| ReadError::Lagging)?;
+            }
+        }
+        let valid_until = (started_at + CONFIRMATION_LIFETIME).as_millis() as u64;
+        // Most reads of a busy group only load the shared value.
+        if handle.confirmation.valid_until.load(Relaxed) < valid_until {
+            handle.confirmation.valid_until.fetch_max(valid_until, Release);
+        }
+        Ok(())
+    }
+
+    /// Returns once this node has every revocation that was acknowledged before the call.
+    pub(crate) async fn confirm_revocations(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+    ) -> Result<(), ReadError> {
+        let valid_until = handle.confirmation.valid_until.load(Acquire);
+        let remaining_time =
+            Duration::from_millis(valid_until).saturating_sub(self.context.started_at.elapsed());
+        if remaining_time.is_zero() {
+            return Box::pin(self.clone().renew_confirmation(handle.clone())).await;
+        }
+        // A group with continuous writes and no reads never waits for the barrier.
+        if remaining_time < CONFIRMATION_LIFETIME / 2
+            && handle.confirmation.renewed_for.swap(valid_until, Relaxed) != valid_until
+        {
+            self.context.spawn_task(self.clone().renew_confirmation(handle.clone()));
+        }
+        Ok(())
+    }
+
+    /// Reads a name that no update overlaps, so that the read waits for its barrier only.
+    async fn renew_confirmation(self: Arc<Self>, handle: Arc<ReplicaHandle>) -> Result<(), ReadError> {
+        let selectors = smallvec![select_register(&RefName::from_trusted("confirmation"))];
+        self.read_registers(&handle, selectors, ReadOptions::WAITING, Vec::new()).await.map(drop)
+    }
+
+    /// Fails if a revocation of the token was acknowledged before the call. It needs a majority for `repository`,
+    /// but no seat.
+    pub(crate) async fn check_token(
+        self: &Arc<Self>,
+        repository: RepositoryId,
+        token_id: u128,
+    ) -> Result<()> {
+        match self.call_coordinator(repository.group, CheckToken { repository, token_id }).await? {
+            true => Err(Error::RevokedToken),
+            false => Ok(()),
+        }
+    }
+}
