@@ -67,7 +67,7 @@ pub(crate) async fn issue_token(call: &Call<'_>) -> Result<Response> {
     let claims = Claims::new(grant, Duration::from_secs(ttl_seconds));
     let token = IssuedToken {
         token: call.server.tokens.sign_claims(&claims),
-        id: format!("{:032x}", u128::from_be_bytes(claims.id)),
+        id: format!("{:032x}", claims.get_id()),
         expires_at: claims.expiry_unix_milliseconds.div_ceil(1000),
     };
     Ok(build_json_response(StatusCode::CREATED, &token))
@@ -94,14 +94,14 @@ struct RevocationRequest {
 
 /// Revoke a token. Needs an admin token.
 #[utoipa::path(post, path = "/tokens/revoke", request_body = RevocationRequest, responses(
-    (status = 204, description = "Refused by every responsive node, and by the others once they reconnect"),
+    (status = 204, description = "Durable on a majority of every group. No node serves the token"),
 ))]
 pub(crate) async fn revoke_token(call: &Call<'_>) -> Result<Response> {
     let (id, expires_at) = match call.parse_json().await? {
         RevocationRequest { token: Some(token), id: None, expires_at: None } => {
             let claims = call.server.tokens.decode_token(token.trim());
             let claims = claims.ok_or_else(|| Error::from_invalid("token is not signed by a current key"))?;
-            (u128::from_be_bytes(claims.id), claims.expiry_unix_milliseconds.div_ceil(1000))
+            (claims.get_id(), claims.expiry_unix_milliseconds.div_ceil(1000))
         }
         RevocationRequest { token: None, id: Some(id), expires_at } => {
             let id = u128::from_str_radix(&id, 16).ok().filter(|_| id.len() == 32);
