@@ -1,9 +1,11 @@
 //! Identifiers and names that every refquorum crate shares.
 
+pub mod encoding;
 mod group;
 mod ref_name;
 mod repository;
 
+pub use encoding::added_field;
 pub use gix_hash::ObjectId;
 pub use group::{Epoch, Group, GroupId, NodeId, QUORUM_SIZE, SEAT_COUNT, Seat};
 pub use ref_name::{InvalidRefName, MAX_REF_NAME_LENGTH, RefName, iterate_ancestors};
