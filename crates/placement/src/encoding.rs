@@ -1,5 +1,6 @@
 //! The serialized form of the cluster map, in which a seat takes two or three bytes.
 
+use refquorum_types::encoding::{UnknownFields, decode_value, encode_value};
 use refquorum_types::{Epoch, Group, GroupId, NodeId, SEAT_COUNT, Seat};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,7 @@ pub(crate) struct EncodedMap {
     /// Each with its seat index and destination.
     pending_moves: Vec<(GroupId, usize, NodeIndex)>,
     recoveries: Vec<(GroupId, Epoch, Vec<NodeIndex>)>,
+    unknown_fields: UnknownFields,
 }
 
 type NodeIndex = u32;
@@ -29,14 +31,13 @@ struct EncodedGroup {
 }
 
 impl ClusterMap {
-    /// Returns the postcard encoding.
     pub fn encode_bytes(&self) -> Vec<u8> {
-        postcard::to_vec(self).expect("every sequence of a cluster map has a known length")
+        encode_value(self)
     }
 
     /// Parses and validates the result of `encode_bytes`.
     pub fn decode_bytes(bytes: &[u8]) -> Result<Self, PlacementError> {
-        postcard::from_bytes_exact::<EncodedMap>(bytes)
+        decode_value::<EncodedMap>(bytes)
             .map_err(|error| PlacementError::InvalidEncoding(error.to_string()))?
             .try_into()
     }
@@ -74,6 +75,7 @@ impl From<ClusterMap> for EncodedMap {
                 .collect(),
             pending_moves: pending_moves.collect(),
             recoveries: recoveries.collect(),
+            unknown_fields: map.unknown_fields,
         }
     }
 }
@@ -117,6 +119,7 @@ impl TryFrom<EncodedMap> for ClusterMap {
             let sources = sources.into_iter().map(|index| resolve_node(&node_ids, index));
             map.recoveries.insert(group, Recovery { epoch, sources: sources.collect::<Result<_, _>>()? });
         }
+        map.unknown_fields = encoded.unknown_fields;
         Ok(map)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use refquorum_types::encoding::UnknownFields;
 use refquorum_types::{Epoch, Group, GroupId, NodeId, RepositoryName, SEAT_COUNT};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -101,6 +102,8 @@ pub struct ClusterMap {
     /// The latest recovery of each group that has had one.
     pub recoveries: BTreeMap<GroupId, Recovery>,
     pub(crate) node_indexes: BTreeMap<NodeId, usize>,
+    /// A node stores and forwards the map of a newer version unchanged.
+    pub(crate) unknown_fields: UnknownFields,
 }
 
 impl ClusterMap {
@@ -120,6 +123,7 @@ impl ClusterMap {
             pending_moves,
             recoveries,
             node_indexes,
+            unknown_fields: UnknownFields::default(),
         };
         map.index_nodes()?;
         Ok(map)

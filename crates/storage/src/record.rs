@@ -1,13 +1,10 @@
-//! The records of the log: two lengths, a postcard [`Header`] and raw data.
-
-use std::io;
+//! The records of the log: two lengths, an encoded [`Header`] and raw data.
 
 use bytes::Bytes;
 use refquorum_git::PackEntry;
+pub use refquorum_types::encoding::{decode_prefix, decode_value, encode_into, encode_value};
 use refquorum_types::{LogPosition, ObjectId, RepositoryId};
 use serde::{Deserialize, Serialize};
-
-use crate::error::create_corruption_error;
 
 /// The lengths of the header and of the data, as two little-endian `u32` values.
 const PREFIX_BYTES: usize = 8;
@@ -144,26 +141,6 @@ pub fn split_record(stream: &[u8]) -> Option<(&[u8], &[u8], &[u8])> {
     let (header, stream) = stream.split_at_checked(u32::from_le_bytes(*header_length) as usize)?;
     let (data, stream) = stream.split_at_checked(u32::from_le_bytes(*data_length) as usize)?;
     Some((header, data, stream))
-}
-
-pub fn encode_into(value: &impl Serialize, output: &mut Vec<u8>) {
-    postcard::to_extend(value, output).expect("serializing into memory cannot fail");
-}
-
-pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
-    let mut output = Vec::with_capacity(64);
-    encode_into(value, &mut output);
-    output
-}
-
-pub fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> io::Result<(T, &'a [u8])> {
-    postcard::take_from_bytes(bytes).map_err(|error| {
-        create_corruption_error(format!("cannot decode {}: {error:?}", std::any::type_name::<T>()))
-    })
-}
-
-pub fn decode_value<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> io::Result<T> {
-    decode_prefix(bytes).map(|(value, _)| value)
 }
 
 #[cfg(test)]

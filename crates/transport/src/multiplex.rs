@@ -10,6 +10,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use parking_lot::Mutex;
+use refquorum_types::encoding::{decode_value, encode_into};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
@@ -63,7 +64,7 @@ fn parse_headers(headers: Headers<'_>) -> Option<HeaderMap> {
 
 fn encode_frame(head: &impl Serialize, body: Bytes) -> Frame {
     let mut header = Vec::with_capacity(512);
-    postcard::to_extend(head, &mut header).expect("encoding into a vector cannot fail");
+    encode_into(head, &mut header);
     Frame { header: header.into(), attachment: body }
 }
 
@@ -94,7 +95,7 @@ impl PendingRequests {
     }
 
     pub fn handle_response(&self, frame: Frame) -> Option<()> {
-        let head: ResponseHead<'_> = postcard::from_bytes(&frame.header).ok()?;
+        let head: ResponseHead<'_> = decode_value(&frame.header).ok()?;
         let sender = self.0.lock().remove(&head.id)?;
         let mut response = Response::new(create_full_body(frame.attachment));
         *response.status_mut() = StatusCode::from_u16(head.status?).ok()?;
@@ -141,7 +142,7 @@ pub(crate) fn start_short_request(
     handler: &dyn PeerHandler,
     frame: Frame,
 ) -> Option<()> {
-    let RequestHead { id, method, uri, headers } = postcard::from_bytes(&frame.header).ok()?;
+    let RequestHead { id, method, uri, headers } = decode_value(&frame.header).ok()?;
     let mut request =
         Request::builder().method(method).uri(uri).body(create_full_body(frame.attachment)).ok()?;
     *request.headers_mut() = parse_headers(headers)?;

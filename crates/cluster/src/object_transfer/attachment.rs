@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use super::TransferTarget;
 use crate::MAX_INLINE_PACK_SIZE;
-use crate::encoding::encode_value;
+use crate::encoding::{decode_prefix, encode_value};
 
 /// Bounds the bytes of the deferred attachments of all replicas.
 pub(super) const MAX_DEFERRED_BYTES: usize = 64 << 20;
@@ -62,7 +62,7 @@ pub(crate) fn store_attachment(
     attachment: Bytes,
     received_at: Instant,
 ) -> Option<PinnedObjects> {
-    let result = postcard::take_from_bytes(&attachment)
+    let result = decode_prefix(&attachment)
         .map_err(|error| InsertError::InvalidManifest(error.to_string()))
         .map(|(manifest, data)| IndexedPack { manifest, data: PackData::Memory(attachment.slice_ref(data)) })
         .and_then(|pack| {

@@ -8,13 +8,14 @@
 //! | each prerequisite | A record with its oid |
 //! | each entry, after its base | A record with its oid and [`EntryHeader`], then its zlib stream |
 //!
-//! A record is a length byte and a postcard value.
+//! A record is a length byte and an encoded value.
 
 use std::io::{self, BufRead, BufWriter, Write};
 use std::ops::Range;
 use std::path::Path;
 
 use refquorum_types::ObjectId;
+use refquorum_types::encoding::{decode_value, encode_into};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
@@ -196,10 +197,10 @@ pub(super) fn encode_entry_record(output: &mut Vec<u8>, oid: &ObjectId, header: 
 }
 
 fn encode_record(output: &mut Vec<u8>, value: &impl Serialize) {
-    let mut buffer = [0; u8::MAX as usize];
-    let record = postcard::to_slice(value, &mut buffer).expect("a record has less than 256 bytes");
-    output.push(record.len() as u8);
-    output.extend_from_slice(record);
+    let start = output.len();
+    output.push(0);
+    encode_into(value, output);
+    output[start] = u8::try_from(output.len() - start - 1).expect("a record has less than 256 bytes");
 }
 
 fn read_bytes<const N: usize>(input: &mut impl BufRead) -> Result<[u8; N]> {
@@ -212,7 +213,7 @@ fn read_record<T: DeserializeOwned>(input: &mut impl BufRead) -> Result<T> {
     let ([length], mut buffer) = (read_bytes(input)?, [0; u8::MAX as usize]);
     let record = &mut buffer[..length.into()];
     input.read_exact(record)?;
-    postcard::from_bytes_exact(record)
+    decode_value(record)
         .map_err(|error| Error::InvalidPack(format!("invalid record in a peer pack: {error}")))
 }
 

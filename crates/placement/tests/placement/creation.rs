@@ -107,7 +107,7 @@ fn rejects_invalid_input() {
 fn decodes_a_mutated_map_to_a_usable_map_or_an_error() {
     let map = ClusterMap::create_initial(describe_nodes(&[4, 4, 2]), 16).unwrap();
     let map = map.dedicate_group(GroupId(3), map.groups[0].seats.map(|seat| seat.node)).unwrap();
-    assert_eq!(postcard::from_bytes::<ClusterMap>(&map.encode_bytes()).unwrap(), map);
+    assert_eq!(refquorum_types::encoding::decode_value::<ClusterMap>(&map.encode_bytes()).unwrap(), map);
     assert!(matches!(
         ClusterMap::decode_bytes(&[0, 0, 255, 255, 255, 255, 15]),
         Err(PlacementError::InvalidEncoding(_))
