@@ -1,4 +1,5 @@
 //! The environment of a node process.
+#![allow(clippy::disallowed_methods)]
 
 use std::io;
 use std::time::SystemTime;

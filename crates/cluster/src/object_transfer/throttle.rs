@@ -1,9 +1,11 @@
 //! Limits the rate at which all seat copies of a node receive data.
 
 use std::io::{self, BufRead, Read};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use refquorum_storage::sleep_thread;
+use tokio::time::Instant;
 
 /// A shorter delay is postponed, so that each sleep is longer than the timer's resolution.
 const MAX_BURST: Duration = Duration::from_millis(5);
@@ -27,7 +29,7 @@ impl Throttle {
         let delay = *next_allowed_at - now;
         drop(next_allowed_at);
         if delay > MAX_BURST {
-            std::thread::sleep(delay);
+            sleep_thread(delay);
         }
     }
 }

@@ -147,6 +147,10 @@ impl ReplicaHost {
     }
 
     /// Passes the queue to a new thread if its batches are to be spaced, and returns whether it did.
+    #[allow(
+        clippy::disallowed_methods,
+        reason = "a simulation stays below the write rate that starts the thread"
+    )]
     fn start_paced_thread(self: &Arc<Self>, handle: &Arc<ReplicaHandle>) -> bool {
         get_batch_interval(handle).is_some() && {
             let (replicas, handle) = (self.clone(), handle.clone());
@@ -157,6 +161,10 @@ impl ReplicaHost {
 
     /// The replica's state stays in the caches of one core, and a new event needs no wakeup.
     /// Encoding, encryption and writes would take a third of this thread's time, so a task does them.
+    #[allow(
+        clippy::disallowed_methods,
+        reason = "a simulation stays below the write rate that starts the thread"
+    )]
     fn run_paced_queue(self: Arc<Self>, handle: Arc<ReplicaHandle>) {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_OUTPUT_COUNT);
         self.context
