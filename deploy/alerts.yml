@@ -86,3 +86,9 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} found damaged data, which it repairs from its peers. Check its disk."
+
+      - alert: RefquorumReplicasDiverged
+        expr: refquorum_diverged_repositories > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} refuses {{ $value }} repositories whose replicas have diverged. Run `refquorum cluster divergence list`."

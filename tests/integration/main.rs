@@ -12,6 +12,7 @@ mod coordinator;
 mod deployment;
 mod dev_cluster;
 mod disks;
+mod divergence;
 mod failures;
 mod fetch;
 mod guarantees;

@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use ureq::http::Method;
 
 use crate::client::Client;
+use crate::divergence::{DivergenceCommand, run_divergence_command};
 use crate::output::{Output, format_table};
 use crate::recovery::{RecoveryArguments, recover_groups};
 use crate::repository::NameArgument;
@@ -39,6 +40,9 @@ pub enum ClusterCommand {
     Remove(NodeChange),
     /// Restart the groups that have lost three or more disks. Acknowledged updates may be lost
     Recover(RecoveryArguments),
+    /// List and resolve the repositories whose replicas have diverged
+    #[command(subcommand)]
+    Divergence(DivergenceCommand),
     /// Reserve five nodes for the placement group of a repository
     Dedicate {
         #[command(flatten)]
@@ -248,6 +252,7 @@ pub(crate) fn run_cluster_command(client: &Client, output: Output, command: Clus
             return print_status(output, &wait_until_settled(client, 0, &node_names, &wait)?);
         }
         ClusterCommand::Recover(arguments) => return recover_groups(client, output, &arguments),
+        ClusterCommand::Divergence(command) => return run_divergence_command(client, output, command),
         ClusterCommand::Drain(node) => describe_change(Method::POST, "/drain", node),
         ClusterCommand::Replace(node) => describe_change(Method::POST, "/replace", node),
         ClusterCommand::Activate(node) => describe_change(Method::POST, "/activate", node),

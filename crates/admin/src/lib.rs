@@ -5,6 +5,7 @@ mod bulk;
 mod client;
 mod cluster;
 mod connection;
+mod divergence;
 mod output;
 mod recovery;
 mod repository;

@@ -6,6 +6,7 @@
 mod admission;
 mod anti_entropy;
 mod context;
+mod divergence;
 mod encoding;
 pub mod environment;
 mod error;
@@ -20,6 +21,7 @@ mod rpc;
 mod test_node;
 
 pub use context::NodeContext;
+pub use divergence::{DivergedReplica, DivergenceDescription, Divergences};
 pub use environment::BackgroundRuntime;
 pub use error::{Error, Result, StartError};
 pub use membership::*;

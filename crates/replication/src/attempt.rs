@@ -14,8 +14,7 @@ use crate::proposer::{HostProposal, Progress};
 use crate::recovery::{collect_undecided_votes, select_votes};
 use crate::transaction::Status;
 use crate::{
-    Ballot, Host, Message, Priority, Replica, Transaction, TransactionId, UpdateOutcome, UpdateRequest, Vote,
-    Write,
+    Ballot, Host, Message, Priority, Replica, Transaction, UpdateOutcome, UpdateRequest, Vote, Write,
 };
 
 impl<H: Host> Replica<H> {
@@ -134,9 +133,7 @@ impl<H: Host> Replica<H> {
 
     /// Returns the transaction that reaches `goal`, if there is one that is ready.
     fn build_own_transaction(&mut self, goal: &Goal<H::UpdateToken>) -> Option<Arc<Transaction>> {
-        let registers = &self.committed.registers;
-        let proposer = self.host.get_ballot_clock().get_proposer();
-        let id = TransactionId { proposer, counter: self.host.allocate_sequence().counter };
+        let (id, registers) = (self.allocate_transaction_id(), &self.committed.registers);
         let build_no_op = |name: &RefName| {
             let write = Write { name: name.clone(), value: registers.get_value(name.as_str()).cloned() };
             Some(Arc::new(Transaction::new(id, vec![write], false, registers)))

@@ -7,7 +7,7 @@ use crate::pending::Pending;
 use crate::replica::lower_deadline;
 use crate::transaction::Status;
 use crate::{
-    Cursor, FetchKind, FetchRequest, Host, Message, Record, Registers, Replica, Sequence, Timestamp,
+    Cursor, FetchKind, FetchRequest, Host, Message, Record, Register, Registers, Replica, Sequence, Timestamp,
 };
 
 /// What this replica knows of the occupant of another seat.
@@ -173,6 +173,22 @@ impl<H: Host> Replica<H> {
         }
     }
 
+    /// Forgets the registers that the peers have reported and this replica has not merged.
+    pub(crate) fn discard_peer_reports(&mut self) {
+        for peer in &mut self.catch_up.peers {
+            let Peer { stored_cursor, merged_cursor, .. } = *peer;
+            *peer = Peer {
+                stored_cursor,
+                merged_cursor,
+                received_sequence: merged_cursor.sequence,
+                ..Peer::default()
+            };
+        }
+        if let Some((_, snapshot, _)) = &mut self.catch_up.merge {
+            *snapshot = Registers::default();
+        }
+    }
+
     pub(crate) fn store_cursors(&mut self) {
         for (seat, peer) in self.catch_up.peers.iter_mut().enumerate() {
             if peer.has_unstored_cursor() {
@@ -243,6 +259,11 @@ impl<H: Host> Replica<H> {
             }
             return;
         }
+        let divergence = self.committed.registers.find_divergences(&reply.registers).next();
+        if let Some(divergence) = divergence {
+            return self.record_divergence(divergence);
+        }
+        let peer = &mut self.catch_up.peers[seat];
         if !reply.is_incremental {
             (peer.has_complete_report, peer.complete_request_at) = (true, None);
         }
@@ -273,16 +294,23 @@ impl<H: Host> Replica<H> {
 
     /// Removes from each peer's missing registers those that a change of `names` has made unnecessary.
     pub(crate) fn prune_missing_registers(&mut self, names: &[RefName]) {
+        let mut divergence = None;
         for peer in self.catch_up.peers.iter_mut().filter(|peer| !peer.missing_registers.is_empty()) {
             let overlapping = names.iter().flat_map(|name| peer.missing_registers.iterate_overlapping(name));
             let reached = overlapping.filter(|(name, register)| {
                 register.version <= self.committed.registers.get_version(name.as_str())
             });
             for name in reached.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
-                peer.missing_registers.0.remove(&name);
+                if let Some(stored) = peer.missing_registers.0.remove(&name)
+                    && divergence.is_none()
+                {
+                    let Register { version, transaction, .. } = stored.register;
+                    divergence = self.committed.registers.check_register(&name, version, transaction);
+                }
             }
             peer.advance_cursor();
         }
+        divergence.into_iter().for_each(|divergence| self.record_divergence(divergence));
     }
 
     pub(crate) fn schedule_catch_up(&mut self) {

@@ -8,8 +8,8 @@ use refquorum_types::{Epoch, Group, LogPosition, NodeId, ObjectId, RefName, SEAT
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BallotClock, Message, ReadError, Registers, ReplacedValue, Sequence, StoredRegister, TransactionId,
-    UpdateOutcome, Vote,
+    BallotClock, Divergence, Message, ReadError, Registers, ReplacedValue, Sequence, StoredRegister,
+    TransactionId, UpdateOutcome, Vote,
 };
 
 /// Time since an arbitrary origin.
@@ -38,6 +38,7 @@ pub enum Record {
         seat: usize,
         cursor: Cursor,
     },
+    Divergence(Option<Divergence>),
     /// Follows the registers of its change. It is not part of the [`StoredState`].
     Replaced(ReplacedValue),
 }
@@ -48,6 +49,7 @@ pub struct StoredState {
     pub registers: Vec<(RefName, StoredRegister)>,
     pub votes: Vec<Vote>,
     pub cursors: [Cursor; SEAT_COUNT],
+    pub divergence: Option<Divergence>,
 }
 
 /// A replica has at most one fetch of each kind in progress.

@@ -134,6 +134,8 @@ impl<H: Host> Replica<H> {
         self.reads.should_check_blocked = true;
         if applied_id.is_some() {
             self.purge_early(&deleted_names);
+        } else {
+            self.clear_resolved_divergence();
         }
     }
 }

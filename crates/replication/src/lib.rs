@@ -14,6 +14,7 @@ mod catch_up;
 mod command;
 mod committed;
 mod delegation;
+mod divergence;
 mod held_ballots;
 mod host;
 mod learner;
@@ -36,6 +37,7 @@ mod transaction;
 
 pub use ballot::{Ballot, BallotClock, Priority};
 pub use command::{Command, Guard, Rejection, UpdateOutcome, UpdateRequest};
+pub use divergence::Divergence;
 pub use host::{Cursor, FetchKind, FetchRequest, Host, Record, StoredState, Timestamp};
 pub use message::{Message, Vote};
 pub use reader::{ReadError, Selector};

@@ -23,6 +23,7 @@ impl<H: Host> Replica<H> {
         }
         let has_transient_state = !(self.pending.by_id.is_empty()
             && self.recent_commits.is_empty()
+            && self.divergence.is_none()
             && self.tallies.is_empty()
             && self.promises.is_empty()
             && self.held_ballots.is_empty());
@@ -38,6 +39,7 @@ impl<H: Host> Replica<H> {
         if self.maintenance_at.take_if(|maintenance_at| *maintenance_at <= now).is_none() {
             return;
         }
+        self.announce_divergence();
         self.store_cursors();
         self.held_ballots.remove_expired(now);
         self.recent_commits.remove_expired(now);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use refquorum_types::{NodeId, RefName};
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, Priority, Register, Sequence, Transaction, TransactionId};
+use crate::{Ballot, Divergence, Priority, Register, Sequence, Transaction, TransactionId};
 
 /// A transaction that an acceptor has accepted and not yet seen superseded.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,4 +103,6 @@ pub enum Message {
         transaction: TransactionId,
         is_committed: bool,
     },
+    /// The sender refuses the repository, and the receiver must too.
+    Diverged(Divergence),
 }

@@ -133,6 +133,12 @@ impl<H: Host> Replica<H> {
 
     pub(crate) fn handle_promise(&mut self, seat: usize, promise: Promise) {
         let Some(&id) = self.proposals.ids_by_ballot.get(&promise.ballot) else { return };
+        let divergence = promise.versions.iter().find_map(|(name, version, transaction)| {
+            self.committed.registers.check_register(name, *version, *transaction)
+        });
+        if let Some(divergence) = divergence {
+            return self.record_divergence(divergence);
+        }
         self.modify_proposal(id, |replica, proposal| {
             let Phase::Preparing { promisers, versions, votes, .. } = &mut proposal.phase else {
                 return None;
@@ -245,7 +251,7 @@ impl<H: Host> Replica<H> {
 
     pub(crate) fn advance_proposal(&mut self, id: ProposalId) {
         self.modify_proposal(id, |replica, proposal| {
-            if replica.own_seat.is_none() {
+            if replica.own_seat.is_none() || replica.divergence.is_some() {
                 return abandon_proposal(proposal);
             }
             if replica.query_outcome(proposal) {

@@ -37,6 +37,8 @@ pub enum ReadError {
     Lagging,
     #[error("this node is not a voting replica of the repository")]
     NotVoter,
+    #[error("the replicas have diverged; an operator must run `refquorum cluster divergence list`")]
+    Diverged,
 }
 
 enum Waiter<T> {
@@ -194,9 +196,10 @@ impl<H: Host> Replica<H> {
     pub(crate) fn advance_reads(&mut self) -> bool {
         let is_complete =
             |barrier: &mut Barrier<_>| barrier.sequences.iter().flatten().count() >= QUORUM_SIZE;
-        if self.own_seat.is_none() && !self.reads.unsent.is_empty() {
+        if (self.own_seat.is_none() || self.divergence.is_some()) && !self.reads.unsent.is_empty() {
+            let error = if self.own_seat.is_none() { ReadError::NotVoter } else { ReadError::Diverged };
             for read in std::mem::take(&mut self.reads.unsent) {
-                self.finish_read(read, Err(ReadError::NotVoter));
+                self.finish_read(read, Err(error));
             }
         } else if let Some(barrier) = self.reads.barriers.pop_front_if(is_complete) {
             self.complete_barrier(barrier);

@@ -18,7 +18,8 @@ use crate::promises::Promises;
 use crate::proposal::Proposals;
 use crate::reader::Reads;
 use crate::{
-    Ballot, Host, Message, Record, Registers, Sequence, Settings, StoredState, Timestamp, TransactionId,
+    Ballot, Divergence, Host, Message, Record, Registers, Sequence, Settings, StoredState, Timestamp,
+    TransactionId,
 };
 
 pub(crate) type Nodes = SmallVec<[NodeId; SEAT_COUNT]>;
@@ -42,6 +43,8 @@ pub struct Replica<H: Host> {
     pub(crate) own_seat: Option<usize>,
 
     pub(crate) committed: Committed,
+    /// While this is set, the replica refuses every request.
+    pub(crate) divergence: Option<Divergence>,
     pub(crate) pending: PendingTable,
     pub(crate) recent_commits: RecentCommits,
     pub(crate) promises: Promises,
@@ -82,6 +85,7 @@ impl<H: Host> Replica<H> {
             group: Group { epoch: Epoch::default(), seats: [vacant_seat; SEAT_COUNT] },
             own_seat: None,
             committed: Committed::new(stored.registers),
+            divergence: stored.divergence,
             pending,
             recent_commits: RecentCommits::default(),
             promises: Promises::new(host.get_ballot_clock().get_floor()),
@@ -210,7 +214,11 @@ impl<H: Host> Replica<H> {
             // The peer may have restarted, or have promised ballots in a partition, and then refuses the held ones.
             self.held_ballots.discard_rounds(self.host.get_ballot_clock().get_round());
         }
+        if self.refuse_while_diverged(seat, &message) {
+            return;
+        }
         match message {
+            Message::Diverged(divergence) => self.record_divergence(divergence),
             Message::Prepare { ballot, names, priority, protection } => {
                 self.handle_prepare(seat, ballot, &names, priority, protection);
             }
@@ -271,6 +279,11 @@ impl<H: Host> Replica<H> {
                 .extend(self.unlogged_messages.drain(..).map(|message| (self.last_position, message)));
             self.host.request_sync(self.last_position);
         }
+    }
+
+    pub(crate) fn allocate_transaction_id(&mut self) -> TransactionId {
+        let proposer = self.host.get_ballot_clock().get_proposer();
+        TransactionId { proposer, counter: self.host.allocate_sequence().counter }
     }
 
     /// Returns the sequence of a new change. Peers would never receive a change below their cursors.

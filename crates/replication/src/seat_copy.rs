@@ -3,14 +3,16 @@
 use refquorum_types::{ObjectId, RefName};
 use serde::{Deserialize, Serialize};
 
+use crate::divergence::collect_divergences;
 use crate::recovery::{collect_undecided_votes, select_votes};
-use crate::{Host, Register, Replica, Vote};
+use crate::{Divergence, Host, Register, Registers, Replica, Vote};
 
 /// One snapshot of a replica. The default stands for a voter that has no state for the repository.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SeatCopy {
     pub registers: Vec<(RefName, Register)>,
     pub votes: Vec<Vote>,
+    pub divergence: Option<Divergence>,
 }
 
 impl<H: Host> Replica<H> {
@@ -19,6 +21,7 @@ impl<H: Host> Replica<H> {
         SeatCopy {
             registers: self.committed.registers.collect_registers(),
             votes: self.pending.collect_all_votes(),
+            divergence: self.divergence.clone(),
         }
     }
 
@@ -27,8 +30,8 @@ impl<H: Host> Replica<H> {
         self.merge_seat_copies(copies).2
     }
 
-    /// Returns the registers and votes that an import of `copies` stores, and their objects.
-    fn merge_seat_copies(&self, copies: &[SeatCopy]) -> (Vec<(RefName, Register)>, Vec<Vote>, Vec<ObjectId>) {
+    /// Returns the newest registers of this replica and `copies`, and their votes that may be committed.
+    pub(crate) fn combine_seat_copies(&self, copies: &[SeatCopy]) -> (Registers, Vec<Vote>) {
         let mut merged = self.committed.registers.clone();
         let mut votes = self.pending.collect_all_votes();
         for copy in copies {
@@ -36,6 +39,12 @@ impl<H: Host> Replica<H> {
             votes.extend(copy.votes.iter().cloned());
         }
         let votes = select_votes(collect_undecided_votes(votes, &merged));
+        (merged, votes)
+    }
+
+    /// Returns the registers and votes that an import of `copies` stores, and their objects.
+    fn merge_seat_copies(&self, copies: &[SeatCopy]) -> (Vec<(RefName, Register)>, Vec<Vote>, Vec<ObjectId>) {
+        let (merged, votes) = self.combine_seat_copies(copies);
         let mut registers = merged.collect_registers();
         self.committed.registers.retain_newer(&mut registers);
 
@@ -48,6 +57,8 @@ impl<H: Host> Replica<H> {
     /// Adopts `copies` while this node does not vote yet. Before it votes, the host imports those of three
     /// distinct other seats in one call, and makes the resulting records durable.
     ///
+    /// If the copies prove or report a divergence, the replica stores them only as input for its resolution.
+    ///
     /// If objects are absent, nothing changes and the error lists all that the result needs. The host
     /// fetches them and calls again, with new copies if the sources no longer have them.
     pub fn import_seat_copies(&mut self, copies: &[SeatCopy]) -> Result<(), Vec<ObjectId>> {
@@ -56,7 +67,9 @@ impl<H: Host> Replica<H> {
             if !replica.host.touch_objects(&oids) {
                 return Err(oids);
             }
+            let divergences = collect_divergences(&replica.committed.registers, copies);
             replica.change_registers(registers, None);
+            divergences.into_iter().for_each(|divergence| replica.record_divergence(divergence));
             for vote in votes {
                 replica.store_vote(vote);
             }

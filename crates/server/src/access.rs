@@ -45,6 +45,8 @@ impl Call<'_> {
             | AdminRoute::ActivateNode(_)
             | AdminRoute::RemoveNode(_)
             | AdminRoute::CreateDedication(_)
+            | AdminRoute::ListDivergences
+            | AdminRoute::ResolveDivergence
             | AdminRoute::DeleteDedication(_) => None,
         };
         Ok(self.server.cluster.repositories.check_token(name.as_ref(), self.claims.get_id()).await?)

@@ -12,7 +12,7 @@ use refquorum_transport::Body;
 use refquorum_types::RepositoryName;
 
 use crate::access::check_token;
-use crate::api::{cluster, commits, contents, openapi, refs, repositories, tokens};
+use crate::api::{cluster, commits, contents, divergences, openapi, refs, repositories, tokens};
 use crate::body::RequestBody;
 use crate::call::{Call, Origin, RequestId, parse_repository_name};
 use crate::error::{Error, Result};
@@ -202,6 +202,8 @@ async fn serve_admin_route(call: &Call<'_>, route: AdminRoute<'_>) -> Result<Res
         AdminRoute::ActivateNode(name) => cluster::activate_node(call, name).await,
         AdminRoute::RemoveNode(name) => cluster::remove_node(call, name).await,
         AdminRoute::RecoverGroups => cluster::recover_groups(call).await,
+        AdminRoute::ListDivergences => divergences::list_divergences(call).await,
+        AdminRoute::ResolveDivergence => divergences::resolve_divergence(call).await,
         AdminRoute::CreateDedication(name) => cluster::create_dedication(call, name).await,
         AdminRoute::DeleteDedication(name) => cluster::delete_dedication(call, name).await,
     }

@@ -44,6 +44,8 @@ pub(crate) enum AdminRoute<'a> {
     ActivateNode(&'a str),
     RemoveNode(&'a str),
     RecoverGroups,
+    ListDivergences,
+    ResolveDivergence,
     CreateDedication(&'a str),
     DeleteDedication(&'a str),
 }
@@ -218,6 +220,8 @@ fn find_cluster_route<'a>(method: &str, path: &'a str) -> Option<AdminRoute<'a>>
         ("POST", "nodes", Some((node, "activate"))) => AdminRoute::ActivateNode(node),
         ("DELETE", "nodes", None) => AdminRoute::RemoveNode(item),
         ("POST", "recover", _) if item.is_empty() => AdminRoute::RecoverGroups,
+        ("GET", "divergences", _) if item.is_empty() => AdminRoute::ListDivergences,
+        ("POST", "divergences", _) if item == "resolve" => AdminRoute::ResolveDivergence,
         ("PUT", "dedications", Some(_)) => AdminRoute::CreateDedication(item),
         ("DELETE", "dedications", Some(_)) => AdminRoute::DeleteDedication(item),
         _ => return None,

@@ -68,6 +68,8 @@ pub struct Operation {
 #[derive(Default)]
 pub(crate) struct Checker {
     pub model: Model,
+    /// Set by a script that rewrites disks. Only the closure of the objects is then checked.
+    pub is_model_void: bool,
     pub operations: Vec<Operation>,
     operations_by_transaction: BTreeMap<TransactionId, OperationId>,
     voters: BTreeMap<(TransactionId, Ballot), BTreeSet<usize>>,
@@ -83,7 +85,9 @@ impl Checker {
     }
 
     pub fn report_violation(&mut self, text: String) {
-        self.first_violation.get_or_insert(Violation(text));
+        if !self.is_model_void || text.starts_with("closure") {
+            self.first_violation.get_or_insert(Violation(text));
+        }
     }
 
     pub fn start_operation(&mut self, node: usize, input: Input, now: Duration) -> OperationId {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use refquorum_replication::{Cursor, Record, StoredRegister, StoredState, TransactionId, Vote};
+use refquorum_replication::{Cursor, Divergence, Record, StoredRegister, StoredState, TransactionId, Vote};
 use refquorum_types::{Epoch, Group, LogPosition, NodeId, RefName, SEAT_COUNT};
 
 use crate::objects::ObjectSet;
@@ -30,6 +30,7 @@ pub(crate) struct Image {
     pub registers: BTreeMap<RefName, StoredRegister>,
     pub votes: BTreeMap<TransactionId, Vote>,
     pub cursors: [Cursor; SEAT_COUNT],
+    pub divergence: Option<Divergence>,
     pub digest: u128,
     pub ballot_ceiling: u64,
     pub objects: ObjectSet,
@@ -46,6 +47,7 @@ impl Image {
             registers: BTreeMap::new(),
             votes: BTreeMap::new(),
             cursors: Default::default(),
+            divergence: None,
             digest: 0,
             ballot_ceiling: 0,
             objects: 0,
@@ -66,6 +68,7 @@ impl Image {
             registers: self.registers.clone().into_iter().collect(),
             votes: self.votes.values().cloned().collect(),
             cursors: self.cursors,
+            divergence: self.divergence.clone(),
         }
     }
 
@@ -95,6 +98,7 @@ impl Image {
             }
             Record::Vote { transaction, vote: None } => drop(self.votes.remove(transaction)),
             Record::Cursor { seat, cursor } => self.cursors[*seat] = *cursor,
+            Record::Divergence(divergence) => self.divergence = divergence.clone(),
             Record::Replaced(_) => {}
         }
     }

@@ -15,6 +15,7 @@ macro_rules! trace {
 
 mod checker;
 mod disk;
+mod divergence;
 mod faults;
 mod host;
 mod liveness;

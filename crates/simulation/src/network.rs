@@ -12,7 +12,7 @@ use crate::workload::Attachment;
 use crate::{NODE_COUNT, Simulation};
 
 /// The number of values of [`get_message_kind`].
-pub(crate) const MESSAGE_KIND_COUNT: usize = 12;
+pub(crate) const MESSAGE_KIND_COUNT: usize = 13;
 
 #[derive(Clone, Debug)]
 pub struct Envelope {
@@ -65,6 +65,7 @@ fn get_message_kind(message: &Message) -> usize {
         Message::Delegate { .. } => 9,
         Message::OutcomeQuery { .. } => 10,
         Message::Outcome { .. } => 11,
+        Message::Diverged(_) => 12,
     }
 }
 

@@ -174,6 +174,9 @@ impl Simulation {
             Effect::Append { have_registers_changed } => {
                 let machine = self.nodes[node].machine.borrow();
                 self.checker.check_objects(node, &machine.disk.current, &self.graph);
+                if let Some(divergence) = &machine.disk.current.divergence {
+                    self.checker.report_violation(format!("agreement: n{node} reports {divergence:?}"));
+                }
                 if let Some(replica) = self.nodes[node].get_replica().filter(|_| have_registers_changed) {
                     let registers = replica.get_registers().iterate_prefix("");
                     let versions = registers.map(|(name, register)| (name, register.version));

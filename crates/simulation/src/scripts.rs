@@ -15,7 +15,8 @@ pub struct Script {
     run_steps: fn(&mut Simulation) -> Result<(), Violation>,
 }
 
-pub const SCRIPTS: [Script; 5] = [
+pub const SCRIPTS: [Script; 6] = [
+    Script { name: "divergence", run_steps: crate::divergence::run_divergences },
     Script { name: "update-during-recovery", run_steps: run_update_during_recovery },
     Script { name: "update-after-supersession", run_steps: run_update_after_supersession },
     Script { name: "reply-after-restart", run_steps: run_reply_after_restart },

@@ -21,7 +21,8 @@ use crate::environment::TaskHandle;
 use crate::replica_host::ReplicaHost;
 use crate::rpc::{Router, Rpc, RpcResult, Service};
 
-const CURSOR_KEY_PREFIX: &[u8] = b"change_cursor/";
+/// The cursors of version 0.1.0, under `change_cursor/`, are ignored: they may have passed a diverged repository.
+const CURSOR_KEY_PREFIX: &[u8] = b"feed_cursor/";
 /// The feed holds this many changes per node of the cluster, because a round of polls takes longer with more nodes.
 const FEED_CAPACITY_PER_NODE: usize = 4096;
 const MAX_FEED_CAPACITY: usize = 1 << 19;
@@ -268,7 +269,10 @@ impl AntiEntropy {
             self.replicas.drive_replica(&handle, |replica| replica.request_peer_changes(peer));
             delay = (delay * 2 + Duration::from_millis(2)).min(MIN_PEER_INTERVAL);
             tokio::time::sleep(delay).await;
-            if handle.lock_replica().has_merged_since(peer, start_sequence) {
+            // A diverged replica merges nothing, and asks its peers for a resolution by itself.
+            if handle.get_divergence().is_some()
+                || handle.lock_replica().has_merged_since(peer, start_sequence)
+            {
                 return Ok(());
             }
         }

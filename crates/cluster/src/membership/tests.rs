@@ -31,7 +31,8 @@ impl TestNode {
     async fn store_register(&self, repository: &RepositoryId, name: &str, data: Vec<u8>) {
         let transaction = TransactionId { proposer: 1, counter: 1 };
         let register = Register { version: 1, value: Some(Value::Data(data.into())), transaction };
-        let copy = SeatCopy { registers: vec![(RefName::from_trusted(name), register)], votes: Vec::new() };
+        let copy =
+            SeatCopy { registers: vec![(RefName::from_trusted(name), register)], ..SeatCopy::default() };
         let handle = self.cluster.replicas.open_replica(repository).await.unwrap();
         self.cluster.replicas.drive_replica(&handle, |replica| replica.import_seat_copies(&[copy])).unwrap();
         let storage = &self.cluster.context.storage;

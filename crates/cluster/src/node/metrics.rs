@@ -10,6 +10,7 @@ use prometheus_client::registry::Registry;
 
 use crate::Cluster;
 use crate::membership::measure_disk_space;
+use crate::replica_host::list_diverged_repositories;
 
 struct ClusterCollector(Arc<Cluster>);
 
@@ -72,6 +73,7 @@ impl Collector for ClusterCollector {
         // A file system that cannot be measured appears full.
         let (available_bytes, capacity_bytes) =
             measure_disk_space(&cluster.context.config.data_directory).unwrap_or((0, 1));
+        let diverged_count = list_diverged_repositories(&cluster.context.storage).map_or(0, |ids| ids.len());
         let gauges = [
             (
                 "ready",
@@ -92,6 +94,11 @@ impl Collector for ClusterCollector {
                 "peer_write_cycle_microseconds",
                 "Time between writes to a peer; 0 without congestion",
                 transport.write_cycle.as_micros() as u64,
+            ),
+            (
+                "diverged_repositories",
+                "Repositories that are refused because their replicas have diverged",
+                diverged_count as u64,
             ),
             ("loaded_replicas", "Replicas in memory", cluster.replicas.table.count_replicas() as u64),
             ("log_bytes", "Disk space of the log", storage.log_bytes),

@@ -18,7 +18,7 @@ use crate::object_transfer::ObjectTransfer;
 use crate::object_transfer::repair::RepairQueue;
 use crate::replica_host::ReplicaHost;
 use crate::rpc::{Router, Service};
-use crate::{MembershipDriver, NodeContext, Proxy, Repositories, StartError};
+use crate::{Divergences, MembershipDriver, NodeContext, Proxy, Repositories, StartError};
 
 /// One node of the cluster. Each component uses only those before it.
 pub struct Cluster {
@@ -28,6 +28,7 @@ pub struct Cluster {
     anti_entropy: Arc<AntiEntropy>,
     pub membership: Arc<MembershipDriver>,
     pub repositories: Arc<Repositories>,
+    pub divergences: Arc<Divergences>,
     pub proxy: Proxy,
     router: Router,
 }
@@ -83,12 +84,14 @@ impl Cluster {
         let membership = Arc::new(MembershipDriver::new(replicas.clone()));
         let repositories = Arc::new(Repositories::new(replicas.clone()));
         let proxy = Proxy::new(repositories.claims.clone());
+        let divergences = Arc::new(Divergences::new(replicas.clone()));
         let mut router = Router::default();
         transfer.add_routes(&mut router);
         replicas.add_routes(&mut router);
         anti_entropy.add_routes(&mut router);
         membership.add_routes(&mut router);
         repositories.add_routes(&mut router);
+        divergences.add_routes(&mut router);
         let cluster = Arc::new(Self {
             context,
             transfer,
@@ -96,6 +99,7 @@ impl Cluster {
             anti_entropy,
             membership,
             repositories,
+            divergences,
             proxy,
             router,
         });

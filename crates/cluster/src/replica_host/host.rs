@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 use tokio::sync::{Notify, oneshot};
 
 use super::recent_pins::RecentPins;
-use super::records::encode_records;
+use super::records::{encode_records, index_divergence};
 use crate::context::{BALLOT_CEILING_KEY, NodeContext};
 use crate::encoding::encode_value;
 
@@ -134,6 +134,13 @@ impl Host for NodeHost {
     }
 
     fn append_records(&mut self, records: Vec<Record>, digest: Option<u128>) -> LogPosition {
+        for record in &records {
+            if let Record::Divergence(Some(divergence)) = record {
+                tracing::error!(repository = ?self.repository, ?divergence, "{}", ReadError::Diverged);
+                index_divergence(&self.context.storage, &self.repository);
+                self.notify_all_watchers();
+            }
+        }
         if !self.watchers.is_empty() {
             for record in &records {
                 if let Record::Register { name, .. } = record {

@@ -17,7 +17,12 @@ use crate::repository::history::put_history_entry;
 const STATE_PREFIX: u8 = b's';
 const REGISTER_TAG: u8 = b'r';
 const VOTE_TAG: u8 = b'v';
-const CURSOR_TAG: u8 = b'c';
+const CURSOR_TAG: u8 = b'p';
+/// The cursors of version 0.1.0 are ignored, because they may have passed a diverged register.
+const UNCHECKED_CURSOR_TAG: u8 = b'c';
+const DIVERGENCE_TAG: u8 = b'd';
+/// The node's metadata has a key with this prefix for each repository that has ever diverged.
+const DIVERGENCE_KEY_PREFIX: &[u8] = b"divergence/";
 
 /// Holds a usual key without an allocation.
 type Buffer = SmallVec<[u8; 256]>;
@@ -45,6 +50,9 @@ pub(super) fn encode_records(records: &[Record], digest: Option<u128>, context: 
             }
             Record::Vote { transaction, vote } => {
                 write_entry(&mut batch, build_key(VOTE_TAG, &encode_value(transaction)), vote.as_ref());
+            }
+            Record::Divergence(divergence) => {
+                write_entry(&mut batch, build_key(DIVERGENCE_TAG, &[]), divergence.as_ref());
             }
             Record::Cursor { seat, cursor } => {
                 write_entry(&mut batch, build_key(CURSOR_TAG, &[*seat as u8]), Some(cursor));
@@ -94,6 +102,8 @@ pub(super) fn load_state(
                 state.registers.push((RefName::from_trusted(name), decode_value(&value)?));
             }
             [VOTE_TAG, ..] => state.votes.push(decode_value(&value)?),
+            [DIVERGENCE_TAG] => state.divergence = Some(decode_value(&value)?),
+            [UNCHECKED_CURSOR_TAG, _] => {}
             [CURSOR_TAG, seat] if usize::from(seat) < state.cursors.len() => {
                 state.cursors[usize::from(seat)] = decode_value(&value)?;
             }
@@ -123,5 +133,23 @@ pub(crate) fn read_stored_value(
 pub(crate) fn read_stored_seat_copy(storage: &Storage, repository: &RepositoryId) -> io::Result<SeatCopy> {
     let state = load_state(storage, repository, usize::MAX)?.expect("no replica has usize::MAX keys");
     let registers = state.registers.into_iter().map(|(name, stored)| (name, stored.register)).collect();
-    Ok(SeatCopy { registers, votes: state.votes })
+    Ok(SeatCopy { registers, votes: state.votes, divergence: state.divergence })
+}
+
+/// Precedes the batch that records a divergence of `repository`.
+pub(super) fn index_divergence(storage: &Storage, repository: &RepositoryId) {
+    let id = encode_value(repository);
+    storage.put_metadata(&[DIVERGENCE_KEY_PREFIX, &id].concat(), Some(&id));
+}
+
+/// Lists the repositories whose stored state has a divergence.
+pub(crate) fn list_diverged_repositories(storage: &Storage) -> io::Result<Vec<RepositoryId>> {
+    let mut repositories = Vec::new();
+    for (_, id) in storage.scan_metadata(DIVERGENCE_KEY_PREFIX)? {
+        let repository = decode_value(&id)?;
+        if storage.get_state(&repository, &build_key(DIVERGENCE_TAG, &[]))?.is_some() {
+            repositories.push(repository);
+        }
+    }
+    Ok(repositories)
 }

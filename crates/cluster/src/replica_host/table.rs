@@ -10,7 +10,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use parking_lot::{Mutex, MutexGuard, RwLock};
-use refquorum_replication::{Registers, Replica};
+use refquorum_replication::{Divergence, Registers, Replica};
 use refquorum_storage::{ObjectStore, SpinningMutex};
 use refquorum_types::{GroupId, NodeId, RefName, RepositoryId};
 
@@ -65,6 +65,10 @@ impl ReplicaHandle {
     /// See [`Replica::list_ahead_peers`].
     pub fn list_ahead_peers(&self) -> Vec<NodeId> {
         self.view.read().ahead_peers.clone()
+    }
+
+    pub fn get_divergence(&self) -> Option<Divergence> {
+        self.lock_replica().get_divergence().cloned()
     }
 
     fn is_loaded(&self) -> bool {

@@ -5,12 +5,14 @@
 //! valid only while the root agrees with it.** Every read and update of refs covers the root, so an
 //! outdated entry, cached or stored, never leads to a wrong answer.
 
+use std::io;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use quick_cache::sync::Cache;
 use rand::RngExt;
 use refquorum_replication::Value;
+use refquorum_storage::Storage;
 use refquorum_types::{GroupId, ObjectFormat, RefName, RepositoryId, RepositoryKey, RepositoryName};
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +76,30 @@ impl CatalogEntry {
             Some(Root::Deleted) | None => false,
         }
     }
+}
+
+/// Returns the name of a repository by this node's stored state, which may be outdated. It may scan a whole group.
+pub(crate) fn find_stored_name(
+    storage: &Storage,
+    repository: &RepositoryId,
+) -> io::Result<Option<RepositoryName>> {
+    if let RepositoryKey::CatalogEntry(name) = &repository.key {
+        return Ok(Some(name.clone()));
+    }
+    let root = read_stored_value(storage, repository, &ROOT_NAME)?;
+    if let Some(Root::Named { name, .. }) = decode_root(root.as_ref().and_then(Value::get_data)) {
+        return Ok(Some(name));
+    }
+    for name in storage.list_catalog_names(repository.group, "", None, usize::MAX)? {
+        let catalog_id =
+            RepositoryId { group: repository.group, key: RepositoryKey::CatalogEntry(name.clone()) };
+        if let Some(Value::Data(bytes)) = read_stored_value(storage, &catalog_id, &ENTRY_NAME)?
+            && decode_value::<CatalogEntry>(&bytes)?.repository == *repository
+        {
+            return Ok(Some(name));
+        }
+    }
+    Ok(None)
 }
 
 /// An entry and the root of its repository, read in that order.

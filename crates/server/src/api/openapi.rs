@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use serde_json::{Value, json};
 use utoipa::OpenApi;
 
-use super::{cluster, commits, contents, refs, repositories, tokens};
+use super::{cluster, commits, contents, divergences, refs, repositories, tokens};
 use crate::response::{ErrorResponse, JSON_TYPE, Response, build_ok_response};
 
 #[derive(OpenApi)]
@@ -38,6 +38,8 @@ repositories::list_all_repositories,
         cluster::activate_node,
         cluster::remove_node,
         cluster::recover_groups,
+        divergences::list_divergences,
+        divergences::resolve_divergence,
         cluster::create_dedication,
         cluster::delete_dedication,
     )

@@ -57,6 +57,59 @@ pub(super) const MUTATIONS: &[Mutation] = &[
         expectation: Stuck,
         substitutions: &[["replication/learner", "self.remember_commit(transaction);", ""]],
     },
+    // A divergence stops the repository until it is resolved.
+    Mutation {
+        name: "reply-is-not-compared",
+        expectation: UnsafeInScript("divergence"),
+        substitutions: &[[
+            "replication/catch_up",
+            "self.committed.registers.find_divergences(&reply.registers).next();",
+            "None;",
+        ]],
+    },
+    Mutation {
+        name: "reached-register-is-not-compared",
+        expectation: UnsafeInScript("divergence"),
+        substitutions: &[["replication/catch_up", "&& divergence.is_none()", "&& false"]],
+    },
+    Mutation {
+        name: "promise-is-not-compared",
+        expectation: UnsafeInScript("divergence"),
+        substitutions: &[["replication/proposer", "return self.record_divergence(divergence);", ""]],
+    },
+    Mutation {
+        name: "seat-copies-are-not-compared",
+        expectation: UnsafeInScript("divergence"),
+        substitutions: &[["replication/divergence", "if different.peek().is_some() {", "if false {"]],
+    },
+    Mutation {
+        name: "seat-copy-omits-divergence",
+        expectation: UnsafeInScript("divergence"),
+        substitutions: &[[
+            "replication/seat_copy",
+            "divergence: self.divergence.clone(),",
+            "divergence: None,",
+        ]],
+    },
+    Mutation {
+        name: "restart-forgets-divergence",
+        expectation: UnsafeInScript("divergence"),
+        substitutions: &[["replication/replica", "divergence: stored.divergence,", "divergence: None,"]],
+    },
+    Mutation {
+        name: "resolution-drops-votes",
+        expectation: UnsafeInScript("divergence"),
+        substitutions: &[["replication/divergence", "== Status::Ready {", "== Status::Ahead {"]],
+    },
+    Mutation {
+        name: "resolved-divergence-is-recorded",
+        expectation: UnsafeInScript("divergence"),
+        substitutions: &[[
+            "replication/divergence",
+            "is_known || divergence.is_resolved_in(&self.committed.registers)",
+            "is_known",
+        ]],
+    },
     // Ballots order by epoch, and a new occupant copies no promises.
     Mutation {
         name: "ballots-order-by-round",

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use foldhash::HashSet;
 use refquorum_git::{ObjectKind, PackData};
 use refquorum_replication::{
-    Command, Guard, Priority, Registers, Rejection, Selector, TransactionId, UpdateOutcome, UpdateRequest,
-    Value,
+    Command, Guard, Priority, ReadError, Registers, Rejection, Selector, TransactionId, UpdateOutcome,
+    UpdateRequest, Value,
 };
 use refquorum_storage::Pin;
 use refquorum_types::{ObjectId, RefName, RefTarget, iterate_ancestors};
@@ -347,6 +347,9 @@ impl<'a> Push<'a> {
             match repositories.replicas.update_registers(handle, request).await {
                 UpdateOutcome::Committed => break,
                 UpdateOutcome::Rejected(rejections) => self.reject_commands(rejections),
+                UpdateOutcome::Refused if handle.get_divergence().is_some() => {
+                    return Err(Error::NoQuorum(ReadError::Diverged.to_string()));
+                }
                 UpdateOutcome::Refused => return Err(Error::from_refused_update()),
                 UpdateOutcome::Superseded if superseded_count < MAX_SUPERSEDED_COUNT => superseded_count += 1,
                 UpdateOutcome::Superseded => {

@@ -1,0 +1,248 @@
+//! Lists the repositories whose replicas have diverged, and resolves one for an operator.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use refquorum_replication::{Divergence, SeatCopy, Selector, Value};
+use refquorum_types::{NodeId, QUORUM_SIZE, RefName, RepositoryId, RepositoryKey};
+use serde::{Deserialize, Serialize};
+use smallvec::smallvec;
+
+use crate::replica_host::{ReadOptions, ReplicaHandle, ReplicaHost, list_diverged_repositories};
+use crate::repository::catalog::find_stored_name;
+use crate::rpc::{Router, Rpc, RpcResult, Service};
+use crate::{Error, NodeContext, Result};
+
+/// Bounds the wait until a majority has merged a resolution.
+const SPREAD_TIMEOUT: Duration = Duration::from_mins(1);
+const SPREAD_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Serialize)]
+pub struct DivergenceDescription {
+    pub id: String,
+    /// `None` for the cluster's own registers, and for a deleted repository.
+    pub repository: Option<String>,
+    /// The replicas that refuse the repository.
+    pub replicas: Vec<DivergedReplica>,
+}
+
+/// The register in which a replica has found the divergence, with that replica's own value.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DivergedReplica {
+    pub node: String,
+    pub name: RefName,
+    pub version: u64,
+    /// An oid, or the checksum of an internal record. `None` means absent.
+    pub value: Option<String>,
+}
+
+pub struct Divergences {
+    replicas: Arc<ReplicaHost>,
+}
+
+impl Service for Divergences {
+    fn get_context(&self) -> &NodeContext {
+        &self.replicas.context
+    }
+
+    fn add_routes(self: &Arc<Self>, router: &mut Router) {
+        router.add_rpc::<ListDivergences>(self);
+        router.add_rpc::<ExportDiverged>(self);
+        router.add_rpc::<ResolveDivergence>(self);
+    }
+}
+
+fn format_id(repository: &RepositoryId) -> String {
+    match &repository.key {
+        RepositoryKey::System => "system".into(),
+        RepositoryKey::CatalogEntry(name) => format!("name:{name}"),
+        RepositoryKey::Git { serial, .. } => serial.iter().map(|byte| format!("{byte:02x}")).collect(),
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct ListDivergences;
+
+impl Rpc for ListDivergences {
+    const PATH: &'static str = "/list-divergences";
+    type Service = Divergences;
+    type Response = Vec<(RepositoryId, Option<String>, DivergedReplica)>;
+
+    async fn execute(self, service: &Arc<Divergences>, _caller: NodeId) -> RpcResult<Self::Response> {
+        let context = service.get_context();
+        let storage = context.storage.clone();
+        let list_repositories = move || -> io::Result<Vec<_>> {
+            let repositories = list_diverged_repositories(&storage)?.into_iter();
+            repositories
+                .map(|repository| Ok((find_stored_name(&storage, &repository)?, repository)))
+                .collect()
+        };
+        let mut items = Vec::new();
+        for (repository_name, repository) in context.run_blocking(list_repositories).await? {
+            let handle = service.replicas.open_replica(&repository).await?;
+            let Some(Divergence { name, .. }) = handle.get_divergence() else { continue };
+            let registers = handle.get_registers();
+            let value = registers.get_value(name.as_str()).map(|value| match value {
+                Value::Object(target) => target.oid.to_string(),
+                Value::Data(data) => format!("{:08x}", crc32fast::hash(data)),
+            });
+            let (node, version) = (context.config.name.clone(), registers.get_version(name.as_str()));
+            let replica = DivergedReplica { node, name, version, value };
+            items.push((repository, repository_name.map(|name| name.to_string()), replica));
+        }
+        Ok(items)
+    }
+}
+
+/// Stops the receiver's replica, and returns its state.
+#[derive(Serialize, Deserialize)]
+struct ExportDiverged(RepositoryId, Divergence);
+
+impl Rpc for ExportDiverged {
+    const PATH: &'static str = "/export-diverged";
+    const TIMEOUT: Duration = Duration::from_mins(1);
+    type Service = Divergences;
+    type Response = SeatCopy;
+
+    async fn execute(self, service: &Arc<Divergences>, _caller: NodeId) -> RpcResult<SeatCopy> {
+        let handle = service.replicas.open_voting_replica(&self.0).await?;
+        Ok(service.replicas.drive_replica(&handle, |replica| {
+            replica.report_divergence(self.1);
+            replica.export_seat_copy()
+        }))
+    }
+}
+
+/// Runs on the replica whose values are kept. The inner error says why nothing was changed.
+#[derive(Serialize, Deserialize)]
+struct ResolveDivergence {
+    id: String,
+    skips_unreachable: bool,
+}
+
+impl Rpc for ResolveDivergence {
+    const PATH: &'static str = "/resolve-divergence";
+    const TIMEOUT: Duration = Duration::from_hours(2);
+    type Service = Divergences;
+    type Response = Result<(), String>;
+
+    async fn execute(self, service: &Arc<Divergences>, _caller: NodeId) -> RpcResult<Self::Response> {
+        let context = service.get_context();
+        let repositories = list_diverged_repositories(&context.storage)?;
+        let absence = || format!("node {:?} has no divergence with id={:?}", context.config.name, self.id);
+        let Some(repository) = repositories.iter().find(|repository| format_id(repository) == self.id) else {
+            return Ok(Err(absence()));
+        };
+        let handle = service.replicas.open_voting_replica(repository).await?;
+        let Some(divergence) = handle.get_divergence() else { return Ok(Err(absence())) };
+        let (map, sources) = (context.require_map()?, context.list_responsive_replicas(repository.group));
+        let seats = map.get_group(repository.group).into_iter().flat_map(|group| group.seats);
+        let unreachable = seats.filter(|seat| seat.node != context.node_id && !sources.contains(&seat.node));
+        let names: BTreeSet<_> =
+            unreachable.filter_map(|seat| Some(&map.get_node(seat.node)?.name)).collect();
+        if sources.len() + 1 < QUORUM_SIZE {
+            return Ok(Err(format!(
+                "a resolution needs {QUORUM_SIZE} voters, but {names:?} are unreachable or joining"
+            )));
+        } else if !names.is_empty() && !self.skips_unreachable {
+            return Ok(Err(format!(
+                "{names:?} are unreachable or joining; --skip-unreachable discards the updates that only they have"
+            )));
+        }
+        let mut copies = Vec::new();
+        for &source in &sources {
+            copies.push(
+                service.call_node(source, ExportDiverged(repository.clone(), divergence.clone())).await?,
+            );
+        }
+        service.store_resolution(&handle, &sources, &copies).await?;
+        service.wait_for_majority(&handle).await.map(Ok)
+    }
+}
+
+impl Divergences {
+    pub(crate) fn new(replicas: Arc<ReplicaHost>) -> Self {
+        Self { replicas }
+    }
+
+    /// Lists the divergences that the responsive nodes know of.
+    pub async fn list_divergences(self: &Arc<Self>) -> Result<Vec<DivergenceDescription>> {
+        let (context, mut descriptions) = (self.get_context(), BTreeMap::new());
+        let map = context.require_map()?;
+        let nodes = map.nodes.iter().filter(|node| context.is_node_responsive(node.id));
+        let requests: Vec<_> = nodes.map(|node| self.call_node(node.id, ListDivergences)).collect();
+        for response in join_all(requests).await {
+            for (repository, name, replica) in
+                response.map_err(|error| Error::Overloaded(error.to_string()))?
+            {
+                let description =
+                    descriptions.entry(repository).or_insert_with_key(|repository| DivergenceDescription {
+                        id: format_id(repository),
+                        repository: None,
+                        replicas: Vec::new(),
+                    });
+                description.repository = description.repository.take().or(name);
+                description.replicas.push(replica);
+                description.replicas.sort_by(|left, right| left.node.cmp(&right.node));
+            }
+        }
+        Ok(descriptions.into_values().collect())
+    }
+
+    /// Ends the divergence `id`. The diverged refs keep the values that they have on the node `kept_node_name`.
+    pub async fn resolve_divergence(
+        self: &Arc<Self>,
+        id: String,
+        kept_node_name: &str,
+        skips_unreachable: bool,
+    ) -> Result<()> {
+        let node = NodeId::from_name(kept_node_name);
+        if self.get_context().require_map()?.get_node(node).is_none() {
+            return Err(Error::InvalidRequest(format!("the cluster has no node {kept_node_name:?}")));
+        }
+        match self.call_node(node, ResolveDivergence { id, skips_unreachable }).await {
+            Ok(result) => result.map_err(Error::InvalidRequest),
+            Err(error) if error.may_have_been_sent() => Err(Error::OutcomeUnknown(error.to_string())),
+            Err(error) => Err(Error::NoQuorum(error.to_string())),
+        }
+    }
+
+    async fn store_resolution(
+        &self,
+        handle: &Arc<ReplicaHandle>,
+        sources: &[NodeId],
+        copies: &[SeatCopy],
+    ) -> RpcResult<()> {
+        let (mut sources, mut pins) = (sources.iter(), Vec::new());
+        while let Err(wants) =
+            self.replicas.drive_replica(handle, |replica| replica.resolve_divergence(copies))
+        {
+            let source = sources.next().ok_or("cannot fetch the objects of the other replicas")?;
+            pins.push(self.replicas.fetch_objects(handle, *source, wants, Vec::new(), false).await);
+        }
+        let storage = &self.get_context().storage;
+        storage.wait_until_indexed(storage.get_last_position()).await;
+        Ok(())
+    }
+
+    /// A replica answers a barrier only after it has merged the resolution.
+    async fn wait_for_majority(&self, handle: &Arc<ReplicaHandle>) -> RpcResult<()> {
+        let deadline = tokio::time::Instant::now() + SPREAD_TIMEOUT;
+        loop {
+            let selectors = smallvec![Selector::Prefix("".into())];
+            match self.replicas.read_registers(handle, selectors, ReadOptions::WAITING, Vec::new()).await {
+                Ok(_) => return Ok(()),
+                Err(error) if tokio::time::Instant::now() >= deadline => {
+                    return Err(format!(
+                        "the resolution is stored, but no majority has merged it yet: {error}"
+                    )
+                    .into());
+                }
+                Err(_) => tokio::time::sleep(SPREAD_POLL_INTERVAL).await,
+            }
+        }
+    }
+}

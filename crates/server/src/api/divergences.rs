@@ -1,0 +1,41 @@
+//! Lists and resolves diverged replicas. `docs/operations.md` describes the procedure.
+
+use http::StatusCode;
+use serde::Deserialize;
+use serde_json::json;
+use utoipa::ToSchema;
+
+use crate::call::Call;
+use crate::error::Result;
+use crate::response::{Response, build_json_response};
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct ResolutionRequest {
+    /// An `id` from the listing.
+    id: String,
+    /// The node whose values the diverged refs keep.
+    keep: String,
+    /// Proceeds with three or four replicas, and discards the updates that only the others have.
+    #[serde(default)]
+    skip_unreachable: bool,
+}
+
+/// List the repositories that are refused because their replicas have diverged. Needs an admin token.
+#[utoipa::path(get, path = "/cluster/divergences", responses(
+    (status = 200, description = "`divergences`, each with `id`, `repository` and `replicas`", body = Object),
+))]
+pub(crate) async fn list_divergences(call: &Call<'_>) -> Result<Response> {
+    let divergences = call.server.cluster.divergences.list_divergences().await?;
+    Ok(build_json_response(StatusCode::OK, &json!({"divergences": divergences})))
+}
+
+/// End a divergence with the values of one replica. Needs an admin token.
+#[utoipa::path(post, path = "/cluster/divergences/resolve", request_body = ResolutionRequest, responses(
+    (status = 200, description = "A majority serves the repository again", body = Object),
+))]
+pub(crate) async fn resolve_divergence(call: &Call<'_>) -> Result<Response> {
+    let ResolutionRequest { id, keep, skip_unreachable } = call.parse_json().await?;
+    call.server.cluster.divergences.resolve_divergence(id.clone(), &keep, skip_unreachable).await?;
+    Ok(build_json_response(StatusCode::OK, &json!({"id": id})))
+}

@@ -1,0 +1,91 @@
+//! Replicas that version 0.1.0 left with two values of one ref. `tests/fixtures/create-diverged` wrote their disks.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::harness::*;
+
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+
+fn wait_for_metric(cluster: &TestCluster, expected_count: usize) {
+    for node_name in NODES {
+        wait_until(&format!("{node_name} reports {expected_count} diverged repositories"), || {
+            let url = format!("{}/metrics", cluster.get_node(node_name).url);
+            let text = ureq::get(url).call().unwrap().body_mut().read_to_string().unwrap();
+            text.contains(&format!("\nrefquorum_diverged_repositories {expected_count}\n"))
+        });
+    }
+}
+
+fn assert_refused(remote: &Remote, oid: &str) {
+    for node_name in NODES {
+        for response in [
+            remote.call_api(node_name, "GET", &format!("/{MAIN}"), &Value::Null),
+            remote.update_refs(node_name, &[("refs/heads/new", None, Some(oid))]),
+        ] {
+            assert_contains(&response.expect_json(503).to_string(), "refquorum cluster divergence list");
+        }
+    }
+}
+
+#[test]
+fn refuses_a_stored_divergence_until_an_operator_resolves_it() {
+    let directory = Path::new(FIXTURE_DIRECTORY);
+    let oids: Value = serde_json::from_slice(&fs::read(directory.join("diverged.json")).unwrap()).unwrap();
+    let [base_oid, kept_oid, other_oid] = ["base", WEST_1, WEST_2].map(|key| oids[key].as_str().unwrap());
+    let mut cluster = TestCluster::start_private(&[]);
+    assert!(cluster.process.stop_cluster().unwrap().success());
+    fs::remove_dir_all(cluster.get_directory().join("nodes")).unwrap();
+    let mut command = Command::new("tar");
+    command.arg("--directory").arg(cluster.get_directory()).args(["--extract", "--gzip", "--file"]);
+    expect_success(command.arg(directory.join("diverged.tar.gz")));
+    cluster.reopen_cluster();
+
+    // No client has used the repository yet.
+    wait_for_metric(&cluster, 1);
+    let remote = cluster.open_remote("fixture/diverged");
+    assert_refused(&remote, base_oid);
+    cluster.kill_nodes(&NODES);
+    cluster.erase_nodes(&[FAR_1]);
+    cluster.restart_nodes(&NODES);
+    cluster.wait_until_settled(EAST_1);
+    wait_for_metric(&cluster, 1);
+    assert_refused(&remote, base_oid);
+    cluster.open_remote("fixture/intact").assert_refs(&[(MAIN, base_oid)]);
+
+    let listing = cluster.run_admin("cluster divergence list");
+    let find_row = |node_name| listing.lines().find(|line| line.contains(node_name)).unwrap();
+    assert_contains(find_row(WEST_1), "fixture/diverged");
+    assert_contains(find_row(WEST_1), kept_oid);
+    assert_contains(find_row(WEST_2), other_oid);
+    let id = find_row(WEST_1).split_whitespace().next().unwrap();
+    let run_failing = |line: &str| expect_failure(&mut cluster.create_admin_command(line));
+    assert_contains(
+        &run_failing("cluster divergence resolve 00 --keep west-1"),
+        "no divergence with id=\"00\"",
+    );
+    assert_contains(
+        &run_failing(&format!("cluster divergence resolve {id} --keep west-9")),
+        "no node \"west-9\"",
+    );
+    cluster.kill_nodes(&[WEST_2]);
+    wait_until("west-2 is unreachable", || cluster.read_node_status(WEST_1, WEST_2)["is_ready"].is_null());
+    let line = format!("cluster divergence resolve {id} --keep {WEST_1}");
+    assert_contains(&run_failing(&line), "--skip-unreachable");
+    cluster.run_admin(&format!("{line} --skip-unreachable"));
+    assert_eq!(remote.read_ref(WEST_1, MAIN).as_deref(), Some(kept_oid));
+
+    cluster.restart_nodes(&[WEST_2]);
+    wait_for_metric(&cluster, 0);
+    remote.assert_refs(&[(MAIN, kept_oid)]);
+    let history = remote.call_api(WEST_2, "GET", &format!("/history/{MAIN}"), &Value::Null).expect_json(200);
+    assert_contains(&history.to_string(), other_oid);
+    let clone = GitRepository::clone_remote(&[&remote.get_url(WEST_2)]);
+    let oid = clone.commit_file("after-resolution", "1");
+    clone.run_git(&["push", "origin", "main"]);
+    remote.wait_until_converged(EAST_1);
+    remote.assert_refs(&[(MAIN, &oid)]);
+}
