@@ -36,11 +36,22 @@ pub(crate) async fn read_value<T: DeserializeOwned>(body: Body) -> RpcResult<T> 
     Ok(decode_value(&body.collect().await?.to_bytes())?)
 }
 
-/// Returns `body` with status 200, or the encoded error message with status 500.
+/// The receiver does not know the path or cannot decode the request, so it has executed nothing.
+#[derive(Debug, thiserror::Error)]
+#[error("refquorum {version} does not support the peer request {path}: {reason}", version = env!("CARGO_PKG_VERSION"))]
+struct UnsupportedRequest {
+    path: String,
+    reason: String,
+}
+
+/// Returns `body` with status 200, or the encoded error message with status 500, or 501 if it is unsupported.
 pub(crate) fn build_response(body: RpcResult<Body>) -> Response<Body> {
     body.map(Response::new).unwrap_or_else(|error| {
         let mut response = Response::new(create_full_body(encode_value(&error.to_string())));
-        *response.status_mut() = StatusCode::INTERNAL_SERVER_ERROR;
+        *response.status_mut() = match error.is::<UnsupportedRequest>() {
+            true => StatusCode::NOT_IMPLEMENTED,
+            false => StatusCode::INTERNAL_SERVER_ERROR,
+        };
         response
     })
 }
@@ -56,11 +67,15 @@ impl NodeContext {
         let request =
             Request::post(path).body(create_full_body(encode_value(value))).expect("the path is valid");
         let response = self.transport.send_request(node, request).await?;
-        if response.status() == StatusCode::OK {
+        let status = response.status();
+        if status == StatusCode::OK {
             return Ok(response.into_body());
         }
         let reason = read_value(response.into_body()).await.unwrap_or_else(|error| error.to_string());
-        Err(RequestError::MaybeSent { node, reason })
+        Err(match status {
+            StatusCode::NOT_IMPLEMENTED => RequestError::NotSent { node, reason },
+            _ => RequestError::MaybeSent { node, reason },
+        })
     }
 }
 
@@ -113,7 +128,9 @@ impl Router {
 
     pub fn add_rpc<R: Rpc>(&mut self, service: &Arc<R::Service>) {
         self.add_route(R::PATH, service, |service, caller, body| async move {
-            let response = read_value::<R>(body).await?.execute(&service, caller).await?;
+            let request: R = decode_value(&body.collect().await?.to_bytes())
+                .map_err(|error| UnsupportedRequest { path: R::PATH.into(), reason: error.to_string() })?;
+            let response = request.execute(&service, caller).await?;
             Ok(create_full_body(encode_value(&response)))
         });
     }
@@ -128,7 +145,7 @@ impl Router {
         Box::pin(async move {
             build_response(match response {
                 Some(response) => response.await,
-                None => Err(format!("unknown peer request {:?}", parts.uri.path()).into()),
+                None => Err(UnsupportedRequest { path: parts.uri.path().into(), reason: "unknown path".into() }.into()),
             })
         })
     }

@@ -4,11 +4,15 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use refquorum_types::FORMAT_VERSION;
 use tempfile::NamedTempFile;
 
 use crate::OpenError;
 use crate::error::create_corruption_error;
+
+/// The format that this release writes. See `docs/formats.md`.
+pub const DISK_FORMAT_VERSION: u16 = 3;
+/// The oldest format that this release reads.
+const MIN_DISK_FORMAT_VERSION: u16 = 2;
 
 const MAGIC: &[u8] = b"refquorum";
 const FORMAT_FILE: &str = "FORMAT";
@@ -21,6 +25,14 @@ pub struct Directory {
     pub index: PathBuf,
     pub data: PathBuf,
     pub spool: PathBuf,
+}
+
+/// The contents of the format marker.
+#[derive(Clone, Copy)]
+pub struct Format {
+    pub version: u16,
+    /// The seed of the log checksums.
+    pub checksum_seed: u64,
 }
 
 pub struct DirectoryLock(File);
@@ -49,8 +61,8 @@ impl Directory {
         }
     }
 
-    /// Returns the seed of the log checksums, or `None` for a new directory.
-    pub fn read_format(&self) -> Result<Option<u64>, OpenError> {
+    /// Returns `None` for a new directory.
+    pub fn read_format(&self) -> Result<Option<Format>, OpenError> {
         if let Ok(detail) = fs::read(self.root.join(DAMAGE_FILE)) {
             return Err(OpenError::Corrupt(String::from_utf8_lossy(&detail).into_owned()));
         }
@@ -62,12 +74,13 @@ impl Directory {
         if let Some(path) = missing.first() {
             return Err(OpenError::Corrupt(format!("{} is missing", path.display())));
         }
-        let (version, seed) = decode_format(&fs::read(required[0])?)
+        let (version, checksum_seed) = decode_format(&fs::read(required[0])?)
             .ok_or_else(|| create_corruption_error(format!("{FORMAT_FILE} failed its checksum")))?;
-        if version != FORMAT_VERSION {
-            return Err(OpenError::UnsupportedFormat { expected: FORMAT_VERSION, actual: version });
+        let supported = MIN_DISK_FORMAT_VERSION..=DISK_FORMAT_VERSION;
+        if !supported.contains(&version) {
+            return Err(OpenError::UnsupportedFormat { supported, actual: version });
         }
-        Ok(Some(seed))
+        Ok(Some(Format { version, checksum_seed }))
     }
 
     /// Creates the subdirectories and deletes leftover spool files.
@@ -76,9 +89,9 @@ impl Directory {
         fs::read_dir(&self.spool)?.try_for_each(|entry| fs::remove_file(entry?.path()))
     }
 
-    /// Completes the creation of the directory.
+    /// Atomically completes the creation or the upgrade of the directory.
     pub fn write_format(&self, checksum_seed: u64) -> io::Result<()> {
-        let mut bytes = [MAGIC, &FORMAT_VERSION.to_le_bytes(), &checksum_seed.to_le_bytes()].concat();
+        let mut bytes = [MAGIC, &DISK_FORMAT_VERSION.to_le_bytes(), &checksum_seed.to_le_bytes()].concat();
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         self.write_file(FORMAT_FILE, &bytes)?;
         self.root.parent().map_or(Ok(()), sync_directory)

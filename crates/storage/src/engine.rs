@@ -8,7 +8,7 @@ use bytes::Bytes;
 use refquorum_types::LogPosition;
 
 use crate::background::Signal;
-use crate::directory::Directory;
+use crate::directory::{DISK_FORMAT_VERSION, Directory};
 use crate::error::create_stopped_error;
 use crate::health::Health;
 use crate::index::{Applier, Index, IndexQueue};
@@ -50,9 +50,9 @@ impl Engine {
         options: StorageOptions,
         directory: Arc<Directory>,
     ) -> Result<(Self, ThreadState), OpenError> {
-        let stored_seed = directory.read_format()?;
-        let is_new = stored_seed.is_none();
-        let seed = stored_seed.unwrap_or_else(generate_random);
+        let stored_format = directory.read_format()?;
+        let is_new = stored_format.is_none();
+        let seed = stored_format.map_or_else(generate_random, |format| format.checksum_seed);
         directory.prepare_subdirectories()?;
         let health = Arc::new(Health::new(&options, directory.clone()));
         let write_load = WriteLoad::default();
@@ -85,6 +85,10 @@ impl Engine {
         if is_new {
             frame_writer.write_parts([])?;
             directory.write_format(seed)?;
+        } else if let Some(format) = stored_format.filter(|format| format.version < DISK_FORMAT_VERSION) {
+            // The old records remain valid. The marker keeps an older release from reading the new ones.
+            directory.write_format(seed)?;
+            tracing::info!(old_version = format.version, new_version = DISK_FORMAT_VERSION, "upgraded the disk format");
         }
         let engine = Self {
             log: Log::new(frame_writer.get_position()),

@@ -1,6 +1,7 @@
 //! The failures that callers handle.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use refquorum_types::{ObjectId, RepositoryId};
@@ -12,8 +13,13 @@ pub enum OpenError {
     /// Durable records are lost. The caller must erase the directory and rebuild from peers.
     #[error("storage is corrupt: {0}")]
     Corrupt(String),
-    #[error("data directory has format version {actual}, expected {expected}")]
-    UnsupportedFormat { expected: u16, actual: u16 },
+    #[error(
+        "data directory has format version {actual}, but this release reads versions {} to {}: \
+         see CHANGELOG.md for a release that reads it",
+        supported.start(),
+        supported.end()
+    )]
+    UnsupportedFormat { supported: RangeInclusive<u16>, actual: u16 },
     #[error("cannot open storage: {0}")]
     Io(#[source] io::Error),
 }

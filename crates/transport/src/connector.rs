@@ -16,6 +16,7 @@ use crate::link::Link;
 use crate::session::FrameConnection;
 use crate::shared::Shared;
 use crate::tls::wait_for_revocation;
+use crate::version::{explain_handshake_error, get_negotiated_version};
 use crate::{ConnectionKind, Preamble};
 
 /// Delay after a refused or reset attempt.
@@ -28,6 +29,7 @@ pub(crate) const MAX_HANDSHAKE_TIMEOUT_FACTOR: u32 = 16;
 /// An authenticated TLS stream.
 pub(crate) struct Connection<S> {
     pub stream: S,
+    pub protocol_version: u16,
     /// Completes if reloaded credentials no longer trust the peer.
     pub revocation: BoxFuture<'static, io::Error>,
 }
@@ -63,10 +65,12 @@ pub(crate) async fn perform_handshake<S: AsyncRead + AsyncWrite + Unpin>(
     let contexts = shared.tls.subscribe();
     let connector = contexts.borrow().connector.clone();
     socket.write_all(&Preamble { kind, source: shared.node }.encode_bytes()).await?;
-    let stream = connector.connect(server_name, socket).await?;
+    let stream = connector.connect(server_name, socket).await;
+let stream = stream.map_err(|error| explain_handshake_error(error, &shared.protocol_versions))?;
+let protocol_version = get_negotiated_version(stream.get_ref().1)?;
     shared.counters.opened_connections.fetch_add(1, Relaxed);
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
-    Ok(Connection { stream, revocation: wait_for_revocation(contexts, chain).boxed() })
+    Ok(Connection { stream, protocol_version, revocation: wait_for_revocation(contexts, chain).boxed() })
 }
 
 /// Attempts a frame connection, first after `delay`, until one succeeds.
@@ -93,9 +97,9 @@ pub(crate) async fn connect_frame_stream(
         };
         let result: io::Result<Connection<_>> = attempt.await;
         delay = match result {
-            Ok(Connection { stream, revocation }) => {
+            Ok(Connection { stream, protocol_version, revocation }) => {
                 let (socket, tls) = stream.into_inner();
-                return FrameConnection { socket, tls: tls.into(), revocation };
+                return FrameConnection { socket, tls: tls.into(), protocol_version, revocation };
             }
             Err(error) if error.kind() == io::ErrorKind::TimedOut => Duration::ZERO,
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {

@@ -24,6 +24,7 @@ mod shared;
 mod statistics;
 mod tls;
 mod transport;
+mod version;
 
 pub use body::{Body, BodyError};
 pub use client::ProxiedRequest;
@@ -36,3 +37,4 @@ pub use options::{Credentials, Peer, TransportOptions};
 pub use preamble::{ConnectionKind, Preamble, PreambleError};
 pub use statistics::Statistics;
 pub use transport::Transport;
+pub use version::PROTOCOL_VERSIONS;

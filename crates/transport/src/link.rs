@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -34,6 +34,8 @@ pub(crate) struct Link {
     pub heartbeat_signal: Notify,
     /// Requests that have no response head yet.
     pub request_count: AtomicUsize,
+    /// The version of the latest frame connection, or 0 before the first.
+    pub protocol_version: AtomicU16,
     has_sent_frame: AtomicBool,
     /// Counts the reads of the frame connection.
     read_count: AtomicU64,
@@ -65,6 +67,7 @@ impl Link {
             accepted_connections,
             heartbeat_signal: Notify::new(),
             request_count: AtomicUsize::new(0),
+protocol_version: AtomicU16::new(0),
             has_sent_frame: AtomicBool::new(false),
             read_count: AtomicU64::new(0),
             probed_read_count: AtomicU64::new(0),

@@ -1,7 +1,10 @@
 //! The inputs of a transport.
 
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::time::Duration;
+
+use crate::PROTOCOL_VERSIONS;
 
 /// The PEM-encoded key material of one node.
 #[derive(Clone)]
@@ -25,6 +28,8 @@ pub struct TransportOptions {
     pub node_name: String,
     pub listen_address: SocketAddr,
     pub credentials: Credentials,
+    /// A connection uses the newest version that both nodes have.
+    pub protocol_versions: RangeInclusive<u16>,
     /// Five peers get a heartbeat per interval, in turn. So does a peer that is in use and has sent nothing.
     pub heartbeat_interval: Duration,
     /// Once a peer has owed a response for this long, frames for it are dropped and its requests fail.
@@ -43,6 +48,7 @@ impl TransportOptions {
             node_name: node_name.into(),
             listen_address,
             credentials,
+protocol_versions: PROTOCOL_VERSIONS,
             heartbeat_interval: Duration::from_millis(50),
             silence_timeout: Duration::from_secs(1),
             max_queue_bytes: 32 << 20,

@@ -1,8 +1,12 @@
 //! The cleartext bytes that precede the TLS handshake on every peer connection.
 
-use refquorum_types::{FORMAT_VERSION, NodeId};
+use refquorum_types::NodeId;
 
 const MAGIC: [u8; 5] = *b"RFQRM";
+/// Identifies this layout and the TLS handshake, in which the protocol version is negotiated.
+const HANDSHAKE_VERSION: u16 = 3;
+/// Release 0.1.0 had no negotiation.
+const FIRST_RELEASE_VERSION: u16 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ConnectionKind {
@@ -10,7 +14,7 @@ pub enum ConnectionKind {
     Http = 2,
 }
 
-/// Layout: magic (5 bytes), format version (2), connection kind (1), source (8). Integers are big-endian.
+/// Layout: magic (5 bytes), handshake version (2), connection kind (1), source (8). Integers are big-endian.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Preamble {
     pub kind: ConnectionKind,
@@ -22,7 +26,9 @@ pub struct Preamble {
 pub enum PreambleError {
     #[error("not a refquorum peer connection: expected magic {MAGIC:02x?}, actual {0:02x?}")]
     InvalidMagic([u8; 5]),
-    #[error("unsupported peer format version: expected {FORMAT_VERSION}, actual {0}")]
+    #[error("the peer runs refquorum 0.1.0, which cannot connect to later releases: stop it and upgrade it")]
+    FirstRelease,
+    #[error("unsupported handshake version: expected {HANDSHAKE_VERSION}, actual {0}")]
     UnsupportedVersion(u16),
     #[error("unknown connection kind {0}")]
     UnknownKind(u8),
@@ -34,7 +40,7 @@ impl Preamble {
     pub fn encode_bytes(&self) -> [u8; Self::LENGTH] {
         let mut bytes = [0; Self::LENGTH];
         bytes[..5].copy_from_slice(&MAGIC);
-        bytes[5..7].copy_from_slice(&FORMAT_VERSION.to_be_bytes());
+        bytes[5..7].copy_from_slice(&HANDSHAKE_VERSION.to_be_bytes());
         bytes[7] = self.kind as u8;
         bytes[8..].copy_from_slice(&self.source.0.to_be_bytes());
         bytes
@@ -46,9 +52,10 @@ impl Preamble {
         if magic != MAGIC {
             return Err(PreambleError::InvalidMagic(magic));
         }
-        let version = u16::from_be_bytes([version_high, version_low]);
-        if version != FORMAT_VERSION {
-            return Err(PreambleError::UnsupportedVersion(version));
+        match u16::from_be_bytes([version_high, version_low]) {
+            HANDSHAKE_VERSION => {}
+            FIRST_RELEASE_VERSION => return Err(PreambleError::FirstRelease),
+            version => return Err(PreambleError::UnsupportedVersion(version)),
         }
         let kind = match kind {
             1 => ConnectionKind::Frames,

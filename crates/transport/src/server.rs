@@ -25,6 +25,7 @@ use crate::frame::{Decoder, Echo, Message, Record};
 use crate::session::FrameConnection;
 use crate::shared::Shared;
 use crate::tls::{READ_BUFFER_LENGTH, has_node_name, wait_for_revocation};
+use crate::version::{explain_handshake_error, get_negotiated_version};
 use crate::{ConnectionKind, PeerHandler, Preamble};
 
 /// Limits on connections that are not yet authenticated.
@@ -154,13 +155,15 @@ impl Server {
     ) -> io::Result<Connection<TlsStream<S>>> {
         let contexts = self.shared.tls.subscribe();
         let acceptor = contexts.borrow().acceptor.clone();
-        let stream = acceptor.accept(socket).await?;
+        let stream = acceptor.accept(socket).await;
+let stream = stream.map_err(|error| explain_handshake_error(error, &self.shared.protocol_versions))?;
+let protocol_version = get_negotiated_version(stream.get_ref().1)?;
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
         if !chain.first().is_some_and(|certificate| has_node_name(certificate, node)) {
             let message = format!("the client certificate does not name the source node {node}");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
-        Ok(Connection { stream, revocation: wait_for_revocation(contexts, chain).boxed() })
+        Ok(Connection { stream, protocol_version, revocation: wait_for_revocation(contexts, chain).boxed() })
     }
 
     fn serve_requests(
@@ -201,7 +204,7 @@ impl Server {
         node: NodeId,
         connection: Connection<TlsStream<TcpStream>>,
     ) -> io::Result<()> {
-        let Connection { mut stream, revocation } = connection;
+        let Connection { mut stream, protocol_version, revocation } = connection;
         // The peer may abandon this connection in favor of another one, until it writes to it.
         if timeout(HANDSHAKE_TIMEOUT, stream.fill_buf()).await??.is_empty() {
             return Ok(());
@@ -213,7 +216,7 @@ impl Server {
             };
         };
         let (socket, tls) = stream.into_inner();
-        let connection = FrameConnection { socket, tls: tls.into(), revocation };
+        let connection = FrameConnection { socket, tls: tls.into(), protocol_version, revocation };
         link.accepted_connections
             .send(connection)
             .await

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
@@ -30,6 +31,7 @@ const PROGRESS_ECHO_LENGTH: usize = 16 << 10;
 pub(crate) struct FrameConnection {
     pub socket: TcpStream,
     pub tls: rustls::Connection,
+    pub protocol_version: u16,
     /// Completes if reloaded credentials no longer trust the peer.
     pub revocation: BoxFuture<'static, io::Error>,
 }
@@ -118,12 +120,13 @@ impl LinkTask<'_> {
     ) -> Session {
         let (read_half, write_half) = connection.socket.into_split();
         let (write_half, tls) = (Arc::new(write_half), Arc::new(Mutex::new(connection.tls)));
+        self.link.protocol_version.store(connection.protocol_version, Relaxed);
         self.link.outbox.set_connection(write_half.clone(), tls.clone());
         self.link.update_liveness(Liveness::handle_connection);
         self.link.pending_requests.abandon_requests();
         self.send_heartbeat();
         if is_inbound {
-            tracing::info!(peer = self.link.peer.name, "peer connected");
+            self.log_connection();
         }
         Session {
             reader: MessageReader::new(read_half, tls),
@@ -135,6 +138,11 @@ impl LinkTask<'_> {
             last_echo_time: Instant::now(),
             unechoed_length: 0,
         }
+    }
+
+    fn log_connection(&self) {
+        let protocol_version = self.link.protocol_version.load(Relaxed);
+        tracing::info!(peer = self.link.peer.name, protocol_version, "peer connected");
     }
 
     fn handle_disconnection(&self, error: &io::Error) {
@@ -158,7 +166,7 @@ impl LinkTask<'_> {
             let was_silent = self.link.record_read();
             if !std::mem::replace(&mut session.is_confirmed, true) {
                 session.predecessor = None;
-                tracing::info!(peer = self.link.peer.name, "peer connected");
+                self.log_connection();
             }
             let timestamp = self.deliver_messages(&mut messages);
             session.unechoed_length += length;

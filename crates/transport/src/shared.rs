@@ -1,5 +1,6 @@
 //! The state that all tasks of one transport share.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
@@ -21,6 +22,7 @@ use crate::tls::TlsContext;
 
 pub(crate) struct Shared {
     pub node: NodeId,
+    pub protocol_versions: RangeInclusive<u16>,
     pub heartbeat_interval: Duration,
     pub silence_timeout: Duration,
     pub max_queue_bytes: usize,

@@ -1,6 +1,7 @@
 //! TLS configuration and the identity in a node certificate.
 
 use std::fmt::Display;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::version::list_protocol_names;
 use crate::{Credentials, TransportError};
 
 /// rustls reads 4 KiB per call, so a buffer of this length between it and the socket saves system calls.
@@ -31,7 +33,7 @@ pub(crate) struct TlsContext {
 
 impl TlsContext {
     /// Fails unless the certificate names `node_name`, matches the key and is trusted by the CA bundle.
-    pub fn from_credentials(node_name: &str, credentials: &Credentials) -> Result<Self, TransportError> {
+    pub fn from_credentials(node_name: &str, credentials: &Credentials, protocol_versions: &RangeInclusive<u16>) -> Result<Self, TransportError> {
         let mut roots = RootCertStore::empty();
         for certificate in parse_certificates("CA bundle", &credentials.ca_bundle_pem)? {
             roots.add(certificate).map_err(|error| create_error("CA bundle", error))?;
@@ -69,10 +71,12 @@ impl TlsContext {
             .map_err(|error| create_error("private key", error))?;
         // Without session resumption, every connection verifies both certificates.
         server.send_tls13_tickets = 0;
-        let client = ClientConfig::builder_with_provider(provider)
+        let mut client = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])
             .and_then(|builder| builder.with_root_certificates(roots).with_client_auth_cert(chain, key))
             .map_err(|error| create_error("private key", error))?;
+        server.alpn_protocols = list_protocol_names(protocol_versions);
+        client.alpn_protocols = server.alpn_protocols.clone();
         Ok(Self { acceptor: Arc::new(server).into(), connector: Arc::new(client).into(), verifier })
     }
 }

@@ -59,11 +59,12 @@ impl Transport {
         if !(Duration::from_millis(1)..=silence_timeout / 4).contains(&heartbeat_interval) {
             return Err(TransportError::InvalidHeartbeatInterval { heartbeat_interval, silence_timeout });
         }
-        let tls = TlsContext::from_credentials(&node_name, &options.credentials)?;
+        let tls = TlsContext::from_credentials(&node_name, &options.credentials, &options.protocol_versions)?;
         let (listener, local_address) =
             bind_listener(address).map_err(|source| TransportError::Bind { address, source })?;
         let shared = Shared {
             node: NodeId::from_name(&node_name),
+protocol_versions: options.protocol_versions,
             heartbeat_interval,
             silence_timeout,
             max_queue_bytes: options.max_queue_bytes,
@@ -146,7 +147,7 @@ impl Transport {
     pub fn reload_credentials(&self, credentials: &Credentials) -> Result<(), TransportError> {
         self.shared
             .tls
-            .send_replace(Arc::new(TlsContext::from_credentials(&self.control.node_name, credentials)?));
+            .send_replace(Arc::new(TlsContext::from_credentials(&self.control.node_name, credentials, &self.shared.protocol_versions)?));
         Ok(())
     }
 
@@ -181,6 +182,12 @@ impl Transport {
     /// to a frame, a request or a heartbeat for three intervals and a round trip.
     pub fn get_round_trip(&self, node: NodeId) -> Option<Duration> {
         self.shared.links.read().get(&node)?.get_round_trip()
+    }
+
+    /// Returns the version of the latest frame connection to `node`. The next one may have another.
+    pub fn get_protocol_version(&self, node: NodeId) -> Option<u16> {
+        let version = self.shared.links.read().get(&node)?.protocol_version.load(Relaxed);
+        (version != 0).then_some(version)
     }
 
     /// Returns the time that write cycles may add to a round trip: one cycle at each of the two nodes.

@@ -13,9 +13,6 @@ pub use repository::{InvalidRepositoryName, ObjectFormat, RepositoryId, Reposito
 
 use serde::{Deserialize, Serialize};
 
-/// Version of the peer messages and of the stored records.
-pub const FORMAT_VERSION: u16 = 2;
-
 /// Orders the records of one node's log. A later record has a greater position.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LogPosition(pub u64);

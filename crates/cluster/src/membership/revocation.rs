@@ -12,6 +12,7 @@ use super::synchronization::REVOCATION_REGISTER;
 use super::view::View;
 use super::{Membership, MembershipDriver};
 use crate::replica_host::revocation::CONFIRMATION_LIFETIME;
+use crate::encoding::UnknownFields;
 use crate::{Error, NodeContext, Result};
 
 const MAX_REVOCATION_COUNT: usize = 50_000;
@@ -25,6 +26,7 @@ pub(super) struct Revocations {
     pub version: u64,
     /// The Unix time at which each token expires.
     expiry_times: BTreeMap<u128, u64>,
+    unknown_fields: UnknownFields,
 }
 
 impl Revocations {
@@ -41,7 +43,7 @@ impl Revocations {
                 "{MAX_REVOCATION_COUNT} unexpired tokens are already revoked; rotate the token key instead"
             )));
         }
-        Ok(Some(Self { version: self.version + 1, expiry_times }))
+        Ok(Some(Self { version: self.version + 1, expiry_times, unknown_fields: UnknownFields::default() }))
     }
 }
 

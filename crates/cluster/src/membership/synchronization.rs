@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::MembershipDriver;
 use super::revocation::Revocations;
 use super::view::State;
-use crate::encoding::{decode_value, encode_value};
+use crate::encoding::{decode_for_update, decode_value, encode_value};
 use crate::replica_host::read_stored_value;
 use crate::replica_host::register::{ReadRegister, SwapRegister};
 use crate::rpc::{Rpc, RpcResult, Service};
@@ -194,6 +194,8 @@ impl MembershipDriver {
     /// Replaces the value of a system register by the result of `edit`, unless that is `None`, and returns
     /// the committed value. `adopted` is this node's copy from before the call. It replaces a register that is
     /// absent, or that is older because a recovery has lost or bypassed a change.
+    ///
+    /// `T` retains its unknown fields, and a value that has any is not replaced.
     pub(super) async fn update_system_register<T: Serialize + DeserializeOwned>(
         self: &Arc<Self>,
         name: &str,
@@ -209,6 +211,7 @@ impl MembershipDriver {
             let current = stored.filter(|stored| get_version(stored) >= get_version(&adopted));
             let current = current.unwrap_or_else(|| adopted.clone());
             let Some(value) = edit(&current)? else { return Ok(current) };
+            decode_for_update::<T>(&encode_value(&current))?;
             let new = Some(Bytes::from(encode_value(&value)));
             let (repository, name) = (repository.clone(), name.clone());
             if self

@@ -25,8 +25,13 @@ pub(crate) struct PeerEndpoint(pub Arc<Cluster>);
 
 impl PeerHandler for PeerEndpoint {
     fn handle_frame(&self, sender: NodeId, header: Bytes, attachment: Bytes) {
-        if let Err(error) = self.0.replicas.receive_frame(sender, &header, attachment) {
-            tracing::warn!(%sender, %error, "dropped a message");
+        match self.0.replicas.receive_frame(sender, &header, attachment) {
+            Ok(()) => {}
+            // The protocol tolerates the loss of any message.
+            Err(error) if error.kind() == std::io::ErrorKind::Unsupported => {
+                tracing::debug!(%sender, %error, "dropped a message of a newer version");
+            }
+            Err(error) => tracing::warn!(%sender, %error, "dropped a message"),
         }
     }
 

@@ -11,7 +11,7 @@ use refquorum_replication::{Command, Registers, Value};
 use refquorum_types::{ObjectFormat, ObjectId, RefName};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{decode_value, encode_value};
+use crate::encoding::{decode_for_update, decode_value, encode_value};
 use crate::{RefError, RefUpdate, Repository, Result};
 
 /// No ref is in this directory, because a component of a ref name cannot start with a period.
@@ -75,6 +75,9 @@ fn build_commands<'a>(
     let earlier = decode_receipts(expected.as_ref())?;
     if earlier.iter().any(|other| other.digest == receipt.digest) {
         return Ok(None);
+    }
+    if let Some(data) = expected.as_ref().and_then(Value::get_data) {
+        decode_for_update::<Vec<Receipt>>(data)?;
     }
     let mut commands = Vec::new();
     if expected.is_none() {

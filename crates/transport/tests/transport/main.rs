@@ -5,3 +5,4 @@ mod credentials;
 mod fixture;
 mod frames;
 mod requests;
+mod versions;
