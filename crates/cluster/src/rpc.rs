@@ -145,7 +145,10 @@ impl Router {
         Box::pin(async move {
             build_response(match response {
                 Some(response) => response.await,
-                None => Err(UnsupportedRequest { path: parts.uri.path().into(), reason: "unknown path".into() }.into()),
+                None => {
+                    Err(UnsupportedRequest { path: parts.uri.path().into(), reason: "unknown path".into() }
+                        .into())
+                }
             })
         })
     }

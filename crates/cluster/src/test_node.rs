@@ -43,17 +43,25 @@ impl Founders {
     }
 }
 
+async fn start_default_node(config: NodeConfig) -> Arc<Cluster> {
+    Cluster::start_node(config).await.unwrap()
+}
+
 impl TestNode {
     /// Starts "a", whose peers never answer.
     pub async fn start_node() -> Self {
-        Self::start_founder(Founders::bind_listeners().await, 'a').await
+        Self::start_founder(Founders::bind_listeners().await, 'a', start_default_node).await
     }
 
     /// Starts all founders, and waits until they vote.
     pub async fn start_cluster() -> Vec<Self> {
+        Self::start_cluster_with(start_default_node).await
+    }
+
+    pub async fn start_cluster_with(start_node: impl AsyncFn(NodeConfig) -> Arc<Cluster>) -> Vec<Self> {
         let (founders, mut nodes) = (Founders::bind_listeners().await, Vec::new());
         for (index, name) in (0..SEAT_COUNT).zip('a'..) {
-            let node = Self::start_founder(founders.clone(), name).await;
+            let node = Self::start_founder(founders.clone(), name, &start_node).await;
             let address = node.cluster.context.transport.get_local_address();
             tokio::spawn(founders.clone().forward_connections(index, address));
             nodes.push(node);
@@ -62,7 +70,11 @@ impl TestNode {
         nodes
     }
 
-    async fn start_founder(founders: Arc<Founders>, name: char) -> Self {
+    async fn start_founder(
+        founders: Arc<Founders>,
+        name: char,
+        start_node: impl AsyncFn(NodeConfig) -> Arc<Cluster>,
+    ) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let (path, authority) = (directory.path(), &founders.authority);
         let authority_files = authority.get_key_and_certificate();
@@ -82,11 +94,7 @@ impl TestNode {
         );
         let config = NodeConfig::parse_toml(&text, &path.join("node.toml")).unwrap();
         initialize_node(&config).unwrap();
-        Self {
-            cluster: Cluster::start_node(config).await.unwrap(),
-            _founders: founders,
-            _directory: directory,
-        }
+        Self { cluster: start_node(config).await, _founders: founders, _directory: directory }
     }
 }
 

@@ -88,7 +88,11 @@ impl Engine {
         } else if let Some(format) = stored_format.filter(|format| format.version < DISK_FORMAT_VERSION) {
             // The old records remain valid. The marker keeps an older release from reading the new ones.
             directory.write_format(seed)?;
-            tracing::info!(old_version = format.version, new_version = DISK_FORMAT_VERSION, "upgraded the disk format");
+            tracing::info!(
+                old_version = format.version,
+                new_version = DISK_FORMAT_VERSION,
+                "upgraded the disk format"
+            );
         }
         let engine = Self {
             log: Log::new(frame_writer.get_position()),

@@ -66,8 +66,8 @@ pub(crate) async fn perform_handshake<S: AsyncRead + AsyncWrite + Unpin>(
     let connector = contexts.borrow().connector.clone();
     socket.write_all(&Preamble { kind, source: shared.node }.encode_bytes()).await?;
     let stream = connector.connect(server_name, socket).await;
-let stream = stream.map_err(|error| explain_handshake_error(error, &shared.protocol_versions))?;
-let protocol_version = get_negotiated_version(stream.get_ref().1)?;
+    let stream = stream.map_err(|error| explain_handshake_error(error, &shared.protocol_versions))?;
+    let protocol_version = get_negotiated_version(stream.get_ref().1)?;
     shared.counters.opened_connections.fetch_add(1, Relaxed);
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
     Ok(Connection { stream, protocol_version, revocation: wait_for_revocation(contexts, chain).boxed() })

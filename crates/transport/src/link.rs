@@ -67,7 +67,7 @@ impl Link {
             accepted_connections,
             heartbeat_signal: Notify::new(),
             request_count: AtomicUsize::new(0),
-protocol_version: AtomicU16::new(0),
+            protocol_version: AtomicU16::new(0),
             has_sent_frame: AtomicBool::new(false),
             read_count: AtomicU64::new(0),
             probed_read_count: AtomicU64::new(0),

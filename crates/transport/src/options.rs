@@ -48,7 +48,7 @@ impl TransportOptions {
             node_name: node_name.into(),
             listen_address,
             credentials,
-protocol_versions: PROTOCOL_VERSIONS,
+            protocol_versions: PROTOCOL_VERSIONS,
             heartbeat_interval: Duration::from_millis(50),
             silence_timeout: Duration::from_secs(1),
             max_queue_bytes: 32 << 20,

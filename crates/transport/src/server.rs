@@ -156,8 +156,9 @@ impl Server {
         let contexts = self.shared.tls.subscribe();
         let acceptor = contexts.borrow().acceptor.clone();
         let stream = acceptor.accept(socket).await;
-let stream = stream.map_err(|error| explain_handshake_error(error, &self.shared.protocol_versions))?;
-let protocol_version = get_negotiated_version(stream.get_ref().1)?;
+        let stream =
+            stream.map_err(|error| explain_handshake_error(error, &self.shared.protocol_versions))?;
+        let protocol_version = get_negotiated_version(stream.get_ref().1)?;
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
         if !chain.first().is_some_and(|certificate| has_node_name(certificate, node)) {
             let message = format!("the client certificate does not name the source node {node}");

@@ -33,7 +33,11 @@ pub(crate) struct TlsContext {
 
 impl TlsContext {
     /// Fails unless the certificate names `node_name`, matches the key and is trusted by the CA bundle.
-    pub fn from_credentials(node_name: &str, credentials: &Credentials, protocol_versions: &RangeInclusive<u16>) -> Result<Self, TransportError> {
+    pub fn from_credentials(
+        node_name: &str,
+        credentials: &Credentials,
+        protocol_versions: &RangeInclusive<u16>,
+    ) -> Result<Self, TransportError> {
         let mut roots = RootCertStore::empty();
         for certificate in parse_certificates("CA bundle", &credentials.ca_bundle_pem)? {
             roots.add(certificate).map_err(|error| create_error("CA bundle", error))?;

@@ -64,7 +64,7 @@ impl Transport {
             bind_listener(address).map_err(|source| TransportError::Bind { address, source })?;
         let shared = Shared {
             node: NodeId::from_name(&node_name),
-protocol_versions: options.protocol_versions,
+            protocol_versions: options.protocol_versions,
             heartbeat_interval,
             silence_timeout,
             max_queue_bytes: options.max_queue_bytes,
@@ -145,9 +145,11 @@ protocol_versions: options.protocol_versions,
     /// with a peer that the new CA bundle does not trust close after 1 s. To replace a CA, reload all nodes three times:
     /// with both CAs in the bundle, then with their new certificates, then without the old CA.
     pub fn reload_credentials(&self, credentials: &Credentials) -> Result<(), TransportError> {
-        self.shared
-            .tls
-            .send_replace(Arc::new(TlsContext::from_credentials(&self.control.node_name, credentials, &self.shared.protocol_versions)?));
+        self.shared.tls.send_replace(Arc::new(TlsContext::from_credentials(
+            &self.control.node_name,
+            credentials,
+            &self.shared.protocol_versions,
+        )?));
         Ok(())
     }
 

@@ -2,6 +2,7 @@
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <signal.h>
 #include <stdint.h>
 #include <stdlib.h>
 #include <sys/mman.h>
@@ -16,6 +17,8 @@ enum disk_state { HEALTHY, FAILING_SYNCS, BLOCKED_SYNCS, FULL };
 static const volatile struct faults {
     int64_t clock_offset_seconds;
     int64_t disk_state;
+    // The process kills itself in place of the sync with this number. The first has the number 1.
+    int64_t fatal_sync_number;
 } *faults;
 
 __attribute__((constructor)) static void map_fault_file(void) {
@@ -30,6 +33,8 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 }
 
 static int sync_file(long syscall_number, int descriptor) {
+    static _Atomic int64_t sync_count;
+    if (++sync_count == faults->fatal_sync_number) raise(SIGKILL);
     while (faults->disk_state == BLOCKED_SYNCS) usleep(10000);
     if (faults->disk_state != FAILING_SYNCS) return syscall(syscall_number, descriptor);
     errno = EIO;

@@ -29,18 +29,24 @@ pub struct PreloadedNode {
 impl PreloadedNode {
     /// Replaces the process of a node, and waits until the node is ready.
     pub fn replace_process(cluster: &TestCluster, node_name: &str) -> Self {
+        let node = Self::spawn_process(cluster, node_name, 0);
+        cluster.wait_until_ready(node_name, TIMEOUT).unwrap();
+        node
+    }
+
+    /// Replaces the process of a node by one that is killed at its sync `fatal_sync_number`, unless that is 0.
+    pub fn spawn_process(cluster: &TestCluster, node_name: &str, fatal_sync_number: i64) -> Self {
         let directory = create_directory();
         let [library_path, fault_path] = ["preload.so", "faults"].map(|name| directory.path().join(name));
         expect_success(Command::new("cc").args(["-shared", "-fPIC", SOURCE_FILE, "-o"]).arg(&library_path));
         let fault_file = File::create(&fault_path).unwrap();
-        fault_file.set_len(16).unwrap();
+        fault_file.write_all_at(&fatal_sync_number.to_ne_bytes(), 16).unwrap();
 
         cluster.kill_node(node_name).unwrap();
         let mut command = create_command(&["node", "--config"]);
         command.arg(cluster.get_config_file(node_name));
         command.env("LD_PRELOAD", library_path).env("FAULT_FILE", fault_path);
         let process = NodeProcess::spawn_node(command, &cluster.get_node(node_name).log_file);
-        cluster.wait_until_ready(node_name, TIMEOUT).unwrap();
         Self { process, fault_file, _directory: directory }
     }
 

@@ -11,8 +11,8 @@ use tokio::time::Instant;
 use super::synchronization::REVOCATION_REGISTER;
 use super::view::View;
 use super::{Membership, MembershipDriver};
-use crate::replica_host::revocation::CONFIRMATION_LIFETIME;
 use crate::encoding::UnknownFields;
+use crate::replica_host::revocation::CONFIRMATION_LIFETIME;
 use crate::{Error, NodeContext, Result};
 
 const MAX_REVOCATION_COUNT: usize = 50_000;

@@ -73,3 +73,6 @@ impl PeerHandler for PeerEndpoint {
         self.0.proxy.spawn_short_request(uri, task);
     }
 }
+
+#[cfg(test)]
+mod mixed_version_tests;

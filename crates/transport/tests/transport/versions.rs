@@ -21,7 +21,8 @@ async fn start_nodes(east_versions: RangeInclusive<u16>, west_versions: RangeInc
 
 #[tokio::test]
 async fn selects_the_newest_common_version() {
-    for (east_versions, west_versions, expected) in [(3..=3, 3..=4, 3), (3..=5, 4..=10, 5), (4..=4, 3..=4, 4)] {
+    for (east_versions, west_versions, expected) in [(3..=3, 3..=4, 3), (3..=5, 4..=10, 5), (4..=4, 3..=4, 4)]
+    {
         let [east, west] = start_nodes(east_versions, west_versions).await;
         for (node, peer) in [(&east, &west), (&west, &east)] {
             node.deliver_frame(peer, "frame").await;
