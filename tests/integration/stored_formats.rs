@@ -13,8 +13,6 @@ use serde_json::{Value, json};
 
 use crate::harness::*;
 
-/// The other two nodes start with empty disks.
-const STORED_NODES: [&str; 3] = [EAST_1, WEST_1, FAR_1];
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 
 fn run_tar(cluster: &TestCluster, arguments: &[&str], archive: &Path) {
@@ -23,7 +21,7 @@ fn run_tar(cluster: &TestCluster, arguments: &[&str], archive: &Path) {
     expect_success(command.args(arguments));
 }
 
-/// Every node has another address than in the stored cluster map.
+/// Every node has another address than in the stored cluster map. Two nodes start with empty disks.
 #[test]
 fn opens_the_data_directories_of_format_2() {
     let mut cluster = TestCluster::start_private(&[]);

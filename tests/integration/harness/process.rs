@@ -15,8 +15,12 @@ impl NodeProcess {
         Self(command.stderr(log).spawn().unwrap())
     }
 
+    pub fn has_exited(&mut self) -> bool {
+        self.0.try_wait().unwrap().is_some()
+    }
+
     pub fn wait_for_exit(&mut self) -> ExitStatus {
-        wait_until("the node has exited", || self.0.try_wait().unwrap().is_some());
+        wait_until("the node has exited", || self.has_exited());
         self.0.wait().unwrap()
     }
 }
