@@ -3,14 +3,13 @@
 
 use refquorum_git::{PackManifest, read_peer_pack};
 use refquorum_replication::Message;
+use refquorum_types::encoding::{decode_prefix, decode_value, encode_value};
 use refquorum_types::{Epoch, RepositoryId};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    if let Ok((envelope, _)) = postcard::take_from_bytes::<(RepositoryId, Epoch, Message)>(input) {
-        let mut encoded = Vec::new();
-        postcard::to_extend(&envelope, &mut encoded).unwrap();
-        assert_eq!(postcard::from_bytes_exact(&encoded).ok(), Some(envelope));
+    if let Ok((envelope, _)) = decode_prefix::<(RepositoryId, Epoch, Message)>(input) {
+        assert_eq!(decode_value(&encode_value(&envelope)).ok(), Some(envelope));
     }
-    _ = postcard::take_from_bytes::<PackManifest>(input);
+    _ = decode_prefix::<PackManifest>(input);
     _ = read_peer_pack(input, usize::MAX, &std::env::temp_dir());
 });
