@@ -13,10 +13,10 @@ fn keeps_the_guarantees_under_faults() {
     let parent = create_directory();
     let directory = parent.path().join("run");
     let mut command = create_command(&["check", "--seed=1", "--clients-per-node=1", "--ignore-timing"]);
-    command.args(["--faults=isolate-two,kill-all,erase-two", "--dir"]).arg(&directory);
+    command.args(["--retention=0s", "--faults=isolate-two,kill-all,erase-two", "--dir"]).arg(&directory);
     let report = expect_success(&mut command);
     assert_contains(&report, "3 recorded faults");
-    for operation in ["push", "atomic push", "lookup", "listing", "fetch", "git clone"] {
+    for operation in ["push", "atomic push", "lookup", "listing", "fetch", "git clone", "mirror clone"] {
         assert!(parse_success_count(&report, operation) > 0, "no successful {operation} in:\n{report}");
     }
 

@@ -21,6 +21,8 @@ fn keeps_the_guarantees_while_clocks_jump() {
 
     let parent = create_directory();
     let mut command = create_command(&["check", "--seed=1", "--clients-per-node=1", "--duration=5s"]);
+    // The tokens of that client expire within the jumps.
+    command.arg("--skip-clients=revocation");
     command.arg("--cluster").arg(cluster.get_directory().join("cluster.json"));
     command.arg("--dir").arg(parent.path().join("run"));
     std::thread::scope(|scope| {

@@ -32,15 +32,17 @@ pub fn create_empty_pack() -> Vec<u8> {
     PackWriter::new(ObjectFormat::Sha1).finish_pack().expect("an empty pack is valid")
 }
 
-impl CommitStore {
-    pub fn new() -> Self {
+impl Default for CommitStore {
+    fn default() -> Self {
         Self {
             source: MemorySource::new(ObjectFormat::Sha1),
             cache: ObjectCache::new(CACHE_SIZE),
             commit_count: AtomicU64::new(0),
         }
     }
+}
 
+impl CommitStore {
     /// Writes one file of `content_size` random bytes. A `parent` that no client built is ignored.
     pub fn create_commit(&self, random: &mut StdRng, parent: Option<&str>, content_size: usize) -> Commit {
         let reader = ObjectReader::new(&self.source, &self.cache, CacheKey(0));

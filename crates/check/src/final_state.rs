@@ -1,22 +1,23 @@
 //! Reads and writes everything through every node, after the faults and the clients have ended.
 
 use std::path::Path;
-use std::process::Command;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use serde::Deserialize;
 
 use crate::checker::has_converged;
 use crate::client::{Remote, parse_json};
+use crate::git::{LocalRepository, format_remote_url};
 use crate::history::{Record, Refs, Replica, Request, Response};
 use crate::http::{HttpRequest, create_agent};
-use crate::workload::{CONTENDED_REFS, MAIN_BRANCH, Workload, create_transaction};
+use crate::workload::{CONTENDED_REFS, ClientKind, MAIN_BRANCH, Workload, create_transaction};
 
 /// Bounds every wait for a recovery. It detects a stuck node or ref, and says nothing about speed.
 pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const HISTORY_PAGE_SIZE: usize = 250;
 
 /// Returns false if `condition` is still false after `RECOVERY_TIMEOUT`.
 pub fn wait_until(mut condition: impl FnMut() -> bool) -> bool {
@@ -48,7 +49,7 @@ pub fn wait_until_ready(workload: &Workload<'_>) -> Result<()> {
 
 pub fn read_final_state(workload: &Workload<'_>, directory: &Path) {
     let nodes = workload.nodes.read().clone();
-    let repositories = [&workload.shared_repository, &workload.probe_repository];
+    let repositories = workload.list_repositories();
     let agent = create_agent();
     // Convergence comes first, because a read would make a replica catch up.
     for repository in repositories {
@@ -68,6 +69,14 @@ pub fn read_final_state(workload: &Workload<'_>, directory: &Path) {
             });
         }
     });
+    // A restored value is reachable again, so each is restored through only one node.
+    for ((name, oids), node) in workload.retained_values.lock().iter().zip(nodes.iter().cycle()) {
+        let remote = workload.create_remote(&agent, node, &workload.history_repository);
+        if let Err(error) = wait_for_answer(remote, || remote.restore_values(name, oids)) {
+            report_error(Err(error));
+            break;
+        }
+    }
     for (index, node) in nodes.iter().enumerate() {
         report_error(update_contended_refs(
             workload,
@@ -108,21 +117,33 @@ fn wait_for_answer(remote: Remote<'_>, send_request: impl Fn() -> Response) -> R
 }
 
 fn read_repositories(workload: &Workload<'_>, remote: Remote<'_>, directory: &Path) -> Result<()> {
-    for repository in [&workload.shared_repository, &workload.probe_repository] {
+    for repository in workload.list_repositories() {
         let remote = Remote { repository, ..remote };
-        wait_for_answer(remote, || remote.collect_garbage())?;
+        if [&workload.git_repository, &workload.history_repository].contains(&repository) {
+            remote.collect_expired_garbage();
+        } else {
+            wait_for_answer(remote, || remote.collect_garbage())?;
+        }
         wait_for_answer(remote, || remote.list_json_refs("refs/"))?;
         let mut error = None;
-        remote.record_operation("git clone", Request::ReadRefs(vec!["refs/*".into()]), || {
+        remote.record_operation("mirror clone", Request::ReadRefs(vec!["refs/*".into()]), || {
             clone_repository(remote, directory)
                 .map(Response::Refs)
-                .map_err(|cause| Response::Unknown(error.insert(format!("{cause:#}")).clone()))
+                .map_err(|cause| Response::Unknown(error.insert(format!("{cause:?}")).clone()))
         });
         remote.recorder.append_record(&Record::Clone {
             node: remote.node.name.clone(),
             repository: repository.clone(),
             error,
         });
+    }
+    if workload.has_client(ClientKind::History) {
+        let names = Vec::from_iter(workload.retained_values.lock().keys().cloned());
+        let refs = names.iter().map(|name| (&workload.history_repository, name.as_str()));
+        for (repository, name) in refs.chain([(&workload.git_repository, MAIN_BRANCH)]) {
+            let remote = Remote { repository, ..remote };
+            wait_for_answer(remote, || remote.read_history(name, HISTORY_PAGE_SIZE))?;
+        }
     }
     for repository in &workload.list_catalog_names() {
         let remote = Remote { repository, ..remote };
@@ -133,43 +154,13 @@ fn read_repositories(workload: &Workload<'_>, remote: Remote<'_>, directory: &Pa
 }
 
 /// Runs `git clone --mirror` and `git fsck`, and returns the refs of the clone.
-fn clone_repository(remote: Remote<'_>, directory: &Path) -> Result<Refs> {
-    let clone_directory = tempfile::tempdir_in(directory)?;
-    let run_git = |arguments: &[&str]| {
-        let mut command = Command::new("git");
-        command.args(arguments).current_dir(&clone_directory).envs([
-            ("GIT_CONFIG_GLOBAL", "/dev/null"),
-            ("GIT_CONFIG_NOSYSTEM", "1"),
-            ("GIT_TERMINAL_PROMPT", "0"),
-            ("NO_PROXY", "*"),
-            ("GIT_CONFIG_COUNT", "1"),
-            ("GIT_CONFIG_KEY_0", "http.extraHeader"),
-            ("GIT_CONFIG_VALUE_0", &format!("Authorization: Bearer {}", remote.token)),
-        ]);
-        let output = command.output().context("cannot run git")?;
-        ensure!(
-            output.status.success(),
-            "git {} failed: {}",
-            arguments[0],
-            String::from_utf8_lossy(&output.stderr)
-        );
-        Ok(String::from_utf8(output.stdout)?)
-    };
-    run_git(&[
-        "clone",
-        "--mirror",
-        "--quiet",
-        "--",
-        &format!("{}/{}.git", remote.node.url, remote.repository),
-        ".",
-    ])?;
-    run_git(&["fsck", "--full", "--strict"])?;
-    let listing = run_git(&["for-each-ref", "--format=%(refname) %(objectname)"])?;
-    Ok(listing
-        .lines()
-        .filter_map(|line| line.split_once(' '))
-        .map(|(name, oid)| (name.into(), oid.into()))
-        .collect())
+fn clone_repository(remote: Remote<'_>, directory: &Path) -> Result<Refs, Response> {
+    let local = LocalRepository::create_directory(directory)?;
+    // Other users can read a command line, so it gets a read-only token instead of the admin token.
+    let url = format_remote_url(&remote.node.url, &remote.issue_token(&[])?, remote.repository);
+    local.run_git(&["clone", "--mirror", "--", &url, "."])?;
+    local.run_git(&["fsck", "--full", "--strict"])?;
+    local.list_refs("refs/", "refs/")
 }
 
 /// Shows that no ref is stuck: each contended ref can be written and deleted, and `main` advances.

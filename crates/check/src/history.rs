@@ -19,6 +19,13 @@ pub type Refs = BTreeMap<String, String>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
+    /// The conditions of the run.
+    Setup {
+        /// A lower bound of the cluster's `retention`.
+        retention: Time,
+        /// Every fault has a record. Otherwise faults may come from outside, at unknown times.
+        are_faults_recorded: bool,
+    },
     Operation(Operation),
     Fault(Fault),
     /// Every fault has been undone and every client has stopped. Later operations read the final state.
@@ -48,7 +55,10 @@ pub struct Operation {
     /// Taken after the last byte is received.
     pub end: Time,
     pub node: String,
-    /// The route that carried the request, such as `ls-refs`.
+    /// The requests of a Git command alternated between `node` and this node.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub second_node: Option<String>,
+    /// The route that carried the request, such as `ls-refs`, or a command such as `git clone`.
     pub interface: String,
     pub repository: String,
     pub request: Request,
@@ -76,11 +86,30 @@ pub enum Request {
         ref_name: String,
         oid: String,
     },
+    /// Reads all pages of a ref's history.
+    ReadHistory {
+        ref_name: String,
+    },
+    /// Points new refs, which no read covers, at earlier values of `ref_name`.
+    RestoreValues {
+        ref_name: String,
+        oids: Vec<String>,
+    },
+    /// With retention 0.
     CollectGarbage,
+    RevokeToken {
+        id: String,
+    },
+    /// A request that succeeds with a valid token and changes no value.
+    UseToken {
+        id: String,
+    },
     CreateRepository {
         default_branch: String,
     },
     DeleteRepository,
+    UndeleteRepository,
+    PurgeRepository,
     RenameRepository {
         new_name: String,
     },
@@ -112,6 +141,8 @@ pub enum Response {
     /// An acknowledged write, or a fetch whose pack holds the whole closure.
     Success,
     Refs(Refs),
+    /// The `new_oid` of each change in a history.
+    Values(Vec<String>),
     DefaultBranch(String),
     /// `is_new` is false if the answer is that an earlier attempt created the commit.
     Commit {
@@ -135,6 +166,7 @@ pub enum Rejection {
     MissingObject,
     RepositoryNotFound,
     RepositoryExists,
+    Unauthorized,
     Forbidden,
     Other,
 }
@@ -178,6 +210,12 @@ pub fn has_name_conflict(first: &str, second: &str) -> bool {
     is_below(first, second) || is_below(second, first)
 }
 
+impl Operation {
+    pub fn is_git_command(&self) -> bool {
+        self.interface.starts_with("git ")
+    }
+}
+
 impl Request {
     pub fn is_read(&self) -> bool {
         matches!(
@@ -185,6 +223,7 @@ impl Request {
             Self::ReadRefs(_)
                 | Self::WatchRef { .. }
                 | Self::Fetch { .. }
+                | Self::ReadHistory { .. }
                 | Self::DescribeRepository
                 | Self::ListRepository
         )
@@ -193,7 +232,10 @@ impl Request {
 
 impl Response {
     pub fn is_success(&self) -> bool {
-        matches!(self, Self::Success | Self::Refs(_) | Self::DefaultBranch(_) | Self::Commit { .. })
+        matches!(
+            self,
+            Self::Success | Self::Refs(_) | Self::Values(_) | Self::DefaultBranch(_) | Self::Commit { .. }
+        )
     }
 
     pub fn is_indefinite(&self) -> bool {

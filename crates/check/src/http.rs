@@ -78,6 +78,7 @@ pub fn send_request(
 /// No ref or repository name of the workload contains one of the keywords.
 pub fn classify_rejection(message: String) -> Response {
     let keywords = [
+        ("HTTP 401", Rejection::Unauthorized),
         ("HTTP 403", Rejection::Forbidden),
         ("stale", Rejection::Stale),
         ("already exists", Rejection::RepositoryExists),

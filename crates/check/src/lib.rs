@@ -4,12 +4,14 @@
 //! The check treats the cluster as a black box. It uses the client interface, and shares no logic with
 //! the replication protocol or its simulation.
 
-mod checker;
+mod balancer;
+pub mod checker;
 mod client;
-mod commits;
+pub mod commits;
 mod faults;
 mod final_state;
-mod history;
+mod git;
+pub mod history;
 mod http;
 mod report;
 mod workload;
@@ -25,10 +27,13 @@ use refquorum_dev::{ClusterDescription, ClusterProcess, DevCluster};
 
 use crate::faults::FaultKind;
 use crate::final_state::RECOVERY_TIMEOUT;
-use crate::history::{Record, Recorder};
-use crate::workload::Workload;
+use crate::history::{Record, Recorder, Time};
+use crate::workload::{ClientKind, Workload};
 
-const DEFAULT_EXTERNAL_DURATION: Duration = Duration::from_secs(60);
+const DEFAULT_DURATION: Duration = Duration::from_secs(60);
+const DEFAULT_LOCAL_RETENTION: Duration = Duration::from_hours(14 * 24);
+/// The model of the catalog has no expiry, so a deleted repository must outlast the run.
+const MIN_UNDELETE_RETENTION: Duration = Duration::from_hours(1);
 
 #[derive(clap::Args)]
 pub struct CheckArguments {
@@ -36,7 +41,7 @@ pub struct CheckArguments {
     #[arg(long, value_name = "FILE", conflicts_with_all = ["cluster", "faults", "sites", "retention", "seed", "duration", "dir"])]
     history: Option<PathBuf>,
     /// Use the running cluster in this cluster.json, and inject no faults
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["faults", "sites", "retention"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["faults", "sites"])]
     cluster: Option<PathBuf>,
     /// A new directory for the history and the local cluster [default: a temporary one, kept on failure]
     #[arg(long)]
@@ -44,18 +49,24 @@ pub struct CheckArguments {
     /// Determines the fault schedule and the choices of each client [default: random]
     #[arg(long)]
     seed: Option<u64>,
-    /// How long the clients run [default: until each fault has run once, or 60s with --cluster]
+    /// How long the clients run [default: until each fault has run once, or 60s with --cluster or --no-faults]
     #[arg(long, value_parser = humantime::parse_duration)]
     duration: Option<Duration>,
     /// The faults to inject [default: all]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<FaultKind>,
+    /// Inject no faults and expect none from outside, so that no failed request is excused
+    #[arg(long, conflicts_with_all = ["faults", "history"])]
+    no_faults: bool,
+    /// Clients to omit
+    #[arg(long, value_delimiter = ',', conflicts_with = "history")]
+    skip_clients: Vec<ClientKind>,
     /// Node counts of the local cluster
     #[arg(long, default_value = "east=2,west=2,far=1")]
     sites: String,
-    /// The `retention` of the local cluster. Above 0, its nodes record and copy ref histories
-    #[arg(long, default_value = "0s")]
-    retention: String,
+    /// The `retention` of the local cluster, or a lower bound of that of --cluster [default: 14days, or 0s with --cluster]
+    #[arg(long, value_parser = humantime::parse_duration)]
+    retention: Option<Duration>,
     #[arg(long, default_value_t = 4)]
     clients_per_node: usize,
     /// Skip the checks that an overloaded machine can fail: refusal time, availability and notification time
@@ -79,18 +90,36 @@ pub fn run_check(arguments: &CheckArguments) -> Result<ExitCode> {
         (directory.join("history.jsonl"), arguments.seed.unwrap_or_else(|| rand::random::<u32>().into()));
     println!("seed {seed}, history in {}", history_path.display());
     let recorder = Recorder::create_file(&history_path)?;
+    let is_local = arguments.cluster.is_none();
+    let retention =
+        arguments.retention.unwrap_or(if is_local { DEFAULT_LOCAL_RETENTION } else { Duration::ZERO });
+    recorder.append_record(&Record::Setup {
+        retention: retention.as_nanos().try_into().unwrap_or(Time::MAX),
+        are_faults_recorded: is_local || arguments.no_faults,
+    });
+    let mut skipped_clients = arguments.skip_clients.clone();
+    if retention < MIN_UNDELETE_RETENTION + arguments.duration.unwrap_or_default() {
+        skipped_clients.push(ClientKind::Undelete);
+    }
+    let create_workload =
+        |description| Workload::create_repositories(&recorder, description, seed, &skipped_clients);
     if let Some(path) = &arguments.cluster {
-        let workload = Workload::create_repositories(&recorder, ClusterDescription::read_file(path)?, seed)?;
+        let workload = create_workload(ClusterDescription::read_file(path)?)?;
         record_history(&workload, None, &directory, arguments)?;
     } else {
-        let options = ["--sites", &arguments.sites, "--set", &format!("retention={}", arguments.retention)];
+        let options = [
+            "--sites",
+            &arguments.sites,
+            "--set",
+            &format!("retention={}", humantime::format_duration(retention)),
+        ];
         let cluster = ClusterProcess::start_cluster(
             &std::env::current_exe()?,
             &directory.join("cluster"),
             &options,
             RECOVERY_TIMEOUT,
         )?;
-        let workload = Workload::create_repositories(&recorder, cluster.read_description()?, seed)?;
+        let workload = create_workload(cluster.read_description()?)?;
         record_history(&workload, Some(&cluster), &directory, arguments)?;
     }
     recorder.close_file()?;
@@ -108,12 +137,12 @@ fn record_history(
     arguments: &CheckArguments,
 ) -> Result<()> {
     let fault_result = thread::scope(|scope| {
-        workload.spawn_clients(scope, arguments.clients_per_node)?;
+        workload.spawn_clients(scope, arguments.clients_per_node, directory)?;
         let kinds = if arguments.faults.is_empty() { FaultKind::value_variants() } else { &arguments.faults };
-        let result = match cluster {
+        let result = match cluster.filter(|_| !arguments.no_faults) {
             Some(cluster) => faults::run_faults(cluster, workload, kinds, arguments.duration),
             None => {
-                thread::sleep(arguments.duration.unwrap_or(DEFAULT_EXTERNAL_DURATION));
+                thread::sleep(arguments.duration.unwrap_or(DEFAULT_DURATION));
                 Ok(())
             }
         };

@@ -11,7 +11,11 @@ const MAX_EXAMPLE_LENGTH: usize = 1200;
 
 fn get_column_index(response: &Response) -> usize {
     match response {
-        Response::Success | Response::Refs(_) | Response::DefaultBranch(_) | Response::Commit { .. } => 0,
+        Response::Success
+        | Response::Refs(_)
+        | Response::Values(_)
+        | Response::DefaultBranch(_)
+        | Response::Commit { .. } => 0,
         Response::Rejected(..) => 1,
         Response::Refused(_) => 2,
         Response::Unknown(_) => 3,

@@ -10,6 +10,8 @@ use crate::history::{Fault, Operation, Request, Response, SECOND, Time, Update, 
 const DETECTION_TIMEOUT: Time = 2 * SECOND;
 /// The upload of a larger pack is not bounded by `DETECTION_TIMEOUT`.
 const MAX_TIMED_PACK_SIZE: usize = 64 << 10;
+/// No timeout of a write is shorter, so overload cannot explain an earlier unknown outcome.
+const MIN_WRITE_TIMEOUT: Time = SECOND;
 
 fn list_affected_nodes(fault: &Fault) -> Vec<&String> {
     fault.stopped_nodes.iter().chain(&fault.isolated_nodes).chain(&fault.unstable_nodes).collect()
@@ -27,7 +29,10 @@ fn lacks_majority(fault: &Fault, node: &String) -> bool {
 fn excuses_failure(fault: &Fault, operation: &Operation) -> bool {
     let overlaps_interval = |start, end| operation.end >= start && operation.start <= end;
     let affected_nodes = list_affected_nodes(fault);
-    if affected_nodes.contains(&&operation.node) || affected_nodes.len() > SEAT_COUNT - QUORUM_SIZE {
+    let mut called_nodes = operation.second_node.iter().chain([&operation.node]);
+    if called_nodes.any(|node| affected_nodes.contains(&node))
+        || affected_nodes.len() > SEAT_COUNT - QUORUM_SIZE
+    {
         overlaps_interval(fault.start, fault.end + DETECTION_TIMEOUT)
     } else {
         affected_nodes.len() > 1 && overlaps_interval(fault.start, fault.effect_time + DETECTION_TIMEOUT)
@@ -38,6 +43,12 @@ fn find_refusal_violation(fault: &Fault, operation: &Operation) -> Option<(Guara
     let is_timed = match &operation.request {
         // A collection is local.
         Request::CollectGarbage => return None,
+        // A node needs no majority to reject a token that it knows to be revoked.
+        Request::UseToken { .. } if matches!(operation.response, Response::Rejected(..)) => return None,
+        // Either node may have answered only the discovery, which needs no majority.
+        _ if operation.second_node.is_some() => return None,
+        // The duration includes the client's own work.
+        _ if operation.is_git_command() => false,
         Request::UpdateRefs(transaction) => transaction.pack_size <= MAX_TIMED_PACK_SIZE,
         Request::WatchRef { .. } => false,
         _ => true,
@@ -50,7 +61,8 @@ fn find_refusal_violation(fault: &Fault, operation: &Operation) -> Option<(Guara
     }
     match &operation.response {
         _ if operation.end >= fault.undo_time => None,
-        Response::Refused(message) if message.contains("no quorum") => None,
+        // Git does not print the body of a refused POST.
+        Response::Refused(message) if message.contains("no quorum") || operation.is_git_command() => None,
         Response::Refused(_) => {
             Some((Guarantee::RefusalTime, "the refusal does not name the missing quorum"))
         }
@@ -95,6 +107,22 @@ pub fn check_availability(operation: &Operation, faults: &[&Fault], violations: 
         );
         violations.push(Violation::from_operation(Guarantee::Availability, message, operation));
     }
+}
+
+/// Only a fault can leave a write without an outcome, or close a connection of Git.
+pub fn check_known_outcome(operation: &Operation, faults: &[&Fault], violations: &mut Vec<Violation>) {
+    let overlaps_fault =
+        |fault: &&Fault| operation.end >= fault.start && operation.start <= fault.end + DETECTION_TIMEOUT;
+    if !matches!(operation.response, Response::Unknown(_)) || faults.iter().any(overlaps_fault) {
+        return;
+    }
+    let guarantee = match operation.request.is_read() {
+        true if operation.is_git_command() => Guarantee::StockGit,
+        true => return,
+        false if operation.end - operation.start <= MIN_WRITE_TIMEOUT => Guarantee::KnownOutcome,
+        false => Guarantee::Availability,
+    };
+    violations.push(Violation::from_operation(guarantee, "no outcome without a fault", operation));
 }
 
 /// A long poll returns its known value only after its timeout, and another value soon after the change.

@@ -1,4 +1,4 @@
-//! Checks creation, deletion and renaming on a set of repository names, as one linearizable object.
+//! Checks creation, deletion, undeletion, purging and renaming on a set of repository names, as one linearizable object.
 //!
 //! Each repository has a unique default branch, which identifies it, and at most one ref.
 
@@ -14,6 +14,13 @@ struct Repository<'a> {
     ref_value: Option<&'a str>,
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Catalog<'a> {
+    live: BTreeMap<&'a str, Repository<'a>>,
+    /// Each name's deleted repositories, by their index in the order of deletion.
+    deleted: BTreeMap<(&'a str, usize), Repository<'a>>,
+}
+
 #[derive(PartialEq)]
 struct CatalogStep<'a> {
     name: &'a str,
@@ -23,26 +30,44 @@ struct CatalogStep<'a> {
 }
 
 impl<'a> Step for CatalogStep<'a> {
-    type State = BTreeMap<&'a str, Repository<'a>>;
+    type State = Catalog<'a>;
 
     fn apply_step(&self, state: &Self::State) -> Option<Self::State> {
         let mut next_state = state.clone();
-        let current = state.get(self.name);
+        let current = state.live.get(self.name);
+        let deleted_count = state.deleted.keys().filter(|(name, _)| *name == self.name).count();
         let is_possible = match (self.request, self.response.unwrap_or(&Response::Success)) {
+            (
+                Request::UndeleteRepository | Request::PurgeRepository,
+                Response::Rejected(Rejection::RepositoryNotFound, _),
+            ) => current.is_none() && deleted_count == 0,
             (_, Response::Rejected(Rejection::RepositoryNotFound, _)) => current.is_none(),
-            (Request::CreateRepository { .. }, Response::Rejected(Rejection::RepositoryExists, _)) => {
-                current.is_some()
-            }
+            (
+                Request::CreateRepository { .. } | Request::UndeleteRepository,
+                Response::Rejected(Rejection::RepositoryExists, _),
+            ) => current.is_some(),
             (Request::RenameRepository { new_name }, Response::Rejected(Rejection::RepositoryExists, _)) => {
-                state.contains_key(new_name.as_str())
+                state.live.contains_key(new_name.as_str())
             }
             (Request::CreateRepository { default_branch }, Response::Success) => {
-                next_state.insert(self.name, Repository { default_branch, ref_value: None }).is_none()
+                next_state.live.insert(self.name, Repository { default_branch, ref_value: None }).is_none()
             }
-            (Request::DeleteRepository, Response::Success) => next_state.remove(self.name).is_some(),
+            (Request::DeleteRepository, Response::Success) => {
+                let repository = next_state.live.remove(self.name)?;
+                next_state.deleted.insert((self.name, deleted_count), repository).is_none()
+            }
+            (Request::UndeleteRepository, Response::Success) => {
+                let repository = next_state.deleted.remove(&(self.name, deleted_count.checked_sub(1)?))?;
+                next_state.live.insert(self.name, repository).is_none()
+            }
+            (Request::PurgeRepository, Response::Success) => {
+                next_state.live.remove(self.name);
+                next_state.deleted.retain(|(name, _), _| *name != self.name);
+                true
+            }
             (Request::RenameRepository { new_name }, Response::Success) => {
-                let repository = next_state.remove(self.name)?;
-                next_state.insert(new_name, repository).is_none()
+                let repository = next_state.live.remove(self.name)?;
+                next_state.live.insert(new_name, repository).is_none()
             }
             (Request::DescribeRepository, Response::DefaultBranch(branch)) => {
                 current?.default_branch == branch
@@ -61,7 +86,7 @@ impl<'a> Step for CatalogStep<'a> {
             }
             (Request::UpdateRefs(transaction), Response::Success) => {
                 let update = transaction.updates.first()?;
-                next_state.get_mut(self.name)?.ref_value = update.new_oid.as_deref();
+                next_state.live.get_mut(self.name)?.ref_value = update.new_oid.as_deref();
                 current?.ref_value == update.old_oid.as_deref()
             }
             _ => false,

@@ -4,8 +4,10 @@ mod atomicity;
 mod availability;
 mod catalog;
 mod idempotency;
+mod ref_history;
 mod refs;
 mod repository;
+mod revocation;
 mod search;
 #[cfg(test)]
 mod tests;
@@ -15,7 +17,7 @@ use std::collections::BTreeMap;
 use refquorum_types::SEAT_COUNT;
 
 use self::repository::RepositoryHistory;
-use crate::history::{Operation, Record, Replica, Request, Response, Time};
+use crate::history::{Operation, Record, Rejection, Replica, Request, Response, Time};
 use crate::workload::get_catalog_set;
 
 /// See `docs/guarantees.md`.
@@ -27,6 +29,10 @@ pub enum Guarantee {
     Atomicity,
     Refusal,
     Outcomes,
+    KnownOutcome,
+    StockGit,
+    History,
+    Revocation,
     NameConflicts,
     Catalog,
     Idempotency,
@@ -67,14 +73,32 @@ pub fn has_converged(replicas: &[Replica]) -> bool {
     replicas.len() == SEAT_COUNT && replicas.iter().all(is_current)
 }
 
+/// Returns the guarantee that the response violates in any state.
+fn find_forbidden_response(operation: &Operation, retention: Time) -> Option<Guarantee> {
+    match (&operation.request, &operation.response) {
+        (_, Response::Invalid(_)) if operation.is_git_command() => Some(Guarantee::StockGit),
+        (Request::Fetch { .. }, Response::Invalid(_)) => Some(Guarantee::Closure),
+        (_, Response::Invalid(_)) => Some(Guarantee::Outcomes),
+        (Request::ReadRefs(_), Response::Rejected(rejection, _)) if operation.is_git_command() => {
+            let may_have_expired =
+                *rejection == Rejection::MissingObject && operation.end - operation.start >= retention;
+            (!may_have_expired).then_some(Guarantee::StockGit)
+        }
+        _ => None,
+    }
+}
+
 /// Returns the violations, ordered by guarantee and time.
 pub fn check_history(records: &[Record]) -> Vec<Violation> {
     let (mut operations, mut faults, mut violations) = (Vec::new(), Vec::new(), Vec::new());
     let mut add_violation =
         |guarantee, message| violations.push(Violation { guarantee, message, operation: None });
-    let mut healing_time = Time::MAX;
+    let (mut healing_time, mut retention, mut are_faults_recorded) = (Time::MAX, 0, false);
     for record in records {
         match record {
+            Record::Setup { retention: time, are_faults_recorded: are_recorded } => {
+                (retention, are_faults_recorded) = (*time, *are_recorded);
+            }
             Record::Operation(operation) => operations.push(operation),
             Record::Fault(fault) => faults.push(fault),
             Record::Healed(time) => healing_time = *time,
@@ -95,6 +119,8 @@ pub fn check_history(records: &[Record]) -> Vec<Violation> {
         add_violation(Guarantee::Recovery, "the history ends before the final reads".into());
     }
 
+    are_faults_recorded |= !faults.is_empty();
+    revocation::check_revocations(&operations, &mut violations);
     let keyed_writes = idempotency::check_attempts(&operations, &mut violations);
     let mut repositories: BTreeMap<&str, Vec<&Operation>> = BTreeMap::new();
     let mut catalog_sets: BTreeMap<&str, Vec<&Operation>> = BTreeMap::new();
@@ -103,9 +129,7 @@ pub fn check_history(records: &[Record]) -> Vec<Violation> {
             Some(set_name) => catalog_sets.entry(set_name).or_default().push(operation),
             None => repositories.entry(&operation.repository).or_default().push(operation),
         }
-        if let Response::Invalid(_) = operation.response {
-            let is_fetch = matches!(operation.request, Request::Fetch { .. });
-            let guarantee = if is_fetch { Guarantee::Closure } else { Guarantee::Outcomes };
+        if let Some(guarantee) = find_forbidden_response(operation, retention) {
             violations.push(Violation::from_operation(
                 guarantee,
                 "the interface does not allow this answer",
@@ -113,9 +137,11 @@ pub fn check_history(records: &[Record]) -> Vec<Violation> {
             ));
         }
         availability::check_refusals(operation, &faults, &mut violations);
-        // Without fault records, faults came from outside at unknown times.
-        if !faults.is_empty() && get_catalog_set(&operation.repository).is_none() {
-            availability::check_availability(operation, &faults, &mut violations);
+        if are_faults_recorded {
+            availability::check_known_outcome(operation, &faults, &mut violations);
+            if get_catalog_set(&operation.repository).is_none() {
+                availability::check_availability(operation, &faults, &mut violations);
+            }
         }
     }
     for write in &keyed_writes {
@@ -127,9 +153,10 @@ pub fn check_history(records: &[Record]) -> Vec<Violation> {
         refs::check_registers(&history, healing_time, &mut violations);
         refs::check_fetches(&history, &mut violations);
         // An external fault may be a SIGTERM, which ends long polls early.
-        if !faults.is_empty() {
+        if are_faults_recorded {
             availability::check_long_polls(&history, &faults, &mut violations);
         }
+        ref_history::check_retained_values(&history, retention, &mut violations);
         atomicity::check_atomicity(&history, &mut violations);
     }
     catalog_sets.values().for_each(|operations| catalog::check_catalog(operations, &mut violations));

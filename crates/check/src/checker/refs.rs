@@ -67,6 +67,7 @@ fn list_rejection_causes<'a>(
         }
         Rejection::RepositoryNotFound
         | Rejection::RepositoryExists
+        | Rejection::Unauthorized
         | Rejection::Forbidden
         | Rejection::Other => Some(Vec::new()),
     }
@@ -165,7 +166,7 @@ pub fn check_read_values(history: &RepositoryHistory<'_>, violations: &mut Vec<V
             }
         }
     }
-    for operation in &history.operations {
+    for operation in history.operations.iter().filter(|operation| !operation.is_git_command()) {
         if let (Request::ReadRefs(_) | Request::WatchRef { .. }, Response::Rejected(..)) =
             (&operation.request, &operation.response)
         {

@@ -7,9 +7,6 @@ use super::{Remote, parse_json};
 use crate::history::{Rejection, Request, Response};
 use crate::http::HttpRequest;
 
-/// Five years, so that the tokens stay valid on a node whose clock jumps ahead.
-const TOKEN_TTL_SECONDS: u64 = 5 * 365 * 86_400;
-
 impl Remote<'_> {
     pub fn create_repository(&self, default_branch: &str) -> Response {
         let http_request =
@@ -27,6 +24,16 @@ impl Remote<'_> {
             Request::DeleteRepository,
             &HttpRequest::from_path("DELETE", self.get_api_path("")),
         )
+    }
+
+    pub fn undelete_repository(&self) -> Response {
+        let http_request = HttpRequest::from_path("POST", self.get_api_path("/undelete"));
+        self.record_write("undelete repository", Request::UndeleteRepository, &http_request)
+    }
+
+    pub fn purge_repository(&self) -> Response {
+        let http_request = HttpRequest::from_path("DELETE", self.get_api_path("?purge=true"));
+        self.record_write("purge repository", Request::PurgeRepository, &http_request)
     }
 
     pub fn rename_repository(&self, new_name: &str) -> Response {
@@ -67,17 +74,5 @@ impl Remote<'_> {
                 }
             })
         })
-    }
-
-    /// Issues a token that may write `patterns`. The request is not recorded.
-    pub fn issue_token(&self, patterns: &[String]) -> Result<String, Response> {
-        #[derive(Deserialize)]
-        struct IssuedToken {
-            token: String,
-        }
-        let body =
-            json!({"repository": self.repository, "write": patterns, "ttl_seconds": TOKEN_TTL_SECONDS});
-        let body = self.send_request(&HttpRequest::from_json("POST", "/api/v1/tokens".into(), &body))?;
-        Ok(parse_json::<IssuedToken>(&body)?.token)
     }
 }

@@ -1,6 +1,8 @@
 //! The operations of the history, on each route that carries them.
 
 mod catalog;
+mod ref_history;
+mod tokens;
 
 use refquorum_bench::protocol::{self, FetchRequest, RefUpdate};
 use refquorum_bench::{Failure, FetchedPack, Outcome};
@@ -102,6 +104,7 @@ impl Remote<'_> {
             start,
             end: self.recorder.get_time(),
             node: self.node.name.clone(),
+            second_node: None,
             interface: interface.into(),
             repository: self.repository.into(),
             request,
@@ -232,9 +235,12 @@ impl Remote<'_> {
         )
     }
 
+    fn create_transaction_request(&self, updates: &[Update]) -> HttpRequest<'static> {
+        HttpRequest::from_json("POST", self.get_api_path("/ref-transactions"), &json!({"updates": updates}))
+    }
+
     pub fn post_transaction(&self, transaction: Transaction) -> Response {
-        let body = json!({"updates": transaction.updates});
-        let http_request = HttpRequest::from_json("POST", self.get_api_path("/ref-transactions"), &body);
+        let http_request = self.create_transaction_request(&transaction.updates);
         self.record_write("ref transaction", Request::UpdateRefs(transaction), &http_request)
     }
 
@@ -262,12 +268,7 @@ impl Remote<'_> {
     /// Deletes refs that never exist. That changes no value, so the request is not recorded.
     pub fn create_tombstones(&self, names: impl Iterator<Item = String>) {
         let updates: Vec<_> = names.map(|name| Update { name, old_oid: None, new_oid: None }).collect();
-        let request = HttpRequest::from_json(
-            "POST",
-            self.get_api_path("/ref-transactions"),
-            &json!({"updates": updates}),
-        );
-        self.send_request(&request).ok();
+        self.send_request(&self.create_transaction_request(&updates)).ok();
     }
 
     pub fn collect_garbage(&self) -> Response {
@@ -296,6 +297,13 @@ impl Remote<'_> {
 }
 
 impl Response {
+    pub fn into_refs(self) -> Option<Refs> {
+        match self {
+            Self::Refs(refs) => Some(refs),
+            _ => None,
+        }
+    }
+
     /// Returns the value of `name` if this is the answer of a read that covers it.
     pub fn find_ref_value(&self, name: &str) -> Option<Option<String>> {
         match self {

@@ -2,6 +2,7 @@
 
 mod disk;
 mod membership;
+mod reboot;
 
 use std::ops::Range;
 use std::thread;
@@ -38,10 +39,18 @@ pub enum FaultKind {
     KillAll,
     /// Overlapping pauses, kills and partitions of less than a second each.
     Rapid,
+    RebootOne,
+    /// Reboots at least two nodes, but not all.
+    RebootSeveral,
+    RebootAll,
+    /// Reboots all nodes, and interrupts their merges with more reboots and restarts.
+    RebootRapid,
     EraseOne,
     EraseTwo,
     /// Restores a disk from a copy that is a few seconds old.
     Restore,
+    /// Boots one or two machines from images that are a few seconds old and include the mark file.
+    RestoreImage,
     FlipBytes,
     /// Adds a node, and drains and removes another, while other nodes restart, pause and are cut off.
     Drain,
@@ -151,6 +160,17 @@ impl Injector<'_> {
                 self.isolate_nodes(self.fault.nodes.iter().filter(is_in_site).cloned().collect())
             }
             FaultKind::Rapid => self.inject_rapid_faults(),
+            FaultKind::RebootOne => self.reboot_nodes(1),
+            FaultKind::RebootSeveral => {
+                let count = self.random.random_range(2..self.fault.nodes.len());
+                self.reboot_nodes(count)
+            }
+            FaultKind::RebootAll => self.reboot_nodes(self.fault.nodes.len()),
+            FaultKind::RebootRapid => self.interrupt_merges(),
+            FaultKind::RestoreImage => {
+                let count = self.random.random_range(1..=2);
+                self.restore_images(count)
+            }
             FaultKind::EraseOne => self.damage_disks(1, Damage::Erase),
             FaultKind::EraseTwo => self.damage_disks(2, Damage::Erase),
             FaultKind::Restore => self.damage_disks(1, Damage::Restore),

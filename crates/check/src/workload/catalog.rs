@@ -7,7 +7,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use ureq::Agent;
 
-use super::{Workload, create_transaction};
+use super::{ClientKind, Workload, create_transaction};
 use crate::client::Remote;
 use crate::http::create_agent;
 
@@ -66,9 +66,12 @@ impl<'a> CatalogClient<'a> {
         names.rotate_left(random.random_range(0..2));
         let node = workload.choose_node(random);
         let remote = workload.create_remote(agent, &node, &names[0]);
-        let response = match (random.random_range(0..15), &*known_value) {
+        let action_count = if workload.has_client(ClientKind::Undelete) { 19 } else { 15 };
+        let response = match (random.random_range(0..action_count), &*known_value) {
             (0..2, _) => remote.create_repository(&format!("default-{:016x}", random.random::<u64>())),
-            (2, _) => remote.delete_repository(),
+            (2 | 15, _) => remote.delete_repository(),
+            (16..18, _) => remote.undelete_repository(),
+            (18, _) => remote.purge_repository(),
             (3..5, _) => remote.rename_repository(&names[1]),
             (5..7, _) => remote.describe_repository(),
             (7, _) => remote.list_git_refs(MARKER_REF),

@@ -2,14 +2,19 @@
 
 mod catalog;
 mod commits;
+mod git;
+mod ref_history;
 mod refs;
+mod revocation;
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread::{self, Scope};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
+use clap::ValueEnum;
 use parking_lot::{Mutex, RwLock};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -19,6 +24,8 @@ use ureq::Agent;
 use self::catalog::CatalogClient;
 pub use self::catalog::get_catalog_set;
 use self::commits::CommitClient;
+use self::git::{ATOMIC_PAIRS, GitClient};
+use self::ref_history::HistoryClient;
 pub use self::refs::CONTENDED_REFS;
 use self::refs::RefClient;
 use crate::client::Remote;
@@ -34,6 +41,17 @@ const COLLECTION_INTERVAL: Duration = Duration::from_millis(400);
 const TOMBSTONE_INTERVAL: Duration = Duration::from_millis(200);
 const TOMBSTONE_BATCH_SIZE: usize = 250;
 const CATALOG_CLIENT_COUNT: usize = 3;
+const HISTORY_CLIENT_COUNT: usize = 2;
+
+/// The clients that a run can omit.
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum ClientKind {
+    Git,
+    History,
+    /// Undeletes and purges repositories.
+    Undelete,
+    Revocation,
+}
 
 pub struct Workload<'a> {
     pub recorder: &'a Recorder,
@@ -44,7 +62,14 @@ pub struct Workload<'a> {
     pub shared_repository: String,
     /// Holds refs that are written once, so that a lost write is never overwritten.
     pub probe_repository: String,
+    /// Used by stock Git. It is never collected with retention 0.
+    pub git_repository: String,
+    /// Holds refs whose earlier values only the history retains. It is never collected with retention 0.
+    pub history_repository: String,
+    /// The acknowledged values of each ref of `history_repository`.
+    pub retained_values: Mutex<BTreeMap<String, Vec<String>>>,
     pub commits: CommitStore,
+    skipped_clients: &'a [ClientKind],
     owner: String,
     seed: u64,
     is_stopped: AtomicBool,
@@ -68,6 +93,7 @@ impl<'a> Workload<'a> {
         recorder: &'a Recorder,
         cluster: ClusterDescription,
         seed: u64,
+        skipped_clients: &'a [ClientKind],
     ) -> Result<Self> {
         ensure!(!cluster.nodes.is_empty(), "the cluster has no nodes");
         let owner = format!("check-{:08x}", rand::random::<u32>());
@@ -77,7 +103,11 @@ impl<'a> Workload<'a> {
             nodes: RwLock::new(cluster.nodes),
             shared_repository: format!("{owner}/shared"),
             probe_repository: format!("{owner}/probes"),
-            commits: CommitStore::new(),
+            git_repository: format!("{owner}/git"),
+            history_repository: format!("{owner}/history"),
+            retained_values: Mutex::default(),
+            commits: CommitStore::default(),
+            skipped_clients,
             owner,
             seed,
             is_stopped: AtomicBool::new(false),
@@ -87,11 +117,19 @@ impl<'a> Workload<'a> {
             reverted_values: Mutex::default(),
         };
         let (agent, node) = (create_agent(), workload.get_node(0));
-        for repository in [&workload.shared_repository, &workload.probe_repository] {
+        for repository in workload.list_repositories() {
             let response = workload.create_remote(&agent, &node, repository).create_repository("main");
             ensure!(response.is_success(), "cannot create {repository} through {}: {response:?}", node.name);
         }
         Ok(workload)
+    }
+
+    pub fn list_repositories(&self) -> [&String; 4] {
+        [&self.shared_repository, &self.probe_repository, &self.git_repository, &self.history_repository]
+    }
+
+    pub fn has_client(&self, kind: ClientKind) -> bool {
+        !self.skipped_clients.contains(&kind)
     }
 
     pub fn get_node(&self, index: usize) -> NodeDescription {
@@ -125,11 +163,30 @@ impl<'a> Workload<'a> {
         &'scope self,
         scope: &'scope Scope<'scope, '_>,
         clients_per_node: usize,
+        directory: &'scope Path,
     ) -> Result<()> {
+        let git_client_count = if self.has_client(ClientKind::Git) { clients_per_node + 1 } else { 0 };
+        let git_clients = (0..git_client_count).map(|index| GitClient::new(self, index, directory));
+        let git_clients = git_clients.collect::<Result<Vec<_>>>()?;
         let node_count = self.nodes.read().len();
         let clients = (0..node_count * clients_per_node).map(|index| RefClient::new(self, index));
         for mut client in clients.collect::<Result<Vec<_>>>()? {
             scope.spawn(move || self.repeat_action(|| client.run_action()));
+        }
+        for mut client in git_clients {
+            scope.spawn(move || self.repeat_action(|| client.run_action()));
+        }
+        for index in 0..ATOMIC_PAIRS.len() {
+            let mut random = self.create_random("atomic pairs", index);
+            scope.spawn(move || self.repeat_action(|| self.push_atomic_pair(index, &mut random)));
+        }
+        for index in (0..HISTORY_CLIENT_COUNT).filter(|_| self.has_client(ClientKind::History)) {
+            let mut client = HistoryClient::new(self, index);
+            scope.spawn(move || self.repeat_action(|| client.run_action()));
+        }
+        if self.has_client(ClientKind::Revocation) {
+            let mut random = self.create_random("revocation", 0);
+            scope.spawn(move || self.repeat_action(|| self.revoke_and_use_token(scope, &mut random)));
         }
         for index in 0..CATALOG_CLIENT_COUNT {
             let mut client = CatalogClient::new(self, index);
@@ -197,8 +254,8 @@ impl<'a> Workload<'a> {
         TOMBSTONE_INTERVAL
     }
 
-    fn create_token(&self, patterns: &[String]) -> Result<String> {
-        self.create_remote(&create_agent(), &self.get_node(0), &self.shared_repository)
+    fn create_token(&self, repository: &str, patterns: &[String]) -> Result<String> {
+        self.create_remote(&create_agent(), &self.get_node(0), repository)
             .issue_token(patterns)
             .map_err(|response| anyhow!("cannot issue a token: {response:?}"))
     }

@@ -56,8 +56,10 @@ impl<'a> RefClient<'a> {
             workload,
             agent: create_agent(),
             index,
-            own_token: workload.create_token(&[format!("refs/heads/agents/{index}/*")])?,
-            contended_token: workload.create_token(&[format!("{CONTENDED_PREFIX}*")])?,
+            own_token: workload
+                .create_token(&workload.shared_repository, &[format!("refs/heads/agents/{index}/*")])?,
+            contended_token: workload
+                .create_token(&workload.shared_repository, &[format!("{CONTENDED_PREFIX}*")])?,
             own_branch,
             random: workload.create_random("refs", index),
         })
@@ -89,13 +91,6 @@ impl<'a> RefClient<'a> {
     }
 }
 
-fn take_refs(response: Response) -> Option<Refs> {
-    match response {
-        Response::Refs(refs) => Some(refs),
-        _ => None,
-    }
-}
-
 impl Action<'_> {
     fn choose_contended_ref(&mut self) -> &'static str {
         CONTENDED_REFS[self.random.random_range(0..CONTENDED_REFS.len())]
@@ -104,7 +99,7 @@ impl Action<'_> {
     /// Covers at least the contended refs.
     fn list_any_refs(&mut self) -> Option<Refs> {
         let prefix = if self.random.random() { CONTENDED_PREFIX } else { "refs/heads/" };
-        take_refs(match self.random.random_range(0..6) {
+        Response::into_refs(match self.random.random_range(0..6) {
             0..2 => self.remote.list_json_refs(prefix),
             2..4 => self.remote.list_git_refs(prefix),
             4 => self.remote.read_advertisement("git-upload-pack", &["refs/*".into()]),
@@ -119,8 +114,12 @@ impl Action<'_> {
             _ => self.choose_contended_ref(),
         };
         let is_lookup = self.random.random_ratio(3, 4);
-        take_refs(if is_lookup { self.remote.look_up_ref(name) } else { self.remote.read_commit(name) })
-            .map(drop)
+        Response::into_refs(if is_lookup {
+            self.remote.look_up_ref(name)
+        } else {
+            self.remote.read_commit(name)
+        })
+        .map(drop)
     }
 
     /// Fetches through any node. The lookup after a failure can prove that the value was still current.
@@ -205,7 +204,9 @@ impl Action<'_> {
     }
 
     fn read_scoped_advertisement(remote: Remote<'_>, prefix: &str) -> Option<Refs> {
-        take_refs(remote.read_advertisement("git-receive-pack", &[format!("{prefix}*"), MAIN_BRANCH.into()]))
+        Response::into_refs(
+            remote.read_advertisement("git-receive-pack", &[format!("{prefix}*"), MAIN_BRANCH.into()]),
+        )
     }
 
     fn push_own_branch(&mut self, name: &str, token: &str) -> Option<()> {
@@ -270,7 +271,7 @@ impl Action<'_> {
 
     /// Moves a ref among the first values of `main`, so that an old oid matches again after other updates.
     fn revert_ref(&mut self) -> Option<()> {
-        let refs = take_refs(self.remote.list_json_refs("refs/heads/"))?;
+        let refs = Response::into_refs(self.remote.list_json_refs("refs/heads/"))?;
         let mut values = self.workload.reverted_values.lock();
         if values.len() < REVERTED_VALUE_COUNT && !values.contains(refs.get(MAIN_BRANCH)?) {
             values.push(refs[MAIN_BRANCH].clone());

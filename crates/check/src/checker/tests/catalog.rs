@@ -67,3 +67,37 @@ fn rejects_wrong_answers_about_repositories() {
     ];
     cases.iter().for_each(|(suffix, expected)| assert_violations(&prefix, suffix, expected));
 }
+
+#[test]
+fn rejects_wrong_answers_about_deleted_repositories() {
+    let create_repository = |branch: &str| (Request::CreateRepository { default_branch: branch.into() }, OK);
+    let describe_repository =
+        |branch: &str| (Request::DescribeRepository, Response::DefaultBranch(branch.into()));
+    let undelete_repository = |response| (Request::UndeleteRepository, response);
+    let purge_repository = |response| (Request::PurgeRepository, response);
+    let deletion = (Request::DeleteRepository, OK);
+    let prefix = [
+        create_repository("x"),
+        deletion.clone(),
+        create_repository("y"),
+        (create_update_request("m:>1"), OK),
+        deletion,
+    ];
+    let cases: [(&[_], &[Guarantee]); 9] = [
+        (&[undelete_repository(OK), describe_repository("y"), undelete_repository(EXISTS)], &[]),
+        (&[undelete_repository(OK), describe_repository("x")], &[Catalog]),
+        (&[undelete_repository(OK), (create_update_request("m:>2"), OK)], &[Catalog]),
+        (&[undelete_repository(NOT_FOUND)], &[Catalog]),
+        (&[undelete_repository(EXISTS)], &[Catalog]),
+        (&[create_repository("z"), undelete_repository(OK)], &[Catalog]),
+        (&[purge_repository(OK), undelete_repository(NOT_FOUND)], &[]),
+        (&[purge_repository(OK), undelete_repository(OK)], &[Catalog]),
+        (&[purge_repository(NOT_FOUND)], &[Catalog]),
+    ];
+    for (suffix, expected) in cases {
+        let records = prefix.iter().chain(suffix).cloned().zip(0..).map(|((request, response), index)| {
+            create_operation("o/catalog-0-a", (2 * index, 2 * index + 1), request, response)
+        });
+        assert_violations(&Vec::from_iter(records), &[], expected);
+    }
+}

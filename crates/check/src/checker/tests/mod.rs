@@ -1,6 +1,7 @@
 //! Each guarantee has histories that violate it, beside similar ones that do not.
 
 mod catalog;
+mod clients;
 mod faults;
 mod refs;
 
@@ -38,6 +39,7 @@ fn create_operation(
         start,
         end,
         node,
+        second_node: None,
         interface,
         repository: repository.into(),
         request,
