@@ -23,7 +23,7 @@ fn create_large_commit() -> (GitRepository, String) {
 }
 
 #[test]
-fn collection_and_repository_deletion_free_the_space() {
+fn collection_and_purge_free_the_space() {
     let cluster = TestCluster::start_private(&[]);
     let (remote, (local, oid)) = (cluster.create_remote(), create_large_commit());
     local.run_git(&["push", &remote.get_url(EAST_1), "main:work"]);
@@ -35,7 +35,7 @@ fn collection_and_repository_deletion_free_the_space() {
     assert_eq!(measure_data_bytes(&cluster, EAST_1), 0);
     assert!(measure_data_bytes(&cluster, WEST_1) > BLOB_BYTES);
 
-    remote.call_api(EAST_1, "DELETE", "", &Value::Null).expect_status(204);
+    remote.call_api(EAST_1, "DELETE", "?purge=true", &Value::Null).expect_status(204);
     for node_name in NODES {
         wait_until("the data files are deleted", || measure_data_bytes(&cluster, node_name) == 0);
     }

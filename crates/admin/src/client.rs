@@ -157,12 +157,22 @@ impl Client {
 
     /// Repeats a refused request, and a `GET` whose connection failed.
     pub fn call_api<T: DeserializeOwned>(&self, method: Method, path: &str, body: &Value) -> Result<T> {
+        self.call_api_with_timeout(method, path, body, Some(REQUEST_TIMEOUT))
+    }
+
+    pub fn call_api_with_timeout<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: &Value,
+        timeout: Option<Duration>,
+    ) -> Result<T> {
         let is_retryable = |error: &RequestError| {
             error.is_refusal() || (method == Method::GET && matches!(error, RequestError::Transport { .. }))
         };
         self.run_with_failover(
             |error| error.downcast_ref().is_some_and(is_retryable),
-            |url| self.send_request(url, &method, path, body, Some(REQUEST_TIMEOUT)),
+            |url| self.send_request(url, &method, path, body, timeout),
         )
     }
 

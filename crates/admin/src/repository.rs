@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use bytesize::ByteSize;
 use indicatif::ProgressBar;
 use refquorum_types::{ObjectFormat, RepositoryName};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use ureq::http::Method;
@@ -40,13 +42,31 @@ pub enum RepositoryCommand {
         #[arg(value_name = "NEW_OWNER/NEW_NAME", value_parser = RepositoryName::parse_str)]
         new_name: RepositoryName,
     },
-    /// Delete a repository permanently
+    /// Change a repository's settings
+    Update {
+        #[command(flatten)]
+        repository: NameArgument,
+        /// Reject new objects above this stored size, such as 10GiB
+        #[arg(long, value_name = "SIZE|none", value_parser = parse_size_limit)]
+        max_stored_size: Value,
+    },
+    /// Delete a repository; it can be undeleted within the nodes' retention
     Delete(NameArgument),
-    /// Remove unreachable objects now, on the replica behind each URL
+    /// Restore the repository that was last deleted under a name
+    Undelete(NameArgument),
+    /// Permanently delete a repository and all that were deleted under its name, and erase their objects
+    Purge {
+        #[command(flatten)]
+        repository: NameArgument,
+        /// Keep the repository that has the name now
+        #[arg(long)]
+        deleted_only: bool,
+    },
+    /// Remove unreachable objects now: on the replica behind each URL, or with --retention on all replicas
     Gc {
         #[command(flatten)]
         repository: NameArgument,
-        /// Keep the values that a ref had within this time [default: the node's retention]
+        /// Keep only the values that a ref had within this time, and erase the others from every node
         #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
         retention: Option<Duration>,
     },
@@ -71,6 +91,14 @@ pub(crate) fn parse_object_format(text: &str) -> Result<ObjectFormat> {
         "sha1" => Ok(ObjectFormat::Sha1),
         "sha256" => Ok(ObjectFormat::Sha256),
         _ => bail!("unknown object format {text:?}, expected sha1 or sha256"),
+    }
+}
+
+fn parse_size_limit(text: &str) -> Result<Value> {
+    match text.parse::<ByteSize>() {
+        Ok(size) => Ok(size.as_u64().into()),
+        Err(_) if text.eq_ignore_ascii_case("none") => Ok(Value::Null),
+        Err(_) => bail!("expected a size such as 10GiB, or none"),
     }
 }
 
@@ -102,8 +130,26 @@ pub(crate) fn run_repository_command(
             client.call_api::<Value>(Method::DELETE, &format!("repos/{name}"), &Value::Null)?;
             output.print_result(&json!({"name": name}), format_args!("deleted {name}"))
         }
-        RepositoryCommand::Gc { repository, retention } => {
-            collect_garbage(client, output, &repository.name, retention)
+        RepositoryCommand::Update { repository: NameArgument { name }, max_stored_size } => {
+            let request = json!({"max_stored_size": max_stored_size});
+            let response: Value = client.call_api(Method::PATCH, &format!("repos/{name}"), &request)?;
+            output.print_result(&response, format_args!("updated {name}"))
+        }
+        RepositoryCommand::Undelete(NameArgument { name }) => {
+            let response: Value =
+                client.call_api(Method::POST, &format!("repos/{name}/undelete"), &Value::Null)?;
+            output.print_result(&response, format_args!("undeleted {name}"))
+        }
+        RepositoryCommand::Purge { repository: NameArgument { name }, deleted_only } => {
+            let path = format!("repos/{name}?purge=true&deleted_only={deleted_only}");
+            call_erasing_route::<Value>(client, Method::DELETE, &path, &Value::Null)?;
+            output.print_result(&json!({"name": name}), format_args!("purged {name}"))
+        }
+        RepositoryCommand::Gc { repository, retention: None } => {
+            collect_garbage(client, output, &repository.name)
+        }
+        RepositoryCommand::Gc { repository, retention: Some(retention) } => {
+            erase_garbage(client, output, &repository.name, retention)
         }
         RepositoryCommand::Verify(arguments) => verification::verify_repositories(client, output, &arguments),
         RepositoryCommand::Import(arguments) => import::import_repositories(client, output, &arguments),
@@ -113,17 +159,57 @@ pub(crate) fn run_repository_command(
 }
 
 fn show_repository(client: &Client, output: Output, name: &RepositoryName) -> Result<()> {
-    let RepositorySettings { default_branch, object_format } = client.get_json(&format!("repos/{name}"))?;
+    let mut value: Value = client.get_json(&format!("repos/{name}"))?;
+    let RepositorySettings { default_branch, object_format } = RepositorySettings::deserialize(&value)?;
     let replicas = verification::list_replicas(client, name)?;
-    let value = json!({
-        "name": name, "default_branch": default_branch, "object_format": object_format, "replicas": replicas,
-    });
+    value["replicas"] = json!(replicas);
+    let format_size = |(field, label)| Some(format!(", {label} {}", ByteSize(value[field].as_u64()?)));
+    let sizes: String = [("stored_bytes", "stores"), ("max_stored_size", "limit")]
+        .into_iter()
+        .filter_map(format_size)
+        .collect();
     let rows = replicas.into_iter().map(|replica| {
         [replica.node, replica.site, replica.state, replica.ref_digest.unwrap_or_else(|| "-".into())]
     });
     let table = format_table(["NODE", "SITE", "STATE", "REF DIGEST"], rows);
     let format = object_format.as_str();
-    output.print_result(&value, format_args!("{name}: default branch {default_branch}, {format}\n\n{table}"))
+    output.print_result(
+        &value,
+        format_args!("{name}: default branch {default_branch}, {format}{sizes}\n\n{table}"),
+    )
+}
+
+/// An erasure takes time in proportion to the repository, so it has no timeout.
+fn call_erasing_route<T: DeserializeOwned>(
+    client: &Client,
+    method: Method,
+    path: &str,
+    body: &Value,
+) -> Result<T> {
+    let spinner = ProgressBar::new_spinner().with_message("erasing on every node");
+    spinner.enable_steady_tick(TICK_INTERVAL);
+    let result = client.call_api_with_timeout(method, path, body, None);
+    spinner.finish_and_clear();
+    result
+}
+
+#[derive(Serialize, Deserialize)]
+struct ReplicaErasure {
+    node: String,
+    removed_object_count: u64,
+}
+
+#[derive(Deserialize)]
+struct Erasure {
+    replicas: Vec<ReplicaErasure>,
+}
+
+fn erase_garbage(client: &Client, output: Output, name: &RepositoryName, retention: Duration) -> Result<()> {
+    let request = json!({"retention_seconds": retention.as_secs(), "erase": true});
+    let Erasure { replicas } =
+        call_erasing_route(client, Method::POST, &format!("repos/{name}/gc"), &request)?;
+    let rows = replicas.iter().map(|row| [row.node.clone(), row.removed_object_count.to_string()]);
+    output.print_result(&json!({"collections": replicas}), format_table(["NODE", "REMOVED OBJECTS"], rows))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -133,21 +219,15 @@ struct Collection {
     removed_object_count: u64,
 }
 
-fn collect_garbage(
-    client: &Client,
-    output: Output,
-    name: &RepositoryName,
-    retention: Option<Duration>,
-) -> Result<()> {
+fn collect_garbage(client: &Client, output: Output, name: &RepositoryName) -> Result<()> {
     let path = format!("repos/{name}/gc");
-    let request = json!({"retention_seconds": retention.map(|retention| retention.as_secs())});
     let spinner = ProgressBar::new_spinner();
     spinner.enable_steady_tick(TICK_INTERVAL);
     let (mut collections, mut messages) = (Vec::new(), Vec::new());
     for url in &client.urls {
         spinner.set_message(format!("collecting at {url}"));
         // A collection takes time in proportion to the repository, so it has no timeout.
-        match client.send_request(url, &Method::POST, &path, &request, None) {
+        match client.send_request(url, &Method::POST, &path, &Value::Null, None) {
             Ok(collection) => collections.push(Collection { url: url.clone(), ..collection }),
             Err(error) => messages.push(format!("cannot collect at {url}: {error:#}")),
         }

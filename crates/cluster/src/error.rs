@@ -13,6 +13,8 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     #[error("repository {0} not found")]
     RepositoryNotFound(RepositoryName),
+    #[error("no deleted repository {0} is retained")]
+    DeletedRepositoryNotFound(RepositoryName),
     #[error("repository {0} already exists")]
     RepositoryExists(RepositoryName),
     /// This node cannot answer. The caller passes the nodes, best first, to `Cluster::forward_request`.

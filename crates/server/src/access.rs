@@ -34,7 +34,9 @@ impl Call<'_> {
             // These must work without a majority.
             AdminRoute::DescribeCluster | AdminRoute::RecoverGroups => return Ok(()),
             AdminRoute::CreateRepository(name)
+            | AdminRoute::UpdateRepository(name)
             | AdminRoute::DeleteRepository(name)
+            | AdminRoute::UndeleteRepository(name)
             | AdminRoute::RenameRepository(name)
             | AdminRoute::CollectGarbage(name) => parse_repository_name(name).ok(),
             AdminRoute::ListAllRepositories

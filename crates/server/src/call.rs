@@ -75,7 +75,7 @@ impl Call<'_> {
         let mut repository = self.server.cluster.repositories.open_repository(name, self.hop_count).await?;
         repository.set_token_id(self.claims.get_id());
         repository.set_proxied_write(self.head.extensions.get().copied());
-        if let Err(error) = self.claims.check_serial(repository.get_id()) {
+        if let Err(error) = self.claims.check_key(&repository.get_token_key()) {
             // The cached name may belong to an earlier repository, in which case this fails with `Moved`.
             Box::pin(repository.read_refs([])).await?;
             return Err(error);

@@ -193,6 +193,8 @@ async fn serve_admin_route(call: &Call<'_>, route: AdminRoute<'_>) -> Result<Res
         AdminRoute::ListRepositories { owner } => repositories::list_repositories(call, owner).await,
         AdminRoute::CreateRepository(name) => repositories::create_repository(call, name).await,
         AdminRoute::DeleteRepository(name) => repositories::delete_repository(call, name).await,
+        AdminRoute::UndeleteRepository(name) => repositories::undelete_repository(call, name).await,
+        AdminRoute::UpdateRepository(name) => repositories::update_repository(call, name).await,
         AdminRoute::RenameRepository(name) => repositories::rename_repository(call, name).await,
         AdminRoute::CollectGarbage(name) => repositories::collect_garbage(call, name).await,
         AdminRoute::RevokeToken => tokens::revoke_token(call).await,

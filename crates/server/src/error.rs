@@ -103,7 +103,9 @@ impl Error {
             Self::Cluster(error) => error,
         };
         match error {
-            ClusterError::RepositoryNotFound(_) => (StatusCode::NOT_FOUND, "repository_not_found"),
+            ClusterError::RepositoryNotFound(_) | ClusterError::DeletedRepositoryNotFound(_) => {
+                (StatusCode::NOT_FOUND, "repository_not_found")
+            }
             ClusterError::RepositoryExists(_) => (StatusCode::CONFLICT, "repository_exists"),
             ClusterError::Elsewhere(_) | ClusterError::NoQuorum(_) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "no_quorum")

@@ -52,7 +52,7 @@ impl ReadBatch {
     /// Joins this thread's batch for the repository, or starts one if this is a reader thread.
     pub async fn open_shared(call: &Call<'_>, name: &RepositoryName) -> Result<Arc<Self>> {
         let is_joinable = |batch: &Arc<Self>| {
-            call.claims.check_serial(batch.get_id()).is_ok()
+            call.claims.check_key(&batch.get_token_key()).is_ok()
                 && batch.get_hop_count() == call.hop_count
                 && batch
                     .selectors

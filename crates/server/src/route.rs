@@ -34,7 +34,9 @@ pub(crate) enum AdminRoute<'a> {
     ListAllRepositories,
     ListRepositories { owner: &'a str },
     CreateRepository(&'a str),
+    UpdateRepository(&'a str),
     DeleteRepository(&'a str),
+    UndeleteRepository(&'a str),
     RenameRepository(&'a str),
     CollectGarbage(&'a str),
     RevokeToken,
@@ -75,7 +77,7 @@ impl<'a> Route<'a> {
         }
         let is_allowed = |method: &&str| find_route(method, path, query).is_some();
         let allowed_methods: Vec<_> =
-            ["GET", "POST", "PUT", "DELETE"].into_iter().filter(is_allowed).collect();
+            ["GET", "POST", "PUT", "PATCH", "DELETE"].into_iter().filter(is_allowed).collect();
         if !allowed_methods.is_empty() {
             let message =
                 format!("method {method} is not allowed, expected {}", allowed_methods.join(" or "));
@@ -133,6 +135,7 @@ impl<'a> Route<'a> {
             Self::Admin(AdminRoute::ListAllRepositories | AdminRoute::ListRepositories { .. }) => {
                 &["limit", "start_after"]
             }
+            Self::Admin(AdminRoute::DeleteRepository(_)) => &["deleted_only", "purge"],
             Self::Repository(_, ListRefs) => &["prefix"],
             Self::Repository(_, ReadRef { .. }) => &["known_oid", "wait_seconds"],
             Self::Repository(_, ListHistory { .. }) => &["limit"],
@@ -234,6 +237,8 @@ fn find_repository_route<'a>(method: &str, path: &'a str) -> Option<Route<'a>> {
     let route = match (method, collection, item) {
         ("PUT", "", "") => return Some(Route::Admin(AdminRoute::CreateRepository(name))),
         ("DELETE", "", "") => return Some(Route::Admin(AdminRoute::DeleteRepository(name))),
+        ("PATCH", "", "") => return Some(Route::Admin(AdminRoute::UpdateRepository(name))),
+        ("POST", "undelete", "") => return Some(Route::Admin(AdminRoute::UndeleteRepository(name))),
         ("POST", "rename", "") => return Some(Route::Admin(AdminRoute::RenameRepository(name))),
         ("POST", "gc", "") => return Some(Route::Admin(AdminRoute::CollectGarbage(name))),
         ("GET", "", "") => RepositoryRoute::Describe,

@@ -79,7 +79,7 @@ pub(crate) fn open_storage(options: StorageOptions) -> Result<Arc<Storage>, Star
     Ok(Storage::open_directory(options)?)
 }
 
-pub(super) fn list_quarantine_directories(data_directory: &Path) -> io::Result<Vec<PathBuf>> {
+pub(crate) fn list_quarantine_directories(data_directory: &Path) -> io::Result<Vec<PathBuf>> {
     let mut directories = Vec::new();
     for entry in fs::read_dir(data_directory)? {
         let entry = entry?;

@@ -33,7 +33,7 @@ use tokio::sync::watch;
 pub(crate) use administration::DescribeNode;
 pub use administration::{ClusterStatus, DedicatedGroup, NodeCommand, NodeReport, NodeStatus};
 pub use data_directory::initialize_node;
-pub(crate) use data_directory::{measure_disk_space, open_storage};
+pub(crate) use data_directory::{list_quarantine_directories, measure_disk_space, open_storage};
 pub(crate) use history_copy::ExportHistory;
 use marks::Marks;
 pub(crate) use marks::RunPosition;

@@ -10,7 +10,8 @@ use smallvec::SmallVec;
 
 use crate::NodeContext;
 use crate::encoding::{decode_value, encode_value};
-use crate::repository::catalog::is_deletion_marker;
+use crate::repository::catalog::ROOT_NAME;
+use crate::repository::catalog::expiry::record_root_change;
 use crate::repository::history::put_history_entry;
 
 /// Starts every key that a load reads. The second byte is one of the tags below.
@@ -72,8 +73,9 @@ pub(super) fn encode_records(records: &[Record], digest: Option<u128>, context: 
                 if old_oid.is_some() {
                     batch.schedule_collection(now + retention);
                 }
-            } else if is_deletion_marker(name, new.as_ref().and_then(|new| new.register.value.as_ref())) {
-                batch.schedule_collection(now);
+            } else if *name == *ROOT_NAME {
+                let values = [old, new].map(|stored| stored.as_ref()?.register.value.as_ref());
+                record_root_change(&mut batch, values, now, retention);
             }
         }
     }

@@ -10,11 +10,12 @@ use refquorum_storage::{DueCollection, StateBatch};
 use refquorum_types::{ObjectId, RepositoryId};
 use tokio::time::Instant;
 
+use super::catalog::expiry::read_expiry_time;
 use super::catalog::{ROOT_NAME, is_deletion_marker};
 use super::history::prune_history;
 use crate::environment::BlockingPool;
 use crate::replica_host::{ReadOptions, ReplicaHandle, ReplicaHost, read_stored_value};
-use crate::{NodeContext, Repository, Result};
+use crate::{NodeContext, Repositories, Repository, Result};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Due collections that one poll examines. The next poll continues after them.
@@ -32,12 +33,17 @@ const GROWTH_PERCENTS: RangeInclusive<u64> = 20..=40;
 const OVERDUE_TIME_PER_OBJECT: Duration = Duration::from_millis(10);
 /// The minimum time between two background collections of a repository that keeps changing.
 const MIN_OVERDUE_TIME: Duration = Duration::from_secs(10);
+/// How long an exhaustive collection waits for the requests that use unreachable objects.
+const PIN_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// When the space of the removed objects is freed.
 #[derive(Clone, Copy)]
-enum Compaction {
-    Immediate,
+pub(super) enum CollectionMode {
+    /// Leaves the space of the removed objects to the background compaction.
     Background,
+    /// Frees most of that space before it returns.
+    Compacting,
+    /// Waits for the requests that still use unreachable objects, and removes those too.
+    Exhaustive,
 }
 
 impl Repository {
@@ -50,14 +56,14 @@ impl Repository {
         Ok(self
             .repositories
             .collector
-            .collect_garbage(self.handle.clone(), retention, Compaction::Immediate)
+            .collect_garbage(self.handle.clone(), retention, CollectionMode::Compacting)
             .await?)
     }
 }
 
 pub(super) struct Collector {
-    context: Arc<NodeContext>,
-    replicas: Arc<ReplicaHost>,
+    pub context: Arc<NodeContext>,
+    pub replicas: Arc<ReplicaHost>,
 }
 
 impl Collector {
@@ -65,19 +71,22 @@ impl Collector {
         Self { context: replicas.context.clone(), replicas }
     }
 
-    async fn collect_garbage(
+    pub async fn collect_garbage(
         self: &Arc<Self>,
         handle: Arc<ReplicaHandle>,
         retention: Duration,
-        compaction: Compaction,
+        mode: CollectionMode,
     ) -> io::Result<u64> {
         let collector = self.clone();
         let collect = move || {
             let (storage, get_roots) =
                 (&collector.context.storage, || collector.list_roots(&handle, retention));
-            let removed_count = match compaction {
-                Compaction::Immediate => storage.collect_and_compact_garbage(&handle.id, get_roots)?,
-                Compaction::Background => storage.collect_garbage(&handle.id, get_roots)?,
+            let removed_count = match mode {
+                CollectionMode::Compacting => storage.collect_and_compact_garbage(&handle.id, get_roots)?,
+                CollectionMode::Background => storage.collect_garbage(&handle.id, get_roots)?,
+                CollectionMode::Exhaustive => {
+                    storage.collect_all_garbage(&handle.id, get_roots, PIN_TIMEOUT)?
+                }
             };
             collector.context.counters.collections.inc();
             // A request still pins objects, or the deletion happened during the collection.
@@ -116,19 +125,26 @@ impl Collector {
         if let Some(oldest_time) = history.oldest_time.or(vote_time) {
             self.schedule_collection(&handle.id, oldest_time + self.context.config.retention);
         }
+        if let Some(expiry_time) = read_expiry_time(&self.context, &handle.id)? {
+            self.schedule_collection(&handle.id, expiry_time);
+        }
         roots.extend(history.oids);
         Ok(roots)
     }
 
-    pub(crate) async fn run_collections(self: Arc<Self>) {
+    pub(crate) async fn run_collections(self: Arc<Self>, repositories: Arc<Repositories>) {
         tokio::join!(
-            self.run_scheduler(0..=LARGE_OBJECT_COUNT - 1),
-            self.run_scheduler(LARGE_OBJECT_COUNT..=u64::MAX)
+            self.run_scheduler(&repositories, 0..=LARGE_OBJECT_COUNT - 1),
+            self.run_scheduler(&repositories, LARGE_OBJECT_COUNT..=u64::MAX)
         );
     }
 
     /// Cycles through the due collections, and runs those of the repositories in `object_counts`.
-    async fn run_scheduler(self: &Arc<Self>, object_counts: RangeInclusive<u64>) {
+    async fn run_scheduler(
+        self: &Arc<Self>,
+        repositories: &Arc<Repositories>,
+        object_counts: RangeInclusive<u64>,
+    ) {
         let (mut cursor, mut growth_percent) =
             (None, self.context.create_generator().random_range(GROWTH_PERCENTS));
         loop {
@@ -161,7 +177,7 @@ impl Collector {
             };
             for DueCollection { repository, .. } in page {
                 let started_at = Instant::now();
-                if let Err(error) = self.run_background_collection(&repository).await {
+                if let Err(error) = self.run_background_collection(repositories, &repository).await {
                     tracing::warn!(?repository, %error, "background collection failed");
                 }
                 growth_percent = self.context.create_generator().random_range(GROWTH_PERCENTS);
@@ -170,9 +186,18 @@ impl Collector {
         }
     }
 
-    async fn run_background_collection(self: &Arc<Self>, repository: &RepositoryId) -> io::Result<u64> {
+    /// The collection of a repository whose retention has ended stays due until the expiry has committed.
+    async fn run_background_collection(
+        self: &Arc<Self>,
+        repositories: &Arc<Repositories>,
+        repository: &RepositoryId,
+    ) -> Result<()> {
+        if self.is_expiry_due(repository) {
+            return repositories.expire_repository(repository).await;
+        }
         let handle = self.replicas.open_replica(repository).await?;
-        self.collect_garbage(handle, self.context.config.retention, Compaction::Background).await
+        self.collect_garbage(handle, self.context.config.retention, CollectionMode::Background).await?;
+        Ok(())
     }
 
     fn should_run_collection(&self, collection: &DueCollection, growth_percent: u64) -> bool {
@@ -185,6 +210,12 @@ impl Collector {
             overdue_time >= OVERDUE_TIME_PER_OBJECT * u32::try_from(usage.object_count).unwrap_or(u32::MAX);
         (overdue_time >= MIN_OVERDUE_TIME && (has_grown || is_overdue))
             || self.is_repository_deleted(&collection.repository)
+            || self.is_expiry_due(&collection.repository)
+    }
+
+    fn is_expiry_due(&self, repository: &RepositoryId) -> bool {
+        let expiry_time = read_expiry_time(&self.context, repository).ok().flatten();
+        expiry_time.is_some_and(|time| time <= self.context.get_system_time())
     }
 
     fn is_repository_deleted(&self, repository: &RepositoryId) -> bool {

@@ -5,6 +5,7 @@ pub(crate) mod catalog;
 pub(crate) mod claims;
 mod clone_tips;
 mod collection;
+mod erasure;
 pub(crate) mod history;
 mod inspection;
 mod listing;
@@ -18,12 +19,13 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use self::catalog::NameCache;
-pub use self::catalog::RepositorySettings;
+pub use self::catalog::{MutableSettings, PurgeScope, RepositorySettings};
 use self::claims::Claims;
 pub use self::claims::ProxiedWrite;
 use self::clone_tips::CloneTips;
 pub use self::clone_tips::ReceivedTip;
 use self::collection::Collector;
+pub use self::erasure::ReplicaErasure;
 pub use self::history::HistoryEntry;
 pub use self::inspection::{ReplicaDescription, ReplicaState};
 pub use self::listing::RepositoryPage;
@@ -58,6 +60,8 @@ impl Service for Repositories {
 
     fn add_routes(self: &Arc<Self>, router: &mut Router) {
         self.claims.add_routes(router);
+        self.collector.add_routes(router);
+        router.add_rpc::<catalog::expiry::CheckExpiry>(self);
         router.add_rpc::<clone_tips::RecordCloneTips>(self);
         router.add_rpc::<inspection::InspectReplica>(self);
         router.add_rpc::<listing::ListNames>(self);
@@ -81,6 +85,6 @@ impl Repositories {
     }
 
     pub(crate) fn start_tasks(self: &Arc<Self>) {
-        self.context.spawn_task(self.collector.clone().run_collections());
+        self.context.spawn_task(self.collector.clone().run_collections(self.clone()));
     }
 }

@@ -107,6 +107,6 @@ pub(crate) async fn delete_dedication(call: &Call<'_>, name: &str) -> Result<Res
 
 async fn change_dedication(call: &Call<'_>, name: &str, nodes: Option<&[String]>) -> Result<Response> {
     let cluster = &call.server.cluster;
-    let group = cluster.repositories.find_repository_group(&parse_repository_name(name)?).await?;
+    let group = cluster.repositories.find_repository(&parse_repository_name(name)?).await?.group;
     Ok(build_change_response(cluster.membership.dedicate_group(group, nodes).await?))
 }

@@ -15,10 +15,12 @@ use crate::response::{ErrorResponse, JSON_TYPE, Response, build_ok_response};
     components(schemas(ErrorResponse)),
     paths(
         repositories::list_repositories,
-repositories::list_all_repositories,
+        repositories::list_all_repositories,
         repositories::create_repository,
         repositories::describe_repository,
+        repositories::update_repository,
         repositories::delete_repository,
+        repositories::undelete_repository,
         repositories::rename_repository,
         repositories::list_replicas,
         repositories::collect_garbage,

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use http::StatusCode;
 use refquorum_cluster::{
-    Error as ClusterError, ReplicaDescription, ReplicaState, Repository, RepositorySettings,
+    Error as ClusterError, MutableSettings, PurgeScope, ReplicaDescription, ReplicaErasure, ReplicaState,
+    Repository, RepositorySettings,
 };
 use refquorum_types::{ObjectFormat, RefName, RepositoryName};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
 use super::parse_branch_name;
@@ -39,9 +40,23 @@ struct RepositorySummary {
 }
 
 #[derive(Serialize, ToSchema)]
-struct RepositoryDescription {
+struct SettingsDescription {
     #[serde(flatten)]
     summary: RepositorySummary,
+    /// In bytes, or null without a limit.
+    max_stored_size: Option<u64>,
+}
+
+impl SettingsDescription {
+    fn new(summary: RepositorySummary, MutableSettings { max_stored_size }: MutableSettings) -> Self {
+        Self { summary, max_stored_size }
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+struct RepositoryDescription {
+    #[serde(flatten)]
+    settings: SettingsDescription,
     /// The sorted names of the nodes that hold the repository.
     replicas: Vec<String>,
 }
@@ -77,22 +92,74 @@ pub(crate) async fn create_repository(call: &Call<'_>, name: &str) -> Result<Res
 ))]
 pub(crate) async fn describe_repository(repository: &Repository) -> Result<Response> {
     repository.read_refs([]).await?;
+    let summary =
+        build_summary(repository.get_name(), repository.get_default_branch(), repository.get_object_format());
     let description = RepositoryDescription {
-        summary: build_summary(
-            repository.get_name(),
-            repository.get_default_branch(),
-            repository.get_object_format(),
-        ),
+        settings: SettingsDescription::new(summary, repository.get_settings()),
         replicas: repository.list_replica_names(),
     };
     Ok(build_json_response(StatusCode::OK, &description))
 }
 
-/// Delete a repository. Needs an admin token.
-#[utoipa::path(delete, path = "/repos/{owner}/{name}", responses((status = 204, description = "Deleted")))]
+/// An absent field leaves its setting unchanged.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct UpdateRepositoryRequest {
+    /// The limit of `stored_bytes`, or null to remove the limit.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    #[schema(value_type = Option<u64>)]
+    max_stored_size: Option<Option<u64>>,
+}
+
+/// Tells a null field from an absent one.
+fn deserialize_present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    T::deserialize(deserializer).map(Some)
+}
+
+/// Change the settings of a repository. Needs an admin token.
+#[utoipa::path(patch, path = "/repos/{owner}/{name}", request_body = UpdateRepositoryRequest, responses(
+    (status = 200, description = "The new settings", body = SettingsDescription),
+))]
+pub(crate) async fn update_repository(call: &Call<'_>, name: &str) -> Result<Response> {
+    let name = parse_repository_name(name)?;
+    let request: UpdateRepositoryRequest = call.parse_json().await?;
+    let edit_settings = |settings: &mut MutableSettings| {
+        settings.max_stored_size = request.max_stored_size.unwrap_or(settings.max_stored_size);
+    };
+    let (fixed, mutable) = call.server.cluster.repositories.update_settings(&name, edit_settings).await?;
+    let summary = build_summary(&name, &fixed.default_branch, fixed.object_format);
+    Ok(build_json_response(StatusCode::OK, &SettingsDescription::new(summary, mutable)))
+}
+
+/// Delete a repository. It can be undeleted for `retention`, unless it is purged. Needs an admin token.
+#[utoipa::path(delete, path = "/repos/{owner}/{name}", params(
+    ("purge" = Option<bool>, Query, description = "Permanently delete the repository and all that were \
+        deleted under its name, and erase their objects from every node"),
+    ("deleted_only" = Option<bool>, Query, description = "With `purge`: keep the repository that has the name now"),
+), responses((status = 204, description = "Deleted")))]
 pub(crate) async fn delete_repository(call: &Call<'_>, name: &str) -> Result<Response> {
-    call.server.cluster.repositories.delete_repository(&parse_repository_name(name)?).await?;
+    let (name, repositories) = (parse_repository_name(name)?, &call.server.cluster.repositories);
+    let parse_flag = |name| call.parse_parameter(name).map(Option::unwrap_or_default);
+    match (parse_flag("purge")?, parse_flag("deleted_only")?) {
+        (false, false) => repositories.delete_repository(&name).await?,
+        (false, true) => return Err(Error::from_invalid("deleted_only=true needs purge=true")),
+        (true, false) => repositories.purge_repositories(&name, PurgeScope::All).await?,
+        (true, true) => repositories.purge_repositories(&name, PurgeScope::DeletedOnly).await?,
+    }
     Ok(build_empty_response())
+}
+
+/// Restore the repository that was last deleted under a name. Its earlier tokens stay invalid. Needs an admin token.
+#[utoipa::path(post, path = "/repos/{owner}/{name}/undelete", responses(
+    (status = 200, description = "Restored", body = RepositorySummary),
+))]
+pub(crate) async fn undelete_repository(call: &Call<'_>, name: &str) -> Result<Response> {
+    let name = parse_repository_name(name)?;
+    let settings = call.server.cluster.repositories.undelete_repository(&name).await?;
+    let summary = build_summary(&name, &settings.default_branch, settings.object_format);
+    Ok(build_json_response(StatusCode::OK, &summary))
 }
 
 #[derive(Deserialize, Serialize, ToSchema)]
@@ -196,21 +263,51 @@ pub(crate) async fn list_replicas(repository: &Repository) -> Result<Response> {
 struct CollectionRequest {
     /// Values that a ref had within this time stay. The default is the node's `retention`.
     retention_seconds: Option<u64>,
+    /// Collect on every replica, and erase the bytes of all removed objects from every node.
+    #[serde(default)]
+    erase: bool,
 }
 
 #[derive(Serialize, ToSchema)]
 struct CollectionResult {
+    /// With `erase`, the largest count of a replica.
+    removed_object_count: u64,
+    /// Present only with `erase`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    replicas: Option<Vec<ReplicaCollection>>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct ReplicaCollection {
+    node: String,
     removed_object_count: u64,
 }
 
-/// Remove the unreachable objects of the called replica. Needs an admin token.
+/// Remove the unreachable objects of the called replica, or with `erase` of all. Needs an admin token.
 #[utoipa::path(post, path = "/repos/{owner}/{name}/gc", request_body = Option<CollectionRequest>, responses(
     (status = 200, description = "The collection has finished", body = CollectionResult),
 ))]
 pub(crate) async fn collect_garbage(call: &Call<'_>, name: &str) -> Result<Response> {
     let request: CollectionRequest = call.parse_json().await?;
     let repository = call.open_repository(&parse_repository_name(name)?).await?;
-    let removed_object_count =
-        repository.collect_garbage(request.retention_seconds.map(Duration::from_secs)).await?;
-    Ok(build_json_response(StatusCode::OK, &CollectionResult { removed_object_count }))
+    let retention = request.retention_seconds.map(Duration::from_secs);
+    let result = if request.erase {
+        let erasures = repository.erase_garbage(retention).await?;
+        let convert_erasure =
+            |ReplicaErasure { node, removed_object_count }| ReplicaCollection { node, removed_object_count };
+        CollectionResult {
+            removed_object_count: erasures
+                .iter()
+                .map(|erasure| erasure.removed_object_count)
+                .max()
+                .unwrap_or(0),
+            replicas: Some(erasures.into_iter().map(convert_erasure).collect()),
+        }
+    } else {
+        CollectionResult {
+            removed_object_count: repository.collect_garbage(retention).await?,
+            replicas: None,
+        }
+    };
+    Ok(build_json_response(StatusCode::OK, &result))
 }

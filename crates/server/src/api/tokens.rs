@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use http::StatusCode;
-use refquorum_cluster::Error as ClusterError;
-use refquorum_types::{RepositoryKey, RepositoryName};
+use refquorum_types::RepositoryName;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -22,7 +21,7 @@ const MAX_TOTAL_PATTERN_LENGTH: usize = 4096;
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct TokenRequest {
-    /// `OWNER/NAME`. If the repository exists, the token is invalid for a later one with the same name.
+    /// `OWNER/NAME` of an existing repository. The token is valid only until that repository is deleted.
     repository: String,
     /// Full ref names, or prefixes that end in `*`. Without any, the token is read-only.
     #[serde(default)]
@@ -62,7 +61,9 @@ pub(crate) async fn issue_token(call: &Call<'_>) -> Result<Response> {
     }
     let patterns =
         request.write.iter().map(|pattern| RefPattern::parse_str(pattern)).collect::<Result<_>>()?;
-    let key = find_repository_key(call, &name).await?;
+    let repository = call.open_repository(&name).await?;
+    repository.read_refs([]).await?;
+    let key = Some(repository.get_token_key());
     let grant = Grant::Repository { name, key, write_scope: WriteScope::new(patterns) };
     let claims = Claims::new(grant, Duration::from_secs(ttl_seconds));
     let token = IssuedToken {
@@ -71,15 +72,6 @@ pub(crate) async fn issue_token(call: &Call<'_>) -> Result<Response> {
         expires_at: claims.expiry_unix_milliseconds.div_ceil(1000),
     };
     Ok(build_json_response(StatusCode::CREATED, &token))
-}
-
-async fn find_repository_key(call: &Call<'_>, name: &RepositoryName) -> Result<Option<RepositoryKey>> {
-    let repository = match call.open_repository(name).await {
-        Err(Error::Cluster(ClusterError::RepositoryNotFound(_))) => return Ok(None),
-        result => result?,
-    };
-    repository.read_refs([]).await?;
-    Ok(Some(repository.get_id().key.clone()))
 }
 
 /// Has either `token` or `id`.

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
-use refquorum_types::{RefName, RepositoryId, RepositoryKey, RepositoryName};
+use refquorum_types::{RefName, RepositoryKey, RepositoryName};
 use serde::{Deserialize, Serialize};
 
 use super::{RefPattern, WriteScope, build_unauthorized_error};
@@ -26,7 +26,8 @@ pub(crate) enum Grant {
     /// Reads the whole repository, and writes the refs in `write_scope`.
     Repository {
         name: RepositoryName,
-        /// The repository that had the name when the token was issued, if there was one.
+        /// The result of `Repository::get_token_key` when the token was issued. Version 0.1.0 issued tokens
+        /// with `None` for an absent repository; they are valid for none.
         key: Option<RepositoryKey>,
         write_scope: WriteScope,
     },
@@ -71,11 +72,11 @@ impl Claims {
         }
     }
 
-    pub fn check_serial(&self, repository: &RepositoryId) -> Result<()> {
+    pub fn check_key(&self, token_key: &RepositoryKey) -> Result<()> {
         match &self.grant {
-            Grant::Repository { name, key: Some(key), .. } if *key != repository.key => {
+            Grant::Repository { name, key, .. } if key.as_ref() != Some(token_key) => {
                 Err(Error::from_forbidden(format_args!(
-                    "the token is for an earlier repository with the name {name}"
+                    "the token is for an earlier repository with the name {name}, or was issued before its deletion"
                 )))
             }
             _ => Ok(()),

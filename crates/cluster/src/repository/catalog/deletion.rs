@@ -1,0 +1,175 @@
+//! Deletes, undeletes and purges repositories.
+//!
+//! The repositories that were deleted under one name form a stack. The entry leads to its top, and each root to
+//! the predecessor. Only an undeletion takes a repository off the stack, and it first replaces the entry.
+//! Purges and expiry proceed from the bottom, so no retained repository lies below a permanently deleted one.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use refquorum_types::{RepositoryId, RepositoryName};
+
+use super::records::{RepositoryState, Root, RootRecord};
+use super::resolution::ObservedRoot;
+use super::{MAX_ATTEMPT_COUNT, RepositorySettings, build_contention_error};
+use crate::{Error, Repositories, Result};
+
+/// The repositories of a name that a purge removes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PurgeScope {
+    All,
+    /// Excludes the repository that has the name now.
+    DeletedOnly,
+}
+
+impl Repositories {
+    /// Frees the name at once. The repository keeps its refs, history and objects until it expires or is purged.
+    pub async fn delete_repository(self: &Arc<Self>, name: &RepositoryName) -> Result<()> {
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let resolution = self.resolve_valid_name(name).await?;
+            let record = RootRecord { state: RepositoryState::Retained, ..resolution.build_record() };
+            if self.swap_record(&resolution.root, record).await? {
+                self.names.0.remove(name);
+                return Ok(());
+            }
+        }
+        Err(build_contention_error(name))
+    }
+
+    /// Restores the retained repository that was last deleted under `name`.
+    pub async fn undelete_repository(self: &Arc<Self>, name: &RepositoryName) -> Result<RepositorySettings> {
+        let build_absence_error = || Error::DeletedRepositoryNotFound(name.clone());
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let resolution = self.resolve_name(name).await?.ok_or_else(build_absence_error)?;
+            if resolution.is_valid() {
+                return Err(Error::RepositoryExists(name.clone()));
+            }
+            let deleted = self.read_deleted(name, resolution.get_last_deleted()).await?;
+            let Some((root, mut record)) =
+                deleted.filter(|(_, record)| record.state == RepositoryState::Retained)
+            else {
+                if self.is_resolution_current(&resolution).await? {
+                    return Err(build_absence_error());
+                }
+                continue;
+            };
+            // An undeletion of the same repository needs no fence, because its entry is equivalent.
+            if self.expire_if_due(&root).await.map_err(super::refuse_if_unknown)?
+                || (root.repository != resolution.entry.repository && !self.fence_entry(&resolution).await?)
+            {
+                continue;
+            }
+            record.state = RepositoryState::Live;
+            record.entry.undelete_count += 1;
+            record.entry.undelete_nonce = self.context.environment.generate_random();
+            let entry = record.entry.clone();
+            if self.assign_name(Some(resolution.entry_bytes), &root, record).await? {
+                return Ok(RepositorySettings::from_entry(entry));
+            }
+        }
+        Err(build_contention_error(name))
+    }
+
+    /// Permanently deletes the repositories of `name`, and erases their objects from every disk. If a node could
+    /// not erase them, the purge has taken effect but fails, and a repetition completes it.
+    ///
+    /// A client can observe that a repository is purged only when it is the top of the stack and the name is free.
+    /// All below it were purged earlier, so the purge appears atomic, even if it stops halfway.
+    pub async fn purge_repositories(
+        self: &Arc<Self>,
+        name: &RepositoryName,
+        scope: PurgeScope,
+    ) -> Result<()> {
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let Some(stack) = self.read_stack(name, scope).await? else { continue };
+            if stack.is_empty() {
+                return Err(Error::RepositoryNotFound(name.clone()));
+            }
+            let mut purged = Vec::new();
+            for (root, record) in stack.into_iter().rev() {
+                match self.purge_repository(root, &record, scope).await {
+                    Ok(is_purged) => purged.extend(is_purged.then_some(record.entry.repository)),
+                    Err(error) if purged.is_empty() => return Err(error),
+                    Err(error) => {
+                        let message = format!("only some repositories of {name} are purged: {error}");
+                        return Err(Error::OutcomeUnknown(message));
+                    }
+                }
+            }
+            if !purged.is_empty() {
+                self.names.0.remove(name);
+                return self.erase_purged(name, purged).await;
+            }
+        }
+        Err(build_contention_error(name))
+    }
+
+    /// Returns the repositories of `name` as of one moment, newest first, or `None` after a concurrent change.
+    async fn read_stack(
+        &self,
+        name: &RepositoryName,
+        scope: PurgeScope,
+    ) -> Result<Option<Vec<(ObservedRoot, RootRecord)>>> {
+        let Some(resolution) = self.resolve_name(name).await? else { return Ok(Some(Vec::new())) };
+        let (mut stack, mut next) = (Vec::new(), resolution.get_last_deleted().cloned());
+        // The recovery of one group from an old copy can close a cycle.
+        let mut visited = BTreeSet::new();
+        while let Some((root, record)) = self.read_deleted(name, next.as_ref()).await?
+            && visited.insert(root.repository.clone())
+        {
+            next = record.entry.predecessor.clone();
+            stack.push((root, record));
+        }
+        if !self.is_resolution_current(&resolution).await? {
+            return Ok(None);
+        }
+        if resolution.is_valid() && scope == PurgeScope::All {
+            let record = resolution.build_record();
+            stack.insert(0, (resolution.root, record));
+        }
+        Ok(Some(stack))
+    }
+
+    /// Returns false if the repository has left `scope` or was renamed since `root` and `record` were read.
+    async fn purge_repository(
+        &self,
+        mut root: ObservedRoot,
+        record: &RootRecord,
+        scope: PurgeScope,
+    ) -> Result<bool> {
+        let is_excluded = |current: &RootRecord| {
+            !current.entry.has_same_naming(&record.entry)
+                || (current.state == RepositoryState::Live && scope == PurgeScope::DeletedOnly)
+        };
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            if root.value.get_record().is_some_and(is_excluded) {
+                return Ok(false);
+            }
+            let purged_record = RootRecord { state: RepositoryState::Purged, ..record.clone() };
+            if root.value.is_permanently_deleted() || self.swap_record(&root, purged_record).await? {
+                return Ok(true);
+            }
+            root = self.read_root(&root.repository).await?;
+        }
+        Err(build_contention_error(&record.entry.name))
+    }
+
+    async fn erase_purged(self: &Arc<Self>, name: &RepositoryName, purged: Vec<RepositoryId>) -> Result<()> {
+        self.collector.erase_garbage(purged.clone(), None).await.map_err(|failures| {
+            Error::OutcomeUnknown(format!(
+                "{name} is purged, but {failures}; repeat the purge, with deleted_only if the name is in use again"
+            ))
+        })?;
+        let remove_records = async {
+            for repository in &purged {
+                self.swap_root(&self.read_root(repository).await?, Root::Deleted).await?;
+            }
+            self.remove_unused_entry(name).await
+        };
+        // After a failure, the next purge of the name only erases more than it has to.
+        if let Err(error) = remove_records.await {
+            tracing::debug!(%name, %error, "cannot remove the records of purged repositories");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,228 @@
+//! Maps names to repositories, and creates, renames and deletes them.
+//!
+//! Each name has a catalog entry: one register in the group that the name hashes to. Each Git repository
+//! has a root register, `refs`, which overlaps all of its refs and holds its current name. **An entry is
+//! valid only while the root agrees with it.** Every read and update of refs covers the root, so an
+//! outdated entry, cached or stored, never leads to a wrong answer.
+
+mod deletion;
+pub(crate) mod expiry;
+mod records;
+mod resolution;
+
+use std::sync::Arc;
+
+use quick_cache::sync::Cache;
+use rand::RngExt;
+use refquorum_replication::Value;
+use refquorum_types::{GroupId, ObjectFormat, RefName, RepositoryId, RepositoryKey, RepositoryName};
+
+pub use self::deletion::PurgeScope;
+pub use self::records::MutableSettings;
+pub(crate) use self::records::{CatalogEntry, ROOT_NAME, find_stored_name, is_deletion_marker};
+use self::records::{ENTRY_NAME, Root, RootRecord};
+use super::Repositories;
+use crate::encoding::decode_value;
+use crate::replica_host::read_stored_value;
+use crate::{Error, Repository, Result};
+
+const CACHED_NAME_COUNT: usize = 32_768;
+/// Bounds the retries of an operation that races with others on the same name.
+const MAX_ATTEMPT_COUNT: usize = 16;
+
+/// The properties of a repository that are fixed at its creation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RepositorySettings {
+    /// A full name, such as `refs/heads/main`.
+    pub default_branch: RefName,
+    pub object_format: ObjectFormat,
+}
+
+impl RepositorySettings {
+    fn from_entry(entry: CatalogEntry) -> Self {
+        Self { default_branch: entry.default_branch, object_format: entry.repository.get_object_format() }
+    }
+}
+
+pub(crate) struct NameCache(Cache<RepositoryName, Arc<CatalogEntry>>);
+
+impl Default for NameCache {
+    fn default() -> Self {
+        Self(Cache::new(CACHED_NAME_COUNT))
+    }
+}
+
+fn build_contention_error(name: &RepositoryName) -> Error {
+    Error::Overloaded(format!("concurrent requests keep changing the repository {name}"))
+}
+
+/// For a preparatory write, which has no visible effect whether or not it happened.
+fn refuse_if_unknown(error: Error) -> Error {
+    match error {
+        Error::OutcomeUnknown(_) => Error::from_refused_update(),
+        error => error,
+    }
+}
+
+impl Repository {
+    /// Returns the settings of the local replica, which are at least as new as its last read.
+    pub fn get_settings(&self) -> MutableSettings {
+        let root = Root::decode_register(self.handle.get_registers().get_value(ROOT_NAME.as_str()));
+        // A root that cannot be decoded validates no entry, so the request fails at its read or update.
+        root.map(|root| root.get_settings()).unwrap_or_default()
+    }
+
+    /// Returns what binds a token to this repository until its next deletion.
+    pub fn get_token_key(&self) -> RepositoryKey {
+        self.entry.get_token_key()
+    }
+}
+
+impl Repositories {
+    pub(crate) fn build_elsewhere_error(&self, group: GroupId) -> Error {
+        Error::Elsewhere(self.context.list_responsive_replicas(group))
+    }
+
+    /// Opens the local replica of a repository for a request that has passed `hop_count` other nodes.
+    /// Only the result of a read or an update through it proves that the repository exists.
+    pub async fn open_repository(
+        self: &Arc<Self>,
+        name: &RepositoryName,
+        hop_count: u8,
+    ) -> Result<Repository> {
+        let mut known_entry = self.names.0.get(name);
+        if known_entry.is_none() {
+            let catalog_id = self.get_catalog_id(name)?;
+            if self.context.membership.get_voting_group(catalog_id.group).is_some() {
+                let value = read_stored_value(&self.context.storage, &catalog_id, &ENTRY_NAME)?;
+                let bytes = value.as_ref().and_then(Value::get_data);
+                known_entry = bytes.map(|bytes| decode_value(bytes)).transpose()?.map(Arc::new);
+                known_entry.iter().for_each(|entry| self.names.0.insert(name.clone(), entry.clone()));
+            }
+        }
+        if let Some(entry) = known_entry {
+            match self.open_entry(entry, hop_count).await {
+                Ok(repository) if repository.has_valid_root() => return Ok(repository),
+                // Only the other replicas could tell that the entry is outdated.
+                Ok(_) | Err(Error::Elsewhere(_)) => drop(self.names.0.remove(name)),
+                Err(error) => return Err(error),
+            }
+        }
+        let name_group = self.get_catalog_id(name)?.group;
+        if hop_count == 0 && self.context.membership.get_voting_group(name_group).is_none() {
+            return Err(self.build_elsewhere_error(name_group));
+        }
+        let entry = Arc::new(self.resolve_valid_name(name).await?.entry);
+        self.names.0.insert(name.clone(), entry.clone());
+        self.open_entry(entry, hop_count).await
+    }
+
+    async fn open_entry(self: &Arc<Self>, entry: Arc<CatalogEntry>, hop_count: u8) -> Result<Repository> {
+        if self.context.membership.get_voting_group(entry.repository.group).is_none() {
+            return Err(self.build_elsewhere_error(entry.repository.group));
+        }
+        if hop_count == 0 && self.transfer.repairs.is_damaged(&entry.repository) {
+            return Err(self.build_elsewhere_error(entry.repository.group));
+        }
+        let handle = self.replicas.open_replica(&entry.repository).await?;
+        handle.default_branch.get_or_init(|| entry.default_branch.clone());
+        Ok(Repository {
+            repositories: self.clone(),
+            handle,
+            entry,
+            hop_count,
+            proxied_write: None,
+            token_id: None,
+            has_full_barrier: false,
+        })
+    }
+
+    pub async fn find_repository(&self, name: &RepositoryName) -> Result<RepositoryId> {
+        Ok(self.resolve_valid_name(name).await?.entry.repository)
+    }
+
+    pub(crate) async fn has_repository(self: &Arc<Self>, name: &RepositoryName) -> Result<bool> {
+        Ok(self.resolve_name(name).await?.is_some_and(|resolution| resolution.is_valid()))
+    }
+
+    pub async fn create_repository(
+        self: &Arc<Self>,
+        name: &RepositoryName,
+        settings: RepositorySettings,
+    ) -> Result<()> {
+        self.context.check_load()?;
+        let key = RepositoryKey::Git {
+            object_format: settings.object_format,
+            serial: self.context.create_generator().random(),
+        };
+        let mut entry = CatalogEntry {
+            name: name.clone(),
+            repository: RepositoryId { group: self.get_catalog_id(name)?.group, key },
+            default_branch: settings.default_branch,
+            rename_nonce: None,
+            predecessor: None,
+            undelete_count: 0,
+            undelete_nonce: 0,
+        };
+        let mut expected = None;
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            if self.swap_entry(name, expected, Some(&entry)).await? {
+                self.names.0.insert(name.clone(), Arc::new(entry));
+                return Ok(());
+            }
+            let free_name = self.prepare_entry_replacement(name).await?;
+            (expected, entry.predecessor) = (free_name.entry_bytes, free_name.last_deleted);
+        }
+        Err(build_contention_error(name))
+    }
+
+    /// Renames atomically: the write of the root invalidates the old entry and validates the new one.
+    pub async fn rename_repository(
+        self: &Arc<Self>,
+        name: &RepositoryName,
+        new_name: &RepositoryName,
+    ) -> Result<()> {
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            self.resolve_valid_name(name).await?;
+            let free_name = self.prepare_entry_replacement(new_name).await?;
+            // The root is read before the new entry is written, so whoever finds that entry can fail this rename.
+            let resolution = self.resolve_valid_name(name).await?;
+            let entry = CatalogEntry {
+                name: new_name.clone(),
+                rename_nonce: Some(self.context.environment.generate_random()),
+                predecessor: free_name.last_deleted,
+                ..resolution.entry.clone()
+            };
+            let record = RootRecord { entry, ..resolution.build_record() };
+            if self.assign_name(free_name.entry_bytes, &resolution.root, record).await? {
+                self.names.0.remove(name);
+                // Otherwise only the old entry leads to the repositories that were deleted under `name`.
+                if resolution.entry.predecessor.is_none() {
+                    self.remove_entry(resolution).await;
+                }
+                return Ok(());
+            }
+        }
+        Err(build_contention_error(name))
+    }
+
+    /// Applies `edit_settings` atomically, and returns all settings as they then are.
+    pub async fn update_settings(
+        self: &Arc<Self>,
+        name: &RepositoryName,
+        edit_settings: impl Fn(&mut MutableSettings),
+    ) -> Result<(RepositorySettings, MutableSettings)> {
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let resolution = self.resolve_valid_name(name).await?;
+            let mut record = resolution.build_record();
+            edit_settings(&mut record.settings);
+            let settings = record.settings.clone();
+            if settings == resolution.root.value.get_settings()
+                || self.swap_record(&resolution.root, record).await?
+            {
+                return Ok((RepositorySettings::from_entry(resolution.entry), settings));
+            }
+        }
+        Err(build_contention_error(name))
+    }
+}

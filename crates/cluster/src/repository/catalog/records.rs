@@ -1,0 +1,177 @@
+//! The values of the catalog's two kinds of registers.
+
+use std::io;
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use refquorum_replication::Value;
+use refquorum_storage::Storage;
+use refquorum_types::{RefName, RepositoryId, RepositoryKey, RepositoryName};
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::decode_value;
+use crate::replica_host::read_stored_value;
+
+pub(crate) static ROOT_NAME: LazyLock<RefName> = LazyLock::new(|| RefName::from_trusted("refs"));
+pub(super) static ENTRY_NAME: LazyLock<RefName> = LazyLock::new(|| RefName::from_trusted("entry"));
+
+/// The settings that can change after the creation of a repository. They are part of its root.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MutableSettings {
+    /// The limit of the repository's `stored_bytes`.
+    pub max_stored_size: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CatalogEntry {
+    pub name: RepositoryName,
+    pub repository: RepositoryId,
+    pub default_branch: RefName,
+    /// Unique to one attempt to rename the repository to `name`. `None` for the name of its creation.
+    pub(super) rename_nonce: Option<u64>,
+    /// The repository that was last deleted under `name` before this one got the name.
+    #[serde(with = "refquorum_types::added_field")]
+    pub(super) predecessor: Option<RepositoryId>,
+    #[serde(with = "refquorum_types::added_field")]
+    pub(super) undelete_count: u64,
+    /// Unique to one attempt to undelete the repository, so that no entry is ever written twice.
+    #[serde(with = "refquorum_types::added_field")]
+    pub(super) undelete_nonce: u64,
+}
+
+/// The value of the root register. It is absent until the first rename, deletion or change of the settings.
+/// Each `nonce` makes a value unique, so that a rewrite fails the renames and undeletions in progress.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Root {
+    /// Version 0.1.0 renamed the repository.
+    Named {
+        name: RepositoryName,
+        nonce: u64,
+    },
+    /// Like an absent root.
+    Unchanged {
+        nonce: u64,
+    },
+    /// The final value: the repository has no refs and no history.
+    Deleted,
+    Recorded {
+        record: RootRecord,
+        nonce: u64,
+    },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct RootRecord {
+    /// The entry that is valid, or that was valid until the deletion.
+    pub entry: CatalogEntry,
+    pub state: RepositoryState,
+    pub settings: MutableSettings,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum RepositoryState {
+    Live,
+    /// Deleted, but with its refs, history and objects.
+    Retained,
+    /// Like [`Root::Deleted`], except that some node may not have erased the bytes yet.
+    Purged,
+}
+
+impl Root {
+    pub const ABSENT: Self = Self::Unchanged { nonce: 0 };
+
+    pub fn decode_bytes(bytes: Option<&Bytes>) -> io::Result<Self> {
+        bytes.map_or(Ok(Self::ABSENT), |bytes| decode_value(bytes))
+    }
+
+    pub fn decode_register(value: Option<&Value>) -> io::Result<Self> {
+        Self::decode_bytes(value.and_then(Value::get_data))
+    }
+
+    pub fn get_record(&self) -> Option<&RootRecord> {
+        match self {
+            Self::Recorded { record, .. } => Some(record),
+            Self::Named { .. } | Self::Unchanged { .. } | Self::Deleted => None,
+        }
+    }
+
+    pub fn get_retained_record(&self) -> Option<&RootRecord> {
+        self.get_record().filter(|record| record.state == RepositoryState::Retained)
+    }
+
+    pub fn is_permanently_deleted(&self) -> bool {
+        matches!(self, Self::Deleted)
+            || self.get_record().is_some_and(|record| record.state == RepositoryState::Purged)
+    }
+
+    pub fn get_settings(&self) -> MutableSettings {
+        self.get_record().map(|record| record.settings.clone()).unwrap_or_default()
+    }
+
+    pub fn validates_entry(&self, entry: &CatalogEntry) -> bool {
+        match self {
+            Self::Unchanged { .. } => entry.rename_nonce.is_none() && entry.undelete_count == 0,
+            Self::Named { name, .. } => *name == entry.name && entry.undelete_count == 0,
+            Self::Recorded { record, .. } => {
+                record.state == RepositoryState::Live && record.entry.is_equivalent(entry)
+            }
+            Self::Deleted => false,
+        }
+    }
+}
+
+/// Returns whether a register is the root of a repository that has been purged or has expired.
+pub(crate) fn is_deletion_marker(name: &RefName, value: Option<&Value>) -> bool {
+    *name == *ROOT_NAME && Root::decode_register(value).is_ok_and(|root| root.is_permanently_deleted())
+}
+
+/// Returns the name of a repository by this node's stored state, which may be outdated. It may scan a whole group.
+pub(crate) fn find_stored_name(
+    storage: &Storage,
+    repository: &RepositoryId,
+) -> io::Result<Option<RepositoryName>> {
+    if let RepositoryKey::CatalogEntry(name) = &repository.key {
+        return Ok(Some(name.clone()));
+    }
+    let root = read_stored_value(storage, repository, &ROOT_NAME)?;
+    match Root::decode_register(root.as_ref())? {
+        Root::Named { name, .. } => return Ok(Some(name)),
+        Root::Recorded { record, .. } => return Ok(Some(record.entry.name)),
+        Root::Unchanged { .. } | Root::Deleted => {}
+    }
+    for name in storage.list_catalog_names(repository.group, "", None, usize::MAX)? {
+        let catalog_id =
+            RepositoryId { group: repository.group, key: RepositoryKey::CatalogEntry(name.clone()) };
+        if let Some(Value::Data(bytes)) = read_stored_value(storage, &catalog_id, &ENTRY_NAME)?
+            && decode_value::<CatalogEntry>(&bytes)?.repository == *repository
+        {
+            return Ok(Some(name));
+        }
+    }
+    Ok(None)
+}
+
+impl CatalogEntry {
+    pub fn is_valid(&self, root: Option<&Bytes>) -> bool {
+        Root::decode_bytes(root).is_ok_and(|root| root.validates_entry(self))
+    }
+
+    /// Returns whether no rename lies between two entries of one repository.
+    pub(super) fn has_same_naming(&self, other: &Self) -> bool {
+        self.rename_nonce == other.rename_nonce && self.name == other.name
+    }
+
+    /// Concurrent undeletions write equivalent entries.
+    pub(super) fn is_equivalent(&self, other: &Self) -> bool {
+        self.has_same_naming(other) && self.undelete_count == other.undelete_count
+    }
+
+    /// Returns the key of the repository, with a serial that each undeletion changes.
+    pub(super) fn get_token_key(&self) -> RepositoryKey {
+        let mut key = self.repository.key.clone();
+        if let RepositoryKey::Git { serial, .. } = &mut key {
+            serial.iter_mut().zip(self.undelete_count.to_le_bytes()).for_each(|(byte, mask)| *byte ^= mask);
+        }
+        key
+    }
+}

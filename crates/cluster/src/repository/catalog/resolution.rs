@@ -1,0 +1,200 @@
+//! The reads and writes of entries and roots, of which each catalog operation consists.
+
+use bytes::Bytes;
+use refquorum_types::encoding::{decode_for_update, encode_value};
+use refquorum_types::{RepositoryId, RepositoryKey, RepositoryName};
+
+use super::records::{CatalogEntry, ENTRY_NAME, ROOT_NAME, RepositoryState, Root, RootRecord};
+use super::{MAX_ATTEMPT_COUNT, build_contention_error, refuse_if_unknown};
+use crate::replica_host::register::{ReadRegister, SwapRegister};
+use crate::{Error, Repositories, Result};
+
+/// The result of a read of a root.
+pub(super) struct ObservedRoot {
+    pub repository: RepositoryId,
+    pub value: Root,
+    bytes: Option<Bytes>,
+}
+
+/// An entry and the root of its repository, read in that order.
+pub(super) struct Resolution {
+    pub entry: CatalogEntry,
+    pub entry_bytes: Bytes,
+    pub root: ObservedRoot,
+}
+
+impl Resolution {
+    pub fn is_valid(&self) -> bool {
+        self.root.value.validates_entry(&self.entry)
+    }
+
+    /// Returns the record that is equivalent to a valid resolution.
+    pub fn build_record(&self) -> RootRecord {
+        let settings = self.root.value.get_settings();
+        RootRecord { entry: self.entry.clone(), state: RepositoryState::Live, settings }
+    }
+
+    /// Returns the repository that was last deleted under the name. It may have expired.
+    pub fn get_last_deleted(&self) -> Option<&RepositoryId> {
+        let is_deleted = |record: &RootRecord| {
+            record.state != RepositoryState::Live && record.entry.has_same_naming(&self.entry)
+        };
+        match self.root.value.get_record().is_some_and(is_deleted) {
+            true => Some(&self.entry.repository),
+            false => self.entry.predecessor.as_ref(),
+        }
+    }
+}
+
+/// A name that no repository can get while its entry is `entry_bytes`.
+#[derive(Default)]
+pub(super) struct FreeName {
+    pub entry_bytes: Option<Bytes>,
+    pub last_deleted: Option<RepositoryId>,
+}
+
+impl Repositories {
+    pub(crate) fn get_catalog_id(&self, name: &RepositoryName) -> Result<RepositoryId> {
+        let map = self.context.require_map()?;
+        Ok(RepositoryId {
+            group: map.get_group_for_name(name),
+            key: RepositoryKey::CatalogEntry(name.clone()),
+        })
+    }
+
+    pub(super) async fn read_root(&self, repository: &RepositoryId) -> Result<ObservedRoot> {
+        let request = ReadRegister { repository: repository.clone(), name: ROOT_NAME.clone() };
+        let bytes = self.replicas.read_register(request).await?;
+        let value = bytes.as_ref().map_or(Ok(Root::ABSENT), |bytes| decode_for_update(bytes))?;
+        Ok(ObservedRoot { repository: repository.clone(), value, bytes })
+    }
+
+    pub(super) async fn resolve_name(&self, name: &RepositoryName) -> Result<Option<Resolution>> {
+        let request = ReadRegister { repository: self.get_catalog_id(name)?, name: ENTRY_NAME.clone() };
+        let Some(entry_bytes) = self.replicas.read_register(request).await? else { return Ok(None) };
+        let entry: CatalogEntry = decode_for_update(&entry_bytes)?;
+        let root = self.read_root(&entry.repository).await?;
+        Ok(Some(Resolution { entry, entry_bytes, root }))
+    }
+
+    pub(super) async fn resolve_valid_name(&self, name: &RepositoryName) -> Result<Resolution> {
+        self.resolve_name(name)
+            .await?
+            .filter(Resolution::is_valid)
+            .ok_or_else(|| Error::RepositoryNotFound(name.clone()))
+    }
+
+    /// Returns whether neither register has changed since `resolution` was read. Their values never repeat.
+    pub(super) async fn is_resolution_current(&self, resolution: &Resolution) -> Result<bool> {
+        Ok(self.resolve_name(&resolution.entry.name).await?.is_some_and(|current| {
+            current.entry_bytes == resolution.entry_bytes && current.root.bytes == resolution.root.bytes
+        }))
+    }
+
+    pub(super) async fn swap_entry(
+        &self,
+        name: &RepositoryName,
+        expected: Option<Bytes>,
+        new: Option<&CatalogEntry>,
+    ) -> Result<bool> {
+        let request = SwapRegister {
+            repository: self.get_catalog_id(name)?,
+            name: ENTRY_NAME.clone(),
+            expected,
+            new: new.map(|entry| encode_value(entry).into()),
+            removes_descendants: false,
+        };
+        self.replicas.swap_register(request).await
+    }
+
+    pub(super) async fn swap_root(&self, old: &ObservedRoot, new: Root) -> Result<bool> {
+        let request = SwapRegister {
+            repository: old.repository.clone(),
+            name: ROOT_NAME.clone(),
+            expected: old.bytes.clone(),
+            removes_descendants: new.is_permanently_deleted(),
+            new: Some(encode_value(&new).into()),
+        };
+        self.replicas.swap_register(request).await
+    }
+
+    pub(super) async fn swap_record(&self, old: &ObservedRoot, record: RootRecord) -> Result<bool> {
+        self.swap_root(old, Root::Recorded { record, nonce: self.context.environment.generate_random() })
+            .await
+    }
+
+    /// Writes the entry of `record`, and then the root that validates it.
+    pub(super) async fn assign_name(
+        &self,
+        old_entry_bytes: Option<Bytes>,
+        old_root: &ObservedRoot,
+        record: RootRecord,
+    ) -> Result<bool> {
+        let entry = &record.entry;
+        Ok(self.swap_entry(&entry.name, old_entry_bytes, Some(entry)).await.map_err(refuse_if_unknown)?
+            && self.swap_record(old_root, record).await?)
+    }
+
+    /// Ensures that an invalid entry stays invalid, or returns false if its root has changed. The entry may belong
+    /// to a rename or an undeletion in progress, which a rewrite of the root makes fail.
+    pub(super) async fn fence_entry(&self, resolution: &Resolution) -> Result<bool> {
+        let mut root = resolution.root.value.clone();
+        match &mut root {
+            Root::Deleted => return Ok(true),
+            Root::Recorded { record, .. } if record.entry.is_equivalent(&resolution.entry) => {
+                return Ok(true);
+            }
+            Root::Named { nonce, .. } | Root::Unchanged { nonce } | Root::Recorded { nonce, .. } => {
+                *nonce = self.context.environment.generate_random();
+            }
+        }
+        self.swap_root(&resolution.root, root).await.map_err(refuse_if_unknown)
+    }
+
+    pub(super) async fn prepare_entry_replacement(&self, name: &RepositoryName) -> Result<FreeName> {
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let Some(resolution) = self.resolve_name(name).await? else { return Ok(FreeName::default()) };
+            if resolution.is_valid() {
+                return Err(Error::RepositoryExists(name.clone()));
+            }
+            if self.fence_entry(&resolution).await? {
+                let last_deleted = resolution.get_last_deleted().cloned();
+                return Ok(FreeName { entry_bytes: Some(resolution.entry_bytes), last_deleted });
+            }
+        }
+        Err(build_contention_error(name))
+    }
+
+    /// Removes an entry that cannot become valid. A failure is harmless: the next owner of the name replaces it.
+    pub(super) async fn remove_entry(&self, resolution: Resolution) {
+        let name = &resolution.entry.name;
+        if let Err(error) = self.swap_entry(name, Some(resolution.entry_bytes), None).await {
+            tracing::debug!(%name, %error, "cannot remove an invalid catalog entry");
+        }
+    }
+
+    /// Removes the entry of `name` if it leads to no repository, live or deleted.
+    pub(super) async fn remove_unused_entry(&self, name: &RepositoryName) -> Result<()> {
+        let resolution = self.resolve_name(name).await?.filter(|resolution| !resolution.is_valid());
+        if let Some(resolution) = resolution
+            && self.read_deleted(name, resolution.get_last_deleted()).await?.is_none()
+            && self.fence_entry(&resolution).await?
+        {
+            self.remove_entry(resolution).await;
+        }
+        Ok(())
+    }
+
+    /// Reads the root of `repository`, and returns it with its record if it is retained or purged under `name`.
+    pub(super) async fn read_deleted(
+        &self,
+        name: &RepositoryName,
+        repository: Option<&RepositoryId>,
+    ) -> Result<Option<(ObservedRoot, RootRecord)>> {
+        let Some(repository) = repository else { return Ok(None) };
+        let root = self.read_root(repository).await?;
+        let is_deleted =
+            |record: &&RootRecord| record.state != RepositoryState::Live && record.entry.name == *name;
+        Ok(root.value.get_record().filter(is_deleted).cloned().map(|record| (root, record)))
+    }
+}
