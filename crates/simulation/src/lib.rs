@@ -14,6 +14,7 @@ macro_rules! trace {
 }
 
 mod checker;
+mod command_line;
 mod disk;
 mod divergence;
 mod faults;
@@ -32,6 +33,7 @@ mod simulation;
 mod workload;
 
 pub use checker::{Operation, OperationId, Outcome, Violation};
+pub use command_line::Simulator;
 pub use network::{Delivery, Envelope};
 pub use scenario::Scenario;
 pub use schedule::{Statistics, run_schedule};

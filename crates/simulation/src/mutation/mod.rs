@@ -9,11 +9,11 @@ use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
 
-const PACKAGE_NAME: &str = env!("CARGO_PKG_NAME");
+pub const PROTOCOL_MUTATIONS: &[&[Mutation]] = &[faults::MUTATIONS, rules::MUTATIONS];
 
 /// How the simulation must respond to a mutation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Expectation {
+pub enum Expectation {
     /// A random schedule violates a safety property.
     Unsafe,
     /// The script with this name violates a safety property.
@@ -24,15 +24,11 @@ enum Expectation {
     Harmless,
 }
 
-struct Mutation {
-    name: &'static str,
-    expectation: Expectation,
+pub struct Mutation {
+    pub name: &'static str,
+    pub expectation: Expectation,
     /// Each has a module as `CRATE/MODULE`, a text that occurs once in it, and the replacement.
-    substitutions: &'static [[&'static str; 3]],
-}
-
-fn iterate_mutations() -> impl Iterator<Item = &'static Mutation> {
-    faults::MUTATIONS.iter().chain(rules::MUTATIONS)
+    pub substitutions: &'static [[&'static str; 3]],
 }
 
 fn get_workspace_directory() -> PathBuf {
@@ -44,7 +40,7 @@ impl Mutation {
     fn compute_files(&self, workspace_directory: &Path) -> Result<Vec<(PathBuf, String, String)>> {
         let mut files: Vec<(PathBuf, String, String)> = Vec::new();
         for [module, old, new] in self.substitutions {
-            let path = workspace_directory.join(format!("crates/{}.rs", module.replace('/', "/src/")));
+            let path = workspace_directory.join(format!("crates/{}.rs", module.replacen('/', "/src/", 1)));
             if files.iter().all(|(other_path, ..)| *other_path != path) {
                 let text = fs::read_to_string(&path).with_context(|| format!("cannot read {path:?}"))?;
                 files.push((path.clone(), text.clone(), text));
@@ -59,19 +55,31 @@ impl Mutation {
     }
 
     /// Returns the first violation that the mutated simulation prints.
-    fn find_violation(&self, workspace_directory: &Path, schedule_count: u64) -> Result<Option<String>> {
+    fn find_violation(
+        &self,
+        package_name: &str,
+        workspace_directory: &Path,
+        schedule_count: u64,
+    ) -> Result<Option<String>> {
         let files = self.compute_files(workspace_directory)?;
         files.iter().try_for_each(|(path, _, mutated)| fs::write(path, mutated))?;
         let build = Command::new(env!("CARGO"))
-            .args(["build", "--release", "--quiet", "--package", PACKAGE_NAME, "--target-dir", "target"])
-            .envs([("CARGO_PROFILE_RELEASE_LTO", "off"), ("CARGO_PROFILE_RELEASE_INCREMENTAL", "true")])
+            .args([
+                "build",
+                "--profile=simulation",
+                "--quiet",
+                "--package",
+                package_name,
+                "--target-dir",
+                "target",
+            ])
             .current_dir(workspace_directory)
             .output()?;
         files.iter().try_for_each(|(path, original, _)| fs::write(path, original))?;
         let build_log = String::from_utf8_lossy(&build.stderr);
         ensure!(build.status.success(), "mutation {} does not compile:\n{build_log}", self.name);
 
-        let mut command = Command::new(workspace_directory.join("target/release").join(PACKAGE_NAME));
+        let mut command = Command::new(workspace_directory.join("target/simulation").join(package_name));
         let count = schedule_count.to_string();
         match self.expectation {
             Expectation::UnsafeInScript(name) => command.args(["script", name]),
@@ -89,7 +97,7 @@ impl Mutation {
     }
 }
 
-fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
+pub fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
     fs::create_dir_all(destination)?;
     for entry in fs::read_dir(source)? {
         let entry = entry?;
@@ -103,7 +111,13 @@ fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
 }
 
 /// Tests the mutations with `names`, or all if it is empty, and returns whether each met its expectation.
-pub fn run_mutations(names: &[String], schedule_count: u64) -> Result<bool> {
+pub(crate) fn run_mutations(
+    package_name: &str,
+    mutations: &[&[Mutation]],
+    names: &[String],
+    schedule_count: u64,
+) -> Result<bool> {
+    let iterate_mutations = || mutations.iter().copied().flatten();
     for name in names {
         ensure!(iterate_mutations().any(|mutation| mutation.name == name), "unknown mutation {name:?}");
     }
@@ -119,7 +133,7 @@ pub fn run_mutations(names: &[String], schedule_count: u64) -> Result<bool> {
         if !names.is_empty() && !names.iter().any(|name| name == mutation.name) {
             continue;
         }
-        let violation = mutation.find_violation(copy.path(), schedule_count)?;
+        let violation = mutation.find_violation(package_name, copy.path(), schedule_count)?;
         // An unexpected outcome of a scripted step is not a violated property.
         let is_detected = violation.as_ref().is_some_and(|line| !line.contains(": script: "));
         let is_expected = is_detected != (mutation.expectation == Expectation::Harmless);
@@ -130,14 +144,18 @@ pub fn run_mutations(names: &[String], schedule_count: u64) -> Result<bool> {
     Ok(is_success)
 }
 
+/// Panics unless every substitution matches the source once.
+pub fn check_substitutions(mutations: &[&[Mutation]]) {
+    let find_error =
+        |mutation: &Mutation| Some(mutation.compute_files(&get_workspace_directory()).err()?.to_string());
+    let errors: Vec<String> = mutations.iter().copied().flatten().filter_map(find_error).collect();
+    assert!(errors.is_empty(), "{}", errors.join("\n"));
+}
+
 #[cfg(test)]
 mod tests {
-    use super::*;
-
     #[test]
     fn every_substitution_matches_the_source_once() {
-        let results = iterate_mutations().map(|mutation| mutation.compute_files(&get_workspace_directory()));
-        let errors: Vec<String> = results.filter_map(|result| Some(result.err()?.to_string())).collect();
-        assert!(errors.is_empty(), "{}", errors.join("\n"));
+        super::check_substitutions(super::PROTOCOL_MUTATIONS);
     }
 }
