@@ -2,6 +2,7 @@
 //!
 //! [`Cluster`] connects the components of one node. [`Repositories`] resolves a name to a [`Repository`], whose
 //! reads and updates are linearizable. The other components keep the replicas complete in the background.
+#![cfg_attr(test, allow(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod admission;
 mod anti_entropy;
@@ -10,6 +11,7 @@ mod divergence;
 mod encoding;
 pub mod environment;
 mod error;
+#[allow(clippy::disallowed_methods, reason = "the seat copy still blocks on futures")]
 mod membership;
 mod node;
 mod object_transfer;
