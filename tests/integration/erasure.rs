@@ -173,3 +173,24 @@ fn erasure_reaches_a_former_replica() {
     wait_until("the erasure succeeds", || remote.call_api(EAST_1, "POST", "/gc", &request).status == 200);
     secret.assert_erased(&cluster);
 }
+
+#[test]
+fn erases_a_secret_while_the_repository_receives_pushes() {
+    let cluster = TestCluster::start_private(&[]);
+    let workload = Workload::create_repositories(&cluster, 1);
+    let remote = &workload.remotes[0];
+    workload.run_under_load(&NODES, || {
+        for node_name in NODES {
+            let (local, secret) = (GitRepository::create_empty(), Secret::generate_new());
+            local.commit_file("secret", &secret.0);
+            for refspec in ["main:leak", ":leak"] {
+                local.run_git(&["push", &remote.get_url(node_name), refspec]);
+            }
+            let request = json!({"retention_seconds": 0, "erase": true});
+            remote.call_api(node_name, "POST", "/gc", &request).expect_status(200);
+            secret.assert_erased(&cluster);
+            workload.wait_for_pushes();
+        }
+    });
+    NODES.into_iter().for_each(|node_name| workload.assert_complete(node_name));
+}

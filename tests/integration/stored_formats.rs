@@ -44,6 +44,11 @@ fn opens_the_data_directories_of_format_2() {
     let clone = GitRepository::clone_remote(&[&remote.get_url(EAST_1)]);
     let oid = clone.commit_file("after-upgrade", "1");
     clone.run_git(&["push", "origin", "main"]);
+    assert_eq!(remote.read_ref(FAR_1, MAIN).as_ref(), Some(&oid));
+
+    cluster.call_api(EAST_1, "POST", "repos/fixture/deleted/undelete", &Value::Null).expect_status(404);
+    remote.call_api(EAST_1, "DELETE", "", &Value::Null).expect_status(204);
+    remote.call_api(WEST_1, "POST", "/undelete", &Value::Null).expect_status(200);
     assert_eq!(remote.read_ref(FAR_1, MAIN), Some(oid));
 }
 

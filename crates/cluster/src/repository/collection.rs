@@ -33,6 +33,9 @@ const GROWTH_PERCENTS: RangeInclusive<u64> = 20..=40;
 const OVERDUE_TIME_PER_OBJECT: Duration = Duration::from_millis(10);
 /// The minimum time between two background collections of a repository that keeps changing.
 const MIN_OVERDUE_TIME: Duration = Duration::from_secs(10);
+/// For this long, each poll attempts a due expiry. Afterwards a collection reschedules it, because the other replicas
+/// may have begun to measure the retention days later.
+const EXPIRY_POLL_DURATION: Duration = Duration::from_secs(30);
 /// How long an exhaustive collection waits for the requests that use unreachable objects.
 const PIN_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -126,7 +129,11 @@ impl Collector {
             self.schedule_collection(&handle.id, oldest_time + self.context.config.retention);
         }
         if let Some(expiry_time) = read_expiry_time(&self.context, &handle.id)? {
-            self.schedule_collection(&handle.id, expiry_time);
+            // The interval between the attempts of an overdue expiry doubles.
+            self.schedule_collection(
+                &handle.id,
+                expiry_time + 2 * now.duration_since(expiry_time).unwrap_or_default(),
+            );
         }
         roots.extend(history.oids);
         Ok(roots)
@@ -186,14 +193,18 @@ impl Collector {
         }
     }
 
-    /// The collection of a repository whose retention has ended stays due until the expiry has committed.
     async fn run_background_collection(
         self: &Arc<Self>,
         repositories: &Arc<Repositories>,
         repository: &RepositoryId,
     ) -> Result<()> {
-        if self.is_expiry_due(repository) {
-            return repositories.expire_repository(repository).await;
+        if let Some(overdue_time) = self.measure_expiry_delay(repository) {
+            if let Err(error) = repositories.expire_repository(repository).await {
+                tracing::warn!(?repository, %error, "cannot commit the expiry of a deleted repository");
+            }
+            if overdue_time < EXPIRY_POLL_DURATION {
+                return Ok(());
+            }
         }
         let handle = self.replicas.open_replica(repository).await?;
         self.collect_garbage(handle, self.context.config.retention, CollectionMode::Background).await?;
@@ -210,12 +221,12 @@ impl Collector {
             overdue_time >= OVERDUE_TIME_PER_OBJECT * u32::try_from(usage.object_count).unwrap_or(u32::MAX);
         (overdue_time >= MIN_OVERDUE_TIME && (has_grown || is_overdue))
             || self.is_repository_deleted(&collection.repository)
-            || self.is_expiry_due(&collection.repository)
+            || self.measure_expiry_delay(&collection.repository).is_some()
     }
 
-    fn is_expiry_due(&self, repository: &RepositoryId) -> bool {
-        let expiry_time = read_expiry_time(&self.context, repository).ok().flatten();
-        expiry_time.is_some_and(|time| time <= self.context.get_system_time())
+    /// Returns the time since the retention of a deleted repository has ended by this node's clock.
+    fn measure_expiry_delay(&self, repository: &RepositoryId) -> Option<Duration> {
+        self.context.get_system_time().duration_since(read_expiry_time(&self.context, repository).ok()??).ok()
     }
 
     fn is_repository_deleted(&self, repository: &RepositoryId) -> bool {

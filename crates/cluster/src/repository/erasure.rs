@@ -108,13 +108,21 @@ impl Repository {
 
 impl Collector {
     /// Asks every node of the cluster, because a former occupant of a seat can have bytes in its files.
-    /// A replica can fetch an object again until all have removed it, so the bytes are erased in a second round.
+    /// The erasure continues if the client disconnects.
     pub(super) async fn erase_garbage(
         self: &Arc<Self>,
         repositories: Vec<RepositoryId>,
         retention: Option<Duration>,
     ) -> Result<Vec<ReplicaErasure>, ErasureFailures> {
-        let mut request = EraseGarbage { repositories, retention, erases_bytes: false };
+        let request = EraseGarbage { repositories, retention, erases_bytes: false };
+        self.context.spawn_task(self.clone().run_erasure(request)).await
+    }
+
+    /// A replica can fetch an object again until all have removed it, so the bytes are erased in a second round.
+    async fn run_erasure(
+        self: Arc<Self>,
+        mut request: EraseGarbage,
+    ) -> Result<Vec<ReplicaErasure>, ErasureFailures> {
         let (_, first_results) = self.run_erasure_round(&request).await;
         request.erases_bytes = true;
         let (map, results) = self.run_erasure_round(&request).await;

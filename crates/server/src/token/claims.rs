@@ -106,3 +106,19 @@ impl Claims {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rejects_a_token_that_was_issued_for_an_absent_repository() {
+        let build_key = |byte| RepositoryKey::Git { object_format: Default::default(), serial: [byte; 12] };
+        for (key, expected) in [(None, false), (Some(build_key(1)), true), (Some(build_key(2)), false)] {
+            let (name, write_scope) =
+                (RepositoryName::parse_str("a/b").unwrap(), WriteScope::new(Vec::new()));
+            let claims = Claims::new(Grant::Repository { name, key, write_scope }, Duration::MAX);
+            assert_eq!(claims.check_key(&build_key(1)).is_ok(), expected, "{claims:?}");
+        }
+    }
+}
