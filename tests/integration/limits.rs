@@ -165,7 +165,7 @@ fn refuses_bombs_in_bounded_memory() {
     remote.assert_refs(&[]);
 }
 
-/// Each tree links to the two below it, so the 4,000 levels have exponentially many paths of every length.
+/// Each tree links to the two below it, so the 1,960 levels have exponentially many paths of every length.
 #[test]
 fn serves_tree_bombs_built_over_several_pushes() {
     let cluster = TestCluster::start_private(&[]);
@@ -177,7 +177,7 @@ fn serves_tree_bombs_built_over_several_pushes() {
             let blob = add_object(&mut pack, ObjectKind::Blob, content);
             let mut trees = [add_tree(&mut pack, FileMode::FILE, [blob; 5000]); 2];
             for _ in 0..2 {
-                for _ in 0..2000 {
+                for _ in 0..980 {
                     trees = [add_tree(&mut pack, FileMode::TREE, trees), trees[0]];
                 }
                 let pack = std::mem::replace(&mut pack, PackWriter::new(FORMAT));
@@ -193,8 +193,8 @@ fn serves_tree_bombs_built_over_several_pushes() {
             let body = format!("{want}{filter}00000009done\n");
             let response = remote.send_git_request(FAR_1, "git-upload-pack", &[], body.as_bytes()).unwrap();
             assert!(
-                response.text.starts_with("0008NAK\nPACK\0\0\0\x02\0\0\x1f\x48"),
-                "filter={filter}: expected 8008 objects"
+                response.text.starts_with("0008NAK\nPACK\0\0\0\x02\0\0\x0f\x58"),
+                "filter={filter}: expected 3928 objects"
             );
         }
         let collection = remote.call_api(EAST_1, "POST", "/gc", &json!({"retention_seconds": 0}));

@@ -7,6 +7,14 @@ use refquorum_types::{ObjectFormat, ObjectId};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
+/// Git cannot apply a delta with fewer bytes of instructions. Only a delta with an empty result has fewer.
+pub const MIN_DELTA_SIZE: u64 = 4;
+/// The depth to which validation and collection limit delta chains. It is Git's default `pack.depth`.
+pub const MAX_DELTA_DEPTH: u16 = 50;
+/// A longer chain does not wait for an ordinary collection. A replica can exceed [`MAX_DELTA_DEPTH`] in normal
+/// operation, because its entry of a base can be deeper than that of the replica that validated a delta.
+pub const MAX_TOLERATED_DELTA_DEPTH: u16 = 2 * MAX_DELTA_DEPTH;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ObjectKind {
     Commit,
@@ -21,6 +29,7 @@ pub struct Delta {
     /// Length of the inflated delta instructions.
     pub size: u64,
     /// Number of deltas between this entry and a whole object, including this one, at validation.
+    /// The real depth differs on a replica that has another entry for an object of the chain.
     pub depth: u16,
 }
 
@@ -37,6 +46,16 @@ pub struct EntryHeader {
 }
 
 impl EntryHeader {
+    /// Returns the recorded [`Delta::depth`], or 0 for a whole entry.
+    pub fn get_depth(&self) -> u16 {
+        self.delta.map_or(0, |delta| delta.depth)
+    }
+
+    /// Returns whether this is a delta below [`MIN_DELTA_SIZE`], which version 0.1.0 accepted.
+    pub fn is_short_delta(&self) -> bool {
+        self.delta.is_some_and(|delta| delta.size < MIN_DELTA_SIZE)
+    }
+
     /// Describes the zlib `stream` of a whole object of `size` bytes.
     pub(crate) fn describe_whole(kind: ObjectKind, size: usize, stream: &[u8]) -> Self {
         let (size, compressed_size) = (size as u64, stream.len() as u64);
@@ -66,6 +85,9 @@ pub trait EntrySource: Send + Sync {
 
     /// Reports that the stored bytes of `entry` failed their checksum.
     fn report_corruption(&self, entry: &StoredEntry);
+
+    /// Reports a chain of more than [`MAX_TOLERATED_DELTA_DEPTH`] deltas, which the source should shorten.
+    fn report_deep_chain(&self) {}
 
     /// Returns the bulk access that full clones use, if the source has it.
     fn get_scanner(&self) -> Option<&dyn EntryScanner> {

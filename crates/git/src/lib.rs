@@ -4,6 +4,7 @@
 //! [`write_pack`] generates a pack from it. [`receive_pack`] and [`upload_pack`] are the wire protocol.
 
 mod advertisement;
+mod audit;
 mod cache;
 mod commit_builder;
 mod content;
@@ -22,11 +23,12 @@ pub mod receive_pack;
 pub mod upload_pack;
 mod zlib;
 
+pub use audit::Auditor;
 pub use cache::{CacheKey, ObjectCache};
 pub use commit_builder::{BuiltCommit, CommitRequest, FileChange, build_commit};
 pub use entry::{
-    Delta, EntryHeader, EntryScanner, EntrySource, IndexedPack, ObjectKind, PackData, PackEntry,
-    PackManifest, StoredEntry,
+    Delta, EntryHeader, EntryScanner, EntrySource, IndexedPack, MAX_DELTA_DEPTH, MAX_TOLERATED_DELTA_DEPTH,
+    MIN_DELTA_SIZE, ObjectKind, PackData, PackEntry, PackManifest, StoredEntry,
 };
 pub use error::{Error, Result, SyntaxError};
 pub use generate::{

@@ -29,13 +29,40 @@ pub struct ReachableSet<M = OidSet> {
     marks: M,
     /// Marked objects whose links are not marked yet. They remain after an error, for the next call.
     pending: Vec<(ObjectId, ObjectKind)>,
-    /// Expanded trees by a hash of their first bytes, which tends to be equal between versions of a
-    /// directory. All their links are marked, so only the differences from one need a set lookup.
-    recent_trees: Vec<Bytes>,
+    /// Expanded trees. All their links are marked, so only the differences from one need a set lookup.
+    recent_trees: RecentTrees,
 }
 
 const RECENT_TREE_COUNT: usize = 1024;
 const MAX_RECENT_TREE_SIZE: usize = 32 << 10;
+
+/// Trees by a hash of their first bytes, which tends to be equal between versions of a directory.
+#[derive(Default)]
+pub(crate) struct RecentTrees(Vec<Bytes>);
+
+impl RecentTrees {
+    fn select_slot(data: &[u8]) -> usize {
+        let first_name = &data[..memchr::memchr(0, data).unwrap_or(0)];
+        xxhash_rust::xxh3::xxh3_64_with_seed(first_name, data.len() as u64 / 512) as usize % RECENT_TREE_COUNT
+    }
+
+    /// Returns an inserted tree, or the empty one.
+    pub(crate) fn find_similar_tree(&self, data: &[u8]) -> Bytes {
+        self.0.get(Self::select_slot(data)).cloned().unwrap_or_default()
+    }
+
+    pub(crate) fn keeps_tree(data: &[u8]) -> bool {
+        data.len() <= MAX_RECENT_TREE_SIZE
+    }
+
+    pub(crate) fn insert_tree(&mut self, data: Bytes) {
+        if Self::keeps_tree(&data) {
+            let slot = Self::select_slot(&data);
+            self.0.resize(RECENT_TREE_COUNT, Bytes::new());
+            self.0[slot] = data;
+        }
+    }
+}
 
 impl Default for ReachableSet {
     fn default() -> Self {
@@ -52,7 +79,7 @@ impl ReachableSet {
 impl<M: MarkSet> ReachableSet<M> {
     /// Tracing stops at the objects in `marks`.
     pub fn from_marks(marks: M) -> Self {
-        Self { marks, pending: Vec::new(), recent_trees: Vec::new() }
+        Self { marks, pending: Vec::new(), recent_trees: RecentTrees::default() }
     }
 
     pub fn get_marks(&self) -> &M {
@@ -109,11 +136,7 @@ impl<M: MarkSet> ReachableSet<M> {
             self.pending[start..].reverse();
             return result.map_err(|error| error.attach_object(oid, kind));
         }
-        let first_name = &data[..memchr::memchr(0, &data).unwrap_or(0)];
-        let slot = xxhash_rust::xxh3::xxh3_64_with_seed(first_name, data.len() as u64 / 512) as usize
-            % RECENT_TREE_COUNT;
-        self.recent_trees.resize(RECENT_TREE_COUNT, Bytes::new());
-        let similar_tree = std::mem::take(&mut self.recent_trees[slot]);
+        let similar_tree = self.recent_trees.find_similar_tree(&data);
         for change in TreeDiff::new(format, &similar_tree, &data) {
             if let Some(entry) = change.map_err(|error| error.attach_object(oid, kind))?.new
                 && let Some(link_kind) = entry.mode.get_link_kind()
@@ -121,9 +144,7 @@ impl<M: MarkSet> ReachableSet<M> {
                 self.mark_object(entry.oid, link_kind);
             }
         }
-        if data.len() <= MAX_RECENT_TREE_SIZE {
-            self.recent_trees[slot] = data;
-        }
+        self.recent_trees.insert_tree(data);
         Ok(())
     }
 }

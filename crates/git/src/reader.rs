@@ -11,10 +11,12 @@ use crate::cache::CachedObject;
 use crate::delta::apply_delta;
 use crate::error::{check_kind, check_limit};
 use crate::generate::cache_stored_entry;
+use crate::ingest::check_object;
 use crate::object::{Commit, FileMode, Tag, TreeIterator};
 use crate::zlib::{CHUNK_SIZE, deflate_bytes, inflate_bytes, inflate_stream};
 use crate::{
-    CacheKey, EntryHeader, EntrySource, Error, Object, ObjectCache, ObjectKind, Result, StoredEntry,
+    CacheKey, EntryHeader, EntrySource, Error, MAX_TOLERATED_DELTA_DEPTH, Object, ObjectCache, ObjectKind,
+    Result, StoredEntry,
 };
 
 /// Largest object that is held in memory. Only blobs are larger; they are stored whole and streamed.
@@ -23,8 +25,6 @@ const MAX_CACHED_BLOB_SIZE: usize = 256 << 10;
 /// Small requests follow tags on the threads that serve all clients.
 const MAX_TAG_DEPTH: u64 = 1024;
 const MAX_UNCOMPRESSED_TREE_SIZE: u64 = 1024;
-/// A longer chain is taken to be a cycle. Chains exceed their recorded depth only through duplicates.
-const MAX_CHAIN_LENGTH: usize = u16::MAX as usize;
 /// The collector can rewrite a delta as a whole entry and delete its base while a chain is being read.
 const MAX_CHAIN_ATTEMPT_COUNT: usize = 4;
 
@@ -80,6 +80,17 @@ impl<'a> ObjectReader<'a> {
         let kind = self.get_entry(oid)?.header.kind;
         let (peeled, _) = self.peel_tags(*oid, kind, |_| {})?;
         Ok((kind, RefTarget { oid: *oid, peeled: (kind == ObjectKind::Tag).then_some(peeled) }))
+    }
+
+    /// Like [`Self::peel_object`], for the new value of a ref. Fails for a tag that validation would reject,
+    /// which version 0.1.0 may have stored.
+    pub fn peel_new_target(&self, oid: &ObjectId) -> Result<(ObjectKind, RefTarget)> {
+        let ((kind, target), mut tags) = (self.peel_object(oid)?, Vec::new());
+        self.peel_tags(*oid, kind, |tag| tags.push(tag))?;
+        for tag in tags {
+            check_object(self.get_object_format(), &tag, kind, &self.load_data(&tag, kind)?, &[], false)?;
+        }
+        Ok((kind, target))
     }
 
     /// Looks up a slash-separated `path` under a commit, tag or tree. An empty path is the root tree.
@@ -200,7 +211,8 @@ impl<'a> ObjectReader<'a> {
                 self.cache_object(&entry.oid, &cached);
                 break cached;
             };
-            if deltas.len() == MAX_CHAIN_LENGTH {
+            // In a cycle, the entry at some index equals the one at half that index.
+            if deltas.get(deltas.len() / 2).is_some_and(|earlier| earlier.oid == entry.oid) {
                 return Err(self.report_corruption(&entry));
             }
             deltas.push(entry);
@@ -218,6 +230,9 @@ impl<'a> ObjectReader<'a> {
             if self.caches_delta_results {
                 self.cache_object(&entry.oid, &cached);
             }
+        }
+        if deltas.len() > MAX_TOLERATED_DELTA_DEPTH.into() {
+            self.source.report_deep_chain();
         }
         Ok(Some(cached))
     }

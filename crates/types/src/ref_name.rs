@@ -11,6 +11,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Maximum length of a full ref name in bytes.
 pub const MAX_REF_NAME_LENGTH: usize = 1024;
+/// Git appends `.lock` to the file name of a ref, and file systems allow 255 bytes.
+const MAX_COMPONENT_LENGTH: usize = 250;
 
 /// A full ref name such as `refs/heads/main`, a directory of refs, or the name of an internal register.
 ///
@@ -48,6 +50,22 @@ impl RefName {
         }
         gix_validate::reference::name(bytes.into()).map_err(|error| reject(error.to_string()))?;
         Ok(Self::from_trusted(name))
+    }
+
+    /// Fails if a clone cannot store this name. [`Self::parse_bytes`] accepts such a name, so that a ref that
+    /// version 0.1.0 created can be read and deleted.
+    pub fn check_clonable(&self) -> Result<(), InvalidRefName> {
+        let name = self.as_str();
+        let reason = match name.split('/').map(str::len).max() {
+            Some(length) if length > MAX_COMPONENT_LENGTH => {
+                format!("component length {length} exceeds {MAX_COMPONENT_LENGTH} bytes")
+            }
+            _ if Self::from_trusted("refs/heads/HEAD").covers_name(name) => {
+                "conflicts with refs/remotes/origin/HEAD in a clone".into()
+            }
+            _ => return Ok(()),
+        };
+        Err(InvalidRefName { name: name.into(), reason })
     }
 
     /// Wraps a name that does not come from a client, without validation.

@@ -174,7 +174,7 @@ pub(super) fn list_source_refs(source: &Source, bar: &ProgressBar) -> Result<Ref
         let separator =
             line.iter().position(|byte| *byte == b'\t').context("invalid output of git ls-remote")?;
         let (oid, name) = (std::str::from_utf8(&line[..separator])?, &line[separator + 1..]);
-        match RefName::parse_bytes(name) {
+        match RefName::parse_bytes(name).and_then(|name| name.check_clonable().map(|()| name)) {
             Ok(name) => drop(listing.refs.insert(name.to_string(), oid.into())),
             Err(_) => listing.invalid_names.push(name.escape_ascii().to_string()),
         }

@@ -20,7 +20,7 @@ pub(super) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// The clock is read once per this many units of work.
 const CLOCK_CHECK_INTERVAL: u32 = 64;
 /// A new delta is not added to a chain of this depth, which is Git's default `pack.depth`.
-pub(super) const MAX_NEW_DELTA_DEPTH: u16 = 50;
+pub(super) const MAX_NEW_DELTA_DEPTH: u16 = crate::MAX_DELTA_DEPTH;
 /// A smaller whole entry gains too little from a new delta.
 pub(super) const MIN_DELTA_CANDIDATE_SIZE: u64 = 128;
 
@@ -217,7 +217,7 @@ impl EntryWriter<'_, '_> {
     ) -> Result<()> {
         let object = &self.list.objects[index];
         let header = &stored.header;
-        if let Some(delta) = header.delta
+        if let Some(delta) = header.delta.filter(|_| !header.is_short_delta())
             && let Some(mut base) = self.find_usable_base(&delta.base, base_index, header.kind)?
         {
             if self.format == EntryFormat::Peer && base.offset.is_none() {

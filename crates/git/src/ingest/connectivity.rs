@@ -4,26 +4,39 @@
 //! acyclic, so every implied object leads back to a confirmed one, and only those are prerequisites.
 
 use std::io;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use refquorum_types::{ObjectFormat, ObjectId};
 
-use super::gitmodules::{MAX_GITMODULES_SIZE, check_gitmodules};
+use super::Limits;
+use super::fsck::check_special_file;
 use super::table::{EntryList, MAX_IMPLIED_OBJECT_COUNT, PackTable};
+use super::tree_depth::TreeGraph;
 use crate::content::Content;
-use crate::error::{check_kind, check_limit};
-use crate::object::{Commit, TreeDiff, visit_links};
-use crate::{EntrySource, Error, ObjectKind, ObjectReader, OidMap, Result, StoredEntry};
+use crate::error::check_kind;
+use crate::object::{Commit, TreeDiff, TreeEntry, visit_links};
+use crate::{EntrySource, ObjectKind, ObjectReader, OidMap, Result, StoredEntry};
 
 /// Up to this many open links to trees and blobs, lookups cost less than reading the parent's trees.
 const MAX_DIRECT_LOOKUP_COUNT: usize = 2;
 /// Ignoring further parents of a commit only costs lookups.
 const MAX_PAIRED_PARENT_COUNT: usize = 4;
+/// Above these counts, pairing trees for the depth check costs more than reading the stored subtrees.
+const MAX_PAIRED_OBJECT_COUNT: usize = 10_000;
+const MAX_PAIRED_ROOT_COUNT: usize = 64;
+
+/// The lookup and the read of an entry take as long as inflating this many bytes.
+const READ_COST: u64 = 4096;
 
 /// The entries of the pack in front of those of the store.
 struct PackOverlay<'a> {
     pack: &'a Content,
     entries: &'a EntryList,
     store: &'a dyn EntrySource,
+    /// The total size of the objects whose entries were read. Reads fail once it exceeds `max_inflated_size`.
+    inflated_size: &'a AtomicU64,
+    max_inflated_size: u64,
 }
 
 impl EntrySource for PackOverlay<'_> {
@@ -41,6 +54,9 @@ impl EntrySource for PackOverlay<'_> {
     }
 
     fn read_entry(&self, entry: &StoredEntry, start: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if self.inflated_size.fetch_add(entry.header.size + READ_COST, Relaxed) > self.max_inflated_size {
+            return Err(io::ErrorKind::QuotaExceeded.into());
+        }
         if self.entries.find_entry(&entry.oid).is_none() {
             return self.store.read_entry(entry, start, buffer);
         }
@@ -53,6 +69,10 @@ impl EntrySource for PackOverlay<'_> {
             self.store.report_corruption(entry);
         }
     }
+
+    fn report_deep_chain(&self) {
+        self.store.report_deep_chain();
+    }
 }
 
 /// Returns the sorted prerequisites of the pack.
@@ -60,9 +80,36 @@ pub(super) fn check_connectivity(
     pack: &Content,
     table: &mut PackTable,
     store_reader: &ObjectReader<'_>,
+    limits: &Limits,
 ) -> Result<Vec<ObjectId>> {
-    let PackTable { entries, open_links, external_bases, implied_objects, gitmodules_blobs, .. } = table;
-    let overlay = PackOverlay { pack, entries, store: store_reader.source };
+    let inflated_size = AtomicU64::new(0);
+    let result = check_links(pack, table, store_reader, limits, &inflated_size);
+    limits.check_inflated_size(inflated_size.into_inner()).and(result)
+}
+
+fn check_links(
+    pack: &Content,
+    table: &mut PackTable,
+    store_reader: &ObjectReader<'_>,
+    limits: &Limits,
+    inflated_size: &AtomicU64,
+) -> Result<Vec<ObjectId>> {
+    let PackTable {
+        entries,
+        open_links,
+        external_bases,
+        implied_objects,
+        special_files,
+        tree_graph,
+        root_trees,
+    } = table;
+    let overlay = PackOverlay {
+        pack,
+        entries,
+        store: store_reader.source,
+        inflated_size,
+        max_inflated_size: limits.max_inflated_size,
+    };
     let reader = ObjectReader { source: &overlay, ..*store_reader };
 
     let mut prerequisites = Vec::new();
@@ -81,8 +128,17 @@ pub(super) fn check_connectivity(
     // A link of the wrong kind stays open, and fails at its lookup.
     open_links.retain(|oid, kind| implied_objects.get(oid) != Some(kind));
     if open_links.len() > MAX_DIRECT_LOOKUP_COUNT {
-        for (new_tree, old_tree) in pair_root_trees(&reader, entries, external_trees)? {
-            close_shared_links(&reader, entries, (new_tree, old_tree), open_links, implied_objects)?;
+        for root_trees in pair_root_trees(&reader, entries, external_trees.clone())? {
+            if open_links.is_empty() {
+                break;
+            }
+            visit_replaced_trees(&reader, entries, root_trees, |_, (oid, kind), is_replaced| {
+                let is_open = open_links.get(&oid) == Some(&kind) && open_links.remove(&oid).is_some();
+                if is_open || is_replaced && implied_objects.len() < MAX_IMPLIED_OBJECT_COUNT {
+                    implied_objects.insert(oid, kind);
+                }
+                !open_links.is_empty()
+            })?;
         }
     }
     for (oid, kind) in open_links.drain() {
@@ -96,12 +152,8 @@ pub(super) fn check_connectivity(
         }
         prerequisites.push(oid);
     }
-    for oid in gitmodules_blobs.drain() {
-        let entry = reader.get_entry(&oid)?;
-        check_limit("max_gitmodules_size", MAX_GITMODULES_SIZE, entry.header.size)?;
-        check_gitmodules(&reader.resolve_entry(&entry)?.object.data)
-            .map_err(|reason| Error::InvalidObject { oid, kind: ObjectKind::Blob, reason })?;
-    }
+    special_files.drain().try_for_each(|(oid, file)| check_special_file(&reader, &oid, file))?;
+    check_tree_depths(&reader, entries, tree_graph, root_trees, external_trees, limits.max_tree_depth)?;
     prerequisites.sort_unstable();
     Ok(prerequisites)
 }
@@ -138,37 +190,63 @@ fn pair_root_trees(
     Ok(pairs)
 }
 
-/// Removes from `open_links` the entries of the stored trees at the paths where the pack has new trees.
-fn close_shared_links(
+/// Visits the links of the stored trees at the paths where the pack has new trees, below `root_trees`, a new
+/// and a stored tree. `visit_link` gets the stored tree and each link, and with `true` again each link that the new
+/// tree replaces. It returns whether to continue after the current tree.
+fn visit_replaced_trees(
     reader: &ObjectReader<'_>,
     entries: &EntryList,
     root_trees: (ObjectId, ObjectId),
-    open_links: &mut OidMap<ObjectKind>,
-    implied_objects: &mut OidMap<ObjectKind>,
+    mut visit_link: impl FnMut(ObjectId, (ObjectId, ObjectKind), bool) -> bool,
 ) -> Result<()> {
     let format = reader.get_object_format();
-    let mut visited_trees = crate::OidSet::default();
-    let mut pending = vec![root_trees];
-    while let Some((new_oid, old_oid)) = pending.pop().filter(|_| !open_links.is_empty()) {
-        if entries.find_entry(&new_oid).is_none() || !visited_trees.insert(new_oid) {
-            continue;
-        }
+    let (mut queued_trees, mut continues) = (crate::OidSet::default(), true);
+    let mut queue_tree =
+        |(oid, _): &(ObjectId, _)| entries.find_entry(oid).is_some() && queued_trees.insert(*oid);
+    let mut pending = Vec::from_iter(Some(root_trees).filter(&mut queue_tree));
+    while let Some((new_oid, old_oid)) = pending.pop().filter(|_| continues) {
         let old_data = reader.load_data(&old_oid, ObjectKind::Tree)?;
         visit_links(format, ObjectKind::Tree, &old_data, |oid, kind| {
-            if open_links.get(&oid) == Some(&kind) {
-                open_links.remove(&oid);
-                implied_objects.insert(oid, kind);
-            }
+            continues = visit_link(old_oid, (oid, kind), false);
         })
         .map_err(|error| error.attach_object(&old_oid, ObjectKind::Tree))?;
         for change in TreeDiff::new(format, &old_data, &reader.load_data(&new_oid, ObjectKind::Tree)?) {
             let change = change.map_err(|error| error.attach_object(&new_oid, ObjectKind::Tree))?;
-            let Some(old) = change.old else { continue };
-            if implied_objects.len() < MAX_IMPLIED_OBJECT_COUNT {
-                implied_objects.extend(old.get_link());
-            }
-            pending.extend(change.new.filter(|new| new.mode.is_tree()).map(|new| (new.oid, old.oid)));
+            let Some(link) = change.old.and_then(TreeEntry::get_link) else { continue };
+            continues = visit_link(old_oid, link, true);
+            let new_tree = change.new.filter(|new| new.mode.is_tree());
+            pending.extend(new_tree.map(|new| (new.oid, link.0)).filter(&mut queue_tree));
         }
     }
     Ok(())
+}
+
+/// Checks the total depth of each tree in `entries`. The `root_trees` come first, so that a subtree is usually
+/// reached at its real depth.
+fn check_tree_depths(
+    reader: &ObjectReader<'_>,
+    entries: &EntryList,
+    graph: &mut TreeGraph,
+    root_trees: &[ObjectId],
+    external_trees: OidMap<ObjectId>,
+    max_tree_depth: u32,
+) -> Result<()> {
+    let mut external_trees =
+        Some(external_trees).filter(|_| entries.as_slice().len() <= MAX_PAIRED_OBJECT_COUNT);
+    let mut add_stored_links = |graph: &mut TreeGraph| {
+        let Some(external_trees) = external_trees.take() else { return Ok(()) };
+        let pairs = pair_root_trees(reader, entries, external_trees)?;
+        pairs.into_iter().take(MAX_PAIRED_ROOT_COUNT).try_for_each(|pair| {
+            visit_replaced_trees(reader, entries, pair, |parent, (oid, kind), _| {
+                if kind == ObjectKind::Tree {
+                    graph.add_stored_link(parent, oid);
+                }
+                true
+            })
+        })
+    };
+    let roots = root_trees.iter().filter_map(|oid| entries.find_entry(oid)).chain(entries.as_slice());
+    roots
+        .filter(|entry| entry.header.kind == ObjectKind::Tree)
+        .try_for_each(|entry| graph.check_depth(reader, entry.oid, max_tree_depth, &mut add_stored_links))
 }

@@ -2,67 +2,100 @@
 
 use std::cmp::Ordering;
 
-use gix_validate::path::component::{self, Mode, Options};
 use refquorum_types::{ObjectFormat, ObjectId};
 use smallvec::SmallVec;
 
-use crate::error::quote_bytes;
+use super::entry_name::{SpecialFile, check_entry_name};
+use super::gitmodules::{MAX_GITMODULES_SIZE, check_gitmodules};
+use crate::error::{check_limit, quote_bytes};
 use crate::object::{FileMode, TreeDiff, TreeEntry, TreeIterator, visit_links};
-use crate::{Error, ObjectKind, Result, SyntaxError};
+use crate::{Error, MAX_BUFFERED_OBJECT_SIZE, ObjectKind, ObjectReader, Result};
 
-/// Maximum length of the name of a tree entry, as in Git's `fsck.largePathname`.
-const MAX_ENTRY_NAME_LENGTH: usize = 4096;
+/// Git parses a tag only if it has this many bytes besides the hexadecimal oid of its target.
+const MIN_TAG_OVERHEAD: usize = 24;
+const MAX_GITATTRIBUTES_LINE_LENGTH: usize = 2047;
 
 /// The links of an object, as differences from those of its delta base.
 #[derive(Default)]
-pub(super) struct Links {
-    pub(super) added: SmallVec<[(ObjectId, ObjectKind); 4]>,
-    pub(super) removed: SmallVec<[(ObjectId, ObjectKind); 4]>,
-    pub(super) gitmodules_blobs: Vec<ObjectId>,
+pub(crate) struct Links {
+    pub(crate) added: SmallVec<[(ObjectId, ObjectKind); 4]>,
+    pub(crate) removed: SmallVec<[(ObjectId, ObjectKind); 4]>,
+    pub(crate) special_files: Vec<(ObjectId, SpecialFile)>,
 }
 
 /// Checks `data`. `base_data` is empty, or an object of the same kind that is checked separately.
-pub(super) fn check_object(
+/// See [`super::Limits`] for `allows_unordered_trees`.
+pub(crate) fn check_object(
     format: ObjectFormat,
     oid: &ObjectId,
     kind: ObjectKind,
     data: &[u8],
     base_data: &[u8],
+    allows_unordered_trees: bool,
 ) -> Result<Links> {
     let mut links = Links::default();
-    let result = if kind == ObjectKind::Tree {
-        check_tree(format, data, base_data, &mut links)
-    } else {
-        let headers = &data[..memchr::memmem::find(data, b"\n\n").unwrap_or(data.len())];
-        visit_links(format, kind, data, |link, link_kind| links.added.push((link, link_kind)))
-            .and(if headers.contains(&0) { Err(SyntaxError("NUL byte in a header")) } else { Ok(()) })
+    let result = match kind {
+        ObjectKind::Tree => match check_tree_entries(format, data, base_data, &mut links) {
+            Ok(true) if !allows_unordered_trees => check_tree_order(format, data),
+            result => result.map(drop),
+        },
+        _ => visit_links(format, kind, data, |link, link_kind| links.added.push((link, link_kind)))
             .map_err(|error| error.to_string())
+            .and_then(|()| check_commit_or_tag(format, kind, data)),
     };
     result.map(|()| links).map_err(|reason| Error::InvalidObject { oid: *oid, kind, reason })
 }
 
-fn check_tree(format: ObjectFormat, data: &[u8], base_data: &[u8], links: &mut Links) -> Result<(), String> {
+fn check_commit_or_tag(format: ObjectFormat, kind: ObjectKind, data: &[u8]) -> Result<(), String> {
+    let min_tag_size = format.to_hash_kind().len_in_hex() + MIN_TAG_OVERHEAD;
+    let headers = &data[..memchr::memmem::find(data, b"\n\n").map_or(data.len(), |index| index + 1)];
+    Err(match kind {
+        _ if headers.contains(&0) => "NUL byte in a header".into(),
+        _ if !headers.ends_with(b"\n") => "unterminated header".into(),
+        ObjectKind::Commit if data[headers.len()..].contains(&0) => "NUL byte in the message".into(),
+        ObjectKind::Tag if data.len() < min_tag_size => {
+            format!("size {} is below Git's minimum of {min_tag_size} bytes", data.len())
+        }
+        _ => return Ok(()),
+    })
+}
+
+/// Returns whether `data` has a new name. Otherwise its entries are a subsequence of those of `base_data`.
+fn check_tree_entries(
+    format: ObjectFormat,
+    data: &[u8],
+    base_data: &[u8],
+    links: &mut Links,
+) -> Result<bool, String> {
     let mut has_new_name = false;
     for change in TreeDiff::new(format, base_data, data) {
         let change = change.map_err(|error| error.to_string())?;
         links.removed.extend(change.old.and_then(TreeEntry::get_link));
         let Some(entry) = change.new else { continue };
         has_new_name |= change.old.is_none();
-        let reject_entry = |reason: &str| format!("entry {}: {reason}", quote_bytes(entry.name));
-        let mode = entry
-            .mode
-            .normalize_mode()
-            .ok_or_else(|| reject_entry(&format!("unknown mode {:o}", entry.mode.0)))?;
-        if check_entry_name(entry.name).map_err(|reason| reject_entry(&reason))? == NameClass::Gitmodules {
-            if !matches!(mode, FileMode::FILE | FileMode::EXECUTABLE) {
-                return Err(reject_entry(".gitmodules must be a regular file"));
-            }
-            links.gitmodules_blobs.push(entry.oid);
-        }
-        links.added.extend(entry.get_link());
+        check_tree_entry(&entry, links)
+            .map_err(|reason| format!("entry {}: {reason}", quote_bytes(entry.name)))?;
     }
-    // Without a new name, the entries are a subsequence of the sorted entries of the base.
-    if has_new_name { check_tree_order(format, data) } else { Ok(()) }
+    Ok(has_new_name)
+}
+
+fn check_tree_entry(entry: &TreeEntry<'_>, links: &mut Links) -> Result<(), String> {
+    let mode = entry.mode.normalize_mode().ok_or_else(|| format!("unknown mode {:o}", entry.mode.0))?;
+    check_entry_name(entry.name)?;
+    if entry.oid.is_null() {
+        return Err("the oid is null".into());
+    }
+    for file in [SpecialFile::Gitmodules, SpecialFile::Gitattributes] {
+        match (file, mode) {
+            _ if !file.matches_name(entry.name) => {}
+            (_, FileMode::FILE | FileMode::EXECUTABLE) => links.special_files.push((entry.oid, file)),
+            // Git does not follow this link.
+            (SpecialFile::Gitattributes, FileMode::SYMLINK) => {}
+            _ => return Err("must be a regular file".into()),
+        }
+    }
+    links.added.extend(entry.get_link());
+    Ok(())
 }
 
 fn check_tree_order(format: ObjectFormat, data: &[u8]) -> Result<(), String> {
@@ -89,33 +122,29 @@ fn check_tree_order(format: ObjectFormat, data: &[u8]) -> Result<(), String> {
     Ok(())
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum NameClass {
-    Ordinary,
-    /// `.gitmodules`, or a name that HFS+ or NTFS treats as equal to it.
-    Gitmodules,
+/// Checks the blob `oid`, which a tree lists as `file`.
+pub(crate) fn check_special_file(reader: &ObjectReader<'_>, oid: &ObjectId, file: SpecialFile) -> Result<()> {
+    let entry = reader.get_entry(oid)?;
+    let result = match file {
+        SpecialFile::Gitmodules => {
+            check_limit("max_gitmodules_size", MAX_GITMODULES_SIZE, entry.header.size)?;
+            check_gitmodules(&reader.resolve_entry(&entry)?.object.data)
+        }
+        SpecialFile::Gitattributes => {
+            check_limit("max_gitattributes_size", MAX_BUFFERED_OBJECT_SIZE, entry.header.size)?;
+            check_gitattributes(&reader.resolve_entry(&entry)?.object.data)
+        }
+    };
+    result.map_err(|reason| Error::InvalidObject { oid: *oid, kind: ObjectKind::Blob, reason })
 }
 
-/// Checks the name of a tree entry, and returns the reason if a checkout of it would be unsafe.
-pub(crate) fn check_entry_name(name: &[u8]) -> Result<NameClass, String> {
-    if name.len() > MAX_ENTRY_NAME_LENGTH {
-        return Err(format!("name length {} exceeds {MAX_ENTRY_NAME_LENGTH} bytes", name.len()));
+/// Git reads `data` up to its first NUL byte.
+fn check_gitattributes(data: &[u8]) -> Result<(), String> {
+    let mut lines = data[..memchr::memchr(0, data).unwrap_or(data.len())].split(|byte| *byte == b'\n');
+    match lines.position(|line| line.len() > MAX_GITATTRIBUTES_LINE_LENGTH) {
+        Some(index) => {
+            Err(format!("line {} of .gitattributes exceeds {MAX_GITATTRIBUTES_LINE_LENGTH} bytes", index + 1))
+        }
+        None => Ok(()),
     }
-    let options = Options { protect_windows: false, protect_hfs: true, protect_ntfs: true };
-    // The validator reports the aliases of .gitmodules only for a symbolic link.
-    let validate_name =
-        |name: &[u8]| gix_validate::path::component(name.into(), Some(Mode::Symlink), options).err();
-    // NTFS also separates components with backslashes.
-    let alias_errors = name
-        .split(|byte| *byte == b'\\')
-        .filter(|part| part.len() < name.len())
-        .filter_map(validate_name)
-        .filter(|error| matches!(error, component::Error::DotGitDir | component::Error::SymlinkedGitModules));
-    validate_name(name).into_iter().chain(alias_errors).try_fold(
-        NameClass::Ordinary,
-        |_, error| match error {
-            component::Error::SymlinkedGitModules => Ok(NameClass::Gitmodules),
-            error => Err(error.to_string()),
-        },
-    )
 }

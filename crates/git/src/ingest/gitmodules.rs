@@ -1,11 +1,18 @@
 //! Rejects `.gitmodules` content that makes a recursive clone run a command or write outside its directory.
 
+use super::submodule_url::is_disallowed_url;
 use crate::error::quote_bytes;
 
 pub(super) const MAX_GITMODULES_SIZE: u64 = 4 << 20;
 
-/// Checks every setting up to the first syntax error, at which Git also stops reading.
 pub(super) fn check_gitmodules(data: &[u8]) -> Result<(), String> {
+    // Where `char` is signed, Git takes the byte 0xff for the end of the file.
+    memchr::memchr(0xff, data).map_or(Ok(()), |end| check_settings(&data[..end]))?;
+    check_settings(data)
+}
+
+/// Checks every setting up to the first syntax error, at which Git also stops reading.
+fn check_settings(data: &[u8]) -> Result<(), String> {
     let mut parser =
         ConfigParser { input: data.strip_prefix(b"\xef\xbb\xbf").unwrap_or(data), section: Vec::new() };
     while let Some((key, value)) = parser.parse_setting() {
@@ -17,8 +24,9 @@ pub(super) fn check_gitmodules(data: &[u8]) -> Result<(), String> {
         {
             return Err(format!("disallowed submodule name {} in .gitmodules", quote_bytes(name)));
         }
+        let value = &value[..memchr::memchr(0, &value).unwrap_or(value.len())];
         let is_disallowed = match &key[..] {
-            b"url" => is_disallowed_url(&value),
+            b"url" => is_disallowed_url(value),
             b"path" => value.starts_with(b"-"),
             b"update" => value.starts_with(b"!"),
             _ => false,
@@ -27,7 +35,7 @@ pub(super) fn check_gitmodules(data: &[u8]) -> Result<(), String> {
             return Err(format!(
                 "disallowed submodule {} {} in .gitmodules",
                 key.escape_ascii(),
-                quote_bytes(&value)
+                quote_bytes(value)
             ));
         }
     }
@@ -36,34 +44,6 @@ pub(super) fn check_gitmodules(data: &[u8]) -> Result<(), String> {
 
 fn is_separator(byte: &u8) -> bool {
     matches!(byte, b'/' | b'\\')
-}
-
-fn is_disallowed_url(url: &[u8]) -> bool {
-    let has_newline =
-        url.contains(&b'\n') || url.windows(3).any(|escape| escape.eq_ignore_ascii_case(b"%0a"));
-    let mut remainder = url;
-    let mut is_outside_base = false;
-    while let [b'.', b'/' | b'\\', suffix @ ..] | [b'.', b'.', b'/' | b'\\', suffix @ ..] = remainder {
-        is_outside_base |= remainder[1] == b'.';
-        remainder = suffix;
-    }
-    if remainder.len() < url.len() || url.starts_with(b"git://") {
-        // After `../`, a leading colon or slash would replace the host of the base URL.
-        return has_newline || (is_outside_base && matches!(remainder, [b':' | b'/', ..]));
-    }
-    for scheme in ["http", "https", "ftp", "ftps"] {
-        let address = match url.strip_prefix(scheme.as_bytes()) {
-            Some([b':', b'/', b'/', address @ ..]) => address,
-            Some([b':', b':', inner_url @ ..]) => match memchr::memmem::find(inner_url, b"://") {
-                Some(index @ 1..) => &inner_url[index + 3..],
-                _ => return true,
-            },
-            _ => continue,
-        };
-        let authority = address.split(|byte| b"/?#".contains(byte)).next().unwrap_or_default();
-        return has_newline || authority.is_empty() || authority.ends_with(b"@");
-    }
-    url.starts_with(b"-")
 }
 
 /// Parses Git's configuration syntax.
@@ -132,13 +112,20 @@ impl ConfigParser<'_> {
 
     fn parse_value(&mut self) -> Option<Vec<u8>> {
         let mut value = Vec::new();
-        let mut is_quoted = false;
+        // Unquoted whitespace belongs to the value only if more of the value follows.
+        let (mut is_quoted, mut whitespace) = (false, Vec::new());
         loop {
-            match self.take_byte() {
+            let byte = self.take_byte();
+            if !matches!(byte, None | Some(b'\n' | b' ' | b'\t' | b'\r' | b'#' | b';')) {
+                value.append(&mut whitespace);
+            }
+            match byte {
                 None | Some(b'\n') => return Some(value),
                 Some(b'"') => is_quoted = !is_quoted,
                 Some(b'#' | b';') if !is_quoted => _ = self.take_while(|byte| byte != b'\n'),
-                Some(byte) if byte.is_ascii_whitespace() && !is_quoted && value.is_empty() => {}
+                Some(b' ' | b'\t' | b'\r') if !is_quoted => {
+                    whitespace.extend(byte.filter(|_| !value.is_empty()))
+                }
                 Some(b'\\') => match self.take_byte() {
                     None | Some(b'\n') => {}
                     Some(b'n') => value.push(b'\n'),

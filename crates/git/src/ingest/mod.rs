@@ -2,22 +2,29 @@
 //!
 //! 1. `scan` reads the pack once: checksum, entry boundaries and the oids of whole objects.
 //! 2. `resolve` applies the deltas, checks each object with `fsck`, and collects links.
-//! 3. `connectivity` checks the links that leave the pack, and chooses the prerequisites.
+//! 3. `connectivity` checks the links that leave the pack and the total `tree_depth`, and chooses the prerequisites.
 
 mod connectivity;
+mod entry_name;
 mod fsck;
 mod gitmodules;
 mod resolve;
 mod scan;
+mod submodule_url;
 mod table;
+mod tree_depth;
 
 use std::path::PathBuf;
 
-pub(crate) use fsck::check_entry_name;
+pub(crate) use entry_name::{SpecialFile, check_entry_name};
+pub(crate) use fsck::{check_object, check_special_file};
+pub(crate) use tree_depth::TreeGraph;
 
 use crate::content::{Content, append_to_pack};
 use crate::error::check_limit;
-use crate::{Error, IndexedPack, ObjectReader, PackData, PackManifest, Result};
+use crate::{Error, IndexedPack, MAX_DELTA_DEPTH, ObjectReader, PackData, PackManifest, Result};
+
+pub(crate) const MAX_TREE_DEPTH: u32 = 2048;
 
 /// Limits of one pack. Commits, trees and tags are limited to [`crate::MAX_BUFFERED_OBJECT_SIZE`].
 #[derive(Clone, Debug)]
@@ -33,9 +40,11 @@ pub struct Limits {
     pub max_inflated_size: u64,
     /// Maximum number of distinct objects outside the pack that its objects link to.
     pub max_external_link_count: u64,
-    /// Maximum nesting of the new trees in one pack. The default is Git's `core.maxTreeDepth`.
-    /// Several packs can build a deeper tree, so no traversal may rely on this limit.
-    pub max_tree_depth: usize,
+    /// Maximum nesting of trees, stored ones included. The default is Git's `core.maxTreeDepth`.
+    /// Version 0.1.0 stored deeper trees, so no traversal may rely on this limit.
+    pub max_tree_depth: u32,
+    /// Accepts unsorted and duplicate tree entries, which the old history of some repositories has.
+    pub allows_unordered_trees: bool,
     /// A delta at a greater depth is accepted, and stored as a whole object.
     pub max_delta_depth: u16,
     /// Replaces `max_delta_depth` in packs of a few objects, whose entries are the bases of the next push.
@@ -65,8 +74,9 @@ impl Default for Limits {
             max_expansion_ratio: 4096,
             max_inflated_size: u64::MAX,
             max_external_link_count: 1_500_000,
-            max_tree_depth: 2048,
-            max_delta_depth: 50,
+            max_tree_depth: MAX_TREE_DEPTH,
+            allows_unordered_trees: false,
+            max_delta_depth: MAX_DELTA_DEPTH,
             max_small_pack_delta_depth: 4,
             thread_count: 4,
             temporary_directory: std::env::temp_dir(),
@@ -104,7 +114,7 @@ fn validate_pack(
     let (mut table, appendix) =
         resolve::resolve_pack(&pack, scanned, table, reader, limits, uses_cached_bases)?;
     let data = append_to_pack(data, appendix, &limits.temporary_directory)?;
-    table.check_tree_depth(limits.max_tree_depth)?;
-    let prerequisites = connectivity::check_connectivity(&Content::open_pack(&data)?, &mut table, reader)?;
+    let prerequisites =
+        connectivity::check_connectivity(&Content::open_pack(&data)?, &mut table, reader, limits)?;
     Ok(IndexedPack { manifest: PackManifest { entries: table.entries.into_entries(), prerequisites }, data })
 }

@@ -24,8 +24,8 @@ use crate::object::Hasher;
 use crate::reader::choose_compression;
 use crate::zlib::{inflate_bytes, inflate_stream};
 use crate::{
-    Delta, EntryHeader, Error, MAX_BUFFERED_OBJECT_SIZE, Object, ObjectKind, ObjectReader, PackEntry, Result,
-    hash_object,
+    Delta, EntryHeader, Error, MAX_BUFFERED_OBJECT_SIZE, MIN_DELTA_SIZE, Object, ObjectKind, ObjectReader,
+    PackEntry, Result, hash_object,
 };
 
 /// A pack of at most this many objects is an ordinary push: its objects are cached and its chains kept short.
@@ -102,6 +102,10 @@ fn find_deltas<'a, K: Ord>(deltas: &'a [(K, u32)], base: &'a K) -> impl Iterator
     deltas[start..].iter().take_while(move |(key, _)| key == base).map(|(_, index)| *index)
 }
 
+fn iterate_trees(links: &[(ObjectId, ObjectKind)]) -> impl Iterator<Item = ObjectId> {
+    links.iter().filter(|(_, kind)| *kind == ObjectKind::Tree).map(|(oid, _)| *oid)
+}
+
 impl Resolver<'_> {
     fn resolve_whole_entries(&self, thread_count: usize) -> Result<()> {
         let whole_entries = &self.scanned.whole_entries;
@@ -133,9 +137,19 @@ impl Resolver<'_> {
             return Ok(());
         }
         let content = self.inflate_range(offset..offset + header.compressed_size, header.size)?;
-        let base = Base { oid, kind: header.kind, depth: 0, is_external: false, content, delta_indexes };
+        let depth = self.find_stored_depth(&oid, &delta_indexes)?.unwrap_or(0);
+        let base = Base { oid, kind: header.kind, depth, is_external: false, content, delta_indexes };
         self.check_resolved(&base, None)?;
         self.resolve_descendants(base)
+    }
+
+    /// Returns the depth of the stored entry of `oid`, if `delta_indexes` will extend its chain. A duplicate in
+    /// the pack does not replace that entry.
+    fn find_stored_depth(&self, oid: &ObjectId, delta_indexes: &[u32]) -> Result<Option<u16>> {
+        if delta_indexes.is_empty() {
+            return Ok(None);
+        }
+        Ok(self.reader.find_header(oid)?.map(|header| header.get_depth()))
     }
 
     /// Runs on one thread, so that no object is an external base and an entry at once.
@@ -246,6 +260,7 @@ impl Resolver<'_> {
             self.limits.max_delta_depth
         };
         let is_stored_whole = base.depth >= max_depth
+            || delta.size < MIN_DELTA_SIZE
             || size.max(delta.size).max(base.content.get_size()) > MAX_BUFFERED_OBJECT_SIZE;
         let depth = if is_stored_whole { 0 } else { base.depth + 1 };
         let (stream, crc32) = if is_stored_whole {
@@ -260,8 +275,9 @@ impl Resolver<'_> {
             compressed_size: stream.end - stream.start,
             crc32,
         };
-        self.table.lock().insert_resolved(PackEntry { oid, header, offset: stream.start })?;
+        let depth = self.table.lock().insert_resolved(PackEntry { oid, header, offset: stream.start })?;
         let delta_indexes = self.claim_deltas(Some(delta.entry_offset), &oid);
+        let depth = self.find_stored_depth(&oid, &delta_indexes)?.unwrap_or(0).max(depth);
         let object = Base { oid, kind: base.kind, depth, is_external: false, content, delta_indexes };
         self.check_resolved(&object, Some(base))?;
         Ok(object)
@@ -308,12 +324,20 @@ impl Resolver<'_> {
         }
         let data = object.content.read_all()?;
         let base_data = base.map(|base| base.content.read_all()).transpose()?.unwrap_or_default();
-        let links = check_object(self.format, &oid, kind, &data, &base_data)?;
+        let links =
+            check_object(self.format, &oid, kind, &data, &base_data, self.limits.allows_unordered_trees)?;
         let mut table = self.table.lock();
-        links
-            .added
-            .into_iter()
-            .try_for_each(|(target, target_kind)| table.add_link(&oid, kind, target, target_kind))?;
+        links.added.iter().try_for_each(|(target, target_kind)| table.add_link(*target, *target_kind))?;
+        if kind == ObjectKind::Tree {
+            table.tree_graph.add_new_tree(oid, base.map(|base| base.oid), iterate_trees(&links.added));
+            if let Some(base) = base.filter(|base| base.is_external) {
+                table.tree_graph.add_stored_tree(base.oid, self.limits.max_tree_depth);
+                iterate_trees(&links.removed)
+                    .for_each(|tree| table.tree_graph.add_stored_link(base.oid, tree));
+            }
+        } else {
+            table.root_trees.extend(iterate_trees(&links.added));
+        }
         // Any other open link can still turn out to be the result of a delta.
         let external_link_count = table.open_links.len().saturating_sub(self.scanned.deltas.len());
         check_limit(
@@ -321,7 +345,7 @@ impl Resolver<'_> {
             self.limits.max_external_link_count,
             external_link_count as u64,
         )?;
-        table.gitmodules_blobs.extend(links.gitmodules_blobs);
+        table.special_files.extend(links.special_files);
         if base.is_some_and(|base| base.is_external) && table.implied_objects.len() < MAX_IMPLIED_OBJECT_COUNT
         {
             table.implied_objects.extend(links.removed);

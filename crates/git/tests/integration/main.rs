@@ -1,6 +1,7 @@
 //! Tests of the public API, many of them against the `git` binary.
 
 mod base_pack;
+mod clonability;
 mod fetch;
 mod fuzz;
 mod ingest;

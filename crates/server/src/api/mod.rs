@@ -23,7 +23,8 @@ fn parse_ref_name(name: &str) -> Result<RefName> {
 
 /// Accepts `main` for `refs/heads/main`.
 fn parse_branch_name(name: &str) -> Result<RefName> {
-    parse_ref_name(&format!("refs/heads/{}", name.strip_prefix("refs/heads/").unwrap_or(name)))
+    let name = parse_ref_name(&format!("refs/heads/{}", name.strip_prefix("refs/heads/").unwrap_or(name)))?;
+    name.check_clonable().map(|()| name).map_err(Error::from_invalid)
 }
 
 /// Parses the value of the request field `field`, where `None` means an absent ref.

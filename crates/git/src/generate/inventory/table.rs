@@ -8,7 +8,7 @@ use refquorum_types::ObjectId;
 use crate::generate::writer::PackOutput;
 use crate::{EntrySource, ObjectKind, ObjectReader, Result, StoredEntry};
 
-/// The index of no row. It is also the `base` of a delta whose base the scan did not see.
+/// The index of no row. It is also the `base` of a short delta, and of one whose base the scan did not see.
 pub(super) const NO_ROW: u32 = u32::MAX;
 
 /// A [`StoredEntry`] that refers to its base by row index. Its sizes saturate.
@@ -35,7 +35,7 @@ impl Row {
             oid,
             kind: header.kind,
             depth: header.delta.map_or(0, |delta| delta.depth.max(1)),
-            base,
+            base: if header.is_short_delta() { NO_ROW } else { base },
             inflated_size: saturate_size(header.delta.map_or(header.size, |delta| delta.size)),
             compressed_size: saturate_size(header.compressed_size),
             crc32: header.crc32,
