@@ -22,6 +22,7 @@ mod harness;
 mod history;
 mod invalid_push;
 mod keep_alive;
+mod large_transactions;
 mod limits;
 mod logs;
 mod membership;

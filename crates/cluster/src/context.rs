@@ -28,6 +28,7 @@ const GENERATION_KEY: &[u8] = b"generation";
 #[derive(Debug, Default)]
 pub(crate) struct Counters {
     pub forwarded_requests: Counter,
+    pub large_message_bytes: Counter,
     pub fetched_packs: Counter,
     pub fetched_bytes: Counter,
     pub failed_fetches: Counter,

@@ -109,10 +109,13 @@ impl Rpc for ExportDiverged {
 
     async fn execute(self, service: &Arc<Divergences>, _caller: NodeId) -> RpcResult<SeatCopy> {
         let handle = service.replicas.open_voting_replica(&self.0).await?;
-        Ok(service.replicas.drive_replica(&handle, |replica| {
-            replica.report_divergence(self.1);
-            replica.export_seat_copy()
-        }))
+        Ok(service
+            .replicas
+            .call_replica(&handle, handle.get_registers().count_registers(), |replica| {
+                replica.report_divergence(self.1);
+                replica.export_seat_copy()
+            })
+            .await)
     }
 }
 
@@ -158,7 +161,7 @@ impl Rpc for ResolveDivergence {
                 service.call_node(source, ExportDiverged(repository.clone(), divergence.clone())).await?,
             );
         }
-        service.store_resolution(&handle, &sources, &copies).await?;
+        service.store_resolution(&handle, &sources, copies.into()).await?;
         service.wait_for_majority(&handle).await.map(Ok)
     }
 }
@@ -214,12 +217,14 @@ impl Divergences {
         &self,
         handle: &Arc<ReplicaHandle>,
         sources: &[NodeId],
-        copies: &[SeatCopy],
+        copies: Arc<[SeatCopy]>,
     ) -> RpcResult<()> {
         let (mut sources, mut pins) = (sources.iter(), Vec::new());
-        while let Err(wants) =
-            self.replicas.drive_replica(handle, |replica| replica.resolve_divergence(copies))
-        {
+        let try_resolution = || {
+            let (weight, copies) = (copies.iter().map(|copy| copy.registers.len()).sum(), copies.clone());
+            self.replicas.call_replica(handle, weight, move |replica| replica.resolve_divergence(&copies))
+        };
+        while let Err(wants) = try_resolution().await {
             let source = sources.next().ok_or("cannot fetch the objects of the other replicas")?;
             pins.push(self.replicas.fetch_objects(handle, *source, wants, Vec::new(), false).await);
         }

@@ -158,6 +158,8 @@ pub struct Limits {
     /// Estimated size of all refs of one repository.
     #[serde(deserialize_with = "deserialize_size")]
     pub max_refs_size: u64,
+    /// The part of `max_refs_size` that the refs in one token's scope may use.
+    pub max_scope_percent: u64,
     /// Decompressed size of a request body, not counting a pack.
     #[serde(deserialize_with = "deserialize_size")]
     pub max_request_size: u64,
@@ -179,6 +181,7 @@ impl Default for Limits {
             max_object_count: 20_000_000,
             max_refs_per_push: 100_000,
             max_refs_size: MAX_REFS_SIZE,
+            max_scope_percent: 10,
             max_request_size: 32 * MIB,
             max_connection_count: 100_000,
             slow_client_timeout: Duration::from_secs(60),

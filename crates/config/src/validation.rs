@@ -114,6 +114,7 @@ fn check_ranges(config: &NodeConfig) -> Result<(), Violation> {
         ("limits.max_connection_count", limits.max_connection_count.into(), 1..=u64::MAX),
         ("limits.max_refs_per_push", limits.max_refs_per_push as u64, 1..=u64::MAX),
         ("limits.max_refs_size", limits.max_refs_size, MIN_REFS_SIZE..=MAX_REFS_SIZE),
+        ("limits.max_scope_percent", limits.max_scope_percent, 1..=100),
         ("limits.max_request_size", limits.max_request_size, 1..=u64::MAX),
     ];
     for (key, value, range) in ranges {

@@ -68,9 +68,10 @@ impl<H: Host> Replica<H> {
         None
     }
 
+    /// A large message that is sent again delays the answer to the first, so each timeout doubles the allowance.
     fn get_attempt_timeout(&self, proposal: &HostProposal<H>) -> Duration {
         self.add_round_trips(self.settings.attempt_timeout, 4)
-            + self.get_size_allowance(proposal.register_count)
+            + self.get_size_allowance(proposal.weight << proposal.timeout_count.min(3))
     }
 
     pub(crate) fn start_phase(&mut self, proposal: &mut HostProposal<H>, phase: Phase) {
@@ -96,9 +97,8 @@ impl<H: Host> Replica<H> {
         let written_names = || votes.iter().flat_map(|vote| vote.transaction.iterate_names());
         if !written_names().all(|name| is_covered(&proposal.names, name)) {
             let names = compute_minimal_cover(proposal.names.iter().chain(written_names()).cloned());
-            proposal.register_count +=
-                votes.iter().map(|vote| vote.transaction.count_registers()).sum::<usize>();
-            self.proposals.set_names(proposal, names);
+            let added_weight = votes.iter().map(|vote| vote.transaction.compute_weight()).sum::<usize>();
+            self.proposals.widen_names(proposal, names, added_weight);
             return self.requeue_proposal(proposal);
         }
         let transactions: Vec<_> = select_votes(votes).into_iter().map(|vote| vote.transaction).collect();

@@ -200,8 +200,8 @@ impl<H: Host> Replica<H> {
 
     pub(crate) fn send_barrier_request(&mut self, seat: usize, id: Sequence) {
         // A complete reply can be large, so the next request for one waits for its time to transfer.
-        let interval = self.settings.lag_timeout * 2
-            + self.get_size_allowance(self.committed.registers.count_registers()) / 16;
+        let interval =
+            self.settings.lag_timeout * 2 + self.get_size_allowance(self.committed.get_weight()) / 16;
         let peer = &mut self.catch_up.peers[seat];
         peer.unanswered_since.get_or_insert(self.now);
         let is_incremental =
@@ -228,12 +228,22 @@ impl<H: Host> Replica<H> {
         }
     }
 
+    pub(crate) fn get_reply_start(&self, seat: usize, request: &BarrierRequest) -> Sequence {
+        if request.is_incremental {
+            request.cursor.max(self.catch_up.peers[seat].sent_sequence)
+        } else {
+            request.cursor
+        }
+    }
+
     pub(crate) fn handle_barrier(&mut self, seat: usize, request: BarrierRequest) {
-        let BarrierRequest { id, cursor, is_incremental, digest } = request;
-        let sent_sequence = &mut self.catch_up.peers[seat].sent_sequence;
-        let start = if is_incremental { cursor.max(*sent_sequence) } else { cursor };
-        let end = self.latest_sequence;
-        *sent_sequence = end;
+        let BarrierRequest { id, is_incremental, digest, .. } = request;
+        // The peer repeats its request while a large reply is in transit, and asks again if that one is lost.
+        if !is_incremental && self.host.is_sending_large_message(self.group.seats[seat].node) {
+            return;
+        }
+        let (start, end) = (self.get_reply_start(seat, &request), self.latest_sequence);
+        self.catch_up.peers[seat].sent_sequence = end;
         let is_equal = digest == self.committed.statistics.digest.to_le_bytes();
         let registers = if is_equal { Vec::new() } else { self.committed.collect_changes(start) };
         let votes =

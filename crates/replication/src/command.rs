@@ -32,6 +32,8 @@ pub struct UpdateRequest {
     pub is_exclusive: bool,
     /// Deletes every register in the directories of the written names.
     pub removes_descendants: bool,
+    /// Set for a small, temporary register that a deletion of refs may need.
+    pub ignores_size_limit: bool,
     /// Opaque bytes that travel with the Accept: the new objects, if they are small.
     pub attachment: Bytes,
     /// The result of [`Self::build_transaction`], if the update may commit only as that transaction.

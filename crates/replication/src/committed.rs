@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use refquorum_types::RefName;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
-use crate::{Record, Register, Registers, Sequence, StoredRegister, Value};
+use crate::weight::BYTES_PER_WEIGHT;
+use crate::{Record, Register, Registers, Sequence, StoredRegister, Value, estimate_size};
 
 #[derive(Debug, Default)]
 pub(crate) struct Committed {
@@ -25,27 +25,28 @@ pub(crate) struct Statistics {
     pub tombstone_count: usize,
     /// The sum of [`estimate_size`] over all registers.
     pub size: usize,
+    /// The part of `size` that is internal records.
+    pub data_size: usize,
 }
 
 impl Statistics {
     fn add_register(&mut self, name: &RefName, stored: &Arc<StoredRegister>) {
         self.registers_by_sequence.insert(stored.sequence, (name.clone(), stored.clone()));
         self.digest = self.digest.wrapping_add(hash_register(name, &stored.register));
-        self.size += estimate_size(name, stored.register.value.as_ref());
+        let size = estimate_size(name, stored.register.value.as_ref());
+        self.size += size;
+        self.data_size += size * usize::from(matches!(stored.register.value, Some(Value::Data(_))));
         self.tombstone_count += usize::from(stored.register.value.is_none());
     }
 
     fn remove_register(&mut self, name: &RefName, stored: &StoredRegister) {
         self.registers_by_sequence.remove(&stored.sequence);
         self.digest = self.digest.wrapping_sub(hash_register(name, &stored.register));
-        self.size -= estimate_size(name, stored.register.value.as_ref());
+        let size = estimate_size(name, stored.register.value.as_ref());
+        self.size -= size;
+        self.data_size -= size * usize::from(matches!(stored.register.value, Some(Value::Data(_))));
         self.tombstone_count -= usize::from(stored.register.value.is_none());
     }
-}
-
-/// Returns about the size of a register in a message.
-pub(crate) fn estimate_size(name: &RefName, value: Option<&Value>) -> usize {
-    name.as_str().len() + 64 + value.and_then(Value::get_data).map_or(0, Bytes::len)
 }
 
 /// The seed includes the random proposer id, so a client cannot choose refs whose hashes cancel out.
@@ -95,9 +96,18 @@ impl Committed {
     }
 
     /// Returns the registers that changed after `cursor`.
-    pub fn collect_changes(&self, cursor: Sequence) -> Vec<(RefName, Register)> {
+    pub fn iterate_changes(&self, cursor: Sequence) -> impl Iterator<Item = (&RefName, &Register)> {
         let changes =
             self.statistics.registers_by_sequence.range((Bound::Excluded(cursor), Bound::Unbounded));
-        changes.map(|(_, (name, stored))| (name.clone(), stored.register.clone())).collect()
+        changes.map(|(_, (name, stored))| (name, &stored.register))
+    }
+
+    pub fn collect_changes(&self, cursor: Sequence) -> Vec<(RefName, Register)> {
+        self.iterate_changes(cursor).map(|(name, register)| (name.clone(), register.clone())).collect()
+    }
+
+    /// Returns about the weight of all registers.
+    pub fn get_weight(&self) -> usize {
+        self.registers.count_registers().max(self.statistics.size / BYTES_PER_WEIGHT)
     }
 }

@@ -14,7 +14,7 @@ use crate::proposal::{Goal, Phase, Proposal};
 use crate::{Host, Message, Priority, Replica, Transaction};
 
 /// A larger transaction takes longer to process at one more replica than the round trip that it would save.
-const MAX_DELEGATED_REGISTER_COUNT: usize = 512;
+const MAX_DELEGATED_WEIGHT: usize = 512;
 
 impl<H: Host> Replica<H> {
     /// Returns whether the nearest responsive majority is within `near_round_trip`.
@@ -26,7 +26,7 @@ impl<H: Host> Replica<H> {
     /// which then often holds a ballot.
     pub(crate) fn choose_delegate(&self, proposal: &Proposal<H::UpdateToken>) -> Option<usize> {
         let is_preparing = |other: &Proposal<_>| matches!(other.goal, Goal::Hold);
-        if proposal.register_count > MAX_DELEGATED_REGISTER_COUNT
+        if proposal.weight > MAX_DELEGATED_WEIGHT
             || self.has_near_majority()
             || self.proposals.iterate_overlapping(&proposal.names).any(is_preparing)
         {
@@ -56,7 +56,7 @@ impl<H: Host> Replica<H> {
     ) {
         let Goal::Update { request, .. } = &proposal.goal else { unreachable!("only updates are delegated") };
         let (delegate, attachment) = (self.group.seats[seat].node, request.attachment.clone());
-        let allowance = self.settings.lag_timeout + self.get_size_allowance(proposal.register_count);
+        let allowance = self.settings.lag_timeout + self.get_size_allowance(proposal.weight);
         let timeout_at = self.now + self.add_round_trips(allowance, 2);
         self.proposals.set_phase(proposal, Phase::Delegated, timeout_at);
         proposal.transaction = Some(transaction.clone());

@@ -103,6 +103,9 @@ pub trait Host {
     /// objects of a non-empty `attachment`, if it can, before it delivers the message.
     fn send_message(&mut self, peers: &[NodeId], epoch: Epoch, message: Message, attachment: Bytes);
 
+    /// Returns whether `peer` has yet to process a large message of this replica.
+    fn is_sending_large_message(&self, peer: NodeId) -> bool;
+
     /// Appends one atomic batch to the node's log. `digest` is set if the registers changed.
     fn append_records(&mut self, records: Vec<Record>, digest: Option<u128>) -> LogPosition;
 

@@ -33,7 +33,9 @@ mod replaced_values;
 mod replica;
 mod seat_copy;
 mod settings;
+mod size_limit;
 mod transaction;
+mod weight;
 
 pub use ballot::{Ballot, BallotClock, Priority};
 pub use command::{Command, Guard, Rejection, UpdateOutcome, UpdateRequest};
@@ -46,4 +48,6 @@ pub use replaced_values::ReplacedValue;
 pub use replica::Replica;
 pub use seat_copy::SeatCopy;
 pub use settings::Settings;
+pub use size_limit::estimate_size;
 pub use transaction::{Transaction, TransactionId, Write};
+pub use weight::MAX_SMALL_WEIGHT;

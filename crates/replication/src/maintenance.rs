@@ -5,11 +5,10 @@ use std::time::Duration;
 
 use refquorum_types::{RefName, SEAT_COUNT, iterate_ancestors};
 
-use crate::committed::estimate_size;
 use crate::name_index::{compute_minimal_cover, iterate_covering_names};
 use crate::proposal::Goal;
 use crate::transaction::Status;
-use crate::{Command, Host, Priority, Rejection, Replica, Transaction, UpdateRequest};
+use crate::{Host, Priority, Replica, Transaction};
 
 /// Limits the settling proposals, which would otherwise multiply the load of an overloaded cluster.
 const MAX_SETTLE_COUNT: usize = 32;
@@ -67,9 +66,11 @@ impl<H: Host> Replica<H> {
 
     /// Starts to settle a transaction that has been undecided for `timeout`, unless that is in progress.
     pub(crate) fn settle_transaction(&mut self, transaction: &Arc<Transaction>, timeout: Duration) {
-        let timeout = timeout + self.get_size_allowance(transaction.count_registers());
         let is_due = match self.pending.by_id.get(&transaction.id) {
-            Some(pending) => !pending.is_committed && self.now >= pending.first_seen_at + timeout,
+            Some(pending) => {
+                !pending.is_committed
+                    && self.now >= pending.first_seen_at + timeout + self.get_size_allowance(pending.weight)
+            }
             None => transaction.get_status(&self.committed.registers) != Status::Superseded,
         };
         if !is_due || self.proposals.settle_count >= MAX_SETTLE_COUNT {
@@ -84,23 +85,6 @@ impl<H: Host> Replica<H> {
             self.proposals.settle_count += 1;
             self.start_proposal(Goal::Settle(transaction.clone(), None), names, Priority::Normal);
         }
-    }
-
-    /// Rejects the commands that enlarge their registers, if together they exceed the size limit. A rename or
-    /// deletion of the repository is exempt.
-    pub(crate) fn find_size_rejections(&self, request: &UpdateRequest) -> Vec<(usize, Rejection)> {
-        let get_growth = |Command { name, expected, new }: &Command| {
-            let [old_size, new_size] = [expected, new]
-                .map(|value| value.as_ref().map_or(0, |value| estimate_size(name, Some(value))));
-            new_size.saturating_sub(old_size)
-        };
-        let size = self.committed.statistics.size + request.commands.iter().map(get_growth).sum::<usize>();
-        let max_size = self.settings.max_registers_size;
-        if size <= max_size || request.is_exclusive {
-            return Vec::new();
-        }
-        let enlarging = request.commands.iter().enumerate().filter(|(_, command)| get_growth(command) > 0);
-        enlarging.map(|(index, _)| (index, Rejection::SizeLimit { max_size })).collect()
     }
 
     pub(crate) fn needs_purge(&self) -> bool {

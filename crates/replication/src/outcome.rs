@@ -53,7 +53,7 @@ impl RecentCommits {
 impl<H: Host> Replica<H> {
     pub(crate) fn remember_commit(&mut self, transaction: Arc<Transaction>) {
         let retention =
-            self.settings.commit_retention + self.get_size_allowance(transaction.count_registers());
+            self.settings.commit_retention + self.get_size_allowance(transaction.compute_weight());
         self.recent_commits.remove_expired(self.now);
         self.recent_commits.0.insert((self.now + retention, transaction.id), transaction);
     }
@@ -135,16 +135,13 @@ impl<H: Host> Replica<H> {
             return false;
         }
         let overlapping_ids = self.pending.ids_by_name.find_overlapping(&proposal.names);
-        let transaction_counts =
-            overlapping_ids.iter().map(|id| self.pending.by_id[id].transaction.count_registers());
-        let exclusive_count = self
-            .promises
-            .has_exclusive_promise(&proposal.names)
-            .then(|| self.committed.registers.count_registers());
-        let counts = transaction_counts.chain(exclusive_count).chain([self.get_max_missing_count()]);
-        proposal.blocking_count = counts.fold(proposal.blocking_count, usize::max);
+        let transaction_weights = overlapping_ids.iter().map(|id| self.pending.by_id[id].weight);
+        let exclusive_weight =
+            self.promises.has_exclusive_promise(&proposal.names).then(|| self.committed.get_weight());
+        let weights = transaction_weights.chain(exclusive_weight).chain([self.get_max_missing_count()]);
+        proposal.blocking_weight = weights.fold(proposal.blocking_weight, usize::max);
         let max_deadline = waiting_since.max(proposal.queried_at.unwrap_or_default())
-            + self.get_request_timeout(proposal.blocking_count);
+            + self.get_request_timeout(proposal.blocking_weight);
         if max_deadline <= self.now {
             return false;
         }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use refquorum_types::{NodeId, RefName, SEAT_COUNT};
 
 use crate::name_index::NameIndex;
+use crate::weight::select_large_weight;
 use crate::{Ballot, Sequence, Timestamp, Transaction, TransactionId, Vote};
 
 /// An Accept that has been neither voted for nor refused.
@@ -20,6 +21,9 @@ pub(crate) struct OpenAccept {
 #[derive(Debug)]
 pub(crate) struct Pending {
     pub transaction: Arc<Transaction>,
+    pub weight: usize,
+    /// Its part of [`PendingTable::peer_growth`].
+    peer_growth: usize,
     pub first_seen_at: Timestamp,
     /// This replica's vote, and the sequence at which it first voted for the transaction.
     vote: Option<(Ballot, Sequence)>,
@@ -54,14 +58,30 @@ pub(crate) struct PendingTable {
     pub by_id: BTreeMap<TransactionId, Pending>,
     pub ids_by_name: NameIndex<TransactionId>,
     ids_by_vote_sequence: BTreeMap<Sequence, TransactionId>,
+    own_proposer: u64,
+    /// The size of the registers that the transactions of other proposers create.
+    pub peer_growth: usize,
+    /// The weight of the large transactions.
+    pub large_weight: usize,
 }
 
 impl PendingTable {
+    pub fn new(own_proposer: u64) -> Self {
+        Self { own_proposer, ..Self::default() }
+    }
+
     pub fn get_or_insert(&mut self, transaction: &Arc<Transaction>, now: Timestamp) -> &mut Pending {
         self.by_id.entry(transaction.id).or_insert_with(|| {
             self.ids_by_name.insert_key(transaction.iterate_names(), transaction.id);
+            let weight = transaction.compute_weight();
+            let peer_growth =
+                if transaction.id.proposer == self.own_proposer { 0 } else { transaction.compute_growth() };
+            self.large_weight += select_large_weight(weight);
+            self.peer_growth += peer_growth;
             Pending {
                 transaction: transaction.clone(),
+                weight,
+                peer_growth,
                 first_seen_at: now,
                 vote: None,
                 open_accept: None,
@@ -77,6 +97,8 @@ impl PendingTable {
     pub fn remove_transaction(&mut self, id: TransactionId) {
         self.remove_vote(id);
         if let Some(pending) = self.by_id.remove(&id) {
+            self.large_weight -= select_large_weight(pending.weight);
+            self.peer_growth -= pending.peer_growth;
             self.ids_by_name.remove_key(pending.transaction.iterate_names(), id);
         }
     }

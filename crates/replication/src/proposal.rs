@@ -9,6 +9,7 @@ use crate::held_ballots::PreparedBallot;
 use crate::learner::SeatSet;
 use crate::name_index::NameIndex;
 use crate::transaction::Resolution;
+use crate::weight::select_large_weight;
 use crate::{Ballot, Priority, Registers, Timestamp, Transaction, TransactionId, UpdateRequest, Vote};
 
 /// Increases in order of arrival.
@@ -71,11 +72,15 @@ pub(crate) struct Proposal<T> {
     pub settled_resolution: Option<Resolution>,
     pub has_lock: bool,
     pub attempt_count: u32,
+    /// The attempts that have ended with neither a majority nor a refusal.
+    pub timeout_count: u32,
     pub refusers: SeatSet,
-    /// The number of registers that the proposal involves, which extends its timeouts.
-    pub register_count: usize,
-    /// The most registers of a transaction or merge that the proposal has waited for at its deadline.
-    pub blocking_count: usize,
+    /// The weight of the registers that the proposal involves, which extends its timeouts.
+    pub weight: usize,
+    /// The size that an update adds to the registers.
+    pub growth: usize,
+    /// The greatest weight of a transaction or merge that the proposal has waited for at its deadline.
+    pub blocking_weight: usize,
     /// When the current attempt or backoff ends.
     pub phase_ends_at: Timestamp,
     /// The earlier of `phase_ends_at` and `deadline`.
@@ -115,6 +120,9 @@ pub(crate) struct Proposals<T> {
     pub woken_ids: BTreeSet<ProposalId>,
     pub next_id: ProposalId,
     pub settle_count: usize,
+    /// The sums over all proposals, and over the large ones.
+    pub growth: usize,
+    pub large_weight: usize,
 }
 
 impl<T> Default for Proposals<T> {
@@ -127,6 +135,8 @@ impl<T> Default for Proposals<T> {
             woken_ids: BTreeSet::new(),
             next_id: 0,
             settle_count: 0,
+            growth: 0,
+            large_weight: 0,
         }
     }
 }
@@ -201,7 +211,10 @@ impl<T> Proposals<T> {
         self.timeouts.insert((proposal.timeout_at, proposal.id));
     }
 
-    pub fn set_names(&mut self, proposal: &mut Proposal<T>, names: Vec<RefName>) {
+    pub fn widen_names(&mut self, proposal: &mut Proposal<T>, names: Vec<RefName>, added_weight: usize) {
+        self.large_weight +=
+            select_large_weight(proposal.weight + added_weight) - select_large_weight(proposal.weight);
+        proposal.weight += added_weight;
         self.ids_by_name.remove_key(&proposal.names, proposal.id);
         self.ids_by_name.insert_key(&names, proposal.id);
         proposal.names = names;
@@ -210,6 +223,8 @@ impl<T> Proposals<T> {
     /// Removes a proposal that was taken out of `by_id` from the indexes.
     pub fn remove_proposal(&mut self, proposal: &mut Proposal<T>) {
         self.end_phase(proposal);
+        self.growth -= proposal.growth;
+        self.large_weight -= select_large_weight(proposal.weight);
         self.settle_count -= usize::from(matches!(proposal.goal, Goal::Settle(_, None)));
         self.ids_by_name.remove_key(&proposal.names, proposal.id);
         if proposal.needs_lock() {

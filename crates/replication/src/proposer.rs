@@ -10,6 +10,7 @@ use crate::message::Promise;
 use crate::name_index::compute_minimal_cover;
 use crate::proposal::{Goal, Phase, Proposal, ProposalId};
 use crate::transaction::{Resolution, Status};
+use crate::weight::{select_large_weight, sum_name_weights};
 use crate::{
     Ballot, Host, Message, Priority, Replica, Selector, Timestamp, Transaction, TransactionId, UpdateOutcome,
     UpdateRequest,
@@ -24,14 +25,17 @@ impl<H: Host> Replica<H> {
     /// Starts an update. The caller keeps its new objects pinned until [`Host::complete_update`].
     pub fn start_update(&mut self, request: UpdateRequest, token: H::UpdateToken) {
         assert!(!request.commands.is_empty(), "an update has at least one command");
-        let rejections = self.find_size_rejections(&request);
-        if !rejections.is_empty() {
-            return self.host.complete_update(token, UpdateOutcome::Rejected(rejections));
-        }
+        let growth = match self.check_size_limit(&request) {
+            Ok(growth) => growth,
+            Err(rejections) => return self.host.complete_update(token, UpdateOutcome::Rejected(rejections)),
+        };
         self.run_step(|replica| {
             let names = compute_minimal_cover(request.commands.iter().map(|command| command.name.clone()));
             let priority = if request.is_exclusive { Priority::Exclusive } else { Priority::Normal };
-            replica.start_proposal(Goal::Update { token, request, has_barrier: false }, names, priority);
+            replica
+                .start_proposal(Goal::Update { token, request, has_barrier: false }, names, priority)
+                .growth = growth;
+            replica.proposals.growth += growth;
         });
     }
 
@@ -62,15 +66,16 @@ impl<H: Host> Replica<H> {
         goal: Goal<H::UpdateToken>,
         names: Vec<RefName>,
         priority: Priority,
-    ) {
+    ) -> &mut HostProposal<H> {
         let id = self.proposals.next_id;
         self.proposals.next_id += 1;
-        let register_count = match (&goal, priority) {
-            (Goal::Settle(transaction, _) | Goal::Delegated(transaction), _) => transaction.count_registers(),
-            (_, Priority::Exclusive) => self.committed.registers.count_registers(),
+        let weight = match (&goal, priority) {
+            (Goal::Settle(transaction, _) | Goal::Delegated(transaction), _) => transaction.compute_weight(),
+            (_, Priority::Exclusive) => self.committed.get_weight(),
+            (Goal::Update { request, .. }, _) => request.compute_weight(),
             _ => 2 * names.len(),
         };
-        let deadline = self.now + self.get_request_timeout(register_count);
+        let deadline = self.now + self.get_request_timeout(weight);
         self.proposals.ids_by_name.insert_key(&names, id);
         self.proposals.timeouts.insert((deadline, id));
         self.proposals.woken_ids.insert(id);
@@ -85,9 +90,11 @@ impl<H: Host> Replica<H> {
             settled_resolution: None,
             has_lock: false,
             attempt_count: 0,
+            timeout_count: 0,
             refusers: SeatSet::default(),
-            register_count,
-            blocking_count: 0,
+            weight,
+            growth: 0,
+            blocking_weight: 0,
             phase_ends_at: deadline,
             timeout_at: deadline,
             started_at: self.now,
@@ -96,7 +103,8 @@ impl<H: Host> Replica<H> {
             deadline,
             is_overdue: false,
         };
-        self.proposals.by_id.insert(id, Box::new(proposal));
+        self.proposals.large_weight += select_large_weight(weight);
+        self.proposals.by_id.entry(id).or_insert(Box::new(proposal))
     }
 
     /// Runs `action` on a proposal, and ends the proposal if it returns an outcome.
@@ -181,8 +189,7 @@ impl<H: Host> Replica<H> {
                 return replica.end_attempt(proposal);
             }
             // The other acceptors can still form a majority, but one of those that remain may be down.
-            let allowance =
-                replica.settings.lag_timeout + replica.get_size_allowance(proposal.register_count);
+            let allowance = replica.settings.lag_timeout + replica.get_size_allowance(proposal.weight);
             let timeout_at = proposal.timeout_at.min(replica.now + replica.add_round_trips(allowance, 2));
             replica.proposals.set_timeout(proposal, timeout_at);
             None
@@ -217,7 +224,10 @@ impl<H: Host> Replica<H> {
                     false => abandon_proposal(proposal),
                 },
                 Phase::Backoff => replica.requeue_proposal(proposal),
-                _ => replica.end_attempt(proposal),
+                _ => {
+                    proposal.timeout_count += u32::from(proposal.refusers.count_seats() == 0);
+                    replica.end_attempt(proposal)
+                }
             });
         }
     }
@@ -243,7 +253,8 @@ impl<H: Host> Replica<H> {
             return abandon_proposal(proposal);
         }
         let unit = self.add_round_trips(self.settings.backoff_unit, 1);
-        let max_backoff = (unit * proposal.attempt_count.min(8)).min(self.settings.attempt_timeout);
+        let max_backoff = (unit * proposal.attempt_count.min(8)).min(self.settings.attempt_timeout)
+            + self.get_size_allowance(select_large_weight(sum_name_weights(&proposal.names))) / 8;
         let backoff = max_backoff * (self.host.generate_random() % 1024) as u32 / 1024;
         self.proposals.set_phase(proposal, Phase::Backoff, self.now + backoff + Duration::from_micros(1));
         None

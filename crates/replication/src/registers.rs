@@ -130,7 +130,8 @@ impl Registers {
         })
     }
 
-    pub(crate) fn iterate_descendants<'a>(
+    /// Iterates over the registers in the directory `name`.
+    pub fn iterate_descendants<'a>(
         &'a self,
         name: &'a RefName,
     ) -> impl Iterator<Item = (&'a RefName, &'a Register)> {

@@ -73,7 +73,7 @@ impl<H: Host> Replica<H> {
     /// Loads a replica. After [`Self::prepare_unload`], `stored` must include every record that was appended.
     pub fn new(mut host: H, settings: Arc<Settings>, stored: StoredState) -> Self {
         let now = host.get_time();
-        let mut pending = PendingTable::default();
+        let mut pending = PendingTable::new(host.get_ballot_clock().get_proposer());
         for vote in &stored.votes {
             pending.set_vote(vote, host.allocate_sequence(), now);
         }
@@ -374,13 +374,13 @@ impl<H: Host> Replica<H> {
             * round_trip_count
     }
 
-    pub(crate) fn get_request_timeout(&self, register_count: usize) -> Duration {
-        self.settings.request_timeout + 4 * self.get_size_allowance(register_count)
+    pub(crate) fn get_request_timeout(&self, weight: usize) -> Duration {
+        self.settings.request_timeout + 4 * self.get_size_allowance(weight)
     }
 
-    /// Returns the time that the processing of `register_count` registers may add to a timeout.
-    pub(crate) fn get_size_allowance(&self, register_count: usize) -> Duration {
-        self.settings.timeout_per_register * u32::try_from(register_count).unwrap_or(u32::MAX)
+    /// Returns the time that work of `weight` may add to a timeout.
+    pub(crate) fn get_size_allowance(&self, weight: usize) -> Duration {
+        self.settings.timeout_per_register * u32::try_from(weight).unwrap_or(u32::MAX)
     }
 }
 

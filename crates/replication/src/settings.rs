@@ -10,7 +10,7 @@ pub struct Settings {
     pub no_majority_timeout: Duration,
     /// A Prepare or Accept without a majority after this long plus four round trips is retried.
     pub attempt_timeout: Duration,
-    /// Extends the timeouts of a transaction for each register in its writes and read set.
+    /// Extends the timeouts of a transaction for each unit of its [weight](crate::Transaction::compute_weight).
     pub timeout_per_register: Duration,
     /// Unit of the randomized backoff after a refused ballot, added to the quorum round trip.
     pub backoff_unit: Duration,
@@ -41,7 +41,7 @@ pub struct Settings {
     /// Tombstones are purged when they outnumber both this count and the live refs, in the repository or in a
     /// small directory. At least 1.
     pub min_purge_count: usize,
-    /// Limit on the estimated encoded size of all registers, which must fit in one message.
+    /// Limit on the estimated encoded size of all registers.
     pub max_registers_size: usize,
 }
 

@@ -81,10 +81,6 @@ impl Transaction {
         self.writes.iter().filter_map(|write| write.value.as_ref()?.get_oid()).collect()
     }
 
-    pub(crate) fn count_registers(&self) -> usize {
-        self.writes.len() + self.read_set.len()
-    }
-
     /// Returns the version of `name` in the read set, by the rule of [`Registers::get_version`].
     pub(crate) fn get_read_version(&self, name: &RefName) -> u64 {
         let find_version = |name: &str| {

@@ -74,6 +74,9 @@ impl Call<'_> {
     pub async fn open_repository(&self, name: &RepositoryName) -> Result<Repository> {
         let mut repository = self.server.cluster.repositories.open_repository(name, self.hop_count).await?;
         repository.set_token_id(self.claims.get_id());
+        if self.head.method == http::Method::POST {
+            repository.set_write_prefixes(self.claims.get_write_scope().iterate_prefixes());
+        }
         repository.set_proxied_write(self.head.extensions.get().copied());
         if let Err(error) = self.claims.check_key(&repository.get_token_key()) {
             // The cached name may belong to an earlier repository, in which case this fails with `Moved`.

@@ -87,7 +87,9 @@ impl Error {
             RefError::NameConflict { .. } | RefError::AtomicFailure => {
                 (StatusCode::CONFLICT, "name_conflict")
             }
-            RefError::TooManyRefs { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "limit_exceeded"),
+            RefError::TooManyRefs { .. } | RefError::ScopeFull { .. } => {
+                (StatusCode::UNPROCESSABLE_ENTITY, "limit_exceeded")
+            }
             RefError::MissingObject { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "missing_object"),
             RefError::NotCommit { .. } | RefError::DeletesDefaultBranch | RefError::Duplicate => {
                 (StatusCode::UNPROCESSABLE_ENTITY, "invalid_request")

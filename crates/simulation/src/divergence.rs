@@ -120,13 +120,23 @@ impl Simulation {
             Trigger::Read => self.require_read(KEPT_NODE, DIVERGED)?,
             Trigger::LaggingRead => self.require_read(2, DIVERGED)?,
             Trigger::Update => self.require_push(2, DIVERGED_NAME, REFUSED)?,
-            Trigger::SeatCopy => self.replace_disks(&[0, 1], false),
+            Trigger::SeatCopy => {
+                self.set_message_filter(|_| Delivery::Drop);
+                self.replace_disks(&[0, 1], false);
+                self.advance_time(STEP_DURATION)?;
+                self.require_read(0, DIVERGED)?;
+                self.set_message_filter(|envelope| match envelope.message {
+                    Message::Diverged(_) => Delivery::Deliver,
+                    _ => Delivery::Drop,
+                });
+            }
         }
         self.advance_time(STEP_DURATION)?;
         // Nodes that agree with each other refuse too, also after a restart and on a new disk.
         self.stop_node(KEPT_NODE);
         self.stop_node(4);
         self.set_message_filter(|_| Delivery::Drop);
+        self.advance_time(STEP_DURATION)?;
         for node in 0..3 {
             self.stop_node(node);
             self.start_node(node);

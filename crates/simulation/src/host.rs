@@ -33,6 +33,8 @@ pub(crate) struct Machine {
     pub disk: Disk,
     pub sequence: Sequence,
     pub round_trips: [Option<Duration>; NODE_COUNT],
+    /// The peers to which a large message is in transit.
+    pub has_large_message: [bool; NODE_COUNT],
     /// Set during a collection: the objects that were pinned, stored or touched since it began.
     pub touched_objects: Option<ObjectSet>,
     pub effects: Vec<Effect>,
@@ -111,6 +113,10 @@ impl Host for SimulatedHost {
             let envelope = Envelope { sender, receiver: peer.0 as usize, epoch, message, attachment };
             self.queue_effect(Effect::Send(envelope));
         }
+    }
+
+    fn is_sending_large_message(&self, peer: NodeId) -> bool {
+        self.machine.borrow().has_large_message[peer.0 as usize]
     }
 
     fn append_records(&mut self, records: Vec<Record>, digest: Option<u128>) -> LogPosition {

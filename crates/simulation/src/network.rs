@@ -132,6 +132,9 @@ impl Simulation {
             let round_trip = self.scenario.latencies[node][peer] + self.scenario.latencies[peer][node];
             self.nodes[node].machine.borrow_mut().round_trips[peer] =
                 (self.is_reachable(node, peer) != is_wrong).then_some(round_trip);
+            self.nodes[node].machine.borrow_mut().has_large_message[peer] =
+                self.scenario.long_delay_probability > 0.0
+                    && self.random.random_bool(self.scenario.long_delay_probability / 2.0);
         }
     }
 

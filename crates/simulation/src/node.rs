@@ -67,6 +67,7 @@ impl Node {
             disk: Disk::new(image),
             sequence: Sequence::default(),
             round_trips: [None; NODE_COUNT],
+            has_large_message: [false; NODE_COUNT],
             touched_objects: None,
             effects: Vec::new(),
         };

@@ -330,3 +330,42 @@ fn does_not_refer_requests_to_a_peer_that_has_missed_the_same_updates() {
     simulation.advance_time(8 * FAR_ROUND_TRIP).unwrap();
     assert_eq!(simulation.list_ahead_peers(2), []);
 }
+
+#[test]
+fn counts_updates_in_progress_against_the_size_limit() {
+    // The second update starts on the same node, or on one that has voted for the first.
+    for (node, delay) in [(0, Duration::ZERO), (1, 2 * NEAR_ROUND_TRIP)] {
+        let (mut scenario, max_size) = (Scenario::build_realistic(), 100);
+        scenario.settings = Settings { max_registers_size: max_size, ..Settings::default() }.into();
+        let simulation = &mut Simulation::new(scenario, 0, false);
+        let first = simulation.start_push(0, &["refs/d"]);
+        simulation.advance_time(delay).unwrap();
+        assert_eq!(simulation.get_operation(first).outcome, None);
+        let second = simulation.start_push(node, &["refs/e"]);
+        let expected =
+            Some(Outcome::Update(UpdateOutcome::Rejected(vec![(0, Rejection::SizeLimit { max_size })])));
+        measure_operation(simulation, second, expected.clone());
+        measure_operation(simulation, first, COMMITTED);
+
+        let commands = vec![Command { name: RefName::from_trusted("refs/e"), expected: None, new: None }];
+        let deletion =
+            simulation.start_update(node, UpdateRequest { commands, ..UpdateRequest::default() }, false);
+        measure_operation(simulation, deletion, expected);
+    }
+}
+
+#[test]
+fn doubles_the_timeout_of_a_large_transaction_before_it_is_sent_again() {
+    let (mut scenario, timeout_per_register) = (Scenario::build_realistic(), Duration::from_secs(5));
+    scenario.settings = Settings { timeout_per_register, ..Settings::default() }.into();
+    let simulation = &mut Simulation::new(scenario, 0, false);
+    let (sender, receiver) = std::sync::mpsc::channel();
+    simulation.set_message_filter(move |envelope| {
+        sender.send(envelope.receiver).unwrap();
+        Delivery::Drop
+    });
+    let id = simulation.start_push(0, &["refs/d"]);
+    measure_operation(simulation, id, Some(Outcome::Update(UpdateOutcome::Refused)));
+    // The deadline is at 41.5 s, and the Prepares are sent at about 0, 10 and 30 s.
+    assert_eq!(receiver.try_iter().filter(|node| *node == 1).count(), 3);
+}

@@ -22,6 +22,7 @@ use crate::{Error, Result};
 /// Small pushes of one repository that a node coordinates at a time. More would only lengthen the replicas'
 /// queues until attempts time out and are repeated.
 const MAX_ACTIVE_COUNT: usize = 384;
+const MAX_UPDATE_BYTES: usize = 384 << 10;
 const CAPACITY_TIMEOUT: Duration = Duration::from_millis(500);
 /// For this long after a refusal, a push that finds no capacity is refused without waiting.
 const OVERLOAD_TIME: Duration = Duration::from_secs(1);
@@ -40,6 +41,10 @@ pub(crate) struct Admission {
     /// Applies within `capacity` while repositories compete for the node.
     shared_limit: ConcurrencyLimit,
     workers: Semaphore,
+    /// The bytes of the small updates in flight.
+    pub update_bytes: Semaphore,
+    /// Held by the one large update that this node coordinates.
+    pub large_update: tokio::sync::Mutex<()>,
     pub validation_quota: ValidationQuota,
     /// The strong count of each lock is one more than the number of its holders and waiters.
     queues: Mutex<HashMap<RefName, Arc<tokio::sync::Mutex<()>>>>,
@@ -72,6 +77,8 @@ impl Admission {
             refused_at: Mutex::default(),
             shared_limit: ConcurrencyLimit::new(MAX_ACTIVE_COUNT, worker_count),
             workers: Semaphore::new(worker_count.saturating_sub(1).max(2)),
+            update_bytes: Semaphore::new(MAX_UPDATE_BYTES),
+            large_update: tokio::sync::Mutex::default(),
             validation_quota: ValidationQuota::default(),
             queues: Mutex::default(),
             losses: Mutex::default(),

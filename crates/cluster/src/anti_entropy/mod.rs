@@ -266,12 +266,15 @@ impl AntiEntropy {
                 .get_voting_group(repository.group)
                 .ok_or("the node is still copying the seat")?;
             let handle = self.replicas.open_replica(&repository).await?;
-            self.replicas.drive_replica(&handle, |replica| replica.request_peer_changes(peer));
+            self.replicas.call_replica(&handle, 0, move |replica| replica.request_peer_changes(peer)).await;
             delay = (delay * 2 + Duration::from_millis(2)).min(MIN_PEER_INTERVAL);
             tokio::time::sleep(delay).await;
             // A diverged replica merges nothing, and asks its peers for a resolution by itself.
             if handle.get_divergence().is_some()
-                || handle.lock_replica().has_merged_since(peer, start_sequence)
+                || self
+                    .replicas
+                    .call_replica(&handle, 0, move |replica| replica.has_merged_since(peer, start_sequence))
+                    .await
             {
                 return Ok(());
             }

@@ -51,7 +51,11 @@ impl Collector for ClusterCollector {
             ("peer_fetch_bytes", "Size of the packs fetched from peers", counters.fetched_bytes.get()),
             ("peer_fetch_failures", "Failed fetches from peers", counters.failed_fetches.get()),
             ("peer_sent_frames", "Protocol messages sent", transport.sent_frames),
-            ("peer_sent_bytes", "Size of the protocol messages sent", transport.sent_bytes),
+            (
+                "peer_sent_bytes",
+                "Size of the protocol messages sent",
+                transport.sent_bytes + counters.large_message_bytes.get(),
+            ),
             ("peer_dropped_frames", "Protocol messages dropped for a slow peer", transport.dropped_frames),
             ("collections", "Completed object collections", counters.collections.get()),
             ("removed_objects", "Objects removed by collections", storage.removed_object_count),

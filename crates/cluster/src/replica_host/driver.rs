@@ -3,15 +3,17 @@
 //! No thread waits for the lock on a hot path. It queues its event, and runs the queue itself only if no
 //! other thread does. An idle replica thus answers on the calling thread, and a busy one works in batches
 //! that share their system calls. A replica with thousands of writes per second gets a thread of its own.
+//! A large step, and the rest of its batch, moves to a blocking thread, where it delays no other repository.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::MutexGuard;
 use refquorum_replication::{
-    FetchKind, Message, Priority, ReadError, Registers, Replica, Selector, UpdateOutcome, UpdateRequest,
+    Divergence, FetchKind, MAX_SMALL_WEIGHT, Message, Priority, ReadError, Registers, Replica, Selector,
+    UpdateOutcome, UpdateRequest,
 };
 use refquorum_storage::Pin;
-use refquorum_transport::Frame;
 use refquorum_types::{Epoch, LogPosition, NodeId, RefName};
 use smallvec::SmallVec;
 use tokio::sync::{mpsc, oneshot};
@@ -20,7 +22,7 @@ use tokio::time::Instant;
 use super::host::{Effect, NodeHost, ReadSender};
 use super::pacing::Pacing;
 use super::{ReplicaHandle, ReplicaHost};
-use crate::environment::Executor;
+use crate::environment::{BlockingPool, Executor, TaskHandle};
 use crate::object_transfer::attachment::PinnedObjects;
 
 /// Batches that a thread runs before it leaves the queue to a task and returns to its own work.
@@ -53,7 +55,10 @@ pub(crate) enum Event {
     FetchEnd { kind: FetchKind, _pin: Option<Pin> },
     Sync,
     Timeout,
+    Call { weight: usize, action: ReplicaAction },
 }
+
+type ReplicaAction = Box<dyn FnOnce(&mut Replica<NodeHost>) + Send>;
 
 #[derive(Default)]
 pub(super) struct EventQueue {
@@ -66,6 +71,23 @@ pub(super) struct EventQueue {
 }
 
 impl Event {
+    /// Returns whether handling the event may take milliseconds or more.
+    fn is_large(&self, replica: &Replica<NodeHost>) -> bool {
+        let weight = match self {
+            Self::Message { sender, message, .. } => match message.compute_weight() {
+                weight @ ..=MAX_SMALL_WEIGHT => weight + replica.estimate_answer_weight(*sender, message),
+                weight => weight,
+            },
+            Self::Read { selectors, .. } => selectors.len(),
+            Self::Update { request, .. } if request.is_exclusive => return true,
+            Self::Update { request, .. } => request.compute_weight(),
+            Self::Timeout => replica.estimate_timeout_weight(),
+            Self::Call { weight, .. } => *weight,
+            Self::HoldBallot(..) | Self::FetchEnd { .. } | Self::Sync => 0,
+        };
+        weight + replica.get_backlog_weight() > MAX_SMALL_WEIGHT
+    }
+
     /// Each replica sees one such event per update of the repository.
     fn is_write(&self) -> bool {
         matches!(
@@ -80,7 +102,29 @@ impl Event {
 #[derive(Clone, Default)]
 pub(super) struct ReplicaView {
     pub registers: Registers,
+    pub registers_size: usize,
+    pub digest: u128,
+    pub divergence: Option<Divergence>,
     pub ahead_peers: Vec<NodeId>,
+}
+
+impl ReplicaView {
+    pub fn new(replica: &Replica<NodeHost>) -> Self {
+        Self {
+            registers: replica.get_registers().clone(),
+            registers_size: replica.get_registers_size(),
+            digest: replica.get_digest(),
+            divergence: replica.get_divergence().cloned(),
+            ahead_peers: replica.list_ahead_peers(),
+        }
+    }
+}
+
+/// The result of running a batch on a thread that other repositories share.
+struct BatchResult {
+    has_frames: bool,
+    /// Set if a blocking thread is now responsible for the queue.
+    is_moved: bool,
 }
 
 /// What remains to do for a batch once the replica's lock is released.
@@ -123,8 +167,9 @@ impl ReplicaHost {
         drop(queue);
         let mut has_frames = false;
         for _ in 0..inline_batch_count {
-            has_frames |= self.run_batch(handle);
-            if release_queue(handle) {
+            let result = self.run_batch(handle);
+            has_frames |= result.has_frames;
+            if result.is_moved || release_queue(handle) {
                 return has_frames;
             }
         }
@@ -136,8 +181,12 @@ impl ReplicaHost {
 
     async fn run_busy_queue(self: Arc<Self>, handle: Arc<ReplicaHandle>) {
         while !self.start_paced_thread(&handle) {
-            if self.run_batch(&handle) {
+            let BatchResult { has_frames, is_moved } = self.run_batch(&handle);
+            if has_frames {
                 self.context.transport.flush();
+            }
+            if is_moved {
+                return;
             }
             tokio::task::yield_now().await;
             if release_queue(&handle) {
@@ -175,7 +224,9 @@ impl ReplicaHost {
             let (events, is_paced) = self.take_events(&handle);
             let mut events = events.into_iter();
             loop {
-                let output = self.run_events(&handle, events.by_ref().take(MAX_PACED_BATCH_LENGTH), is_paced);
+                let mut batch = events.by_ref().take(MAX_PACED_BATCH_LENGTH);
+                let output =
+                    self.run_events(&handle, handle.lock_replica(), batch.len(), |_| batch.next(), is_paced);
                 if sender.blocking_send(output).is_err() {
                     return;
                 } else if events.len() == 0 {
@@ -201,10 +252,37 @@ impl ReplicaHost {
         self.run_busy_queue(handle).await;
     }
 
-    /// Runs the queued events and their effects, and returns whether that queued frames.
-    fn run_batch(self: &Arc<Self>, handle: &Arc<ReplicaHandle>) -> bool {
+    /// Runs the queued events and their effects, up to the first large one.
+    fn run_batch(self: &Arc<Self>, handle: &Arc<ReplicaHandle>) -> BatchResult {
         let (events, is_paced) = self.take_events(handle);
-        self.perform_output(handle, self.run_events(handle, events.into_iter(), is_paced))
+        let mut events = events.into_iter();
+        let has_frames = handle.try_lock_replica().is_some_and(|replica| {
+            let event_count = events.len();
+            let take_event =
+                |replica: &_| (!events.as_slice().first()?.is_large(replica)).then(|| events.next())?;
+            self.perform_output(handle, self.run_events(handle, replica, event_count, take_event, is_paced))
+        });
+        let is_moved = events.len() > 0;
+        if is_moved {
+            let (replicas, handle) = (self.clone(), handle.clone());
+            self.context.run_in_pool(BlockingPool::NormalPriority, move || {
+                let output = replicas.run_events(
+                    &handle,
+                    handle.lock_replica(),
+                    events.len(),
+                    |_| events.next(),
+                    is_paced,
+                );
+                if replicas.perform_output(&handle, output) {
+                    replicas.context.transport.flush();
+                }
+                if !release_queue(&handle) {
+                    let task = Box::pin(replicas.clone().run_busy_queue(handle));
+                    replicas.context.environment.spawn_task(Executor::Frames, task);
+                }
+            });
+        }
+        BatchResult { has_frames, is_moved }
     }
 
     /// Returns the queued events, and whether batches are spaced from now on.
@@ -220,13 +298,15 @@ impl ReplicaHost {
     fn run_events(
         self: &Arc<Self>,
         handle: &Arc<ReplicaHandle>,
-        events: impl ExactSizeIterator<Item = Event>,
+        replica: MutexGuard<'_, Replica<NodeHost>>,
+        event_count: usize,
+        mut take_event: impl FnMut(&Replica<NodeHost>) -> Option<Event>,
         is_paced: bool,
     ) -> Output {
         let handle_events = |replica: &mut Replica<NodeHost>| {
             let (mut has_synced, mut expects_push) = (false, false);
-            replica.get_host_mut().effects.reserve(events.len());
-            for event in events {
+            replica.get_host_mut().effects.reserve(event_count);
+            while let Some(event) = take_event(replica) {
                 match event {
                     Event::Message { sender, epoch, message, objects } => {
                         replica.get_host_mut().recent_pins.add_objects(objects);
@@ -251,6 +331,7 @@ impl ReplicaHost {
                     }
                     Event::FetchEnd { kind, _pin } => replica.handle_fetch_end(kind),
                     Event::Sync if std::mem::replace(&mut has_synced, true) => {}
+                    Event::Call { action, .. } => action(replica),
                     Event::Sync => replica.handle_sync(),
                     Event::Timeout => {
                         // The timer may have been moved since it expired.
@@ -269,8 +350,24 @@ impl ReplicaHost {
             }
             replica.get_host_mut().recent_pins.take_expired(is_paced)
         };
-        let (_expired_pins, output) = self.run_locked(handle, handle_events);
+        let (_expired_pins, output) = self.run_locked(handle, replica, handle_events);
         Output { _expired_pins, ..output }
+    }
+
+    /// Runs `action`, whose work has `weight`, after the queued events. The calling thread does not block.
+    pub(crate) fn call_replica<T: Send + 'static>(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+        weight: usize,
+        action: impl FnOnce(&mut Replica<NodeHost>) -> T + Send + 'static,
+    ) -> TaskHandle<T> {
+        let (sender, result) = TaskHandle::create_channel();
+        let run_action = |replica: &mut Replica<NodeHost>| {
+            let value = action(replica);
+            replica.get_host_mut().effects.push(Effect::CompleteCall(Box::new(|| _ = sender.send(value))));
+        };
+        self.submit_events(handle, [Event::Call { weight, action: Box::new(run_action) }]);
+        result
     }
 
     /// Waits for the replica's lock and runs `action`, for background work that needs a result.
@@ -279,7 +376,7 @@ impl ReplicaHost {
         handle: &Arc<ReplicaHandle>,
         action: impl FnOnce(&mut Replica<NodeHost>) -> T,
     ) -> T {
-        let (result, output) = self.run_locked(handle, action);
+        let (result, output) = self.run_locked(handle, handle.lock_replica(), action);
         if self.perform_output(handle, output) {
             self.context.transport.flush();
         }
@@ -289,15 +386,17 @@ impl ReplicaHost {
     fn run_locked<T>(
         self: &Arc<Self>,
         handle: &Arc<ReplicaHandle>,
+        mut replica: MutexGuard<'_, Replica<NodeHost>>,
         action: impl FnOnce(&mut Replica<NodeHost>) -> T,
     ) -> (T, Output) {
-        let mut replica = handle.lock_replica();
-        let (previous_digest, previous_ahead_peers) = (replica.get_digest(), replica.list_ahead_peers());
+        let summarize_view = |replica: &Replica<_>| {
+            (replica.get_digest(), replica.list_ahead_peers(), replica.get_divergence().cloned())
+        };
+        let previous_summary = summarize_view(&replica);
         let result = action(&mut replica);
-        let (digest, ahead_peers) = (replica.get_digest(), replica.list_ahead_peers());
         let mut outdated_view = None;
-        if previous_digest != digest || previous_ahead_peers != ahead_peers {
-            let view = ReplicaView { registers: replica.get_registers().clone(), ahead_peers };
+        if summarize_view(&replica) != previous_summary {
+            let view = ReplicaView::new(&replica);
             outdated_view = Some(std::mem::replace(&mut *handle.view.write(), view));
         }
         let deadline = replica.get_next_deadline();
@@ -336,11 +435,7 @@ impl ReplicaHost {
     fn perform_effect(self: &Arc<Self>, handle: &Arc<ReplicaHandle>, effect: Effect) {
         match effect {
             Effect::Send { peers, epoch, message, attachment } => {
-                let header = self.encode_envelope(&handle.id, epoch, message);
-                let frame = Frame { header, attachment };
-                for peer in peers {
-                    self.context.transport.enqueue_frame(peer, frame.clone());
-                }
+                self.send_message(handle, &peers, epoch, message, attachment)
             }
             Effect::Fetch(request) => {
                 let (replicas, handle) = (self.clone(), handle.clone());
@@ -354,6 +449,7 @@ impl ReplicaHost {
             // A send fails if the client has disconnected.
             Effect::CompleteRead(sender, result) => drop(sender.send(result)),
             Effect::CompleteUpdate(sender, outcome) => drop(sender.send(outcome)),
+            Effect::CompleteCall(send_result) => send_result(),
             Effect::NotifyWatchers(signal) => signal.notify_waiters(),
         }
     }

@@ -45,7 +45,15 @@ impl ReplicaHost {
         header: &[u8],
         attachment: Bytes,
     ) -> std::io::Result<()> {
-        let envelope: Envelope = decode_value(header)?;
+        self.receive_envelope(sender, decode_value(header)?, attachment)
+    }
+
+    pub(super) fn receive_envelope(
+        self: &Arc<Self>,
+        sender: NodeId,
+        envelope: Envelope,
+        attachment: Bytes,
+    ) -> std::io::Result<()> {
         let (membership, group, epoch) =
             (&self.context.membership, envelope.repository.group, envelope.epoch);
         envelope.position.into_iter().for_each(|position| membership.raise_peer_mark(sender, position));

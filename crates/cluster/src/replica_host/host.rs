@@ -15,6 +15,7 @@ use refquorum_types::{Epoch, Group, LogPosition, NodeId, ObjectId, RefName, Repo
 use smallvec::SmallVec;
 use tokio::sync::{Notify, oneshot};
 
+use super::large_messages::{SendQueues, is_large_message};
 use super::recent_pins::RecentPins;
 use super::records::{encode_records, index_divergence};
 use crate::context::{BALLOT_CEILING_KEY, NodeContext};
@@ -27,6 +28,7 @@ pub(super) enum Effect {
     Fetch(FetchRequest),
     CompleteRead(ReadSender, Result<Registers, ReadError>),
     CompleteUpdate(oneshot::Sender<UpdateOutcome>, UpdateOutcome),
+    CompleteCall(Box<dyn FnOnce() + Send>),
     NotifyWatchers(Arc<Notify>),
 }
 
@@ -34,6 +36,7 @@ pub(crate) struct NodeHost {
     context: Arc<NodeContext>,
     repository: RepositoryId,
     objects: Arc<ObjectStore>,
+    send_queues: Arc<SendQueues>,
     /// The result of `get_group`, with the membership revision for which it holds.
     cached_group: Option<(u64, Option<Group>)>,
     watchers: HashMap<RefName, Arc<Notify>>,
@@ -49,11 +52,13 @@ impl NodeHost {
         context: Arc<NodeContext>,
         repository: RepositoryId,
         objects: Arc<ObjectStore>,
+        send_queues: Arc<SendQueues>,
     ) -> Self {
         Self {
             context,
             repository,
             objects,
+            send_queues,
             cached_group: None,
             watchers: HashMap::default(),
             recent_pins: RecentPins::default(),
@@ -131,6 +136,11 @@ impl Host for NodeHost {
 
     fn send_message(&mut self, peers: &[NodeId], epoch: Epoch, message: Message, attachment: Bytes) {
         self.effects.push(Effect::Send { peers: peers.into(), epoch, message, attachment });
+    }
+
+    fn is_sending_large_message(&self, peer: NodeId) -> bool {
+        let is_large_send = |effect: &Effect| matches!(effect, Effect::Send { peers, message, .. } if peers.contains(&peer) && is_large_message(message));
+        self.send_queues.contains_peer(peer) || self.effects.iter().any(is_large_send)
     }
 
     fn append_records(&mut self, records: Vec<Record>, digest: Option<u128>) -> LogPosition {

@@ -3,6 +3,7 @@
 mod driver;
 pub(crate) mod frames;
 mod host;
+mod large_messages;
 mod objects;
 mod pacing;
 mod recent_pins;
@@ -44,6 +45,7 @@ impl Service for ReplicaHost {
     }
 
     fn add_routes(self: &Arc<Self>, router: &mut Router) {
+        router.add_route(large_messages::LARGE_MESSAGE_PATH, self, Self::receive_large_message);
         router.add_rpc::<objects::PullObjects>(self);
         router.add_rpc::<register::ReadRegister>(self);
         router.add_rpc::<register::SwapRegister>(self);

@@ -17,6 +17,7 @@ use refquorum_types::{GroupId, NodeId, RefName, RepositoryId};
 use super::ReplicaHost;
 use super::driver::{EventQueue, ReplicaView};
 use super::host::NodeHost;
+use super::large_messages::SendQueues;
 use super::records::load_state;
 use super::revocation::Confirmation;
 use crate::admission::Admission;
@@ -25,6 +26,7 @@ use crate::object_transfer::TransferTarget;
 use crate::rpc::RpcResult;
 
 const SHARD_COUNT: usize = 64;
+const SHORT_LOCK_TIMEOUT: Duration = Duration::from_millis(1);
 /// A replica with fewer state keys loads on the calling thread.
 const MAX_INLINE_KEY_COUNT: usize = 256;
 const MAX_BASE_PACK_IDLE_TIME: Duration = Duration::from_hours(1);
@@ -45,6 +47,7 @@ pub(crate) struct ReplicaHandle {
     pub caller_cache: OnceLock<Box<dyn Any + Send + Sync>>,
     pub(super) confirmation: Arc<Confirmation>,
     pub(super) queue: SpinningMutex<EventQueue>,
+    pub(super) send_queues: Arc<SendQueues>,
     pub(super) view: RwLock<ReplicaView>,
     replica: OnceLock<Mutex<Replica<NodeHost>>>,
     load_lock: tokio::sync::Mutex<()>,
@@ -53,8 +56,15 @@ pub(crate) struct ReplicaHandle {
 
 impl ReplicaHandle {
     /// Locks the replica to inspect it. Calls that have effects go through [`ReplicaHost::drive_replica`].
+    /// A large step holds the lock for seconds, so a task uses [`ReplicaHost::call_replica`] instead.
     pub fn lock_replica(&self) -> MutexGuard<'_, Replica<NodeHost>> {
         self.replica.get().expect("the table returns only loaded replicas").lock()
+    }
+
+    /// Fails while another thread holds the lock for a long operation.
+    pub(super) fn try_lock_replica(&self) -> Option<MutexGuard<'_, Replica<NodeHost>>> {
+        let replica = self.replica.get().expect("the table returns only loaded replicas");
+        replica.try_lock_for(SHORT_LOCK_TIMEOUT)
     }
 
     /// Returns the local registers, which may be outdated.
@@ -68,7 +78,12 @@ impl ReplicaHandle {
     }
 
     pub fn get_divergence(&self) -> Option<Divergence> {
-        self.lock_replica().get_divergence().cloned()
+        self.view.read().divergence.clone()
+    }
+
+    /// See [`Replica::get_registers_size`].
+    pub fn get_registers_size(&self) -> usize {
+        self.view.read().registers_size
     }
 
     fn is_loaded(&self) -> bool {
@@ -107,6 +122,8 @@ impl ReplicaTable {
                 shard.read().values().filter(|handle| handle.is_loaded() && predicate(&handle.id)).cloned(),
             );
         }
+        // The order of a hash map would differ between runs of a simulation.
+        handles.sort_unstable_by(|left: &Arc<ReplicaHandle>, right| left.id.cmp(&right.id));
         handles
     }
 
@@ -129,6 +146,7 @@ impl ReplicaHost {
                 caller_cache: OnceLock::new(),
                 confirmation: self.revocations.get_confirmation(repository.group),
                 queue: SpinningMutex::default(),
+                send_queues: Arc::default(),
                 view: RwLock::default(),
                 replica: OnceLock::new(),
                 load_lock: tokio::sync::Mutex::new(()),
@@ -145,10 +163,15 @@ impl ReplicaHost {
     /// Returns whether the replica is loaded afterwards. Of two concurrent loads, the first is kept.
     fn load_replica(&self, handle: &ReplicaHandle, key_limit: usize) -> io::Result<bool> {
         let Some(state) = load_state(&self.context.storage, &handle.id, key_limit)? else { return Ok(false) };
-        let host = NodeHost::new(self.context.clone(), handle.id.clone(), handle.objects.clone());
+        let host = NodeHost::new(
+            self.context.clone(),
+            handle.id.clone(),
+            handle.objects.clone(),
+            handle.send_queues.clone(),
+        );
         handle.replica.get_or_init(|| {
             let replica = Replica::new(host, self.settings.clone(), state);
-            handle.view.write().registers = replica.get_registers().clone();
+            *handle.view.write() = ReplicaView::new(&replica);
             Mutex::new(replica)
         });
         Ok(true)
@@ -196,7 +219,7 @@ impl ReplicaHost {
 
     pub(crate) fn get_local_digest(&self, repository: &RepositoryId) -> io::Result<u128> {
         match self.table.find_replica(repository) {
-            Some(handle) => Ok(handle.lock_replica().get_digest()),
+            Some(handle) => Ok(handle.view.read().digest),
             None => Ok(self.context.storage.get_digest(repository)?.unwrap_or(0)),
         }
     }

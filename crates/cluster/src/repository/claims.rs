@@ -96,7 +96,9 @@ impl Rpc for SettleTransaction {
         let Claim { repository, transaction } = self.0;
         let (handle, (sender, receiver)) =
             (claims.replicas.open_voting_replica(&repository).await?, oneshot::channel());
-        claims.replicas.drive_replica(&handle, |replica| replica.start_settlement(transaction, sender));
+        claims.replicas.call_replica(&handle, transaction.compute_weight(), |replica| {
+            replica.start_settlement(transaction, sender)
+        });
         Ok(match receiver.await? {
             UpdateOutcome::Committed => Some(true),
             UpdateOutcome::Superseded => Some(false),

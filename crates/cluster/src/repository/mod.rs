@@ -48,6 +48,7 @@ pub struct Repositories {
     collector: Arc<Collector>,
     names: NameCache,
     clone_tips: CloneTips,
+    large_update_bytes: tokio::sync::Semaphore,
     validation_queue: ValidationQueue,
     /// Set by the server while one repository has hot writes and another one has requests.
     pub has_contention: Arc<AtomicBool>,
@@ -77,6 +78,7 @@ impl Repositories {
             claims: Arc::new(Claims::new(replicas.clone())),
             collector: Arc::new(Collector::new(replicas.clone())),
             names: NameCache::default(),
+            large_update_bytes: tokio::sync::Semaphore::new(push::MAX_LARGE_SIZE_IN_FLIGHT),
             clone_tips: CloneTips::default(),
             validation_queue: ValidationQueue::new(replicas.context.config.limits.max_object_count),
             has_contention: Arc::default(),

@@ -30,6 +30,8 @@ pub struct Repository {
     pub(crate) hop_count: u8,
     pub(crate) proxied_write: Option<ProxiedWrite>,
     pub(crate) token_id: Option<u128>,
+    /// See [`Self::set_write_prefixes`].
+    pub(crate) limited_prefixes: smallvec::SmallVec<[Arc<str>; 1]>,
     /// Set by [`Self::confirm_all_refs`].
     pub(crate) has_full_barrier: bool,
 }
@@ -195,6 +197,14 @@ impl Repository {
                 && registers.iterate_prefix(&format!("{scope}/")).nth(MAX_PREPARED_REGISTER_COUNT).is_none())
     }
 
+    async fn watch_register(&self, name: &RefName) -> Arc<tokio::sync::Notify> {
+        let name = name.clone();
+        self.repositories
+            .replicas
+            .call_replica(&self.handle, 0, move |replica| replica.get_host_mut().watch_register(&name))
+            .await
+    }
+
     /// Waits until the ref differs from `known_oid` or `timeout` has passed, and returns its current value.
     pub async fn wait_for_change(
         &self,
@@ -204,7 +214,7 @@ impl Repository {
     ) -> Result<Option<RefTarget>> {
         let deadline = tokio::time::Instant::now() + timeout;
         loop {
-            let signal = self.handle.lock_replica().get_host_mut().watch_register(name);
+            let signal = self.watch_register(name).await;
             let change = signal.notified();
             // An unchanged value is returned only from a read that began after the deadline.
             let is_last = tokio::time::Instant::now() >= deadline;
@@ -216,7 +226,7 @@ impl Repository {
                 return Ok(target);
             }
             // The signal has already notified its waiters if the register changed before `change` was created.
-            if Arc::ptr_eq(&signal, &self.handle.lock_replica().get_host_mut().watch_register(name))
+            if Arc::ptr_eq(&signal, &self.watch_register(name).await)
                 && self.get_local_refs().get_ref(name.as_str()) == target
             {
                 tokio::time::timeout_at(deadline, change).await.ok();

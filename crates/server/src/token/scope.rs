@@ -63,6 +63,13 @@ impl WriteScope {
         &self.0
     }
 
+    pub fn iterate_prefixes(&self) -> impl Iterator<Item = &Arc<str>> {
+        self.0.iter().filter_map(|pattern| match pattern {
+            RefPattern::Prefix(prefix) => Some(prefix),
+            RefPattern::Name(_) => None,
+        })
+    }
+
     /// Identifies the scope on every node that runs the same build.
     pub fn compute_hash(&self) -> u64 {
         let mut hasher = DefaultHasher::new();

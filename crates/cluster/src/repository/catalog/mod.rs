@@ -132,6 +132,7 @@ impl Repositories {
             entry,
             hop_count,
             proxied_write: None,
+            limited_prefixes: Default::default(),
             token_id: None,
             has_full_barrier: false,
         })

@@ -1,6 +1,8 @@
 //! Updates of refs: checks, pack validation, replication of the objects, and the transaction.
 
+mod large_updates;
 mod objects;
+mod scope_limit;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -11,14 +13,17 @@ use foldhash::HashSet;
 use refquorum_git::{ObjectKind, PackData};
 use refquorum_replication::{
     Command, Guard, Priority, ReadError, Registers, Rejection, Selector, TransactionId, UpdateOutcome,
-    UpdateRequest, Value,
+    UpdateRequest, Value, estimate_size,
 };
 use refquorum_storage::Pin;
 use refquorum_types::{ObjectId, RefName, RefTarget, iterate_ancestors};
 use tokio::time::Instant;
 
+pub(super) use self::large_updates::MAX_LARGE_SIZE_IN_FLIGHT;
+use self::large_updates::{MAX_SMALL_SIZE, MAX_TRANSACTION_SIZE};
 pub use self::objects::MAX_INLINE_PACK_SIZE;
 use crate::admission::Turn;
+use crate::environment::BlockingPool;
 use crate::object_transfer::pushed_pack::PushedPack;
 use crate::replica_host::{Event, ReadOptions};
 use crate::repository::catalog::ROOT_NAME;
@@ -28,6 +33,8 @@ use crate::{Error, Repository, Result};
 /// Bounds the names of one request that are directories of another of its names. Every replica visits all
 /// refs in the directory of each name, so nested names multiply the time and memory of a transaction.
 const MAX_UPDATED_DIRECTORY_COUNT: usize = 8;
+/// Bounds the components of a new name. Every step of a transaction looks up each directory of each name.
+const MAX_REF_NAME_DEPTH: usize = 32;
 /// Bounds the transactions of one update whose refs change their versions but keep the expected values.
 const MAX_SUPERSEDED_COUNT: usize = 16;
 /// A push releases the turn of its ref if the node that has proxied it does not answer in this time.
@@ -56,6 +63,10 @@ pub enum RefError {
     DeletesDefaultBranch,
     #[error("the repository's refs exceed the limit of {max_size} bytes; delete some before creating more")]
     TooManyRefs { max_size: usize },
+    #[error(
+        "the refs in the token's scope exceed {max_size} bytes (max_scope_percent); delete some before creating more"
+    )]
+    ScopeFull { max_size: usize },
     #[error("the request updates this ref more than once")]
     Duplicate,
     #[error("atomic update failed for another ref")]
@@ -64,6 +75,35 @@ pub enum RefError {
 
 fn is_internal((_, command): &(usize, Command)) -> bool {
     command.expected.iter().chain(&command.new).any(|value| value.get_data().is_some())
+}
+
+/// Returns a request that fails if the repository is renamed or deleted after `registers`.
+fn build_guarded_request(commands: Vec<Command>, registers: &Registers) -> UpdateRequest {
+    let guard = Guard { name: ROOT_NAME.clone(), expected: registers.get_value(ROOT_NAME.as_str()).cloned() };
+    UpdateRequest { commands, guard: Some(guard), ..UpdateRequest::default() }
+}
+
+/// Returns the size of the transaction of `updates`, which includes the registers in the directories of its names.
+fn measure_updates(updates: &[RefUpdate], registers: &Registers) -> Result<usize> {
+    let size: usize = updates.iter().map(|update| estimate_size(&update.name, None)).sum();
+    if size > MAX_TRANSACTION_SIZE {
+        return Err(Error::InvalidRequest(format!(
+            "{size} bytes of refs, at 64 and the name for each, exceed max_transaction_size={MAX_TRANSACTION_SIZE}"
+        )));
+    }
+    let is_too_deep = |name: &&str| {
+        name.split('/').nth(MAX_REF_NAME_DEPTH).is_some() && registers.get_value(name).is_none()
+    };
+    if let Some(name) = updates.iter().map(|update| update.name.as_str()).find(is_too_deep) {
+        return Err(Error::InvalidRequest(format!(
+            "the components of {name} exceed max_ref_name_depth={MAX_REF_NAME_DEPTH}"
+        )));
+    }
+    let mut covered = updates.iter().flat_map(|update| registers.iterate_descendants(&update.name));
+    let covered_size = covered.try_fold(0, |sum, (name, _)| {
+        Some(sum + estimate_size(name, None)).filter(|sum| *sum <= MAX_SMALL_SIZE)
+    });
+    Ok(covered_size.map_or(MAX_TRANSACTION_SIZE, |covered_size| size + covered_size))
 }
 
 fn describe_oid(oid: &Option<ObjectId>) -> String {
@@ -77,6 +117,8 @@ struct Push<'a> {
     results: Vec<Result<(), RefError>>,
     /// The updates that have not failed, with their indexes in `results`.
     commands: Vec<(usize, Command)>,
+    /// The result of [`measure_updates`].
+    size: usize,
     /// Set once a read has covered the names, which makes a failed check against the local refs final.
     has_barrier: bool,
     /// Set once a read has covered all refs, which makes a missing object final.
@@ -110,6 +152,7 @@ impl Repository {
         self.check_token().await?;
         let mut push = Push::new(self, updates, is_atomic)?;
         push.results.resize(updates.len() + commands.len(), Ok(()));
+        push.size += commands.iter().map(|command| estimate_size(&command.name, None)).sum::<usize>();
         push.commands.extend((updates.len()..).zip(commands));
         match push.run_steps(pack).await {
             Err(Error::NoQuorum(_)) if self.has_left_seat() => return Err(Error::Moved),
@@ -119,6 +162,13 @@ impl Repository {
             self.record_result(&update.name, result);
         }
         Ok(push.results)
+    }
+
+    fn build_refusal(&self) -> Error {
+        match self.handle.get_divergence() {
+            Some(_) => Error::NoQuorum(ReadError::Diverged.to_string()),
+            None => Error::from_refused_update(),
+        }
     }
 
     fn has_left_seat(&self) -> bool {
@@ -163,6 +213,7 @@ impl<'a> Push<'a> {
             is_atomic,
             results: vec![Ok(()); updates.len()],
             commands: updates.iter().map(to_command).enumerate().collect(),
+            size: measure_updates(updates, &repository.handle.get_registers())?,
             has_barrier: repository.has_full_barrier,
             has_full_barrier: repository.has_full_barrier,
             turn: None,
@@ -230,22 +281,24 @@ impl<'a> Push<'a> {
     }
 
     fn build_request(&self, registers: &Registers) -> UpdateRequest {
-        UpdateRequest {
-            commands: self.commands.iter().map(|(_, command)| command.clone()).collect(),
-            guard: Some(Guard {
-                name: ROOT_NAME.clone(),
-                expected: registers.get_value(ROOT_NAME.as_str()).cloned(),
-            }),
-            ..UpdateRequest::default()
+        build_guarded_request(self.commands.iter().map(|(_, command)| command.clone()).collect(), registers)
+    }
+
+    /// Runs `task`, whose time is proportional to the size of the update.
+    async fn run_sized_task<T: Send + 'static>(&self, task: impl FnOnce() -> T + Send + 'static) -> T {
+        match self.size {
+            ..=MAX_SMALL_SIZE => task(),
+            _ => self.repository.repositories.context.run_in_pool(BlockingPool::NormalPriority, task).await,
         }
     }
 
     /// Checks the commands against the local refs. Returns false if a failure still needs a barrier.
-    fn check_commands(&mut self) -> Result<bool> {
+    async fn check_commands(&mut self) -> Result<bool> {
         loop {
             let registers = self.repository.handle.get_registers();
             let root_result = self.repository.check_root(&registers);
-            let rejections = self.build_request(&registers).find_rejections(&registers);
+            let request = self.build_request(&registers);
+            let rejections = self.run_sized_task(move || request.find_rejections(&registers)).await;
             if rejections.is_empty() && root_result.is_ok() {
                 return Ok(true);
             } else if !self.has_barrier {
@@ -279,14 +332,14 @@ impl<'a> Push<'a> {
             self.run_barrier(false).await?;
         }
         self.turn = loop {
-            if self.check_commands()? {
+            if self.check_commands().await? {
                 let turn = match &self.commands[..] {
                     [(_, command), others @ ..] if is_small && others.iter().all(is_internal) => {
                         Some(repository.handle.admission.wait_for_turn(&command.name).await?)
                     }
                     _ => None,
                 };
-                if self.check_commands()? {
+                if self.check_commands().await? {
                     break turn;
                 }
             }
@@ -323,6 +376,11 @@ impl<'a> Push<'a> {
     async fn commit_commands(&mut self, attachment: Bytes) -> Result<()> {
         let Repository { repositories, handle, proxied_write, .. } = self.repository;
         let (context, mut superseded_count) = (&repositories.context, 0);
+        if self.commands.is_empty() {
+            return Ok(());
+        }
+        let permit = self.repository.admit_update(self.size).await?;
+        self.check_scope_limit().await?;
         while !self.commands.is_empty() {
             let registers = handle.get_registers();
             self.repository.check_root(&registers)?;
@@ -330,8 +388,9 @@ impl<'a> Push<'a> {
                 UpdateRequest { attachment: attachment.clone(), ..self.build_request(&registers) };
             let proposer = context.ballot_clock.get_proposer();
             let id = TransactionId { proposer, counter: context.allocate_sequence().counter };
-            let transaction = Arc::new(request.build_transaction(id, &registers));
-            drop(registers);
+            request.commands.extend(permit.build_release_command());
+            let build_transaction = move || (Arc::new(request.build_transaction(id, &registers)), request);
+            let (transaction, mut request) = self.run_sized_task(build_transaction).await;
             request.fixed_transaction = Some(transaction.clone());
             let claim = Claim { repository: handle.id.clone(), transaction };
             if let Some(write) = proxied_write {
@@ -346,11 +405,14 @@ impl<'a> Push<'a> {
             }
             match repositories.replicas.update_registers(handle, request).await {
                 UpdateOutcome::Committed => break,
-                UpdateOutcome::Rejected(rejections) => self.reject_commands(rejections),
-                UpdateOutcome::Refused if handle.get_divergence().is_some() => {
-                    return Err(Error::NoQuorum(ReadError::Diverged.to_string()));
+                UpdateOutcome::Rejected(rejections) if matches!(rejections.last(), Some((index, Rejection::Stale { .. })) if *index == self.commands.len()) =>
+                {
+                    return Err(Error::Overloaded(
+                        "another large update of the repository has taken the lock".into(),
+                    ));
                 }
-                UpdateOutcome::Refused => return Err(Error::from_refused_update()),
+                UpdateOutcome::Rejected(rejections) => self.reject_commands(rejections),
+                UpdateOutcome::Refused => return Err(self.repository.build_refusal()),
                 UpdateOutcome::Superseded if superseded_count < MAX_SUPERSEDED_COUNT => superseded_count += 1,
                 UpdateOutcome::Superseded => {
                     return Err(Error::Overloaded("other updates keep changing the same refs".into()));

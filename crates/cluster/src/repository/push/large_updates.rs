@@ -1,0 +1,134 @@
+//! Bounds the bytes of ref updates in flight. Large updates of one repository commit one at a time, on all nodes.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use bytes::Bytes;
+use refquorum_replication::{Command, UpdateOutcome, UpdateRequest, Value};
+use refquorum_types::RefName;
+use tokio::sync::{MutexGuard, Semaphore, SemaphorePermit};
+use tokio::time::{Instant, timeout};
+
+use super::build_guarded_request;
+use crate::{Error, Repository, Result};
+
+/// Sizes count 64 bytes and the name for each ref, as `max_refs_size` does.
+pub(super) const MAX_TRANSACTION_SIZE: usize = 16 << 20;
+/// The large updates that one node coordinates at a time, of all repositories.
+pub(crate) const MAX_LARGE_SIZE_IN_FLIGHT: usize = MAX_TRANSACTION_SIZE;
+/// Updates up to this size are bounded by their number.
+const MAX_UNCOUNTED_SIZE: usize = 1 << 10;
+pub(super) const MAX_SMALL_SIZE: usize = 64 << 10;
+const SMALL_WAIT_TIMEOUT: Duration = Duration::from_millis(1500);
+const LARGE_WAIT_TIMEOUT: Duration = Duration::from_secs(45);
+/// A lock that has not changed for this long is replaced, because its holder may have stopped.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(15);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// No ref has this name, because a component of a ref name cannot start with a period.
+static LOCK_NAME: LazyLock<RefName> = LazyLock::new(|| RefName::from_trusted("refs/.lock"));
+
+/// Permits one update to be in flight.
+#[derive(Default)]
+pub(super) struct UpdatePermit<'a> {
+    lock: Option<Lock<'a>>,
+    _size_permit: Option<SemaphorePermit<'a>>,
+}
+
+/// A nonce that this node has proposed for [`LOCK_NAME`].
+struct Lock<'a> {
+    repository: &'a Repository,
+    nonce: Value,
+    _local_guard: MutexGuard<'a, ()>,
+}
+
+impl UpdatePermit<'_> {
+    /// Returns the command that the update must include. It fails the update if another node has taken the lock.
+    pub fn build_release_command(&self) -> Option<Command> {
+        self.lock.as_ref().map(Lock::build_release_command)
+    }
+}
+
+impl Lock<'_> {
+    fn build_release_command(&self) -> Command {
+        Command { name: LOCK_NAME.clone(), expected: Some(self.nonce.clone()), new: None }
+    }
+
+    async fn write_nonce(&self) -> Result<()> {
+        let Repository { repositories, handle, .. } = self.repository;
+        let (mut holder, mut changed_at) = (None, Instant::now());
+        loop {
+            let registers = handle.get_registers();
+            self.repository.check_root(&registers)?;
+            let expected = registers.get_value(LOCK_NAME.as_str()).cloned();
+            if holder != expected {
+                (holder, changed_at) = (expected.clone(), Instant::now());
+            }
+            if expected.is_none() || changed_at.elapsed() >= LOCK_TIMEOUT {
+                let commands =
+                    vec![Command { name: LOCK_NAME.clone(), expected, new: Some(self.nonce.clone()) }];
+                let request =
+                    UpdateRequest { ignores_size_limit: true, ..build_guarded_request(commands, &registers) };
+                match repositories.replicas.update_registers(handle, request).await {
+                    UpdateOutcome::Committed => return Ok(()),
+                    UpdateOutcome::Rejected(_) | UpdateOutcome::Superseded => {}
+                    UpdateOutcome::Refused | UpdateOutcome::Unknown => {
+                        return Err(self.repository.build_refusal());
+                    }
+                }
+            }
+            tokio::time::sleep(LOCK_POLL_INTERVAL).await;
+        }
+    }
+}
+
+impl Drop for Lock<'_> {
+    fn drop(&mut self) {
+        let (replicas, handle) =
+            (self.repository.repositories.replicas.clone(), self.repository.handle.clone());
+        let request =
+            UpdateRequest { commands: vec![self.build_release_command()], ..UpdateRequest::default() };
+        if request.find_rejections(&handle.get_registers()).is_empty() {
+            let release = async move { replicas.update_registers(&handle, request).await };
+            self.repository.repositories.context.spawn_task(release);
+        }
+    }
+}
+
+async fn acquire_size(semaphore: &Semaphore, size: usize) -> SemaphorePermit<'_> {
+    semaphore.acquire_many(size as u32).await.expect("the semaphore is never closed")
+}
+
+impl Repository {
+    /// Waits until an update of `size` may be proposed.
+    pub(super) async fn admit_update(&self, size: usize) -> Result<UpdatePermit<'_>> {
+        let build_error = |wait_time: Duration| {
+            Error::Overloaded(format!(
+                "an update of {size} bytes of refs waited {wait_time:?} for earlier ones"
+            ))
+        };
+        let admission = &self.handle.admission;
+        if size <= MAX_UNCOUNTED_SIZE {
+            return Ok(UpdatePermit::default());
+        } else if size <= MAX_SMALL_SIZE {
+            let permit = timeout(SMALL_WAIT_TIMEOUT, acquire_size(&admission.update_bytes, size)).await;
+            return Ok(UpdatePermit {
+                lock: None,
+                _size_permit: Some(permit.map_err(|_| build_error(SMALL_WAIT_TIMEOUT))?),
+            });
+        }
+        let acquire_lock = async {
+            let _local_guard = admission.large_update.lock().await;
+            let permit =
+                acquire_size(&self.repositories.large_update_bytes, size.min(MAX_LARGE_SIZE_IN_FLIGHT)).await;
+            let nonce = self.repositories.context.environment.generate_random().to_le_bytes();
+            let lock =
+                Lock { repository: self, nonce: Value::Data(Bytes::copy_from_slice(&nonce)), _local_guard };
+            lock.write_nonce().await?;
+            Ok(UpdatePermit { lock: Some(lock), _size_permit: Some(permit) })
+        };
+        Box::pin(timeout(LARGE_WAIT_TIMEOUT, acquire_lock))
+            .await
+            .map_err(|_| build_error(LARGE_WAIT_TIMEOUT))?
+    }
+}

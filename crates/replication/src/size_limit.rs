@@ -1,0 +1,63 @@
+//! The limit on the size of a repository's registers.
+
+use bytes::Bytes;
+use refquorum_types::RefName;
+
+use crate::{Command, Host, Registers, Rejection, Replica, Transaction, UpdateRequest, Value};
+
+/// Returns about the size of a register in a message.
+pub fn estimate_size(name: &RefName, value: Option<&Value>) -> usize {
+    name.as_str().len() + 64 + value.and_then(Value::get_data).map_or(0, Bytes::len)
+}
+
+impl Command {
+    /// Returns the size that the command adds. The deletion of an absent name adds a tombstone.
+    pub fn compute_growth(&self, registers: &Registers) -> usize {
+        let old_size = match (&self.expected, &self.new) {
+            (None, None) if registers.get_register(self.name.as_str()).is_some() => return 0,
+            (None, _) => 0,
+            (expected, _) => estimate_size(&self.name, expected.as_ref()),
+        };
+        estimate_size(&self.name, self.new.as_ref()).saturating_sub(old_size)
+    }
+}
+
+impl Transaction {
+    /// Returns the size of the registers that the transaction creates.
+    pub(crate) fn compute_growth(&self) -> usize {
+        let is_new = |name: &RefName| self.read_set.binary_search_by(|(other, _)| other.cmp(name)).is_err();
+        let creations = self.writes.iter().filter(|write| is_new(&write.name));
+        creations.map(|write| estimate_size(&write.name, write.value.as_ref())).sum()
+    }
+}
+
+impl<H: Host> Replica<H> {
+    /// Returns the sum of [`estimate_size`] over the local registers.
+    pub fn get_registers_size(&self) -> usize {
+        self.committed.statistics.size
+    }
+
+    /// Returns the growth of `request`. Rejects the commands that enlarge their registers, if together with the
+    /// updates in progress they exceed the size limit. A rename or deletion of the repository is exempt.
+    pub(crate) fn check_size_limit(&self, request: &UpdateRequest) -> Result<usize, Vec<(usize, Rejection)>> {
+        let (statistics, max_size) = (&self.committed.statistics, self.settings.max_registers_size);
+        let get_growth = |command: &Command| command.compute_growth(&self.committed.registers);
+        let growth: usize = request.commands.iter().map(get_growth).sum();
+        if growth == 0 || request.is_exclusive || request.ignores_size_limit {
+            return Ok(growth);
+        }
+        let is_full = statistics.size + self.pending.peer_growth + self.proposals.growth + growth > max_size;
+        // Internal records belong to no token's scope, so they must leave room for refs.
+        let max_data_size = max_size / 4 * 3;
+        let find_rejection = |(index, command): (usize, &Command)| {
+            let is_data = matches!(command.new, Some(Value::Data(_)));
+            let max_size = match is_full {
+                true => max_size,
+                false => (is_data && statistics.data_size > max_data_size).then_some(max_data_size)?,
+            };
+            (get_growth(command) > 0).then_some((index, Rejection::SizeLimit { max_size }))
+        };
+        let rejections: Vec<_> = request.commands.iter().enumerate().filter_map(find_rejection).collect();
+        if rejections.is_empty() { Ok(growth) } else { Err(rejections) }
+    }
+}
