@@ -41,9 +41,16 @@ pub fn run_node(config_file: &Path) -> Result<()> {
         .enable_all()
         .build()?;
     let result = runtime.block_on(async {
+        let run_server = async {
+            let result = refquorum_server::run_node(config).await;
+            // If damage to the index has failed the start, the other branch must see that first.
+            tokio::task::yield_now().await;
+            result
+        };
         tokio::select! {
-            result = refquorum_server::run_node(config) => Ok(result?),
+            biased;
             () = refquorum_cluster::wait_for_index_damage() => Err(restart_process()),
+            result = run_server => Ok(result?),
         }
     });
     // Everything acknowledged is durable, so unfinished background work must not delay the exit.

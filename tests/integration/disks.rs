@@ -293,3 +293,22 @@ fn restarts_and_rebuilds_when_the_index_is_damaged_at_run_time() {
     cluster.wait_until_ready(EAST_1, TIMEOUT).unwrap();
     local.assert_mirrored_at(&url);
 }
+
+/// The storage opens, because it does not read a block that has only these keys. The start of the node does.
+#[test]
+fn restarts_and_rebuilds_when_the_start_finds_the_index_damaged() {
+    let cluster = TestCluster::start_private(&["--set", "group_count=1024"]);
+    send_signal(cluster.get_node(EAST_1).pid.unwrap(), "TERM");
+    cluster.wait_until_stopped(EAST_1);
+    for path in list_files(&cluster.get_node(EAST_1).data_directory.join("index/tables")) {
+        let (mut bytes, key) = (fs::read(&path).unwrap(), b"occupancy/");
+        let offsets: Vec<_> = (0..bytes.len()).filter(|offset| bytes[*offset..].starts_with(key)).collect();
+        if let Some(&offset) = offsets.get(offsets.len() / 2) {
+            bytes[offset] = !bytes[offset];
+            fs::write(path, bytes).unwrap();
+        }
+    }
+    cluster.start_node(EAST_1).unwrap();
+    wait_until("the damage is logged", || read_log(&cluster, EAST_1).contains("the storage is corrupt"));
+    cluster.wait_until_ready(EAST_1, TIMEOUT).unwrap();
+}
