@@ -5,14 +5,12 @@ use crate::error::quote_bytes;
 
 pub(super) const MAX_GITMODULES_SIZE: u64 = 4 << 20;
 
-pub(super) fn check_gitmodules(data: &[u8]) -> Result<(), String> {
-    // Where `char` is signed, Git takes the byte 0xff for the end of the file.
-    memchr::memchr(0xff, data).map_or(Ok(()), |end| check_settings(&data[..end]))?;
-    check_settings(data)
-}
-
 /// Checks every setting up to the first syntax error, at which Git also stops reading.
-fn check_settings(data: &[u8]) -> Result<(), String> {
+pub(super) fn check_gitmodules(data: &[u8]) -> Result<(), String> {
+    // Git reads this byte as data, as the end of the file or not at all, depending on its platform and context.
+    if data.iter().skip_while(|byte| **byte != b'[').any(|byte| *byte == 0xff) {
+        return Err("disallowed byte 0xff in .gitmodules".into());
+    }
     let mut parser =
         ConfigParser { input: data.strip_prefix(b"\xef\xbb\xbf").unwrap_or(data), section: Vec::new() };
     while let Some((key, value)) = parser.parse_setting() {
