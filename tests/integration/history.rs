@@ -29,3 +29,180 @@ fn undoes_a_forced_push_through_a_node_that_missed_it() {
     local.run_git(&["reset", "--hard", &discarded_oid]);
     local.assert_mirrored_at(&remote.get_url(WEST_2));
 }
+
+const TOPIC: &str = "refs/heads/topics/a";
+
+/// The values of `TOPIC`, oldest first.
+struct Values<'a> {
+    remote: &'a Remote<'a>,
+    local: GitRepository,
+    oids: Vec<Option<String>>,
+}
+
+impl<'a> Values<'a> {
+    fn new(remote: &'a Remote) -> Self {
+        Self { remote, local: GitRepository::create_empty(), oids: vec![None] }
+    }
+
+    /// Pushes the root commit that each letter stands for. `-` deletes the ref.
+    fn push_values(&mut self, labels: &str) {
+        for label in labels.chars() {
+            let oid = (label != '-').then(|| {
+                let stream = format!("commit refs/heads/{label}\ncommitter T <t> 1 +0000\ndata 1\n{label}\n");
+                self.local.run_git_with_input(&["fast-import"], stream.as_bytes());
+                self.local.resolve_revision(&label.to_string())
+            });
+            let refspec = format!("+{}:{TOPIC}", oid.as_deref().unwrap_or_default());
+            self.local.run_git(&["push", &self.remote.get_url(EAST_1), &refspec]);
+            self.oids.push(oid);
+        }
+    }
+
+    fn push_missed_values(&mut self, absent_nodes: &[&str], labels: &str) {
+        self.remote.wait_until_converged(EAST_1);
+        self.remote.cluster.kill_nodes(absent_nodes);
+        self.push_values(labels);
+        self.remote.cluster.restart_nodes(absent_nodes);
+        self.remote.wait_until_converged(EAST_1);
+    }
+
+    #[track_caller]
+    fn assert_listed(&self, node_name: &str) {
+        self.remote.wait_for_refs(node_name);
+        let expected: Vec<_> = self.oids.windows(2).rev().map(|pair| json!(pair)).collect();
+        for limit in [50, 2, 1] {
+            let (mut actual, mut parameter) = (Vec::new(), Some(String::new()));
+            while let Some(cursor) = parameter {
+                let page = self
+                    .remote
+                    .send_get(node_name, &format!("/history/{TOPIC}?limit={limit}{cursor}"))
+                    .expect_json(200);
+                let changes = page["changes"].as_array().unwrap().iter();
+                actual.extend(changes.map(|change| json!([change["old_oid"], change["new_oid"]])));
+                parameter = page["next_cursor"].as_str().map(|cursor| format!("&cursor={cursor}"));
+            }
+            assert_eq!(actual, expected, "node_name={node_name}, limit={limit}");
+        }
+    }
+
+    #[track_caller]
+    fn assert_restorable(&self, node_name: &str) {
+        for (index, oid) in self.oids.iter().flatten().enumerate() {
+            let name = format!("refs/heads/restored/{index}");
+            self.remote.update_refs(node_name, &[(&name, None, Some(oid))]).expect_status(200);
+        }
+        GitRepository::clone_remote(&["--mirror", &self.remote.get_url(node_name)]).check_objects();
+    }
+}
+
+#[test]
+fn lists_missed_values_between_equal_ones() {
+    let cluster = TestCluster::start_private(&[]);
+    let remote = cluster.create_remote();
+    let mut values = Values::new(&remote);
+    values.push_values("A");
+    values.push_missed_values(&[WEST_1, WEST_2], "BA");
+    NODES.into_iter().for_each(|node_name| values.assert_listed(node_name));
+    values.push_missed_values(&[EAST_2, FAR_1], "-C-A");
+    NODES.into_iter().for_each(|node_name| values.assert_listed(node_name));
+    cluster.kill_nodes(&[EAST_1, EAST_2]);
+    values.assert_listed(WEST_1);
+    values.assert_restorable(WEST_1);
+}
+
+#[test]
+fn keeps_three_copies_of_missed_values_while_disks_are_replaced() {
+    let cluster = TestCluster::start_private(&[]);
+    let remote = cluster.create_remote();
+    let mut values = Values::new(&remote);
+    values.push_values("A");
+    values.push_missed_values(&[EAST_2, WEST_2], "BC");
+    for node_name in [EAST_1, WEST_1, FAR_1] {
+        cluster.erase_nodes(&[node_name]);
+        cluster.restart_nodes(&[node_name]);
+    }
+    NODES.into_iter().for_each(|node_name| values.assert_listed(node_name));
+    cluster.erase_nodes(&[EAST_1, FAR_1]);
+    values.assert_listed(WEST_2);
+    values.assert_restorable(WEST_2);
+}
+
+#[test]
+fn keeps_the_values_of_a_ref_whose_tombstone_is_purged() {
+    let cluster = TestCluster::start_private(&[]);
+    let remote = cluster.create_remote();
+    let mut values = Values::new(&remote);
+    cluster.kill_nodes(&[EAST_2, WEST_2]);
+    values.push_values("AB-");
+    // With that of `TOPIC`, these are one more tombstone than a repository keeps.
+    let (names, oid): (Vec<_>, _) =
+        ((0..2048).map(|index| format!("{TOPIC}{index}")).collect(), values.oids[1].as_deref());
+    for (old_oid, new_oid) in [(None, oid), (oid, None)] {
+        let updates: Vec<_> = names.iter().map(|name| (name.as_str(), old_oid, new_oid)).collect();
+        remote.update_refs(EAST_1, &updates).expect_status(200);
+    }
+    // A cursor starts with a version. Only the purge gives one to a name that was never written.
+    wait_until("the tombstones are purged", || {
+        remote.send_get(EAST_1, &format!("/history/{TOPIC}-unwritten?cursor=1-")).status == 200
+    });
+    cluster.restart_nodes(&[EAST_2, WEST_2]);
+    for node_name in [EAST_1, WEST_1, FAR_1] {
+        cluster.erase_nodes(&[node_name]);
+        cluster.restart_nodes(&[node_name]);
+    }
+    values.push_values("C");
+    NODES.into_iter().for_each(|node_name| values.assert_listed(node_name));
+    values.assert_restorable(EAST_2);
+}
+
+#[test]
+fn omits_purged_values_that_a_restored_disk_has() {
+    let cluster = TestCluster::start_private(&[]);
+    let (remote, directory) = (cluster.create_remote(), create_directory());
+    let (data_directory, backup) =
+        (&cluster.get_node(WEST_1).data_directory, directory.path().join("backup"));
+    let mut values = Values::new(&remote);
+    values.push_values("AB");
+    remote.wait_until_converged(EAST_1);
+    // The votes of `WEST_1` for another repository make its last commit durable.
+    cluster.create_remote().wait_until_converged(EAST_1);
+    cluster.kill_nodes(&[WEST_1]);
+    expect_success(std::process::Command::new("cp").arg("-a").args([data_directory, &backup]));
+    cluster.restart_nodes(&[WEST_1]);
+    values.push_values("C");
+    for node_name in NODES {
+        remote.wait_until_converged(node_name);
+        remote.call_api(node_name, "POST", "/gc", &json!({"retention_seconds": 0})).expect_status(200);
+    }
+    values.oids.drain(..3);
+    values.push_values("D");
+
+    cluster.erase_nodes(&[WEST_1]);
+    std::fs::rename(&backup, data_directory).unwrap();
+    cluster.restart_nodes(&[WEST_1]);
+    cluster.erase_nodes(&[WEST_2]);
+    cluster.restart_nodes(&[WEST_2]);
+    NODES.into_iter().for_each(|node_name| values.assert_listed(node_name));
+}
+
+#[test]
+fn prints_more_changes_than_one_page_has() {
+    let cluster = TestCluster::get_shared();
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let (oids, name) = (["1", "2", "3"].map(|content| local.commit_file("file", content)), "refs/heads/a#%b");
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    let (mut old_oid, mut expected) = (None, Vec::new());
+    for new_oid in oids.iter().cycle().take(260) {
+        remote.update_refs(EAST_1, &[(name, old_oid, Some(new_oid))]).expect_status(200);
+        expected.insert(0, format!("{} {new_oid}", old_oid.replace(new_oid).unwrap_or("-")));
+    }
+    for (option, count) in [("", 260), (" --limit 251", 251)] {
+        let output = cluster.run_admin(&format!("repo history {} {name}{option}", remote.name));
+        let actual: Vec<_> = output.lines().map(|line| line.split_once(' ').unwrap().1).collect();
+        assert_eq!(actual, expected[..count]);
+    }
+    for cursor in ["x", "1-x", "2-"] {
+        let response = remote.send_get(WEST_1, &format!("/history/{MAIN}?cursor={cursor}"));
+        assert_contains(&response.expect_status(422).text, "cursor");
+    }
+}

@@ -68,8 +68,9 @@ impl<'a> Router<'a> {
                 _ = std::io::copy(&mut response, &mut &socket);
                 _ = socket.shutdown(Shutdown::Both);
             }
-            assert!(after_listing.is_none(), "Git has sent no pack request");
-            process.join().unwrap()
+            let output = process.join().unwrap();
+            assert!(after_listing.is_none(), "Git has sent no pack request: {output:?}");
+            output
         })
     }
 }
@@ -126,4 +127,99 @@ fn clones_one_commit_of_a_branch_that_advances_or_is_rewritten() {
         });
         assert_eq!(clone.run_git(&["rev-list", "HEAD"]), listed_oid);
     }
+}
+
+/// Force-pushes a new root commit with its own file to `main` and to `branch_count` other branches.
+fn rewrite_branches(remote: &Remote, branch_count: usize, label: &str) -> GitRepository {
+    let local = GitRepository::create_empty();
+    let names = (0..branch_count).map(|index| format!("refs/heads/b{index}")).chain([MAIN.into()]);
+    let format_commit = |name| {
+        format!(
+            "commit {name}\ncommitter T <t> 1 +0000\ndata 0\nM 100644 inline file\ndata <<END\n{label} {name}\nEND\n"
+        )
+    };
+    local.run_git_with_input(&["fast-import"], names.map(format_commit).collect::<String>().as_bytes());
+    local.run_git(&["pack-refs", "--all"]);
+    local.run_git(&["push", "--quiet", "--atomic", "--mirror", &remote.get_url(EAST_1)]);
+    local
+}
+
+/// Replaces or deletes every listed value before `WEST_1`, which has missed them, returns.
+fn replace_missed_values(remote: &Remote, branch_count: usize) {
+    rewrite_branches(remote, branch_count / 2, "later");
+    remote.cluster.restart_nodes(&[WEST_1]);
+    remote.wait_until_converged(EAST_1);
+}
+
+#[test]
+fn mirrors_20000_branches_through_a_node_that_missed_their_listed_values() {
+    let cluster = TestCluster::start_private(&[]);
+    for protocol_version in [2, 0] {
+        let (remote, clone) = (cluster.create_remote(), GitRepository::create_uninitialized());
+        let router = Router::new(&remote, protocol_version);
+        cluster.kill_nodes(&[WEST_1]);
+        let listed = rewrite_branches(&remote, 20_000, "listed");
+        let arguments = ["clone", "--mirror", &router.get_url(), "."];
+        router.run_git(&clone, &arguments, || replace_missed_values(&remote, 20_000));
+        assert!(clone.list_refs() == listed.list_refs(), "protocol_version={protocol_version}");
+        clone.check_objects();
+    }
+}
+
+#[test]
+fn clones_shallowly_and_partially_through_a_node_that_missed_the_listed_values() {
+    let cluster = TestCluster::start_private(&[]);
+    for (protocol_version, option) in
+        [2, 0].map(|version| [(version, "--depth=1"), (version, "--filter=tree:0")]).concat()
+    {
+        let (remote, clone) = (cluster.create_remote(), GitRepository::create_uninitialized());
+        let router = Router::new(&remote, protocol_version);
+        cluster.kill_nodes(&[WEST_1]);
+        let listed = rewrite_branches(&remote, 2, "listed");
+        let lazy_clone = GitRepository::clone_remote(&["--filter=tree:0", &remote.get_url(EAST_1)]);
+        let arguments = ["clone", "--single-branch", option, &router.get_url(), "."];
+        router.run_git(&clone, &arguments, || replace_missed_values(&remote, 2));
+        assert_eq!(clone.resolve_revision("HEAD"), listed.resolve_revision("main"));
+        assert_eq!(
+            std::fs::read_to_string(clone.get_path().join("file")).unwrap(),
+            format!("listed {MAIN}\n")
+        );
+
+        // These requests name a tree and a blob whose commit `WEST_1` has never had.
+        lazy_clone.run_git(&["remote", "set-url", "origin", &router.get_url()]);
+        router.run_git(&lazy_clone, &["checkout", "b1"], || {});
+        assert_eq!(
+            std::fs::read_to_string(lazy_clone.get_path().join("file")).unwrap(),
+            "listed refs/heads/b1\n"
+        );
+    }
+}
+
+#[test]
+fn distinguishes_unreachable_holders_from_a_collected_value() {
+    let cluster = TestCluster::start_private(&[]);
+    let (remote, clone) = (cluster.create_remote(), GitRepository::create_empty());
+    cluster.kill_nodes(&[WEST_1, WEST_2]);
+    let listed = rewrite_branches(&remote, 2, "listed");
+    rewrite_branches(&remote, 0, "later");
+    cluster.restart_nodes(&[WEST_1, WEST_2]);
+    remote.wait_until_converged(EAST_1);
+    let (url, oids) = (remote.get_url(WEST_1), ["b0", "b1"].map(|name| listed.resolve_revision(name)));
+
+    cluster.kill_nodes(&[EAST_1, EAST_2]);
+    remote.wait_for_refs(WEST_1);
+    clone.run_git(&["fetch", &url, &oids[0]]);
+    cluster.kill_nodes(&[FAR_1]);
+    assert_contains(&clone.run_failing_git(&["fetch", &url, &oids[1]]), "503");
+
+    cluster.restart_nodes(&[EAST_1, EAST_2, FAR_1]);
+    for node_name in NODES {
+        remote.wait_until_converged(node_name);
+        remote
+            .call_api(node_name, "POST", "/gc", &serde_json::json!({"retention_seconds": 0}))
+            .expect_status(200);
+    }
+    let output = clone.run_failing_git(&["fetch", &url, &oids[1]]);
+    assert_contains(&output, &format!("not our ref {}", oids[1]));
+    assert_contains(&output, "a collection has removed it");
 }

@@ -6,6 +6,7 @@ mod client;
 mod cluster;
 mod connection;
 mod divergence;
+mod history;
 mod output;
 mod recovery;
 mod repository;

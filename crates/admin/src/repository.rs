@@ -15,7 +15,7 @@ use crate::bulk::{TICK_INTERVAL, parse_owner};
 use crate::client::{Client, RepositorySettings};
 use crate::output::{Output, format_table};
 use crate::transfer::{export, import};
-use crate::verification;
+use crate::{history, verification};
 
 #[derive(clap::Subcommand)]
 pub enum RepositoryCommand {
@@ -70,6 +70,8 @@ pub enum RepositoryCommand {
         #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
         retention: Option<Duration>,
     },
+    /// Print the time, old value and new value of each retained change of a ref, newest first
+    History(history::HistoryArguments),
     /// Check that all five replicas vote and have the same refs
     Verify(verification::VerifyArguments),
     /// Copy repositories from paths, bundles or Git URLs; run it again to resume
@@ -151,6 +153,7 @@ pub(crate) fn run_repository_command(
         RepositoryCommand::Gc { repository, retention: Some(retention) } => {
             erase_garbage(client, output, &repository.name, retention)
         }
+        RepositoryCommand::History(arguments) => history::print_history(client, output, &arguments),
         RepositoryCommand::Verify(arguments) => verification::verify_repositories(client, output, &arguments),
         RepositoryCommand::Import(arguments) => import::import_repositories(client, output, &arguments),
         RepositoryCommand::Export(arguments) => export::export_repositories(client, output, &arguments),

@@ -138,7 +138,7 @@ impl<'a> Route<'a> {
             Self::Admin(AdminRoute::DeleteRepository(_)) => &["deleted_only", "purge"],
             Self::Repository(_, ListRefs) => &["prefix"],
             Self::Repository(_, ReadRef { .. }) => &["known_oid", "wait_seconds"],
-            Self::Repository(_, ListHistory { .. }) => &["limit"],
+            Self::Repository(_, ListHistory { .. }) => &["limit", "cursor"],
             Self::Repository(_, ReadTree { .. } | ReadFile { .. }) => &["revision"],
             Self::Admin(_) | Self::Repository(..) => &[],
         };

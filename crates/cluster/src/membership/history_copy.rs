@@ -1,147 +1,281 @@
-//! Copies the ref history with a seat, so that a forced update can still be undone after all five seats have moved.
+//! Copies the ref history of all sources with a seat, so that three seats keep holding each replaced value.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use refquorum_replication::SeatCopy;
-use refquorum_storage::StateBatch;
-use refquorum_types::{NodeId, ObjectId, RepositoryId, RepositoryKey};
+use refquorum_replication::{Register, Registers, SeatCopy};
+use refquorum_storage::{Pin, StateBatch, Storage};
+use refquorum_types::{NodeId, ObjectId, RefName, RepositoryId, RepositoryKey, iterate_ancestors};
 use serde::{Deserialize, Serialize};
 
 use super::MembershipDriver;
-use super::seat_copy::{SeatCopier, list_haves};
-use crate::HistoryEntry;
-use crate::encoding::decode_value;
-use crate::repository::history::{HISTORY_PREFIX, build_key_prefix};
+use super::seat_copy::list_haves;
+use super::seat_export::ExportRole;
+use crate::object_transfer::fetch::Purpose;
+use crate::replica_host::ReplicaHandle;
+use crate::repository::history::entries::{
+    HISTORY_PREFIX, build_end_key, build_key, build_key_prefix, decode_entry, encode_entry,
+};
+use crate::repository::history::{HORIZON_NAME, Horizon, has_history};
 use crate::rpc::{Rpc, RpcResult, Service};
 
 /// The objects of one response are fetched together, so a larger one has more parallel packs.
-const MAX_ENTRY_COUNT: usize = 32_768;
+const MAX_SCANNED_ENTRY_COUNT: usize = 32_768;
+/// A scan starts with this many entries, and doubles their number while it needs all of them.
+const MIN_SCAN_LENGTH: usize = 8;
 const MAX_ENTRIES_PER_RECORD: usize = 4096;
 const MAX_RANGE_COUNT: usize = 1024;
 
 /// The keys and values of entries of one repository.
 type Entries = Vec<(Vec<u8>, Vec<u8>)>;
 
-/// The first `limit` entries of a repository whose keys start with `prefix` and follow `start_after`.
+/// The entries from `min_version` on whose keys start with `prefix` and follow `start_after`.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct HistoryRange {
+struct HistoryRange {
     repository: RepositoryId,
     prefix: Vec<u8>,
     start_after: Option<Vec<u8>>,
-    limit: usize,
+    min_version: u64,
 }
 
-/// The response covers a prefix of the ranges. If it has `MAX_ENTRY_COUNT` entries, its last range may have more.
+impl HistoryRange {
+    /// Returns the entries that it finds within `budget`, and the rest of the range.
+    fn scan_entries(mut self, storage: &Storage, budget: &mut usize) -> io::Result<(Entries, Option<Self>)> {
+        let (mut entries, mut length) = (Vec::new(), MIN_SCAN_LENGTH);
+        while *budget > 0 {
+            length = length.min(*budget);
+            let page =
+                storage.scan_state(&self.repository, &self.prefix, self.start_after.as_deref(), length)?;
+            let is_last = page.len() < length;
+            (*budget, length) = (*budget - page.len(), length * 2);
+            for (key, value) in page {
+                if decode_entry(&key, &value)?.version < self.min_version {
+                    (self.start_after, length) = (Some(build_end_key(&key)), MIN_SCAN_LENGTH);
+                } else {
+                    self.start_after = Some(key.clone());
+                    entries.push((key, value));
+                }
+            }
+            if is_last {
+                return Ok((entries, None));
+            }
+        }
+        Ok((entries, Some(self)))
+    }
+}
+
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ExportHistory(Vec<HistoryRange>);
+pub(crate) struct ExportHistory {
+    role: ExportRole,
+    ranges: Vec<HistoryRange>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct ExportedHistory {
+    /// The entries of the first ranges of the request.
+    pages: Vec<Entries>,
+    /// What the last page omits of its range.
+    rest: Option<HistoryRange>,
+}
 
 impl Rpc for ExportHistory {
     const PATH: &'static str = "/export-history";
     const TIMEOUT: Duration = Duration::from_mins(2);
     type Service = MembershipDriver;
-    type Response = Vec<Entries>;
+    type Response = ExportedHistory;
 
-    async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Self::Response> {
-        let storage = driver.context.storage.clone();
+    async fn execute(self, driver: &Arc<MembershipDriver>, caller: NodeId) -> RpcResult<ExportedHistory> {
+        let (Self { role, ranges }, storage) = (self, driver.context.storage.clone());
+        role.check_role(&driver.context, caller)?;
+        // The exported registers may be newer than the index.
+        storage.wait_until_indexed(storage.get_last_position()).await;
         let export = move || {
-            let (mut pages, mut remaining_count) = (Vec::new(), MAX_ENTRY_COUNT);
-            for HistoryRange { repository, prefix, start_after, limit } in self.0 {
-                let entries = storage.scan_state(
-                    &repository,
-                    &prefix,
-                    start_after.as_deref(),
-                    limit.min(remaining_count),
-                )?;
-                remaining_count -= entries.len();
-                pages.push(entries);
-                if remaining_count == 0 {
+            let (mut history, mut budget) = (ExportedHistory::default(), MAX_SCANNED_ENTRY_COUNT);
+            for range in ranges {
+                let entries;
+                (entries, history.rest) = range.scan_entries(&storage, &mut budget)?;
+                history.pages.push(entries);
+                if history.rest.is_some() {
                     break;
                 }
             }
-            Ok(pages)
+            io::Result::Ok(history)
         };
-        driver.context.run_blocking(export).await
+        let history = driver.context.run_blocking(export).await?;
+        // The data may have been partly removed, unless the node still has the role.
+        role.check_role(&driver.context, caller)?;
+        Ok(history)
     }
 }
 
-impl SeatCopier {
-    /// Returns the parts of the history that the import of `copy` makes necessary. Call it before that import.
-    pub(super) fn list_history_ranges(
-        &self,
-        repository: &RepositoryId,
-        copy: &SeatCopy,
-    ) -> RpcResult<Vec<HistoryRange>> {
-        // A first write has no old value to retain.
-        let mut registers = copy.registers.iter().filter(|(_, register)| register.version > 1).peekable();
-        if !matches!(repository.key, RepositoryKey::Git { .. }) || registers.peek().is_none() {
-            return Ok(Vec::new());
-        }
-        let build_range =
-            |prefix, limit| HistoryRange { repository: repository.clone(), prefix, start_after: None, limit };
-        if !self.is_prepared {
-            return Ok(vec![build_range(HISTORY_PREFIX.to_vec(), usize::MAX)]);
-        }
-        // The entries of a ref are sorted newest first, and each has its own version.
-        let local = tokio::runtime::Handle::current()
-            .block_on(self.driver.replicas.open_replica(repository))?
-            .get_registers();
-        let ranges = registers.filter_map(|(name, register)| {
-            let change_count = register.version.saturating_sub(local.get_version(name.as_str()));
-            (change_count > 0).then(|| build_range(build_key_prefix(name), change_count as usize))
-        });
-        Ok(ranges.collect())
-    }
+/// A repository with the snapshot of each source, including its votes.
+pub(super) type Snapshots<'a> = (&'a Arc<ReplicaHandle>, &'a [SeatCopy]);
 
-    /// Copies the entries that `source` has in `ranges`, with the objects that they retain.
-    pub(super) fn copy_history(&self, source: NodeId, mut ranges: VecDeque<HistoryRange>) -> RpcResult<()> {
-        while !ranges.is_empty() {
-            let request = ExportHistory(ranges.iter().take(MAX_RANGE_COUNT).cloned().collect());
-            let pages = tokio::runtime::Handle::current().block_on(self.driver.call_node(source, request))?;
-            let is_full = pages.iter().map(Vec::len).sum::<usize>() == MAX_ENTRY_COUNT;
-            let pages: Vec<_> = ranges.drain(..pages.len()).zip(pages).collect();
-            if let Some((range, entries)) = pages.last().filter(|_| is_full) {
-                let start_after = entries.last().map(|(key, _)| key.clone());
-                ranges.push_front(HistoryRange {
-                    start_after,
-                    limit: range.limit - entries.len(),
-                    ..range.clone()
-                });
+fn find_register<'a>(copy: &'a SeatCopy, name: &str) -> Option<&'a Register> {
+    let index = copy.registers.binary_search_by(|(other, _)| other.as_str().cmp(name)).ok()?;
+    Some(&copy.registers[index].1)
+}
+
+/// Follows [`Registers::get_version`]. No register is older than its ancestors.
+fn get_version(copy: &SeatCopy, name: &RefName) -> u64 {
+    let names = iterate_ancestors(name.as_str()).chain([name.as_str()]);
+    names.filter_map(|name| Some(find_register(copy, name)?.version)).max().unwrap_or(0)
+}
+
+fn get_horizon((handle, copies): Snapshots<'_>) -> Horizon {
+    let values = copies.iter().map(|copy| find_register(copy, HORIZON_NAME)?.value.as_ref());
+    values.map(Horizon::from_value).fold(Horizon::from_registers(&handle.get_registers()), Horizon::max)
+}
+
+/// Returns the entries that the source of `copy` will write for its votes once it has caught up.
+fn list_voted_entries(copy: &SeatCopy, local: &Registers, copies: &[SeatCopy], time: SystemTime) -> Entries {
+    let names = copy.votes.iter().flat_map(|vote| vote.transaction.iterate_names());
+    let entries = names.filter(|name| has_history(name)).filter_map(|name| {
+        let version = get_version(copy, name);
+        let is_replaced = local.get_version(name.as_str()) > version
+            || copies.iter().any(|other| get_version(other, name) > version);
+        let oid = find_register(copy, name.as_str()).and_then(Register::get_oid);
+        is_replaced.then(|| (build_key(name, version), encode_entry(oid, time).as_ref().to_vec()))
+    });
+    entries.collect()
+}
+
+fn list_ranges((handle, copies): Snapshots<'_>, is_incremental: bool) -> Vec<HistoryRange> {
+    let local = handle.get_registers();
+    let build_range = |prefix, min_version| HistoryRange {
+        repository: handle.id.clone(),
+        prefix,
+        start_after: None,
+        min_version,
+    };
+    if !is_incremental || local.is_empty() {
+        return vec![build_range(HISTORY_PREFIX.to_vec(), 0)];
+    }
+    let registers = copies.iter().flat_map(|copy| &copy.registers);
+    let newer = registers.filter(|(name, register)| register.version > local.get_version(name.as_str()));
+    let names: BTreeMap<&str, &RefName> = newer.map(|(name, _)| (name.as_str(), name)).collect();
+    let mut ranges = Vec::new();
+    for (text, name) in &names {
+        if !iterate_ancestors(text).any(|ancestor| names.contains_key(ancestor)) {
+            // A write of the name has dropped the tombstones in its directory, which name refs with entries.
+            let prefixes = [build_key_prefix(name), [HISTORY_PREFIX, text.as_bytes(), b"/"].concat()];
+            ranges.extend(prefixes.map(|prefix| build_range(prefix, local.get_version(text))));
+        }
+    }
+    ranges
+}
+
+impl MembershipDriver {
+    /// Copies the entries of `sources`, with their objects. It must precede the import of the snapshots, so that
+    /// the registers of an interrupted copy are never newer than its history.
+    ///
+    /// With `is_incremental`, the local history is complete for this seat up to the local registers.
+    pub(super) async fn copy_history(
+        self: &Arc<Self>,
+        sources: &[(NodeId, ExportRole)],
+        repositories: &[Snapshots<'_>],
+        is_incremental: bool,
+    ) -> RpcResult<()> {
+        let is_git = |(handle, _): &&Snapshots<'_>| matches!(handle.id.key, RepositoryKey::Git { .. });
+        let repositories: BTreeMap<_, _> =
+            repositories.iter().filter(is_git).map(|snapshots| (&snapshots.0.id, *snapshots)).collect();
+        if self.context.config.retention.is_zero() {
+            return Ok(());
+        }
+        let all_ranges: VecDeque<_> =
+            repositories.values().flat_map(|snapshots| list_ranges(*snapshots, is_incremental)).collect();
+        for (index, source) in sources.iter().enumerate() {
+            let mut voted_entries = Vec::new();
+            for &(handle, copies) in repositories.values() {
+                let time = get_horizon((handle, copies)).clamp_time(self.context.get_system_time());
+                let entries = list_voted_entries(&copies[index], &handle.get_registers(), copies, time);
+                voted_entries.push(((handle, copies), entries));
             }
-            for pages in pages.chunk_by(|(left, _), (right, _)| left.repository == right.repository) {
-                let entries: Entries = pages.iter().flat_map(|(_, entries)| entries).cloned().collect();
-                self.store_entries(source, &pages[0].0.repository, &entries)?;
+            self.store_pages(source, voted_entries).await?;
+            let mut ranges = all_ranges.clone();
+            while !ranges.is_empty() {
+                let requested = ranges.iter().take(MAX_RANGE_COUNT).cloned().collect();
+                let request = ExportHistory { role: source.1, ranges: requested };
+                let ExportedHistory { pages, rest } = self.call_node(source.0, request).await?;
+                let mut merged_pages = BTreeMap::<_, Entries>::new();
+                for (range, entries) in ranges.drain(..pages.len()).zip(pages) {
+                    merged_pages.entry(range.repository).or_default().extend(entries);
+                }
+                rest.into_iter().for_each(|rest| ranges.push_front(rest));
+                let pages =
+                    merged_pages.into_iter().map(|(id, entries)| (repositories[&id], entries)).collect();
+                self.store_pages(source, pages).await?;
             }
         }
         Ok(())
     }
 
-    fn store_entries(&self, source: NodeId, repository: &RepositoryId, entries: &Entries) -> RpcResult<()> {
-        let (storage, retention) = (&self.driver.context.storage, self.driver.context.config.retention);
-        let decoded: Vec<HistoryEntry> =
-            entries.iter().map(|(_, value)| decode_value(value)).collect::<Result<_, _>>()?;
-        let Some(oldest_time) = decoded.iter().map(|entry| entry.time).min() else { return Ok(()) };
-        let old_oids: Vec<ObjectId> = decoded.iter().filter_map(|entry| entry.old_oid).collect();
-        let handle =
-            tokio::runtime::Handle::current().block_on(self.driver.replicas.open_replica(repository))?;
-        let pin = handle.objects.pin_objects(&old_oids)?;
+    async fn store_pages(
+        self: &Arc<Self>,
+        source: &(NodeId, ExportRole),
+        pages: Vec<(Snapshots<'_>, Entries)>,
+    ) -> RpcResult<()> {
+        let mut pins = Vec::new();
+        for (snapshots, entries) in pages {
+            if !entries.is_empty() {
+                pins.extend(self.store_entries(source, snapshots, entries).await?);
+            }
+        }
+        if !pins.is_empty() {
+            // Only the entries keep the objects afterwards, and a collection reads them from the index.
+            self.context.storage.wait_until_indexed(self.context.storage.get_last_position()).await;
+        }
+        Ok(())
+    }
+
+    /// Appends those of `entries` that are new, after their objects. Returns the pin of these objects.
+    async fn store_entries(
+        self: &Arc<Self>,
+        (source, role): &(NodeId, ExportRole),
+        (handle, copies): Snapshots<'_>,
+        entries: Entries,
+    ) -> RpcResult<Option<Pin>> {
+        let (storage, repository, horizon) =
+            (self.context.storage.clone(), handle.id.clone(), get_horizon((handle, copies)));
+        let select_new_entries = move || {
+            let mut new_entries = Vec::new();
+            for (key, value) in entries {
+                let entry = decode_entry(&key, &value)?;
+                let local = storage.get_state(&repository, &key)?.map(|value| decode_entry(&key, &value));
+                if !horizon.is_purged(entry.time)
+                    && local.transpose()?.is_none_or(|local| entry.time < local.time)
+                {
+                    new_entries.push((key, value, entry));
+                }
+            }
+            io::Result::Ok(new_entries)
+        };
+        let mut entries = self.context.run_blocking(select_new_entries).await?;
+        let Some(oldest_time) = entries.iter().map(|(.., entry)| entry.time).min() else { return Ok(None) };
+        let oids: Vec<ObjectId> = entries.iter().filter_map(|(.., entry)| entry.oid).collect();
+        let mut pin = self.transfer.pin_objects(&handle.transfer, oids.clone()).await?;
         if !pin.is_complete() {
-            self.fetch_objects(&handle, source, pin.get_missing(), list_haves(&handle, &[]), true)?;
+            let (haves, purpose) = (list_haves(handle, &[]), Purpose::Copy { is_throttled: true });
+            self.transfer.fetch_history(&handle.transfer, *source, pin.get_missing(), haves, purpose).await?;
+            pin = self.transfer.pin_objects(&handle.transfer, oids).await?;
+        }
+        if !pin.is_complete() {
+            // A source that still has its role lacks only the objects of entries that it has pruned meanwhile.
+            self.call_node(*source, ExportHistory { role: *role, ranges: Vec::new() }).await?;
+            let absent_oids: BTreeSet<_> = pin.get_missing().iter().collect();
+            entries.retain(|(.., entry)| entry.oid.is_none_or(|oid| !absent_oids.contains(&oid)));
         }
         for entries in entries.chunks(MAX_ENTRIES_PER_RECORD) {
-            self.driver
-                .transfer
-                .wait_for_copy_capacity(entries.iter().map(|(key, value)| key.len() + value.len()).sum());
             let mut batch = StateBatch::new();
-            entries.iter().for_each(|(key, value)| batch.put_key(key, value));
-            batch.schedule_collection(oldest_time + retention);
-            storage.append_batch(repository, batch);
+            entries.iter().for_each(|(key, value, _)| batch.put_key(key, value));
+            batch.schedule_collection(oldest_time + self.context.config.retention);
+            self.context.storage.append_batch(&handle.id, batch);
         }
-        if !pin.is_complete() {
-            // Only the entries keep the fetched objects, and a collection reads them from the index.
-            storage.block_until_indexed(storage.get_last_position())?;
-        }
-        Ok(())
+        let (transfer, size) =
+            (self.transfer.clone(), entries.iter().map(|(key, value, _)| key.len() + value.len()).sum());
+        self.context.run_blocking(move || transfer.wait_for_copy_capacity(size)).await;
+        Ok(Some(pin))
     }
 }

@@ -1,6 +1,6 @@
 //! The new occupant of a seat copies a group, one page of repositories at a time, on a blocking thread.
 //!
-//! The destination of a pending move makes the same pass beforehand, with one source, so that the second
+//! The destination of a pending move makes the same pass beforehand, so that the second
 //! pass finds few objects missing. Both passes download a large repository from all near voters.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -15,7 +15,7 @@ use refquorum_types::{Epoch, GroupId, NodeId, ObjectId, QUORUM_SIZE, RepositoryI
 use tokio::time::Instant;
 
 use super::MembershipDriver;
-use super::seat_export::{ExportPacks, ExportSeat, Selection, SourceRole};
+use super::seat_export::{ExportPacks, ExportRole, ExportSeat, Selection, SourceRole};
 use super::state::put_value;
 use super::view::{Occupancy, Phase};
 use crate::context::read_metadata;
@@ -43,7 +43,7 @@ pub(super) type Sources = Vec<(NodeId, SourceRole)>;
 /// One for each source.
 type Copies = Vec<SeatCopy>;
 
-/// A repository whose import lacks objects.
+/// The snapshots of a repository, and the objects that their import needs.
 struct PendingImport {
     handle: Arc<ReplicaHandle>,
     copies: Copies,
@@ -61,7 +61,7 @@ pub(super) struct SeatCopier {
 
 impl MembershipDriver {
     /// Returns three other voters of `group`, nearest first, or else the sources of a recovery or the previous
-    /// occupant of this node's seat. One voter is enough for a pending move.
+    /// occupant of this node's seat.
     pub(super) fn select_sources(&self, group: GroupId, is_pending: bool) -> Option<Sources> {
         let membership = &self.context.membership;
         let view = membership.view.load_full();
@@ -74,10 +74,9 @@ impl MembershipDriver {
                 .map(|time| time.as_micros() / ROUND_TRIP_RESOLUTION.as_micros())
         });
         let describe_voter = |node| Some((node, SourceRole::Voter(view.find_since_epoch(group, node)?)));
-        let source_count = if is_pending { 1 } else { QUORUM_SIZE };
-        let sources: Sources = voters.into_iter().filter_map(describe_voter).take(source_count).collect();
-        if sources.len() == source_count || is_pending {
-            return (!sources.is_empty()).then_some(sources);
+        let sources: Sources = voters.into_iter().filter_map(describe_voter).take(QUORUM_SIZE).collect();
+        if sources.len() == QUORUM_SIZE || is_pending {
+            return (sources.len() == QUORUM_SIZE).then_some(sources);
         }
         if let Some(recovery) = view.find_recovery(group, self.context.node_id) {
             let nodes = recovery.sources.iter().filter(|node| **node != self.context.node_id);
@@ -121,12 +120,7 @@ impl SeatCopier {
             busy_repositories.extend(busy.take(MAX_BUSY_REPOSITORY_COUNT - busy_repositories.len()));
             if !repositories.is_empty() {
                 self.record_occupancy(Occupancy { phase: Phase::Incomplete, ..self.result });
-                let mut ranges = VecDeque::new();
-                for (repository, copies) in &repositories {
-                    ranges.extend(self.list_history_ranges(repository, &copies[0])?);
-                }
                 self.import_page(&sources, repositories)?;
-                self.copy_history(sources[0].0, ranges)?;
             }
             // The cursor follows the imports in the log, so it is never more durable than they are.
             put_value(storage, &cursor_key, end.as_ref().map(|end| (since_epoch, end)).as_ref());
@@ -166,13 +160,10 @@ impl SeatCopier {
         let driver = &self.driver;
         let (mut repositories, _) = self.fetch_copies(sources, Selection::Repository(repository.clone()))?;
         let handle = tokio::runtime::Handle::current().block_on(driver.replicas.open_replica(repository))?;
-        if let Some(PendingImport { handle, copies, wants }) =
-            self.try_import(handle, repositories.remove(repository).unwrap_or_default())
-        {
-            let haves = list_haves(&handle, &copies);
-            let _pin = self.fetch_objects(&handle, sources[0].0, &wants, haves, false)?;
-            self.try_import(handle, copies);
-        }
+        let import = plan_import(handle, repositories.remove(repository).unwrap_or_default());
+        let haves = list_haves(&import.handle, &import.copies);
+        let _pin = self.fetch_objects(&import.handle, sources[0].0, &import.wants, haves, false)?;
+        self.finish_imports(sources, vec![import], true)?;
         Ok(())
     }
 
@@ -185,15 +176,19 @@ impl SeatCopier {
         }
     }
 
+    fn list_export_roles(&self, sources: &Sources) -> Vec<(NodeId, ExportRole)> {
+        let (group, since_epoch) = (self.group, (!self.is_pending()).then_some(self.result.since_epoch));
+        sources.iter().map(|&(node, role)| (node, ExportRole { group, since_epoch, role })).collect()
+    }
+
     /// Returns the copies in the range that the pages of all sources cover, and the end of that range.
     fn fetch_copies(
         &self,
         sources: &Sources,
         selection: Selection,
     ) -> RpcResult<(BTreeMap<RepositoryId, Copies>, Option<RepositoryId>)> {
-        let (group, since_epoch) = (self.group, (!self.is_pending()).then_some(self.result.since_epoch));
-        let requests = sources.iter().map(|&(node, role)| {
-            self.driver.call_node(node, ExportSeat { group, since_epoch, role, selection: selection.clone() })
+        let requests = self.list_export_roles(sources).into_iter().map(|(node, role)| {
+            self.driver.call_node(node, ExportSeat { role, selection: selection.clone() })
         });
         let pages = tokio::runtime::Handle::current().block_on(try_join_all(requests))?;
         let end = pages.iter().filter_map(|page| page.end.clone()).min();
@@ -212,11 +207,23 @@ impl SeatCopier {
 
     fn import_page(&self, sources: &Sources, repositories: BTreeMap<RepositoryId, Copies>) -> RpcResult<()> {
         let (mut pending_imports, mut separate_imports) = (VecDeque::new(), Vec::new());
+        let (mut complete_imports, mut pins) = (Vec::new(), Vec::new());
+        // Returns the import if it lacks objects.
+        let mut pin_import = |import: PendingImport| {
+            let pin = import.handle.objects.pin_objects(&import.wants)?;
+            if !pin.is_complete() {
+                return RpcResult::Ok(Some(import));
+            }
+            pins.push(pin);
+            self.driver.context.counters.copied_repositories.inc();
+            complete_imports.push(import);
+            Ok(None)
+        };
         for (repository, copies) in repositories {
             self.driver.transfer.wait_for_copy_capacity(REPOSITORY_COST_BYTES);
             let handle =
                 tokio::runtime::Handle::current().block_on(self.driver.replicas.open_replica(&repository))?;
-            pending_imports.extend(self.try_import(handle, copies));
+            pending_imports.extend(pin_import(plan_import(handle, copies))?);
         }
         while !pending_imports.is_empty() {
             let build_request = |import: &PendingImport| PackRequest {
@@ -230,22 +237,38 @@ impl SeatCopier {
                 tokio::runtime::Handle::current().block_on(self.driver.call_node(sources[0].0, request))?;
             for (pack, import) in packs.into_iter().zip(std::iter::from_fn(|| pending_imports.pop_front())) {
                 match pack.and_then(|pack| self.store_pack(&import.handle, &pack).ok()) {
-                    Some(_pin) => separate_imports.extend(self.try_import(import.handle, import.copies)),
+                    Some(_pin) => separate_imports.extend(pin_import(import)?),
                     None => separate_imports.push(import),
                 }
             }
         }
+        self.finish_imports(sources, complete_imports, self.is_prepared)?;
         separate_imports.into_iter().try_for_each(|import| self.import_repository(sources, import))
     }
 
-    fn try_import(&self, handle: Arc<ReplicaHandle>, mut copies: Copies) -> Option<PendingImport> {
-        if self.is_pending() {
-            copies.iter_mut().for_each(|copy| copy.votes.clear());
+    /// Copies the history, and then imports the snapshots. The caller pins their objects.
+    fn finish_imports(
+        &self,
+        sources: &Sources,
+        imports: Vec<PendingImport>,
+        is_incremental: bool,
+    ) -> RpcResult<()> {
+        let snapshots: Vec<_> = imports.iter().map(|import| (&import.handle, &import.copies[..])).collect();
+        let sources = self.list_export_roles(sources);
+        tokio::runtime::Handle::current().block_on(self.driver.copy_history(
+            &sources,
+            &snapshots,
+            is_incremental,
+        ))?;
+        for PendingImport { handle, mut copies, .. } in imports {
+            if self.is_pending() {
+                copies.iter_mut().for_each(|copy| copy.votes.clear());
+            }
+            let result =
+                self.driver.replicas.drive_replica(&handle, |replica| replica.import_seat_copies(&copies));
+            result.map_err(|_| format!("the import of {:?} lacks objects", handle.id))?;
         }
-        let result =
-            self.driver.replicas.drive_replica(&handle, |replica| replica.import_seat_copies(&copies));
-        self.driver.context.counters.copied_repositories.inc_by(result.is_ok().into());
-        result.err().map(|wants| PendingImport { handle, copies, wants })
+        Ok(())
     }
 
     /// Fetches from each source in turn. If they have collected objects of the snapshot meanwhile, it takes a
@@ -266,16 +289,14 @@ impl SeatCopier {
                     Err(_) => failure_count += 1,
                 }
             }
-            haves = import.wants;
-            if self.try_import(handle.clone(), import.copies).is_none() {
-                return Ok(());
+            if handle.objects.pin_objects(&import.wants)?.is_complete() {
+                self.driver.context.counters.copied_repositories.inc();
+                return self.finish_imports(sources, vec![import], self.is_prepared);
             }
+            haves = import.wants;
             let (mut repositories, _) =
                 self.fetch_copies(sources, Selection::Repository(handle.id.clone()))?;
-            match self.try_import(handle.clone(), repositories.remove(&handle.id).unwrap_or_default()) {
-                Some(next) => import = next,
-                None => return Ok(()),
-            }
+            import = plan_import(handle.clone(), repositories.remove(&handle.id).unwrap_or_default());
         }
         Err(format!("the sources lacked objects of {MAX_SNAPSHOT_COUNT} snapshots of {:?}", handle.id).into())
     }
@@ -303,6 +324,11 @@ impl SeatCopier {
         let pack = self.driver.transfer.receive_pack(pack, Purpose::Copy { is_throttled: true })?;
         Ok(handle.objects.insert_pack(pack)?)
     }
+}
+
+fn plan_import(handle: Arc<ReplicaHandle>, copies: Copies) -> PendingImport {
+    let wants = handle.lock_replica().list_import_oids(&copies);
+    PendingImport { handle, copies, wants }
 }
 
 pub(super) fn build_cursor_key(group: GroupId) -> Vec<u8> {

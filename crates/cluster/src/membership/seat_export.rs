@@ -12,7 +12,8 @@ use refquorum_types::{Epoch, GroupId, NodeId, RepositoryId};
 use serde::{Deserialize, Serialize};
 
 use super::MembershipDriver;
-use super::view::{Phase, View};
+use super::view::Phase;
+use crate::NodeContext;
 use crate::object_transfer::fetch::PackRequest;
 use crate::replica_host::read_stored_seat_copy;
 use crate::rpc::{Rpc, RpcResult};
@@ -43,13 +44,19 @@ pub(super) enum Selection {
     Repository(RepositoryId),
 }
 
-/// Asks for repositories of `group`.
+/// The relation between the caller of an export of `group` and its receiver.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct ExportRole {
+    pub group: GroupId,
+    /// The epoch since which the caller has occupied its seat, or `None` for the destination of a pending move.
+    pub since_epoch: Option<Epoch>,
+    pub role: SourceRole,
+}
+
+/// Asks for repositories of a group.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ExportSeat {
-    pub(super) group: GroupId,
-    /// The epoch since which the caller has occupied its seat, or `None` for the destination of a pending move.
-    pub(super) since_epoch: Option<Epoch>,
-    pub(super) role: SourceRole,
+    pub(super) role: ExportRole,
     pub(super) selection: Selection,
 }
 
@@ -61,9 +68,10 @@ pub(crate) struct SeatPage {
     pub(super) end: Option<RepositoryId>,
 }
 
-impl ExportSeat {
-    fn check_role(&self, view: &View, caller: NodeId, own_id: NodeId) -> RpcResult<()> {
-        let Self { group, since_epoch, role, .. } = *self;
+impl ExportRole {
+    pub fn check_role(&self, context: &NodeContext, caller: NodeId) -> RpcResult<()> {
+        let (Self { group, since_epoch, role }, view, own_id) =
+            (*self, context.membership.view.load(), context.node_id);
         let is_destination = view.get_pending_move(group).is_some_and(|pending| pending.to == caller);
         if view.find_since_epoch(group, caller) != since_epoch || !(since_epoch.is_some() || is_destination) {
             return Err(format!(
@@ -104,14 +112,14 @@ impl Rpc for ExportSeat {
     async fn execute(self, driver: &Arc<MembershipDriver>, caller: NodeId) -> RpcResult<SeatPage> {
         let source = driver.clone();
         let export = move || {
+            self.role.check_role(&source.context, caller)?;
             let view = source.context.membership.view.load_full();
-            self.check_role(&view, caller, source.context.node_id)?;
-            if self.since_epoch.is_some() {
+            if self.role.since_epoch.is_some() {
                 source.index_earlier_votes(view.state.get_map_version())?;
             }
-            let page = source.export_page(self.group, &self.selection)?;
+            let page = source.export_page(self.role.group, &self.selection)?;
             // The data may have been partly removed, unless the node still has the role.
-            self.check_role(&source.context.membership.view.load(), caller, source.context.node_id)?;
+            self.role.check_role(&source.context, caller)?;
             Ok(page)
         };
         driver.context.run_blocking(export).await

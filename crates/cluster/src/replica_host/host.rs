@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::HashMap;
 use refquorum_replication::{
-    BallotClock, FetchRequest, Host, Message, ReadError, Record, Registers, Sequence, Timestamp,
+    BallotClock, FetchRequest, Host, Message, ReadError, Record, Registers, Sequence, StoredState, Timestamp,
     UpdateOutcome,
 };
 use refquorum_storage::ObjectStore;
@@ -20,6 +20,7 @@ use super::recent_pins::RecentPins;
 use super::records::{encode_records, index_divergence};
 use crate::context::{BALLOT_CEILING_KEY, NodeContext};
 use crate::encoding::encode_value;
+use crate::repository::history::{Horizon, record_history};
 
 pub(super) type ReadSender = oneshot::Sender<Result<Registers, ReadError>>;
 
@@ -39,6 +40,7 @@ pub(crate) struct NodeHost {
     send_queues: Arc<SendQueues>,
     /// The result of `get_group`, with the membership revision for which it holds.
     cached_group: Option<(u64, Option<Group>)>,
+    history_horizon: Horizon,
     watchers: HashMap<RefName, Arc<Notify>>,
     pub(super) recent_pins: RecentPins,
     pub(super) effects: Vec<Effect>,
@@ -53,6 +55,7 @@ impl NodeHost {
         repository: RepositoryId,
         objects: Arc<ObjectStore>,
         send_queues: Arc<SendQueues>,
+        state: &StoredState,
     ) -> Self {
         Self {
             context,
@@ -60,6 +63,7 @@ impl NodeHost {
             objects,
             send_queues,
             cached_group: None,
+            history_horizon: Horizon::from_state(state),
             watchers: HashMap::default(),
             recent_pins: RecentPins::default(),
             effects: Vec::new(),
@@ -158,7 +162,9 @@ impl Host for NodeHost {
                 }
             }
         }
-        self.context.storage.append_batch(&self.repository, encode_records(&records, digest, &self.context))
+        let mut batch = encode_records(&records, digest, &self.context);
+        record_history(&mut batch, &records, &mut self.history_horizon, &self.context);
+        self.context.storage.append_batch(&self.repository, batch)
     }
 
     fn append_ballot_ceiling(&self, round: u64) -> LogPosition {

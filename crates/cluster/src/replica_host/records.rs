@@ -12,7 +12,6 @@ use crate::NodeContext;
 use crate::encoding::{decode_value, encode_value};
 use crate::repository::catalog::ROOT_NAME;
 use crate::repository::catalog::expiry::record_root_change;
-use crate::repository::history::put_history_entry;
 
 /// Starts every key that a load reads. The second byte is one of the tags below.
 const STATE_PREFIX: u8 = b's';
@@ -60,23 +59,11 @@ pub(super) fn encode_records(records: &[Record], digest: Option<u128>, context: 
             }
             Record::Replaced(_) => {}
         }
-        if let Record::Register { name, old, new } = record {
-            let now = context.get_system_time();
-            let [old_oid, new_oid] = [old, new].map(|stored| stored.as_ref()?.register.get_oid());
-            if old_oid != new_oid {
-                // A register that is dropped was deleted at an unknown later version.
-                let old_version = old.as_ref().map_or(0, |old| old.register.version);
-                let version = new.as_ref().map_or(old_version + 1, |new| new.register.version);
-                if !retention.is_zero() {
-                    put_history_entry(&mut batch, name, version, old_oid, new_oid, now);
-                }
-                if old_oid.is_some() {
-                    batch.schedule_collection(now + retention);
-                }
-            } else if *name == *ROOT_NAME {
-                let values = [old, new].map(|stored| stored.as_ref()?.register.value.as_ref());
-                record_root_change(&mut batch, values, now, retention);
-            }
+        if let Record::Register { name, old, new } = record
+            && *name == *ROOT_NAME
+        {
+            let values = [old, new].map(|stored| stored.as_ref()?.register.value.as_ref());
+            record_root_change(&mut batch, values, context.get_system_time(), retention);
         }
     }
     if let Some(digest) = digest {

@@ -168,6 +168,7 @@ impl ReplicaHost {
             handle.id.clone(),
             handle.objects.clone(),
             handle.send_queues.clone(),
+            &state,
         );
         handle.replica.get_or_init(|| {
             let replica = Replica::new(host, self.settings.clone(), state);

@@ -101,6 +101,7 @@ impl Repository {
     /// Returns the replicas in the order of their names.
     pub async fn erase_garbage(&self, retention: Option<Duration>) -> Result<Vec<ReplicaErasure>> {
         self.read_refs([]).await?;
+        self.purge_history(retention).await?;
         let result = self.repositories.collector.erase_garbage(vec![self.get_id().clone()], retention).await;
         result.map_err(|failures| Error::OutcomeUnknown(format!("{failures}; repeat the collection")))
     }

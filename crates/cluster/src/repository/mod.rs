@@ -9,7 +9,6 @@ mod erasure;
 pub(crate) mod history;
 mod inspection;
 mod listing;
-mod peer_history;
 mod push;
 mod reads;
 mod receipts;
@@ -26,7 +25,7 @@ use self::clone_tips::CloneTips;
 pub use self::clone_tips::ReceivedTip;
 use self::collection::Collector;
 pub use self::erasure::ReplicaErasure;
-pub use self::history::HistoryEntry;
+pub use self::history::{HistoryCursor, HistoryPage, RefChange};
 pub use self::inspection::{ReplicaDescription, ReplicaState};
 pub use self::listing::RepositoryPage;
 pub use self::push::{MAX_INLINE_PACK_SIZE, RefError, RefUpdate};
@@ -66,7 +65,8 @@ impl Service for Repositories {
         router.add_rpc::<clone_tips::RecordCloneTips>(self);
         router.add_rpc::<inspection::InspectReplica>(self);
         router.add_rpc::<listing::ListNames>(self);
-        router.add_rpc::<peer_history::ListRefChanges>(self);
+        router.add_rpc::<history::FindObjects>(self);
+        router.add_rpc::<history::ListEntries>(self);
     }
 }
 

@@ -229,10 +229,7 @@ async fn find_earlier_commit(
     tree: ObjectId,
 ) -> Result<Option<ObjectId>> {
     // The history finds a commit that a forced update has since removed from the branch.
-    let history = repository.list_local_history(name, SEARCHED_CHANGE_COUNT).await?;
-    let current = repository.get_local_refs().get_ref(name.as_str());
-    let earlier_oids = history.iter().filter_map(|change| change.new_oid);
-    let mut starts: Vec<_> = current.iter().map(|target| target.oid).chain(earlier_oids).collect();
+    let mut starts = repository.list_local_history(name, SEARCHED_CHANGE_COUNT).await?;
     let (pin, repository) = (repository.pin_objects(starts.clone()).await?, repository.clone());
     starts.retain(|oid| !pin.get_missing().contains(oid));
     let search_commits = move || {

@@ -16,14 +16,14 @@ use crate::error::{Error, Result};
 use crate::response::{Response, build_json_response, build_response};
 use crate::route::find_parameter;
 
-/// Pins `oid`, or returns `None` if it is absent after a barrier.
+/// Pins `oid`, or returns `None` if no replica retains it.
 pub(super) async fn pin_object(repository: &Repository, oid: ObjectId) -> Result<Option<Pin>> {
     let pin = repository.pin_objects(vec![oid]).await?;
     if pin.is_complete() {
         return Ok(Some(pin));
     }
     repository.read_all_refs().await?;
-    Ok(Some(repository.pin_objects(vec![oid]).await?).filter(Pin::is_complete))
+    Ok(Some(Box::pin(repository.pin_retained_objects(&[oid])).await?).filter(Pin::is_complete))
 }
 
 /// Returns the current value of a ref with a pin on it.

@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use http::StatusCode;
-use refquorum_cluster::{HistoryEntry, RefError, RefUpdate, Repository, Selector};
+use refquorum_cluster::{RefError, RefUpdate, Repository, Selector};
 use refquorum_git::PackData;
 use refquorum_types::{ObjectId, RefName, RefTarget};
 use serde::{Deserialize, Serialize};
@@ -177,25 +177,30 @@ pub(super) async fn apply_transaction(
 struct RefHistory {
     /// Newest first.
     changes: Vec<RefChange>,
+    /// The `cursor` of the next page, or null after the oldest change.
+    #[schema(required)]
+    next_cursor: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
 struct RefChange {
     old_oid: Option<String>,
     new_oid: Option<String>,
-    /// When the answering replica applied the change.
+    /// When a replica first applied the change.
     unix_milliseconds: u64,
 }
 
 /// List the changes of a ref within the retention period.
 #[utoipa::path(get, path = "/repos/{owner}/{name}/history/{ref}", params(
     ("limit" = Option<u32>, Query, description = "1 to 250; the default is 50"),
+    ("cursor" = Option<String>, Query, description = "The `next_cursor` of the previous page, from any node"),
 ), responses((status = 200, description = "The changes", body = RefHistory)))]
 pub(crate) async fn list_history(call: &Call<'_>, repository: &Repository, name: &str) -> Result<Response> {
     let limit = call.parse_limit(DEFAULT_HISTORY_LENGTH, MAX_HISTORY_LENGTH)?;
-    let entries = repository.list_history(&parse_ref_path(repository, name).await?, limit).await?;
+    let (name, cursor) = (parse_ref_path(repository, name).await?, call.parse_parameter("cursor")?);
+    let page = repository.list_history(&name, cursor, limit).await?;
     let format_oid = |oid: Option<ObjectId>| oid.map(|oid| oid.to_string());
-    let convert_entry = |entry: HistoryEntry| RefChange {
+    let convert_entry = |entry: refquorum_cluster::RefChange| RefChange {
         old_oid: format_oid(entry.old_oid),
         new_oid: format_oid(entry.new_oid),
         unix_milliseconds: entry.time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis()
@@ -203,6 +208,9 @@ pub(crate) async fn list_history(call: &Call<'_>, repository: &Repository, name:
     };
     Ok(build_json_response(
         StatusCode::OK,
-        &RefHistory { changes: entries.into_iter().map(convert_entry).collect() },
+        &RefHistory {
+            changes: page.changes.into_iter().map(convert_entry).collect(),
+            next_cursor: page.next_cursor.map(|cursor| cursor.to_string()),
+        },
     ))
 }

@@ -93,8 +93,7 @@ async fn serve_fetch(call: &Call<'_>, repository: &Repository, request: FetchReq
         ))) => {
             // The listing may have come from another replica, with values that this one has missed.
             let snapshot = repository.read_all_refs().await?;
-            let pin = repository.pin_objects(request.get_wants().to_vec()).await?;
-            let _restored_pins = repository.restore_objects(pin.get_missing()).await;
+            let _pin = Box::pin(repository.pin_retained_objects(request.get_wants())).await?;
             generate_body(call, repository, request, snapshot).await
         }
         result => result,

@@ -1,0 +1,61 @@
+//! The `repo history` command.
+
+use std::num::NonZeroUsize;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use refquorum_types::RefName;
+use serde::{Deserialize, Serialize};
+
+use crate::client::Client;
+use crate::output::Output;
+use crate::repository::NameArgument;
+
+const PAGE_SIZE: usize = 250;
+
+#[derive(clap::Args)]
+pub struct HistoryArguments {
+    #[command(flatten)]
+    repository: NameArgument,
+    /// A full name, such as refs/heads/main
+    #[arg(value_name = "REF", value_parser = |text: &str| RefName::parse_bytes(text.as_bytes()))]
+    ref_name: RefName,
+    /// Print at most this many changes [default: all]
+    #[arg(long, value_name = "COUNT")]
+    limit: Option<NonZeroUsize>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Change {
+    old_oid: Option<String>,
+    new_oid: Option<String>,
+    unix_milliseconds: u64,
+}
+
+#[derive(Deserialize)]
+struct Page {
+    changes: Vec<Change>,
+    next_cursor: Option<String>,
+}
+
+pub(crate) fn print_history(client: &Client, output: Output, arguments: &HistoryArguments) -> Result<()> {
+    let ref_name = utf8_percent_encode(arguments.ref_name.as_str(), NON_ALPHANUMERIC);
+    let path = format!("repos/{}/history/{ref_name}", arguments.repository.name);
+    let mut remaining_count = arguments.limit.map_or(usize::MAX, NonZeroUsize::get);
+    let mut cursor_parameter = Some(String::new());
+    while let Some(parameter) = cursor_parameter.filter(|_| remaining_count > 0) {
+        let page: Page =
+            client.get_json(&format!("{path}?limit={}{parameter}", remaining_count.min(PAGE_SIZE)))?;
+        for change in &page.changes {
+            let time = SystemTime::UNIX_EPOCH + Duration::from_millis(change.unix_milliseconds);
+            let time = humantime::format_rfc3339_millis(time);
+            let [old_oid, new_oid] =
+                [&change.old_oid, &change.new_oid].map(|oid| oid.as_deref().unwrap_or("-"));
+            output.print_result(change, format_args!("{time} {old_oid} {new_oid}"))?;
+        }
+        remaining_count = remaining_count.saturating_sub(page.changes.len());
+        cursor_parameter = page.next_cursor.map(|cursor| format!("&cursor={cursor}"));
+    }
+    Ok(())
+}

@@ -1,0 +1,93 @@
+//! The values that refs had within the retention period. They keep their objects, so that a forced update or a
+//! deletion can be undone. Three seats hold each of them; see `docs/history.md`.
+
+pub(crate) mod entries;
+mod listing;
+mod objects;
+mod purge;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::stream::FuturesUnordered;
+use futures_util::{Stream, StreamExt};
+use refquorum_replication::{Record, ReplacedValue};
+use refquorum_storage::StateBatch;
+use refquorum_types::{GroupId, NodeId, RefName};
+
+pub(crate) use self::entries::prune_history;
+use self::entries::{build_key, encode_entry};
+pub(super) use self::listing::ListEntries;
+pub use self::listing::{HistoryCursor, HistoryPage, RefChange};
+pub(super) use self::objects::FindObjects;
+pub(crate) use self::purge::{HORIZON_NAME, Horizon};
+use super::Repositories;
+use crate::NodeContext;
+use crate::rpc::{Rpc, Service};
+
+const RESPONSIVENESS_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Internal registers have no history.
+pub(crate) fn has_history(name: &RefName) -> bool {
+    name.as_str().strip_prefix("refs/").is_some_and(|rest| !rest.starts_with('.'))
+}
+
+/// Adds the entries for the `records` of one step to their `batch`, and keeps the replica's `horizon` current.
+pub(crate) fn record_history(
+    batch: &mut StateBatch,
+    records: &[Record],
+    horizon: &mut Horizon,
+    context: &NodeContext,
+) {
+    let (retention, old_horizon) = (context.config.retention, *horizon);
+    for record in records {
+        match record {
+            Record::Register { name, new: Some(new), .. } if name.as_str() == HORIZON_NAME => {
+                *horizon = Horizon::from_value(new.register.value.as_ref());
+                batch.schedule_collection(context.get_system_time());
+            }
+            // A value that was missed together with a purge may be one that the purge has removed.
+            Record::Replaced(ReplacedValue { is_missed: true, .. }) if *horizon != old_horizon => {}
+            Record::Replaced(ReplacedValue { name, version, oid, .. }) if has_history(name) => {
+                let now = context.get_system_time();
+                if !retention.is_zero() {
+                    let value = encode_entry(*oid, horizon.clamp_time(now));
+                    batch.put_key(&build_key(name, *version), value.as_ref());
+                }
+                if oid.is_some() {
+                    batch.schedule_collection(now + retention);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Repositories {
+    /// Returns the responses of the other voters of `group` as they arrive. It omits a voter that fails or becomes
+    /// unresponsive.
+    fn call_voters<R: Rpc<Service = Self> + Clone + Sync>(
+        self: &Arc<Self>,
+        group: GroupId,
+        request: R,
+    ) -> impl Stream<Item = (NodeId, R::Response)> {
+        let call_voter = |peer| {
+            let call = self.call_node(peer, request.clone());
+            let wait_until_unresponsive = async move {
+                while self.context.is_node_responsive(peer) {
+                    tokio::time::sleep(RESPONSIVENESS_INTERVAL).await;
+                }
+            };
+            async move {
+                tokio::select! {
+                    biased;
+                    response = call => Some((peer, response.ok()?)),
+                    () = wait_until_unresponsive => None,
+                }
+            }
+        };
+        let calls: FuturesUnordered<_> =
+            self.context.list_responsive_replicas(group).into_iter().map(call_voter).collect();
+        calls.filter_map(std::future::ready)
+    }
+}
