@@ -17,6 +17,7 @@ use crate::objects::{DataFiles, DataWriter, StoreRegistry};
 use crate::pacing::WriteLoad;
 use crate::record::{Header, Record};
 use crate::scheduler::{BlockingLock, block_until_callback, generate_random};
+use crate::space::{SpaceMonitor, SpaceUse};
 use crate::{OpenError, StorageOptions};
 
 pub struct Engine {
@@ -29,6 +30,7 @@ pub struct Engine {
     pub index_queue: IndexQueue,
     pub data_files: DataFiles,
     pub stores: StoreRegistry,
+    pub space: SpaceMonitor,
     pub write_load: WriteLoad,
     pub index_compaction_signal: Signal,
     pub scrub_signal: Signal,
@@ -54,6 +56,9 @@ impl Engine {
         let is_new = stored_format.is_none();
         let seed = stored_format.map_or_else(generate_random, |format| format.checksum_seed);
         directory.prepare_subdirectories()?;
+        let space = SpaceMonitor::new(&options);
+        let initial_space = space.measure_before_write(0);
+        let options = initial_space.limit_log(options);
         let health = Arc::new(Health::new(&options, directory.clone()));
         let write_load = WriteLoad::default();
         let index = Index::open_directory(
@@ -73,9 +78,15 @@ impl Engine {
         let tail = if is_new {
             create_log(&ring)?
         } else {
-            recover_log(&ring, segments, seed, checkpoint_position.0, |position, header, data| {
-                applier.apply_record(position, header, data)
-            })?
+            let is_disk_full = !initial_space.has_room(0, SpaceUse::Maintenance);
+            recover_log(
+                &ring,
+                segments,
+                seed,
+                checkpoint_position.0,
+                is_disk_full,
+                |position, header, data| applier.apply_record(position, header, data),
+            )?
         };
         applier.commit_records()?;
         data_files.finish_recovery(applier.get_progress().next_file)?;
@@ -104,6 +115,7 @@ impl Engine {
             ring,
             index,
             data_files,
+            space,
             write_load,
             index_compaction_signal: Signal::default(),
             scrub_signal: Signal::default(),

@@ -40,6 +40,8 @@ pub enum InsertError {
     MissingPrerequisites(Vec<ObjectId>),
     #[error("invalid pack manifest: {0}")]
     InvalidManifest(String),
+    #[error("the repository would have {size} bytes, which exceeds max_stored_size={limit}")]
+    SizeLimit { size: u64, limit: u64 },
     #[error("cannot store the pack: {0}")]
     Io(#[from] io::Error),
 }

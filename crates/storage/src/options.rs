@@ -1,16 +1,18 @@
 //! The settings and callbacks of a [`Storage`](crate::Storage).
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use crate::Corruption;
+use crate::space::measure_file_system;
 
 const MIB: u64 = 1 << 20;
 
 pub type FatalErrorCallback = Arc<dyn Fn(&io::Error) + Send + Sync>;
 pub type CorruptionCallback = Arc<dyn Fn(Corruption) + Send + Sync>;
+type SpaceCallback = Arc<dyn Fn(&Path) -> io::Result<(u64, u64)> + Send + Sync>;
 
 #[derive(Clone)]
 pub struct StorageOptions {
@@ -40,6 +42,10 @@ pub struct StorageOptions {
     pub scrub_bytes_per_second: u64,
     /// Pause between two scrub passes.
     pub scrub_interval: Duration,
+    /// Free space that no push may use, up to an eighth of the file system. With less, the log is smaller.
+    pub reserve_bytes: u64,
+    /// Returns the available and the total bytes of the file system of a directory.
+    pub measure_space: SpaceCallback,
     /// Called once when a write or sync fails. No position becomes durable afterwards.
     /// The default logs the error and aborts the process.
     pub on_fatal_error: FatalErrorCallback,
@@ -63,6 +69,8 @@ impl StorageOptions {
             entry_cache_bytes: 64 * MIB,
             scrub_bytes_per_second: 8 * MIB,
             scrub_interval: Duration::from_secs(6 * 3600),
+            reserve_bytes: 2048 * MIB,
+            measure_space: Arc::new(measure_file_system),
             on_fatal_error: Arc::new(|error| {
                 tracing::error!(%error, "storage failed; aborting");
                 std::process::abort();

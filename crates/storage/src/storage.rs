@@ -22,7 +22,7 @@ use crate::priority::{ThreadPriority, set_thread_priority};
 use crate::record::{Header, Record};
 use crate::scheduler::{JoinHandle, get_virtual_scheduler, is_storage_thread, spawn_thread};
 use crate::scrub::{run_scrub, scrub_storage};
-use crate::{ObjectStore, OpenError, Pacer, StateBatch, StorageOptions};
+use crate::{DiskSpace, ObjectStore, OpenError, Pacer, SpaceUse, StateBatch, StorageOptions};
 
 /// Repositories of a group that are removed together.
 const REMOVAL_BATCH_LENGTH: usize = 128;
@@ -201,6 +201,15 @@ impl Storage {
     /// Appends never block, so the caller must refuse new work while this is true.
     pub fn is_overloaded(&self) -> bool {
         self.get_backlog_bytes() >= self.engine.options.max_backlog_bytes
+    }
+
+    pub fn get_disk_space(&self) -> DiskSpace {
+        self.engine.space.measure_before_write(0)
+    }
+
+    /// Must precede each write of the caller to the data directory. The error kind is `StorageFull`.
+    pub fn check_write(&self, byte_count: u64, space_use: SpaceUse) -> io::Result<()> {
+        self.engine.space.check_write(byte_count, space_use)
     }
 
     /// Removes every repository of `group`. Blocks; after a crash during the call, call it again.

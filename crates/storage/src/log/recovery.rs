@@ -35,11 +35,13 @@ pub fn create_log(ring: &Ring) -> io::Result<Tail> {
 }
 
 /// Passes the position, header and data of each record after `indexed_position` to `apply_record`.
+/// With `is_disk_full`, the unused segments are deleted first, which makes room for that replay.
 pub fn recover_log(
     ring: &Ring,
     mut segments: Vec<Segment>,
     seed: u64,
     indexed_position: u64,
+    is_disk_full: bool,
     apply_record: impl FnMut(LogPosition, &[u8], &[u8]) -> io::Result<()>,
 ) -> io::Result<Tail> {
     // A killed process may have written a frame without syncing it.
@@ -67,6 +69,13 @@ pub fn recover_log(
             return Err(create_corruption_error(format!("found log frame {actual}, expected {expected}")));
         }
     }
+    if is_disk_full {
+        let is_used = |index| frames.iter().chain(&torn_frame).any(|frame| frame.segment_index == index);
+        let indexed_segments = segments.iter_mut().enumerate();
+        ring.delete_segments(
+            indexed_segments.filter(|(index, _)| !is_used(*index)).map(|(_, segment)| segment),
+        )?;
+    }
     let position = reader.replay_frames(frames, indexed_position, apply_record)?;
 
     if let Some(frame) = torn_frame {
@@ -85,7 +94,11 @@ pub fn recover_log(
     let mut segments: Vec<_> = segments.into_iter().map(Some).collect();
     let mut full: Vec<_> = used_indexes.into_iter().filter_map(|index| segments[index].take()).collect();
     let segment = full.pop().expect("the last frame is in a segment");
-    ring.restore_segments(segments.into_iter().flatten().collect(), full, &segment);
+    ring.restore_segments(
+        segments.into_iter().flatten().filter(|segment| segment.size > 0).collect(),
+        full,
+        &segment,
+    );
     let last = frames[frames.len() - 1];
     let offset = last.offset + last.header.get_padded_length() as u64;
     Ok(Tail { segment, offset, sequence: last.header.sequence + 1, position })

@@ -128,6 +128,19 @@ impl Ring {
         };
     }
 
+    /// Frees the space of `segments`, which recovery does not need, and of a partial one. Their size becomes 0.
+    pub fn delete_segments<'a>(&self, segments: impl Iterator<Item = &'a mut Segment>) -> io::Result<()> {
+        fs::remove_file(self.directory.join(PARTIAL_SEGMENT_NAME)).ok();
+        for segment in segments {
+            fs::remove_file(&segment.path)?;
+            // The file is still open. If it returned truncated after a crash, the log would be corrupt.
+            sync_directory(&self.directory)?;
+            segment.file.set_len(0)?;
+            self.total_bytes.fetch_sub(std::mem::take(&mut segment.size), Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
     pub fn get_total_bytes(&self) -> u64 {
         self.total_bytes.load(Ordering::Relaxed)
     }
@@ -212,7 +225,7 @@ impl Ring {
         loop {
             let mut state = self.state.lock();
             self.changed.wait_while(&mut state, |state| {
-                state.get_free_bytes() >= state.current_size && !state.is_closed
+                state.get_free_bytes() >= state.current_size.min(self.max_segment_bytes) && !state.is_closed
             });
             let size = (2 * state.current_size).min(self.max_segment_bytes);
             drop(state);

@@ -13,6 +13,7 @@ use tempfile::NamedTempFile;
 use super::ObjectStore;
 use super::data_files::{DEAD_SHARE_DIVISOR, HiddenState, needs_compaction};
 use super::insert::Payload;
+use crate::SpaceUse;
 use crate::background::{RateLimiter, WritebackCursor};
 use crate::engine::Engine;
 use crate::index::keys::{Extent, FileUsage, Key, Table, decode_number};
@@ -285,6 +286,7 @@ impl<'a> Output<'a> {
                 *output_length += chunk.len() as u64;
                 self.pacer.pace_task();
                 limiter.consume_bytes(chunk.len() as u64)?;
+                self.engine.space.check_write(chunk.len() as u64, SpaceUse::Maintenance)?;
                 write_chunk(chunk, *output_length)
             })?;
             if is_intact {

@@ -16,9 +16,9 @@ use super::overlay::{Overlay, StoredBatch};
 use super::registry::OverlayChange;
 use super::spool_writeback::write_back_gradually;
 use super::{ObjectStore, OidSet, Pin};
-use crate::InsertError;
 use crate::error::create_stopped_error;
 use crate::record::{ExternalData, Header, Record, StoreObjects};
+use crate::{InsertError, SpaceUse};
 
 /// Largest pack that goes into the log. `insert_pack` treats a larger memory pack as a file pack.
 pub const MAX_LOGGED_PACK_BYTES: usize = 8 << 20;
@@ -49,10 +49,8 @@ enum Replaced {
 }
 
 impl ObjectStore {
-    /// Checks the prerequisites, makes the objects visible and pins them and the prerequisites.
-    /// The pack is durable once any later log record is. A file pack blocks on I/O.
-    pub fn insert_pack(&self, pack: IndexedPack) -> Result<Pin, InsertError> {
-        check_manifest(&pack)?;
+    /// Inserts a pack that [`Self::insert_pack`] has admitted.
+    pub(super) fn store_pack(&self, pack: IndexedPack) -> Result<Pin, InsertError> {
         if self.engine.log.is_closed() {
             return Err(create_stopped_error().into());
         }
@@ -248,6 +246,9 @@ impl ObjectStore {
 
     /// Replaces the stored entries of the same objects with `entries`, which must be whole objects.
     pub(super) fn replace_entries(&self, entries: &[PackEntry], data: PackData) -> io::Result<LogPosition> {
+        if let PackData::Memory(bytes) = &data {
+            self.engine.space.check_write(bytes.len() as u64, SpaceUse::Maintenance)?;
+        }
         self.store_entries(entries, self.prepare_payload(data)?, |_, current| current.is_some())
     }
 

@@ -2,6 +2,7 @@
 //!
 //! Locks are taken in this order: `maintenance_lock`, `removal_lock`, `bulk_insert_lock`, `overlay`, others.
 
+mod admission;
 mod census;
 mod collector;
 mod compaction;
@@ -21,6 +22,7 @@ use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 
+pub use admission::get_stored_size;
 pub(crate) use compaction::{
     compact_data_files, compact_files_of_repositories, compact_listed_files, run_data_compactor,
     visit_live_entries,
@@ -33,6 +35,7 @@ use refquorum_types::{ObjectFormat, ObjectId, RepositoryId};
 pub(crate) use registry::StoreRegistry;
 pub(crate) use shared_file::ExternalDataWriter;
 
+use self::admission::UnindexedBytes;
 use self::overlay::Overlay;
 use self::pin::PinTable;
 use crate::Corruption;
@@ -58,6 +61,7 @@ pub struct ObjectStore {
     removal_lock: BlockingLock,
     bulk_insert_lock: BlockingLock,
     is_collection_scheduled: AtomicBool,
+    unindexed_bytes: parking_lot::Mutex<UnindexedBytes>,
 }
 
 impl ObjectStore {
@@ -73,6 +77,7 @@ impl ObjectStore {
                 removal_lock: BlockingLock::default(),
                 bulk_insert_lock: BlockingLock::default(),
                 is_collection_scheduled: AtomicBool::new(false),
+                unindexed_bytes: parking_lot::Mutex::default(),
             })
         })
     }

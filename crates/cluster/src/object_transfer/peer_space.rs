@@ -1,0 +1,49 @@
+//! The free disk space of peers, from their heartbeats.
+//!
+//! A coordinator must not propose what no majority can store: its own vote would stay undecided, and block every
+//! read and deletion of the ref.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use parking_lot::RwLock;
+use refquorum_storage::{DiskSpace, SpaceUse};
+use refquorum_types::{GroupId, NodeId, QUORUM_SIZE};
+
+use super::ObjectTransfer;
+
+/// Has only the peers that are below their watermark.
+#[derive(Default)]
+pub(super) struct LowDisks(RwLock<BTreeMap<NodeId, DiskSpace>>);
+
+impl ObjectTransfer {
+    pub fn record_disk_space(&self, peer: NodeId, space: DiskSpace) {
+        let low_disks = &mut self.low_disks.0.write();
+        match space.has_room(0, SpaceUse::Cache) {
+            true => low_disks.remove(&peer),
+            false => low_disks.insert(peer, space),
+        };
+    }
+
+    /// Fails if `check_space` fails for a peer that this node needs for a majority of `group`.
+    pub fn check_peer_space(&self, group: GroupId, check_space: impl Fn(DiskSpace) -> io::Result<()>) -> io::Result<()> {
+        if self.low_disks.0.read().is_empty() {
+            return Ok(());
+        }
+        let peers = self.context.list_responsive_replicas(group);
+        let spaces = peers.iter().filter_map(|peer| self.low_disks.0.read().get(peer).copied());
+        let mut errors: Vec<_> = spaces.filter_map(|space| check_space(space).err()).collect();
+        let has_majority = 1 + peers.len() - errors.len() >= QUORUM_SIZE;
+        match errors.pop().filter(|_| !has_majority) {
+            Some(error) => Err(io::Error::new(error.kind(), format!("another replica has {error}"))),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the responsive replicas of `group` that have more free space than their reserve.
+    pub fn list_replicas_with_space(&self, group: GroupId) -> Vec<NodeId> {
+        let (mut peers, low_disks) = (self.context.list_responsive_replicas(group), self.low_disks.0.read());
+        peers.retain(|peer| low_disks.get(peer).is_none_or(|space| space.has_room(0, SpaceUse::TemporaryFile)));
+        peers
+    }
+}

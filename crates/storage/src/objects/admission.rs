@@ -1,0 +1,89 @@
+//! Admits a pack by the free disk space and by the size limit of its repository.
+
+use std::collections::VecDeque;
+use std::io;
+
+use refquorum_git::{IndexedPack, PackData};
+use refquorum_types::LogPosition;
+
+use super::{ObjectStore, Pin};
+use crate::{DiskSpace, InsertError, SpaceUse};
+
+/// The admitted bytes that the index does not count yet. They are tracked only under a size limit.
+#[derive(Default)]
+pub(super) struct UnindexedBytes {
+    total_bytes: u64,
+    /// The part of `total_bytes` whose insertion has ended, with positions that cover the records.
+    insertions: VecDeque<(LogPosition, u64)>,
+}
+
+/// Returns the bytes that `pack` adds to a repository that has none of its objects.
+pub fn get_stored_size(pack: &IndexedPack) -> u64 {
+    pack.manifest.entries.iter().map(|entry| entry.header.compressed_size).fold(0, u64::saturating_add)
+}
+
+impl ObjectStore {
+    /// Checks the prerequisites, makes the objects visible and pins them and the prerequisites.
+    /// The pack is durable once any later log record is. A file pack blocks on I/O.
+    pub fn insert_pack(&self, pack: IndexedPack) -> Result<Pin, InsertError> {
+        self.check_pack(&pack, |growth_bytes| SpaceUse::ReplicatedObjects { growth_bytes })?;
+        self.store_pack(pack)
+    }
+
+    /// Like [`Self::insert_pack`], for the pack of a client. `max_stored_size` limits the repository's bytes.
+    pub fn insert_pushed_pack(
+        &self,
+        pack: IndexedPack,
+        max_stored_size: Option<u64>,
+    ) -> Result<Pin, InsertError> {
+        self.check_pack(&pack, |growth_bytes| SpaceUse::PushedObjects { growth_bytes })?;
+        let pack_bytes = get_stored_size(&pack);
+        let Some(limit) = max_stored_size.filter(|_| pack_bytes > 0) else { return self.store_pack(pack) };
+        self.reserve_bytes(pack_bytes, limit)?;
+        let result = self.store_pack(pack);
+        self.unindexed_bytes.lock().insertions.push_back((self.engine.log.get_last_position(), pack_bytes));
+        result
+    }
+
+    fn reserve_bytes(&self, pack_bytes: u64, limit: u64) -> Result<(), InsertError> {
+        let unindexed = &mut *self.unindexed_bytes.lock();
+        let indexed_position = self.engine.index_queue.get_indexed_position();
+        while let Some((_, bytes)) = unindexed.insertions.pop_front_if(|(end, _)| *end <= indexed_position) {
+            unindexed.total_bytes -= bytes;
+        }
+        let stored_bytes = self.engine.index.get_object_usage(&self.repository)?.stored_bytes;
+        let size = stored_bytes + unindexed.total_bytes + pack_bytes;
+        if size > limit {
+            return Err(InsertError::SizeLimit { size, limit });
+        }
+        unindexed.total_bytes += pack_bytes;
+        Ok(())
+    }
+
+    fn check_pack(&self, pack: &IndexedPack, get_use: fn(u64) -> SpaceUse) -> Result<(), InsertError> {
+        super::insert::check_manifest(pack)?;
+        if pack.manifest.entries.is_empty() {
+            return Ok(());
+        }
+        let unwritten_bytes = if let PackData::Memory(bytes) = &pack.data { bytes.len() as u64 } else { 0 };
+        let pack_bytes = get_stored_size(pack);
+        let space = self.engine.space.measure_before_write(pack_bytes);
+        Ok(self.check_growth(space, unwritten_bytes, pack_bytes, get_use)?)
+    }
+
+    /// Checks that `space` has room for `unwritten_bytes` of a pack that adds `pack_bytes` to this repository.
+    /// `get_use` gets the repository's growth, which is read only below the watermark.
+    pub fn check_growth(
+        &self,
+        space: DiskSpace,
+        unwritten_bytes: u64,
+        pack_bytes: u64,
+        get_use: fn(u64) -> SpaceUse,
+    ) -> io::Result<()> {
+        if space.has_room(unwritten_bytes, SpaceUse::Cache) {
+            return Ok(());
+        }
+        let added_bytes = self.engine.index.get_object_usage(&self.repository)?.added_bytes;
+        space.check_room(unwritten_bytes, get_use(added_bytes + pack_bytes))
+    }
+}
