@@ -62,7 +62,7 @@ impl DiskSpace {
             SpaceUse::PushedObjects { growth_bytes } => reserve + growth_bytes.min(watermark - reserve),
             SpaceUse::TemporaryFile => reserve,
             SpaceUse::RefUpdate => reserve / 8 * 7,
-SpaceUse::ReplicatedObjects { growth_bytes } => reserve / 2 + growth_bytes.min(reserve / 4),
+            SpaceUse::ReplicatedObjects { growth_bytes } => reserve / 2 + growth_bytes.min(reserve / 4),
             SpaceUse::Maintenance => reserve / 4,
         }
     }

@@ -1,0 +1,182 @@
+//! Nodes on small file systems. The tests need permission to create a user namespace.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+
+use refquorum_dev::ClusterProcess;
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+const MIB: u64 = 1 << 20;
+/// The reserve is an eighth of it.
+const DISK_BYTES: u64 = 256 * MIB;
+
+/// Returns a cluster in a mount namespace, in which each data directory is a tmpfs.
+fn start_on_small_disks() -> TestCluster {
+    let mut cluster = TestCluster::start_private(&[]);
+    let directory = cluster.get_directory().to_owned();
+    let script = format!(
+        r#"#!/usr/bin/env -S unshare --map-root-user --mount sh -e
+        for data in '{}'/nodes/*/data; do
+            (cd "$data" && mount -t tmpfs -o size={DISK_BYTES} tmpfs "$data" && cp -r . "$data")
+        done
+        exec '{EXECUTABLE}' "$@""#,
+        directory.display()
+    );
+    let script_file = directory.with_file_name("launcher");
+    fs::write(&script_file, script).unwrap();
+    fs::set_permissions(&script_file, fs::Permissions::from_mode(0o755)).unwrap();
+    assert!(cluster.process.stop_cluster().unwrap().success());
+    cluster.process = ClusterProcess::start_cluster(&script_file, &directory, &[], TIMEOUT).unwrap();
+    cluster
+}
+
+fn list_pids(cluster: &TestCluster) -> Vec<u32> {
+    cluster.read_description().unwrap().nodes.iter().filter_map(|node| node.pid).collect()
+}
+
+/// Returns a path on the disk of a node, through the namespace of any running node.
+fn get_filler_path(cluster: &TestCluster, node_name: &str) -> PathBuf {
+    let data_directory = cluster.get_node(node_name).data_directory.display();
+    format!("/proc/{}/root{data_directory}/filler", list_pids(cluster)[0]).into()
+}
+
+/// Uses the space of a node as another program would, and waits until its peers can know.
+fn set_free_space(cluster: &TestCluster, node_name: &str, free_bytes: u64) {
+    let mut file = File::create(get_filler_path(cluster, node_name)).unwrap();
+    let statistics = rustix::fs::fstatvfs(&file).unwrap();
+    io::copy(&mut io::repeat(0).take(statistics.f_bavail * statistics.f_frsize - free_bytes), &mut file).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(500));
+}
+
+/// Returns the output of Git if the push fails.
+fn push_file(remote: &Remote, local: &GitRepository, node_name: &str, content: &[u8]) -> Option<String> {
+    local.commit_file("file", content);
+    let output = local.create_command(&["push", &remote.get_url(node_name), "main"]).output().unwrap();
+    (!output.status.success()).then(|| {
+        local.run_git(&["reset", "--hard", "HEAD~"]);
+        String::from_utf8_lossy(&output.stderr).into_owned()
+    })
+}
+
+fn create_repository(cluster: &TestCluster) -> (Remote<'_>, GitRepository) {
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    local.run_git(&["config", "core.compression", "0"]);
+    assert_eq!(push_file(&remote, &local, EAST_1, b"first"), None);
+    (remote, local)
+}
+
+#[track_caller]
+fn assert_refused(output: Option<String>) {
+    let output = output.expect("the push succeeded");
+    assert!(output.contains("(overloaded: ") && output.contains("low disk space"), "{output}");
+}
+
+#[test]
+fn refuses_deltas_of_a_large_blob_before_the_disks_are_full() {
+    let cluster = start_on_small_disks();
+    let ((remote, local), (other_remote, other_local)) = (create_repository(&cluster), create_repository(&cluster));
+    let mut content = generate_random_bytes(17 << 20);
+    assert_refused((0..DISK_BYTES / (16 * MIB)).find_map(|_| {
+        content.push(0);
+        push_file(&remote, &local, EAST_1, &content)
+    }));
+    // Small packs go through the log, whose failure stops a node.
+    assert_refused((0..1000).find_map(|_| push_file(&remote, &local, WEST_1, &generate_random_bytes(120_000))));
+    // One small pack that expands to more than the disk holds.
+    for _ in 0..8 {
+        content.push(0);
+        other_local.commit_file("large", &content);
+    }
+    assert_refused(Some(other_local.run_failing_git(&["push", &other_remote.get_url(EAST_1), "main"])));
+    other_local.run_git(&["reset", "--hard", "HEAD~8"]);
+
+    for node_name in NODES {
+        assert_eq!(push_file(&other_remote, &other_local, node_name, node_name.as_bytes()), None);
+    }
+    assert_eq!(list_pids(&cluster).len(), NODES.len());
+    cluster.kill_nodes(&NODES);
+    cluster.restart_nodes(&NODES);
+    local.assert_mirrored_at(&remote.get_url(FAR_1));
+    remote.call_api(EAST_2, "DELETE", "?purge=true", &Value::Null).expect_status(204);
+    assert_eq!(push_file(&other_remote, &other_local, EAST_1, &content), None);
+}
+
+#[test]
+fn needs_space_on_a_majority_only_and_serves_deletions_without() {
+    let cluster = start_on_small_disks();
+    let (remote, local) = create_repository(&cluster);
+    for node_name in [EAST_1, EAST_2] {
+        set_free_space(&cluster, node_name, 12 * MIB);
+    }
+    assert_eq!(push_file(&remote, &local, WEST_1, &generate_random_bytes(16 << 20)), None);
+    for node_name in NODES {
+        assert_eq!(push_file(&remote, &local, node_name, node_name.as_bytes()), None, "node_name={node_name}");
+    }
+    local.run_git(&["push", &remote.get_url(WEST_1), "main:refs/heads/other"]);
+
+    set_free_space(&cluster, FAR_1, 12 * MIB);
+    let oid = local.resolve_revision("main");
+    for node_name in NODES {
+        assert_refused(push_file(&remote, &local, node_name, b"refused"));
+        remote.update_refs(node_name, &[("refs/heads/new", None, Some(&oid))]).expect_status(503);
+    }
+    local.run_git(&["push", &remote.get_url(FAR_1), ":refs/heads/other"]);
+    for node_name in NODES {
+        local.assert_mirrored_at(&remote.get_url(node_name));
+    }
+    remote.call_api(FAR_1, "POST", "/gc", &Value::Null).expect_status(200);
+
+    for node_name in [EAST_1, EAST_2, FAR_1] {
+        fs::remove_file(get_filler_path(&cluster, node_name)).unwrap();
+    }
+    remote.wait_until_converged(WEST_1);
+    assert_eq!(list_pids(&cluster).len(), NODES.len());
+}
+
+#[test]
+fn starts_and_purges_on_a_disk_without_a_free_byte() {
+    let cluster = start_on_small_disks();
+    let (remote, local) = create_repository(&cluster);
+    assert_eq!(push_file(&remote, &local, EAST_1, &generate_random_bytes(48 << 20)), None);
+    remote.wait_until_converged(EAST_1);
+    let node_names = [EAST_1, EAST_2, WEST_1, WEST_2];
+    cluster.kill_nodes(&node_names);
+    node_names.iter().for_each(|node_name| set_free_space(&cluster, node_name, 0));
+    cluster.restart_nodes(&node_names);
+    local.assert_mirrored_at(&remote.get_url(EAST_1));
+    remote.call_api(EAST_1, "DELETE", "?purge=true", &Value::Null).expect_status(204);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_with_history(1));
+    wait_until("a push succeeds", || push_file(&remote, &local, EAST_1, b"content").is_none());
+    assert_eq!(list_pids(&cluster).len(), NODES.len());
+}
+
+#[test]
+fn rejects_objects_beyond_max_stored_size() {
+    let cluster = TestCluster::get_shared();
+    let (remote, local) = create_repository(&cluster);
+    let read_stored_bytes = |node_name| remote.send_get(node_name, "").expect_json(200)["stored_bytes"].as_u64().unwrap();
+    let set_limit = |limit| remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": limit})).expect_status(200);
+    let mut content = generate_random_bytes(17 << 20);
+    set_limit(Some(20 * MIB));
+    assert_eq!(push_file(&remote, &local, EAST_1, &content), None);
+    content.push(0);
+    assert_contains(&push_file(&remote, &local, WEST_1, &content).unwrap(), "max_stored_size=20971520");
+    for node_name in NODES {
+        assert_eq!(read_stored_bytes(node_name) / MIB, 17, "node_name={node_name}");
+    }
+
+    set_limit(Some(MIB));
+    let request = json!({
+        "ref": "refs/heads/new", "old_oid": null, "message": "message",
+        "author": {"name": "Author", "email": "author@example.com"}, "changes": [{"path": "a", "content": "a"}],
+    });
+    assert_eq!(remote.call_api(FAR_1, "POST", "/commits", &request).expect_error(422), "limit_exceeded");
+    local.run_git(&["push", &remote.get_url(EAST_1), "main:refs/heads/other"]);
+    local.run_git(&["push", &remote.get_url(EAST_1), ":refs/heads/other"]);
+    set_limit(None);
+    remote.call_api(FAR_1, "POST", "/commits", &request).expect_status(201);
+}
