@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use http::{Request, Response, Uri};
+use refquorum_storage::DiskSpace;
 use refquorum_transport::{Body, BoxFuture, PeerHandler};
 use refquorum_types::{LogPosition, NodeId};
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,7 @@ use crate::rpc::build_response;
 struct Heartbeat {
     ballot_round: u64,
     indexed_position: LogPosition,
+    disk_space: DiskSpace,
     membership: Report,
 }
 
@@ -40,6 +42,7 @@ impl PeerHandler for PeerEndpoint {
         let heartbeat = Heartbeat {
             ballot_round: context.ballot_clock.get_round(),
             indexed_position: context.storage.get_indexed_position(),
+            disk_space: context.storage.get_disk_space(),
             membership: context.membership.build_report(receiver),
         };
         encode_value(&heartbeat).into()
@@ -52,6 +55,7 @@ impl PeerHandler for PeerEndpoint {
                 if !self.0.context.membership.is_foreign_peer(sender) {
                     self.0.context.ballot_clock.observe_round(heartbeat.ballot_round);
                     self.0.anti_entropy.record_position(sender, heartbeat.indexed_position);
+                    self.0.transfer.record_disk_space(sender, heartbeat.disk_space);
                 }
             }
             Err(error) => tracing::warn!(%sender, %error, "dropped a heartbeat"),

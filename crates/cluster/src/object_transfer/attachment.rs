@@ -80,6 +80,8 @@ pub(crate) fn store_attachment(
                 target.deferred_attachments.queue.lock().push_back((attachment, received_at, permit));
             }
         }
+        // The fetch reports it.
+        Err(InsertError::Io(error)) if error.kind() == std::io::ErrorKind::StorageFull => {}
         Err(error) => tracing::warn!(repository = ?target.id, %error, "cannot store a replicated pack"),
     }
     result.ok()

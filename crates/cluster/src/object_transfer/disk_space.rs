@@ -1,4 +1,4 @@
-//! The free disk space of peers, from their heartbeats.
+//! The free disk space of this node and of its peers, which report it in their heartbeats.
 //!
 //! A coordinator must not propose what no majority can store: its own vote would stay undecided, and block every
 //! read and deletion of the ref.
@@ -11,10 +11,18 @@ use refquorum_storage::{DiskSpace, SpaceUse};
 use refquorum_types::{GroupId, NodeId, QUORUM_SIZE};
 
 use super::ObjectTransfer;
+use crate::NodeContext;
 
 /// Has only the peers that are below their watermark.
 #[derive(Default)]
 pub(super) struct LowDisks(RwLock<BTreeMap<NodeId, DiskSpace>>);
+
+impl NodeContext {
+    /// Must precede each write to a spool file.
+    pub fn check_spool_space(&self, byte_count: usize) -> io::Result<()> {
+        self.storage.check_write(byte_count as u64, SpaceUse::TemporaryFile)
+    }
+}
 
 impl ObjectTransfer {
     pub fn record_disk_space(&self, peer: NodeId, space: DiskSpace) {
@@ -26,7 +34,11 @@ impl ObjectTransfer {
     }
 
     /// Fails if `check_space` fails for a peer that this node needs for a majority of `group`.
-    pub fn check_peer_space(&self, group: GroupId, check_space: impl Fn(DiskSpace) -> io::Result<()>) -> io::Result<()> {
+    pub fn check_peer_space(
+        &self,
+        group: GroupId,
+        check_space: impl Fn(DiskSpace) -> io::Result<()>,
+    ) -> io::Result<()> {
         if self.low_disks.0.read().is_empty() {
             return Ok(());
         }
@@ -43,7 +55,9 @@ impl ObjectTransfer {
     /// Returns the responsive replicas of `group` that have more free space than their reserve.
     pub fn list_replicas_with_space(&self, group: GroupId) -> Vec<NodeId> {
         let (mut peers, low_disks) = (self.context.list_responsive_replicas(group), self.low_disks.0.read());
-        peers.retain(|peer| low_disks.get(peer).is_none_or(|space| space.has_room(0, SpaceUse::TemporaryFile)));
+        peers.retain(|peer| {
+            low_disks.get(peer).is_none_or(|space| space.has_room(0, SpaceUse::TemporaryFile))
+        });
         peers
     }
 }

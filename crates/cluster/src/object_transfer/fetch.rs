@@ -1,5 +1,6 @@
 //! Fetches objects from another replica: for large pushes, missed attachments, catch-up and seat copies.
 
+use std::cell::Cell;
 use std::io::{self, BufRead, Write};
 use std::sync::Arc;
 
@@ -10,7 +11,7 @@ use refquorum_git::{
     CacheKey, IndexedPack, ObjectCache, ObjectReader, list_history, read_peer_pack, write_peer_pack,
     write_scanned_peer_pack,
 };
-use refquorum_storage::{Pin, Storage};
+use refquorum_storage::{Pin, SpaceUse, Storage};
 use refquorum_transport::Body;
 use refquorum_types::{NodeId, ObjectId, RepositoryId};
 use serde::{Deserialize, Serialize};
@@ -253,6 +254,8 @@ impl ObjectTransfer {
 
     async fn request_pack(&self, source: NodeId, request: PackRequest) -> RpcResult<Body> {
         let storage = &self.context.storage;
+        let get_use = |growth_bytes| SpaceUse::ReplicatedObjects { growth_bytes };
+        storage.open_objects(&request.repository).check_growth(storage.get_disk_space(), 0, 0, get_use)?;
         if storage.get_backlog_bytes() > MAX_BACKLOG_BYTES {
             storage.wait_until_indexed(storage.get_last_position()).await;
         }
@@ -281,11 +284,15 @@ impl ObjectTransfer {
 
     /// Reads a peer pack. Blocks.
     pub(crate) fn receive_pack(&self, reader: impl BufRead, purpose: Purpose) -> RpcResult<IndexedPack> {
+        let received_bytes = Cell::new(0);
         let record_bytes = |byte_count| {
             if let Purpose::Copy { is_throttled } = purpose {
                 self.context.counters.copied_bytes.inc_by(byte_count as u64);
                 self.wait_for_copy_capacity(if is_throttled { byte_count } else { 0 });
             }
+            received_bytes.update(|total| total + byte_count as u64);
+            let space_use = SpaceUse::ReplicatedObjects { growth_bytes: received_bytes.get() };
+            self.context.storage.check_write(byte_count as u64, space_use)
         };
         let reader = MeteredReader::new(reader, record_bytes);
         let pack = read_peer_pack(reader, MAX_LOGGED_PACK_SIZE, &self.pack_limits.temporary_directory)?;

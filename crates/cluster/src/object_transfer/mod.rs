@@ -1,6 +1,7 @@
 //! Moves objects between replicas: attachments, peer fetches and repairs. It knows nothing of refs.
 
 pub(crate) mod attachment;
+mod disk_space;
 pub(crate) mod division;
 pub(crate) mod fetch;
 mod plan;
@@ -38,6 +39,7 @@ pub(crate) struct ObjectTransfer {
     pub pushed_packs: PushedPacks,
     pub repairs: Arc<RepairQueue>,
     copy_throttle: Throttle,
+    low_disks: disk_space::LowDisks,
     /// Has one permit for each byte that deferred attachments may still take.
     deferred_bytes: Arc<Semaphore>,
 }
@@ -83,6 +85,7 @@ impl ObjectTransfer {
             pack_limits,
             pushed_packs: PushedPacks::default(),
             repairs,
+            low_disks: Default::default(),
             copy_throttle: Throttle::new(config.copy_rate),
             deferred_bytes: Arc::new(Semaphore::new(MAX_DEFERRED_BYTES)),
             context,

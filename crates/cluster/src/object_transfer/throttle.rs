@@ -48,11 +48,11 @@ impl<R, F> MeteredReader<R, F> {
     }
 }
 
-impl<R: BufRead, F: Fn(usize)> BufRead for MeteredReader<R, F> {
+impl<R: BufRead, F: Fn(usize) -> io::Result<()>> BufRead for MeteredReader<R, F> {
     fn fill_buf(&mut self) -> io::Result<&[u8]> {
         let buffer = self.reader.fill_buf()?;
         if buffer.len() > self.recorded_count {
-            (self.record_bytes)(buffer.len() - self.recorded_count);
+            (self.record_bytes)(buffer.len() - self.recorded_count)?;
             self.recorded_count = buffer.len();
         }
         Ok(buffer)
@@ -64,7 +64,7 @@ impl<R: BufRead, F: Fn(usize)> BufRead for MeteredReader<R, F> {
     }
 }
 
-impl<R: BufRead, F: Fn(usize)> Read for MeteredReader<R, F> {
+impl<R: BufRead, F: Fn(usize) -> io::Result<()>> Read for MeteredReader<R, F> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let length = self.fill_buf()?.read(buffer)?;
         self.consume(length);

@@ -57,6 +57,8 @@ impl SettingsDescription {
 struct RepositoryDescription {
     #[serde(flatten)]
     settings: SettingsDescription,
+    /// The compressed size of the objects in the answering replica, including the unreachable ones.
+    stored_bytes: u64,
     /// The sorted names of the nodes that hold the repository.
     replicas: Vec<String>,
 }
@@ -96,6 +98,7 @@ pub(crate) async fn describe_repository(repository: &Repository) -> Result<Respo
         build_summary(repository.get_name(), repository.get_default_branch(), repository.get_object_format());
     let description = RepositoryDescription {
         settings: SettingsDescription::new(summary, repository.get_settings()),
+        stored_bytes: repository.read_stored_bytes().await?,
         replicas: repository.list_replica_names(),
     };
     Ok(build_json_response(StatusCode::OK, &description))

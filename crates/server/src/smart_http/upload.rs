@@ -116,6 +116,7 @@ impl CommandSection {
             size += chunk.len();
             check_size(size)?;
             reservation.set_size(size)?;
+            server.cluster.context.check_spool_space(chunk.len())?;
             file = server.cluster.context.run_blocking(move || file.write_all(&chunk).map(|()| file)).await?;
             next_chunk = body.read_chunk().await?;
         }

@@ -7,5 +7,6 @@ mod erasure;
 mod fixture;
 mod objects;
 mod recovery;
+mod space;
 mod state;
 mod sync_failures;

@@ -1,18 +1,20 @@
 //! The objects of a push: validation and storage of its pack, and checks of the new ref values.
 
+use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashSet;
 use refquorum_git::{Error as GitError, Limits, ObjectKind, PackData, index_pack};
 use refquorum_replication::{Command, Value};
-use refquorum_storage::{InsertError, Pin};
+use refquorum_storage::{InsertError, Pin, SpaceUse, get_stored_size};
 use refquorum_types::{ObjectId, RefTarget};
 
 use super::{Push, RefError};
 use crate::object_transfer::attachment::encode_attachment;
 use crate::object_transfer::pushed_pack::PushedPack;
-use crate::{Repository, Result};
+use crate::{Error, Repository, Result};
 
 /// A pack up to this size travels with the Accept and shares the vote's fsync. A larger one would delay
 /// the small messages and log records behind it, so it goes to a file and the replicas fetch it.
@@ -21,6 +23,9 @@ pub const MAX_INLINE_PACK_SIZE: usize = 128 << 10;
 const MAX_INLINE_UPDATE_COUNT: usize = 16;
 /// A pack that inflates to more is validated on the blocking pool, so that it cannot stall an async worker.
 const MAX_INLINE_INFLATED_SIZE: u64 = 4 << 20;
+const MAX_STORED_SIZE_NAME: &str = "max_stored_size";
+/// With a slower disk, `stored_bytes` omits the newest packs.
+const INDEX_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct StoredPack {
     pin: Pin,
@@ -30,6 +35,15 @@ struct StoredPack {
 }
 
 impl Repository {
+    /// Returns the compressed size of the objects in this replica, including the unreachable ones.
+    pub async fn read_stored_bytes(&self) -> Result<u64> {
+        let storage = &self.repositories.context.storage;
+        tokio::time::timeout(INDEX_TIMEOUT, storage.wait_until_indexed(storage.get_last_position()))
+            .await
+            .ok();
+        Ok(storage.get_object_usage(&self.handle.id)?.stored_bytes)
+    }
+
     /// Validates and stores a pack. A large one is offered to the replicas that request `new_oids`.
     fn store_pack(
         &self,
@@ -40,14 +54,23 @@ impl Repository {
         self.repositories.context.counters.validated_packs.inc();
         let limits = Limits { max_inflated_size, ..self.repositories.transfer.pack_limits.clone() };
         let pack = index_pack(data, &self.get_reader(), &limits)?;
+        if let size @ 1.. = get_stored_size(&pack) {
+            let get_use = |growth_bytes| SpaceUse::PushedObjects { growth_bytes };
+            let check_space = |space| self.handle.objects.check_growth(space, size, size, get_use);
+            self.repositories.transfer.check_peer_space(self.handle.id.group, check_space)?;
+        }
         let attachment =
             if pack.manifest.entries.is_empty() { Some(Bytes::new()) } else { encode_attachment(&pack) };
         let pushed_pack =
             self.repositories.transfer.pushed_packs.register_pack(&self.handle.id, &pack, new_oids)?;
-        match self.handle.objects.insert_pack(pack) {
+        match self.handle.objects.insert_pushed_pack(pack, self.get_settings().max_stored_size) {
             Ok(pin) => Ok(StoredPack { pin, attachment, pushed_pack }),
             Err(InsertError::MissingPrerequisites(oids)) => Err(GitError::MissingObject { oid: oids[0] }),
-            Err(error) => Err(std::io::Error::other(error).into()),
+            Err(InsertError::SizeLimit { size, limit }) => {
+                Err(GitError::LimitExceeded { name: MAX_STORED_SIZE_NAME, limit, actual: size })
+            }
+            Err(InsertError::Io(error)) => Err(error.into()),
+            Err(error) => Err(io::Error::other(error).into()),
         }
     }
 
@@ -71,8 +94,14 @@ impl Push<'_> {
             match self.repository.store_pack(PackData::Memory(bytes.clone()), MAX_INLINE_INFLATED_SIZE, &[]) {
                 Err(
                     GitError::MissingObject { .. }
-                    | GitError::LimitExceeded { name: Limits::MAX_INFLATED_SIZE_NAME, .. },
+                    | GitError::LimitExceeded {
+                        name: Limits::MAX_INFLATED_SIZE_NAME | MAX_STORED_SIZE_NAME,
+                        ..
+                    },
                 ) => {}
+                Err(GitError::Io(error)) if error.kind() == io::ErrorKind::StorageFull => {
+                    return Err(self.refuse_or_forward(error));
+                }
                 result => inline_result = Some(result?),
             }
         }
@@ -97,10 +126,34 @@ impl Push<'_> {
         Ok(attachment)
     }
 
+    /// Returns the result of a push in memory that lacks disk space. If this node is into its reserve, a replica
+    /// that is not may coordinate it.
+    fn refuse_or_forward(&self, error: io::Error) -> Error {
+        let Repository { repositories, handle, hop_count, .. } = self.repository;
+        let has_space = repositories.context.storage.get_disk_space().has_room(0, SpaceUse::TemporaryFile);
+        let peers = repositories.transfer.list_replicas_with_space(handle.id.group);
+        if has_space || *hop_count > 0 || peers.is_empty() { error.into() } else { Error::Elsewhere(peers) }
+    }
+
+    /// Even without new objects, an update adds history to the index.
+    fn check_space_for_refs(&self) -> io::Result<()> {
+        let Repository { repositories, handle, .. } = self.repository;
+        repositories.context.storage.check_write(0, SpaceUse::RefUpdate)?;
+        repositories
+            .transfer
+            .check_peer_space(handle.id.group, |space| space.check_room(0, SpaceUse::RefUpdate))
+    }
+
     /// Pins the new objects, checks their kinds, and adds the peeled targets of tags.
     pub(super) async fn resolve_new_values(&mut self) -> Result<()> {
         let get_new_oid = |(_, command): &(usize, Command)| command.new.as_ref()?.get_oid();
         let oids: Vec<ObjectId> = self.commands.iter().filter_map(get_new_oid).collect();
+        if !oids.is_empty()
+            && let Err(error) = self.check_space_for_refs()
+        {
+            // A pack that has been stored cannot be forwarded.
+            return Err(if self.pins.is_empty() { self.refuse_or_forward(error) } else { error.into() });
+        }
         let mut pin = self.repository.pin_objects(oids.clone()).await?;
         if !pin.is_complete() && !self.has_full_barrier {
             self.run_barrier(true).await?;
