@@ -13,6 +13,7 @@ use refquorum_types::{NodeId, RefName};
 use tokio::sync::Semaphore;
 
 use crate::environment::Executor;
+use crate::object_transfer::ObjectTransfer;
 use crate::repository::claims::Claims;
 use crate::{Error, NodeContext, ProxiedWrite, Result};
 
@@ -48,15 +49,17 @@ fn parse_header<T: std::str::FromStr>(request: &Request<Body>, name: HeaderName)
 pub struct Proxy {
     context: Arc<NodeContext>,
     claims: Arc<Claims>,
+    transfer: Arc<ObjectTransfer>,
     handler: OnceLock<Box<dyn ProxyHandler>>,
     permits: Semaphore,
 }
 
 impl Proxy {
-    pub(crate) fn new(claims: Arc<Claims>) -> Self {
+    pub(crate) fn new(claims: Arc<Claims>, transfer: Arc<ObjectTransfer>) -> Self {
         Self {
             context: claims.context.clone(),
             claims,
+            transfer,
             handler: OnceLock::new(),
             permits: Semaphore::new(MAX_PROXIED_COUNT),
         }
@@ -107,6 +110,11 @@ impl Proxy {
         let Some(&node) = nodes.first().filter(|_| hop_count < MAX_HOP_COUNT) else {
             return Err(Error::NoQuorum("no current replica of the repository is reachable".into()));
         };
+        // Such a replica may be unable to catch up.
+        let is_in_reserve = |node: &NodeId| self.transfer.is_peer_in_reserve(*node);
+        if is_in_reserve(&node) && !nodes.iter().all(is_in_reserve) {
+            return Err(Error::NoQuorum(format!("the replica on node {node} has low disk space")));
+        }
         let _permit = self.permits.try_acquire().map_err(|_| {
             Error::Overloaded(format!("this node is already proxying {MAX_PROXIED_COUNT} requests"))
         })?;

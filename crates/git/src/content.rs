@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tempfile::{NamedTempFile, SpooledData, SpooledTempFile};
 
 use crate::zlib::CHUNK_SIZE;
-use crate::{PackData, Result};
+use crate::{Limits, PackData, Result};
 
 const MAX_READ_BUFFER_SIZE: u64 = 1 << 20;
 
@@ -110,7 +110,7 @@ impl Read for FileRange<'_> {
 pub(crate) fn append_to_pack(
     data: PackData,
     mut appendix: SpooledTempFile,
-    directory: &Path,
+    limits: &Limits,
 ) -> io::Result<PackData> {
     if appendix.stream_position()? == 0 {
         return Ok(data);
@@ -121,7 +121,7 @@ pub(crate) fn append_to_pack(
             return Ok(PackData::Memory([&bytes[..], appendix.get_ref()].concat().into()));
         }
         (PackData::Memory(bytes), SpooledData::OnDisk(appendix)) => {
-            let mut file = NamedTempFile::new_in(directory)?;
+            let mut file = NamedTempFile::new_in(&limits.temporary_directory)?;
             file.write_all(&bytes)?;
             (file, Box::new(appendix))
         }
@@ -129,6 +129,9 @@ pub(crate) fn append_to_pack(
         (PackData::File(file), SpooledData::OnDisk(appendix)) => (file, Box::new(appendix)),
     };
     file.seek(io::SeekFrom::End(0))?;
-    io::copy(&mut appendix, file.as_file_mut())?;
+    io::copy(
+        &mut io::BufReader::with_capacity(CHUNK_SIZE, &mut appendix),
+        &mut limits.space_check.wrap_writer(file.as_file_mut()),
+    )?;
     Ok(PackData::File(file))
 }

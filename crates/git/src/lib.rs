@@ -20,6 +20,7 @@ pub mod pkt_line;
 mod reachability;
 mod reader;
 pub mod receive_pack;
+mod space_check;
 pub mod upload_pack;
 mod zlib;
 
@@ -41,6 +42,7 @@ pub use object::{Object, hash_object};
 pub use pack::PackWriter;
 pub use reachability::{MarkSet, ReachableSet};
 pub use reader::{MAX_BUFFERED_OBJECT_SIZE, ObjectReader};
+pub use space_check::SpaceCheck;
 
 type OidMap<V> = foldhash::HashMap<refquorum_types::ObjectId, V>;
 type OidSet = foldhash::HashSet<refquorum_types::ObjectId>;

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::time::Duration;
 
 use parking_lot::RwLock;
 use refquorum_storage::{DiskSpace, SpaceUse};
@@ -12,6 +13,9 @@ use refquorum_types::{GroupId, NodeId, QUORUM_SIZE};
 
 use super::ObjectTransfer;
 use crate::NodeContext;
+
+/// A replica repeats a failed fetch at once, so one that lacks disk space ends only after this time.
+pub(super) const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Has only the peers that are below their watermark.
 #[derive(Default)]
@@ -52,12 +56,7 @@ impl ObjectTransfer {
         }
     }
 
-    /// Returns the responsive replicas of `group` that have more free space than their reserve.
-    pub fn list_replicas_with_space(&self, group: GroupId) -> Vec<NodeId> {
-        let (mut peers, low_disks) = (self.context.list_responsive_replicas(group), self.low_disks.0.read());
-        peers.retain(|peer| {
-            low_disks.get(peer).is_none_or(|space| space.has_room(0, SpaceUse::TemporaryFile))
-        });
-        peers
+    pub fn is_peer_in_reserve(&self, peer: NodeId) -> bool {
+        self.low_disks.0.read().get(&peer).is_some_and(|space| !space.has_room(0, SpaceUse::TemporaryFile))
     }
 }

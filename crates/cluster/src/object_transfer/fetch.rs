@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::attachment::retry_attachments;
+use super::disk_space::FULL_DISK_RETRY_DELAY;
 use super::throttle::MeteredReader;
 use super::{ObjectTransfer, TransferTarget};
 use crate::environment::TaskHandle;
@@ -150,7 +151,12 @@ impl ObjectTransfer {
             self.context.counters.failed_fetches.inc();
             tracing::warn!(repository = ?target.id, %source, %error, "cannot fetch objects");
         };
-        fetch.await.inspect_err(report_error).ok()
+        let result = fetch.await.inspect_err(report_error);
+        let error = result.as_ref().err().and_then(|error| error.downcast_ref::<io::Error>());
+        if !is_push && error.is_some_and(|error| error.kind() == io::ErrorKind::StorageFull) {
+            tokio::time::sleep(FULL_DISK_RETRY_DELAY).await;
+        }
+        result.ok()
     }
 
     /// Pins those of `oids` that are present, on a blocking thread if they are many.

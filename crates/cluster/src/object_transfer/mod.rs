@@ -13,8 +13,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use refquorum_git::{BasePackOptions, CacheKey, Limits, ObjectCache, ObjectReader};
+use refquorum_git::{BasePackOptions, CacheKey, Limits, ObjectCache, ObjectReader, SpaceCheck};
 use refquorum_storage::ObjectStore;
+use refquorum_storage::SpaceUse;
 use refquorum_types::{GroupId, NodeId, RepositoryId};
 use tokio::sync::Semaphore;
 
@@ -68,15 +69,21 @@ impl Service for ObjectTransfer {
 impl ObjectTransfer {
     pub fn new(context: Arc<NodeContext>, repairs: Arc<RepairQueue>) -> io::Result<Self> {
         let (config, spool_file) = (&context.config, context.create_spool_file()?);
+        let create_check = |space_use| {
+            let storage = context.storage.clone();
+            SpaceCheck::new(move |byte_count| storage.check_write(byte_count, space_use))
+        };
         let pack_limits = Limits {
             max_pack_size: config.limits.max_pack_size,
             max_object_count: config.limits.max_object_count.into(),
             max_blob_size: config.limits.max_object_size,
             temporary_directory: spool_file.path().parent().unwrap_or(&config.data_directory).into(),
+            space_check: create_check(SpaceUse::TemporaryFile),
             ..Limits::default()
         };
         let base_pack_options = BasePackOptions {
             directory: pack_limits.temporary_directory.clone(),
+            space_check: create_check(SpaceUse::Cache),
             capacity_bytes: config.cache.clone_disk_size,
             min_object_count: MIN_BASE_PACK_OBJECT_COUNT,
         };

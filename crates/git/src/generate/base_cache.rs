@@ -17,7 +17,7 @@ use super::base_pack::BasePack;
 use super::inventory::{Inventory, WorkBudget};
 use super::writer::{EntryFormat, KEEPALIVE_INTERVAL, PackOutput, write_entries};
 use super::{PackOptions, PackPrefix, PackSpecification, TypedOid, list_objects, peel_to_commits};
-use crate::{CacheKey, ObjectKind, ObjectReader, OidSet, Result};
+use crate::{CacheKey, ObjectKind, ObjectReader, OidSet, Result, SpaceCheck};
 
 const MAX_PACK_COUNT: usize = 128;
 const MAX_PACKS_PER_REPOSITORY: usize = 4;
@@ -30,6 +30,7 @@ const UNSUITABLE_TIP_COUNT: usize = 4096;
 #[derive(Clone, Debug)]
 pub struct BasePackOptions {
     pub directory: PathBuf,
+    pub space_check: SpaceCheck,
     /// Total size of the cached files, and the largest size of each of the two that may be under construction.
     pub capacity_bytes: u64,
     /// A smaller history is generated for every clone.
@@ -219,11 +220,10 @@ impl BasePackCache {
         write_content: impl FnOnce(&mut PackOutput<'_>) -> Result<()>,
         client: &mut dyn Write,
     ) -> Result<Option<BasePack>> {
-        let BasePackOptions { directory, capacity_bytes, min_object_count } = &self.options;
-        if oids.len() < *min_object_count {
+        if oids.len() < self.options.min_object_count {
             return Ok(None);
         }
-        BasePack::build_pack(tip, oids, write_content, directory, *capacity_bytes, client)
+        BasePack::build_pack(tip, oids, write_content, &self.options, client)
     }
 }
 

@@ -5,12 +5,12 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use refquorum_types::ObjectId;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::BasePackOptions;
 use super::PackPrefix;
 use super::writer::PackOutput;
 use crate::Result;
@@ -39,7 +39,7 @@ pub(super) struct BasePack {
 struct BlockWriter<'a> {
     file: File,
     file_size: u64,
-    max_file_size: u64,
+    options: &'a BasePackOptions,
     buffer: Vec<u8>,
     entry_blocks: Vec<Block>,
     has_failed: bool,
@@ -52,8 +52,8 @@ impl BlockWriter<'_> {
         let block =
             Block { offset: self.file_size, length: self.buffer.len(), checksum: xxh3_64(&self.buffer) };
         self.file_size += block.length as u64;
-        let result = match self.file_size <= self.max_file_size {
-            true => self.file.write_all(&self.buffer),
+        let result = match self.file_size <= self.options.capacity_bytes {
+            true => self.options.space_check.wrap_writer(&self.file).write_all(&self.buffer),
             false => Err(io::ErrorKind::FileTooLarge.into()),
         };
         self.buffer.clear();
@@ -101,26 +101,18 @@ impl Write for BlockWriter<'_> {
 }
 
 impl BasePack {
-    /// Writes `oids`, the closure of `tip`. Returns `None` if it exceeds `max_file_size` or cannot be written.
+    /// Writes `oids`, the closure of `tip`. Returns `None` if it exceeds `capacity_bytes` or cannot be written.
     pub(super) fn build_pack(
         tip: ObjectId,
         oids: Vec<&ObjectId>,
         write_entries: impl FnOnce(&mut PackOutput<'_>) -> Result<()>,
-        directory: &Path,
-        max_file_size: u64,
+        options: &BasePackOptions,
         client: &mut dyn Write,
     ) -> Result<Option<Self>> {
-        let Ok(file) = tempfile::tempfile_in(directory) else { return Ok(None) };
+        let Ok(file) = tempfile::tempfile_in(&options.directory) else { return Ok(None) };
         let (buffer, entry_blocks) = Default::default();
-        let mut writer = BlockWriter {
-            file,
-            file_size: 0,
-            max_file_size,
-            buffer,
-            entry_blocks,
-            has_failed: false,
-            client,
-        };
+        let mut writer =
+            BlockWriter { file, file_size: 0, options, buffer, entry_blocks, has_failed: false, client };
         let object_count = oids.len();
         let oid_blocks = match writer.write_content(oids, write_entries) {
             Err(_) if writer.has_failed => return Ok(None),
@@ -175,17 +167,15 @@ mod tests {
     #[test]
     fn detects_each_damaged_byte() {
         let oid = ObjectId::from_bytes_or_panic(&[1; 20]);
-        let build_pack = |max_file_size| {
+        let build_pack = |capacity_bytes| {
+            let options = BasePackOptions {
+                directory: std::env::temp_dir(),
+                space_check: Default::default(),
+                capacity_bytes,
+                min_object_count: 0,
+            };
             let write_entries = |output: &mut PackOutput<'_>| output.write_bytes(b"entry");
-            BasePack::build_pack(
-                oid,
-                vec![&oid],
-                write_entries,
-                &std::env::temp_dir(),
-                max_file_size,
-                &mut io::sink(),
-            )
-            .unwrap()
+            BasePack::build_pack(oid, vec![&oid], write_entries, &options, &mut io::sink()).unwrap()
         };
         let file_size = build_pack(u64::MAX).unwrap().file_size;
         assert!(build_pack(file_size - 1).is_none());

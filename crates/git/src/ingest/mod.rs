@@ -22,7 +22,7 @@ pub(crate) use tree_depth::TreeGraph;
 
 use crate::content::{Content, append_to_pack};
 use crate::error::check_limit;
-use crate::{Error, IndexedPack, MAX_DELTA_DEPTH, ObjectReader, PackData, PackManifest, Result};
+use crate::{Error, IndexedPack, MAX_DELTA_DEPTH, ObjectReader, PackData, PackManifest, Result, SpaceCheck};
 
 pub(crate) const MAX_TREE_DEPTH: u32 = 2048;
 
@@ -54,6 +54,7 @@ pub struct Limits {
     pub thread_count: usize,
     /// Directory for temporary files, including a [`PackData::File`] that replaces a memory pack.
     pub temporary_directory: PathBuf,
+    pub space_check: SpaceCheck,
 }
 
 impl Limits {
@@ -80,6 +81,7 @@ impl Default for Limits {
             max_small_pack_delta_depth: 4,
             thread_count: 4,
             temporary_directory: std::env::temp_dir(),
+            space_check: SpaceCheck::default(),
         }
     }
 }
@@ -113,7 +115,7 @@ fn validate_pack(
     let (table, scanned) = scan::scan_pack(&pack, reader.get_object_format(), limits)?;
     let (mut table, appendix) =
         resolve::resolve_pack(&pack, scanned, table, reader, limits, uses_cached_bases)?;
-    let data = append_to_pack(data, appendix, &limits.temporary_directory)?;
+    let data = append_to_pack(data, appendix, limits)?;
     let prerequisites =
         connectivity::check_connectivity(&Content::open_pack(&data)?, &mut table, reader, limits)?;
     Ok(IndexedPack { manifest: PackManifest { entries: table.entries.into_entries(), prerequisites }, data })

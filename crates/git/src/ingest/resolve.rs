@@ -361,7 +361,8 @@ impl Resolver<'_> {
     fn append_whole(&self, kind: ObjectKind, content: &Content) -> Result<(Range<u64>, u32)> {
         let mut appendix = self.appendix.lock();
         let start = self.pack.get_size() + appendix.stream_position()?;
-        let output = flate2::CrcWriter::new(BufWriter::new(&mut *appendix));
+        let output =
+            flate2::CrcWriter::new(BufWriter::new(self.limits.space_check.wrap_writer(&mut *appendix)));
         let level = choose_compression(kind, content.get_size(), Compression::BEST_SPEED);
         let mut deflater = deflate::Write::new(output, level);
         content.visit_chunks(0..content.get_size(), |chunk| deflater.write_all(chunk))?;
@@ -394,6 +395,8 @@ impl Resolver<'_> {
     }
 
     fn spool_content(&self, write_content: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<Content> {
-        Content::spool_to_file(&self.limits.temporary_directory, write_content)
+        Content::spool_to_file(&self.limits.temporary_directory, |output| {
+            write_content(&mut self.limits.space_check.wrap_writer(output))
+        })
     }
 }

@@ -10,7 +10,12 @@ use crate::support::*;
 fn import_history(origin: &GitDirectory, capacity_bytes: u64) -> Repository {
     let mut repository = Repository::new(SHA1);
     // Without cached objects, the lookup count shows how much of a pack is generated.
-    let options = BasePackOptions { directory: std::env::temp_dir(), capacity_bytes, min_object_count: 100 };
+    let options = BasePackOptions {
+        directory: std::env::temp_dir(),
+        space_check: Default::default(),
+        capacity_bytes,
+        min_object_count: 100,
+    };
     repository.cache = ObjectCache::new(100).enable_base_packs(options);
     repository
         .store_pack(origin.pipe_git("pack-objects -q --all --delta-base-offset --stdout", b""))

@@ -131,7 +131,8 @@ impl Push<'_> {
     fn refuse_or_forward(&self, error: io::Error) -> Error {
         let Repository { repositories, handle, hop_count, .. } = self.repository;
         let has_space = repositories.context.storage.get_disk_space().has_room(0, SpaceUse::TemporaryFile);
-        let peers = repositories.transfer.list_replicas_with_space(handle.id.group);
+        let mut peers = repositories.context.list_responsive_replicas(handle.id.group);
+        peers.retain(|peer| !repositories.transfer.is_peer_in_reserve(*peer));
         if has_space || *hop_count > 0 || peers.is_empty() { error.into() } else { Error::Elsewhere(peers) }
     }
 
