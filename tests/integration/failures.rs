@@ -97,10 +97,9 @@ fn partitioned_node_never_answers_for_a_new_repository_from_the_deleted_one() {
     let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
     let oid = local.commit_file("secret", "content");
     local.run_git(&["push", &remote.get_url(FAR_1), "main"]);
+    let with_old_token = remote.issue_token(&["refs/*"], 3600);
     cluster.partition_nodes(&[FAR_1]).unwrap();
     remote.call_api(EAST_1, "DELETE", "", &Value::Null).expect_status(204);
-    // The repository does not exist, so this token is valid for any repository with the name.
-    let remote_with_token = remote.issue_token(&["refs/*"], 3600);
     remote.call_api(EAST_1, "PUT", "", &json!({"default_branch": "trunk"})).expect_status(201);
 
     let fetch_body = format!("0032want {oid}\n00000009done\n");
@@ -108,13 +107,15 @@ fn partitioned_node_never_answers_for_a_new_repository_from_the_deleted_one() {
         "ref": "refs/heads/new", "old_oid": null, "parent_oid": oid, "message": "Test",
         "author": {"name": "A", "email": "a@example.com"}, "changes": [{"path": "absent", "delete": true}],
     });
-    let responses = [
-        remote_with_token.send_git_request(FAR_1, "git-upload-pack", &[], fetch_body.as_bytes()).unwrap(),
-        remote_with_token.send_get(FAR_1, &format!("/files/secret?revision={oid}")),
-        remote_with_token.call_api(FAR_1, "POST", "/commits", &commit_request),
-        remote_with_token.update_refs(FAR_1, &[(MAIN, Some(&oid), None)]),
-    ];
-    assert_eq!(responses.map(|response| response.status), [503; 4]);
+    for remote_with_token in [&with_old_token, &remote.issue_token(&["refs/*"], 3600), &remote] {
+        let responses = [
+            remote_with_token.send_git_request(FAR_1, "git-upload-pack", &[], fetch_body.as_bytes()).unwrap(),
+            remote_with_token.send_get(FAR_1, &format!("/files/secret?revision={oid}")),
+            remote_with_token.call_api(FAR_1, "POST", "/commits", &commit_request),
+            remote_with_token.update_refs(FAR_1, &[(MAIN, Some(&oid), None)]),
+        ];
+        assert_eq!(responses.map(|response| response.status), [503; 4]);
+    }
 }
 
 #[test]
