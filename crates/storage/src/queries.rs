@@ -78,6 +78,15 @@ impl Storage {
         self.scan_repositories(&Key::new(Table::State).add_group(group), start_after.as_deref(), limit)
     }
 
+    /// Like [`Self::list_repositories`], for all groups.
+    pub fn list_all_repositories(
+        &self,
+        start_after: Option<&RepositoryId>,
+        limit: usize,
+    ) -> io::Result<Vec<RepositoryId>> {
+        self.scan_repositories(&Key::new(Table::State), start_after.map(create_key_after).as_deref(), limit)
+    }
+
     /// Lists, in order, the names of the catalog entries of `group` that start with `name_prefix`.
     pub fn list_catalog_names(
         &self,

@@ -91,6 +91,10 @@ impl EntrySource for IndexedSource<'_> {
     fn report_corruption(&self, entry: &StoredEntry) {
         self.store.report_corruption(entry);
     }
+
+    fn report_deep_chain(&self) {
+        self.store.report_deep_chain();
+    }
 }
 
 struct Collection<'a> {
@@ -282,16 +286,27 @@ impl Collection<'_> {
         let live_deltas = deltas.filter(|(_, base)| !marks.is_marked(*base));
         let oids: Vec<_> =
             live_deltas.map(|(delta, _)| marks.census.read_oid(delta)).collect::<io::Result<_>>()?;
+        store.rewrite_deltas(&self.reader, &oids, self.source.pacer)
+    }
+}
+
+impl ObjectStore {
+    /// Stores the deltas `oids` as whole objects. The caller holds `maintenance_lock`.
+    pub(super) fn rewrite_deltas(
+        &self,
+        reader: &ObjectReader<'_>,
+        oids: &[ObjectId],
+        pacer: &Pacer,
+    ) -> io::Result<()> {
         if oids.is_empty() {
             return Ok(());
         }
-        store
-            .pins
+        self.pins
             .lock()
             .superseded
             .push(SupersededStreams { pin_id_bound: u64::MAX, streams: HashMap::default() });
-        let result = self.rewrite_deltas(&oids);
-        let mut table = store.pins.lock();
+        let result = self.replace_deltas(reader, oids, pacer);
+        let mut table = self.pins.lock();
         let next_pin_id = table.next_pin_id;
         table.superseded.last_mut().expect("an unbounded element is never dropped").pin_id_bound =
             next_pin_id;
@@ -299,23 +314,22 @@ impl Collection<'_> {
         result
     }
 
-    fn rewrite_deltas(&self, oids: &[ObjectId]) -> io::Result<()> {
-        let store = self.store;
+    fn replace_deltas(&self, reader: &ObjectReader<'_>, oids: &[ObjectId], pacer: &Pacer) -> io::Result<()> {
         for &oid in oids {
-            self.source.pacer.pace_task();
-            let Some(old) = store.find_entry(&oid)? else { continue };
-            let (header, stream) = self.reader.encode_whole_entry(&old).map_err(convert_git_error)?;
+            pacer.pace_task();
+            let Some(old) = self.find_entry(&oid)? else { continue };
+            let (header, stream) = reader.encode_whole_entry(&old).map_err(convert_git_error)?;
             let mut old_stream = vec![0; old.header.compressed_size as usize];
-            store.read_entry(&old, 0, &mut old_stream)?;
-            if let Some(superseded) = store.pins.lock().superseded.last_mut() {
+            self.read_entry(&old, 0, &mut old_stream)?;
+            if let Some(superseded) = self.pins.lock().superseded.last_mut() {
                 superseded.streams.insert((oid, old.header.crc32), old_stream.into());
             }
             let entries = [PackEntry { oid, header, offset: 0 }];
-            let position = store.replace_entries(&entries, PackData::Memory(stream.into()))?;
-            if position.0.saturating_sub(store.engine.index_queue.get_indexed_position().0)
+            let position = self.replace_entries(&entries, PackData::Memory(stream.into()))?;
+            if position.0.saturating_sub(self.engine.index_queue.get_indexed_position().0)
                 > REWRITE_BURST_BYTES
             {
-                store.engine.block_until_indexed(position)?;
+                self.engine.block_until_indexed(position)?;
             }
         }
         Ok(())

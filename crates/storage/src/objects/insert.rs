@@ -7,7 +7,9 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use refquorum_git::{IndexedPack, PackData, PackEntry, SpooledEntries, StoredEntry};
+use refquorum_git::{
+    EntrySource, IndexedPack, MAX_TOLERATED_DELTA_DEPTH, PackData, PackEntry, SpooledEntries, StoredEntry,
+};
 use refquorum_types::{LogPosition, ObjectId};
 use tempfile::NamedTempFile;
 
@@ -68,11 +70,16 @@ impl ObjectStore {
             return Ok(pin);
         }
         self.schedule_collection();
+        let has_deep_chain =
+            manifest.entries.iter().any(|entry| entry.header.get_depth() > MAX_TOLERATED_DELTA_DEPTH);
         match self.prepare_payload(data)? {
             Payload::File { file, .. } if manifest.entries.len() > MAX_RECORD_ENTRY_COUNT => self
                 .insert_bulk(file, manifest.entries)
                 .inspect_err(|_| self.engine.data_files.abandon_file(file))?,
             payload => _ = self.store_entries(&manifest.entries, payload, |_, current| current.is_none())?,
+        }
+        if has_deep_chain {
+            self.report_deep_chain();
         }
         Ok(pin)
     }

@@ -12,6 +12,7 @@ mod garbage;
 mod insert;
 mod overlay;
 mod pin;
+mod reencoding;
 mod registry;
 mod removal;
 mod repair;
@@ -196,6 +197,10 @@ impl EntrySource for ObjectStore {
     fn report_corruption(&self, entry: &StoredEntry) {
         let corruption = Corruption::Object { repository: self.repository.clone(), oid: entry.oid };
         self.engine.health.report_corruption(corruption);
+    }
+
+    fn report_deep_chain(&self) {
+        self.engine.stores.reencoding_requests.lock().insert(self.repository.clone());
     }
 
     fn get_scanner(&self) -> Option<&dyn EntryScanner> {

@@ -1,6 +1,6 @@
 //! The open object stores of a node, their shared entry cache and the eviction of their overlays.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
@@ -36,6 +36,8 @@ pub struct StoreRegistry {
     overlay_oid_count: AtomicUsize,
     /// The external data of all `evictions`, which log positions do not count.
     external_bytes: AtomicU64,
+    /// The repositories in which a deep delta chain has been seen.
+    pub reencoding_requests: Mutex<BTreeSet<RepositoryId>>,
 }
 
 struct Eviction {
@@ -72,6 +74,7 @@ impl StoreRegistry {
         Self {
             stores: Mutex::default(),
             entry_cache,
+            reencoding_requests: Mutex::default(),
             evictions: Mutex::new(Some(VecDeque::new())),
             overlay_oid_count: AtomicUsize::new(0),
             external_bytes: AtomicU64::new(0),
