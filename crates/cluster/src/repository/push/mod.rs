@@ -28,7 +28,7 @@ use crate::object_transfer::pushed_pack::PushedPack;
 use crate::replica_host::{Event, ReadOptions};
 use crate::repository::catalog::ROOT_NAME;
 use crate::repository::claims::Claim;
-use crate::{Error, Repository, Result};
+use crate::{Error, MutableSettings, Repository, Result};
 
 /// Bounds the names of one request that are directories of another of its names. Every replica visits all
 /// refs in the directory of each name, so nested names multiply the time and memory of a transaction.
@@ -125,6 +125,8 @@ struct Push<'a> {
     has_full_barrier: bool,
     turn: Option<Turn<'a>>,
     pins: Vec<Pin>,
+    /// The settings under which a pack was stored without a barrier, so that they may have been outdated.
+    assumed_settings: Option<MutableSettings>,
     pushed_pack: Option<Arc<PushedPack>>,
 }
 
@@ -218,6 +220,7 @@ impl<'a> Push<'a> {
             has_full_barrier: repository.has_full_barrier,
             turn: None,
             pins: Vec::new(),
+            assumed_settings: None,
             pushed_pack: None,
         };
         let mut seen_names = HashSet::default();
@@ -384,6 +387,13 @@ impl<'a> Push<'a> {
         while !self.commands.is_empty() {
             let registers = handle.get_registers();
             self.repository.check_root(&registers)?;
+            if self
+                .assumed_settings
+                .as_ref()
+                .is_some_and(|assumed| *assumed != self.repository.get_settings())
+            {
+                return Err(Error::Moved);
+            }
             let mut request =
                 UpdateRequest { attachment: attachment.clone(), ..self.build_request(&registers) };
             let proposer = context.ballot_clock.get_proposer();

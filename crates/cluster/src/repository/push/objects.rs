@@ -91,6 +91,7 @@ impl Push<'_> {
             && bytes.len() <= MAX_INLINE_PACK_SIZE
         {
             let _permit = self.repository.handle.admission.wait_for_worker().await;
+            let settings = self.repository.get_settings();
             match self.repository.store_pack(PackData::Memory(bytes.clone()), MAX_INLINE_INFLATED_SIZE, &[]) {
                 Err(
                     GitError::MissingObject { .. }
@@ -102,7 +103,7 @@ impl Push<'_> {
                 Err(GitError::Io(error)) if error.kind() == io::ErrorKind::StorageFull => {
                     return Err(self.refuse_or_forward(error));
                 }
-                result => inline_result = Some(result?),
+                result => (inline_result, self.assumed_settings) = (Some(result?), Some(settings)),
             }
         }
         let StoredPack { pin, attachment, pushed_pack } = match inline_result {
