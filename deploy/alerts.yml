@@ -81,6 +81,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} free disk space. A node exits when its disk is full."
 
+      - alert: RefquorumNodeAwaited
+        expr: max(refquorum_awaited_nodes) > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Groups without a majority wait for {{ $value }} unreachable nodes, which `refquorum cluster status` names. Start them, or run `refquorum cluster declare-lost NODE`."
+
+      - alert: RefquorumRepositoriesMissing
+        expr: refquorum_missing_repositories > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot copy {{ $value }} repositories from any peer, and does not vote for them. Its log names them."
+
       - alert: RefquorumDataDamaged
         expr: increase(refquorum_corruptions_total[1h]) > 0
         labels: { severity: warning }

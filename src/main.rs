@@ -24,7 +24,7 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
-    /// Prepare a founding node's data directory; run once per node when creating a cluster
+    /// Let a new node create a cluster with all of its peers. It changes no other node, and is safe at any time
     Init {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,

@@ -61,7 +61,15 @@ pub fn run_node(config_file: &Path) -> Result<()> {
 pub fn initialize_node(config_file: &Path) -> Result<()> {
     let config = NodeConfig::load_file(config_file)?;
     initialize_logging(config.log_format)?;
-    refquorum_cluster::initialize_node(&config)?;
-    println!("initialized {} in {}", config.name, config.data_directory.display());
+    match refquorum_cluster::initialize_node(&config)? {
+        refquorum_cluster::Initialization::Founder => println!(
+            "initialized {} in {}; the cluster is created once all of `peers` are initialized and running",
+            config.name,
+            config.data_directory.display()
+        ),
+        refquorum_cluster::Initialization::Unchanged(reason) => {
+            println!("{} is unchanged: {reason}", config.name)
+        }
+    }
     Ok(())
 }

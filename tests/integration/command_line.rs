@@ -46,14 +46,17 @@ fn reports_an_invalid_configuration_file() {
 }
 
 #[test]
-fn init_refuses_a_data_directory_that_has_data() {
+fn init_does_not_change_a_data_directory_that_has_data() {
     let cluster = TestCluster::start_private(&[]);
     let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
     local.commit_file("file", "1");
     local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
     cluster.kill_node(EAST_1).unwrap();
     let config_file = cluster.get_config_file(EAST_1);
-    assert_contains(&expect_failure(create_command(&["init", "--config"]).arg(config_file)), "already");
+    assert_contains(
+        &expect_success(create_command(&["init", "--config"]).arg(config_file)),
+        "unchanged: it already",
+    );
     cluster.restart_nodes(&[EAST_1]);
     local.assert_mirrored_at(&remote.get_url(EAST_1));
 }

@@ -81,8 +81,8 @@ fn move_resumes_after_a_crash_and_survives_two_lost_disks() {
     let arguments = ["--sites=east=3,west=2,far=1", "--set", "group_count=1", "--set", "copy_rate=32KiB"];
     let cluster = TestCluster::start_private(&arguments);
     let workload = Workload::create_repositories(&cluster, 2);
-    // Each name prolongs both passes of the copy, so that the test observes them.
-    let empty_remotes = [(); 12].map(|()| cluster.create_remote());
+    // Each name prolongs a pass of the copy, so that the test observes it.
+    let (empty_remotes, mut later_remotes) = ([(); 12].map(|()| cluster.create_remote()), Vec::new());
     let has_seat = |node_name: &&str| cluster.read_node_status(WEST_1, node_name)["seat_count"] == 1;
     let (occupants, spares): (Vec<_>, Vec<_>) = [EAST_1, EAST_2, EAST_3].into_iter().partition(has_seat);
     let read_copied_count =
@@ -94,6 +94,10 @@ fn move_resumes_after_a_crash_and_survives_two_lost_disks() {
         workload.wait_for_pushes();
         assert_eq!(cluster.read_node_status(WEST_1, occupants[0])["voting_seat_count"], 1);
         cluster.start_node(spares[0]).unwrap();
+        wait_until("the first pass has listed the repositories", || {
+            cluster.read_node_status(WEST_1, spares[0])["copied_repository_count"].as_u64() > Some(0)
+        });
+        later_remotes.extend([(); 14].map(|()| cluster.create_remote()));
         wait_until("the seat has moved", || {
             cluster.read_node_status(WEST_1, spares[0])["joining_seat_count"] == 1
         });
@@ -107,12 +111,12 @@ fn move_resumes_after_a_crash_and_survives_two_lost_disks() {
     cluster.erase_nodes(&[WEST_1, WEST_2]);
     cluster.restart_nodes(&[spares[0], WEST_1, WEST_2]);
     // The first pass and the catch-up would hide a node that votes without repeating the interrupted page.
-    // It copies each name, and each repository that has a ref.
-    let (copied_count, min_count) = (read_copied_count(), empty_remotes.len() + 2 * workload.remotes.len());
+    // It copies each name that the first pass missed, and each repository that has a ref.
+    let (copied_count, min_count) = (read_copied_count(), later_remotes.len() + workload.remotes.len());
     assert!(copied_count >= min_count as u64, "copied_count={copied_count}, min_count={min_count}");
     cluster.kill_nodes(&[occupants[0], occupants[1], FAR_1]);
     workload.assert_complete(spares[0]);
-    for remote in &empty_remotes {
+    for remote in empty_remotes.iter().chain(&later_remotes) {
         assert!(remote.wait_for_refs(spares[0]).is_empty(), "{}", remote.name);
     }
 }

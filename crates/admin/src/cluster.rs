@@ -13,7 +13,7 @@ use ureq::http::Method;
 use crate::client::Client;
 use crate::divergence::{DivergenceCommand, run_divergence_command};
 use crate::output::{Output, format_table};
-use crate::recovery::{RecoveryArguments, recover_groups};
+use crate::recovery::{DeclarationArguments, RecoveryArguments, declare_node_lost, recover_groups};
 use crate::repository::NameArgument;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -36,8 +36,10 @@ pub enum ClusterCommand {
     Replace(NodeChange),
     /// Let a draining or dead node hold seats again
     Activate(NodeChange),
-    /// Remove a node that holds no seat
+    /// Remove a node that holds no seat, once its successors vote
     Remove(NodeChange),
+    /// Let rebooted nodes continue without a node that stays unreachable
+    DeclareLost(DeclarationArguments),
     /// Restart the groups that have lost three or more disks. Acknowledged updates may be lost
     Recover(RecoveryArguments),
     /// List and resolve the repositories whose replicas have diverged
@@ -95,6 +97,7 @@ struct ClusterStatus {
     map_version: u64,
     group_count: u64,
     is_settled: bool,
+    awaited_nodes: Vec<String>,
     nodes: Vec<NodeStatus>,
     dedicated_groups: Vec<DedicatedGroup>,
 }
@@ -112,6 +115,7 @@ struct NodeStatus {
     peer_address: String,
     weight: u64,
     state: String,
+    is_declared_lost: bool,
     seat_count: u64,
     /// `None` if the node is unreachable.
     #[serde(flatten)]
@@ -122,6 +126,7 @@ struct NodeStatus {
 struct NodeReport {
     is_ready: bool,
     voting_seat_count: u64,
+    missing_repository_count: u64,
     copied_bytes: u64,
     stored_bytes: u64,
     available_bytes: u64,
@@ -130,6 +135,7 @@ struct NodeReport {
 impl NodeStatus {
     fn get_health(&self) -> &'static str {
         match &self.report {
+            Some(report) if report.missing_repository_count > 0 => "incomplete",
             Some(report) if report.is_ready => "ready",
             Some(_) => "joining",
             None => "unreachable",
@@ -146,7 +152,7 @@ impl NodeStatus {
         [
             self.name.clone(),
             self.site.clone(),
-            self.state.clone(),
+            if self.is_declared_lost { format!("{}, lost", self.state) } else { self.state.clone() },
             self.get_health().into(),
             format!("{}/{}", format_report(|report| report.voting_seat_count.to_string()), self.seat_count),
             self.weight.to_string(),
@@ -204,6 +210,11 @@ fn print_status(output: Output, value: &Value) -> Result<()> {
     for DedicatedGroup { group, nodes } in &status.dedicated_groups {
         text += &format!("\n\ngroup {group} is dedicated to {}", nodes.join(", "));
     }
+    for name in &status.awaited_nodes {
+        text += &format!(
+            "\n\ngroups without a majority wait for {name}: start it, or run `refquorum cluster declare-lost {name}`"
+        );
+    }
     output.print_result(value, text)
 }
 
@@ -251,6 +262,7 @@ pub(crate) fn run_cluster_command(client: &Client, output: Output, command: Clus
         ClusterCommand::Wait { node_names, wait } => {
             return print_status(output, &wait_until_settled(client, 0, &node_names, &wait)?);
         }
+        ClusterCommand::DeclareLost(arguments) => return declare_node_lost(client, output, &arguments),
         ClusterCommand::Recover(arguments) => return recover_groups(client, output, &arguments),
         ClusterCommand::Divergence(command) => return run_divergence_command(client, output, command),
         ClusterCommand::Drain(node) => describe_change(Method::POST, "/drain", node),

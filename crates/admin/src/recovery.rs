@@ -1,4 +1,4 @@
-//! The `cluster recover` command.
+//! The `cluster declare-lost` and `cluster recover` commands.
 
 use std::collections::BTreeMap;
 
@@ -13,6 +13,19 @@ use crate::output::{Output, format_table};
 
 const WARNING: &str = "Acknowledged updates that none of the sources has are lost: refs can return to older values, \
     and created, deleted or renamed repositories to their earlier state. A group without a source restarts empty.";
+
+const DECLARATION_CONDITION: &str = "No acknowledged update is lost if, in each group, the members that are declared \
+    lost, that have an empty disk and that were restored from an older image total at most two.";
+
+#[derive(clap::Args)]
+#[command(after_help = DECLARATION_CONDITION)]
+pub struct DeclarationArguments {
+    #[arg(value_name = "NODE", value_parser = parse_node_name)]
+    node_name: String,
+    /// Confirm the declaration of a second member of a group, after which one restored image can lose updates
+    #[arg(long)]
+    accept_data_loss: bool,
+}
 
 #[derive(clap::Args)]
 pub struct RecoveryArguments {
@@ -34,6 +47,20 @@ struct RecoveryReport {
 struct RecoveredGroup {
     intact_replica_count: usize,
     sources: Vec<String>,
+}
+
+pub(crate) fn declare_node_lost(
+    client: &Client,
+    output: Output,
+    arguments: &DeclarationArguments,
+) -> Result<()> {
+    let (name, request) = (&arguments.node_name, json!({"accept_data_loss": arguments.accept_data_loss}));
+    let response: Value =
+        client.call_api(Method::POST, &format!("cluster/nodes/{name}/declare-lost"), &request)?;
+    output.print_result(
+        &response,
+        format_args!("declared {name} lost; it rejoins by itself if it returns\n\n{DECLARATION_CONDITION}"),
+    )
 }
 
 pub(crate) fn recover_groups(client: &Client, output: Output, arguments: &RecoveryArguments) -> Result<()> {

@@ -71,7 +71,7 @@ impl NodeContext {
         transport: Arc<dyn PeerNetwork>,
     ) -> Result<Arc<Self>, StartError> {
         let node_id = NodeId::from_name(&config.name);
-        let membership = Membership::begin_run(&config, &storage, node_id).await?;
+        let membership = Membership::begin_run(&config, &*environment, &storage, node_id).await?;
         // The wall clock makes a repeated generation unlikely even on a disk that was restored unnoticed.
         let unix_time = environment
             .get_system_time()

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
+use refquorum_membership::MembershipError;
 use refquorum_types::{NodeId, QUORUM_SIZE, RepositoryName, SEAT_COUNT};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -46,6 +47,15 @@ impl From<refquorum_placement::PlacementError> for Error {
     }
 }
 
+impl From<MembershipError> for Error {
+    fn from(error: MembershipError) -> Self {
+        match error {
+            MembershipError::Invalid(message) => Self::InvalidRequest(message),
+            MembershipError::Conflict(message) => Self::Overloaded(message),
+        }
+    }
+}
+
 impl Error {
     pub(crate) fn from_refused_update() -> Self {
         Self::NoQuorum(format!(
@@ -68,8 +78,6 @@ pub enum StartError {
     Placement(#[from] refquorum_placement::PlacementError),
     #[error("cannot access {path}: {source}")]
     File { path: PathBuf, source: io::Error },
-    #[error("{0}")]
-    Membership(String),
     #[error("I/O error: {0}")]
     Io(#[from] io::Error),
 }

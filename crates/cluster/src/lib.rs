@@ -11,7 +11,6 @@ mod divergence;
 mod encoding;
 pub mod environment;
 mod error;
-#[allow(clippy::disallowed_methods, reason = "the seat copy still blocks on futures")]
 mod membership;
 mod node;
 mod object_transfer;

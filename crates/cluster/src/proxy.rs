@@ -108,7 +108,9 @@ impl Proxy {
         is_write: bool,
     ) -> Result<Forwarded> {
         let Some(&node) = nodes.first().filter(|_| hop_count < MAX_HOP_COUNT) else {
-            return Err(Error::NoQuorum("no current replica of the repository is reachable".into()));
+            return Err(self
+                .context
+                .build_no_quorum_error("no current replica of the repository is reachable"));
         };
         // Such a replica may be unable to catch up.
         let is_in_reserve = |node: &NodeId| self.transfer.is_peer_in_reserve(*node);

@@ -50,7 +50,9 @@ async fn start_default_node(config: NodeConfig) -> Arc<Cluster> {
 impl TestNode {
     /// Starts "a", whose peers never answer.
     pub async fn start_node() -> Self {
-        Self::start_founder(Founders::bind_listeners().await, 'a', start_default_node).await
+        let node = Self::start_founder(Founders::bind_listeners().await, 'a', start_default_node).await;
+        node.cluster.membership.create_cluster_alone().await;
+        node
     }
 
     /// Starts all founders, and waits until they vote.
@@ -86,7 +88,7 @@ impl TestNode {
         });
         let text = format!(
             "name = '{name}'\nsite = 'east'\ndata_directory = 'data'\ntoken_key_file = 'token.key'\n\
-             group_count = 1\nworker_threads = 1\npeers = [{}]\n\
+             witness_file = 'witness'\ngroup_count = 1\nworker_threads = 1\npeers = [{}]\n\
              [http]\nlisten_address = '127.0.0.1:0'\n\
              [peer_network]\nlisten_address = '127.0.0.1:0'\n\
              ca_file = 'ca.crt'\ncertificate_file = 'node.crt'\nkey_file = 'node.key'",

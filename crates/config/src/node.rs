@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::Deserialize;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::units::{GIB, MIB, deserialize_duration, deserialize_size};
 use crate::{ConfigError, file, validation};
@@ -25,6 +26,10 @@ pub struct NodeConfig {
     /// The default is `NAME.mark` beside the configuration file.
     #[serde(default)]
     pub mark_file: PathBuf,
+    /// Proves to the next process in the same boot that `data_directory` is current. No backup or snapshot may
+    /// restore it. The default is a file in `/dev/shm` whose name depends on `name` and `data_directory`.
+    #[serde(default)]
+    pub witness_file: PathBuf,
     /// See [`TokenKeys`](crate::TokenKeys).
     pub token_key_file: PathBuf,
     /// Capacity relative to the other nodes of the site.
@@ -228,8 +233,9 @@ impl NodeConfig {
         let invalid_file = |reason| ConfigError::InvalidFile { path: path.into(), reason };
         let mut config: Self = toml::from_str(text).map_err(|error| invalid_file(error.to_string()))?;
         let absolute_path = std::path::absolute(path).map_err(|error| invalid_file(error.to_string()))?;
-        config.apply_derived_defaults();
-        config.resolve_paths(absolute_path.parent().unwrap_or(&absolute_path));
+        let base_directory = absolute_path.parent().unwrap_or(&absolute_path);
+        config.apply_derived_defaults(base_directory);
+        config.resolve_paths(base_directory);
         validation::validate_config(&config).map_err(|violation| violation.into_error(path))?;
         Ok(config)
     }
@@ -239,7 +245,11 @@ impl NodeConfig {
         self.peers.iter().find(|peer| peer.name == self.name)
     }
 
-    fn apply_derived_defaults(&mut self) {
+    fn apply_derived_defaults(&mut self, base_directory: &Path) {
+        if self.witness_file.as_os_str().is_empty() {
+            let hash = xxh3_64(base_directory.join(&self.data_directory).as_os_str().as_encoded_bytes());
+            self.witness_file = format!("/dev/shm/refquorum-{}-{hash:016x}.witness", self.name).into();
+        }
         if self.mark_file.as_os_str().is_empty() {
             self.mark_file = format!("{}.mark", self.name).into();
         }
@@ -256,6 +266,7 @@ impl NodeConfig {
         let paths = [
             &mut self.data_directory,
             &mut self.mark_file,
+            &mut self.witness_file,
             &mut self.token_key_file,
             &mut self.peer_network.ca_file,
             &mut self.peer_network.certificate_file,

@@ -83,11 +83,19 @@ fn normalize_path(path: &Path) -> PathBuf {
 pub(crate) fn validate_config(config: &NodeConfig) -> Result<(), Violation> {
     check_name("name", &config.name)?;
     check_name("site", &config.site)?;
+    for (key, path) in [("mark_file", &config.mark_file), ("witness_file", &config.witness_file)] {
+        require_valid(
+            !normalize_path(path).starts_with(normalize_path(&config.data_directory)),
+            key,
+            path.display(),
+            "must be outside data_directory, because it detects a restored copy of that directory",
+        )?;
+    }
     require_valid(
-        !normalize_path(&config.mark_file).starts_with(normalize_path(&config.data_directory)),
-        "mark_file",
-        config.mark_file.display(),
-        "must be outside data_directory, because it detects a restored copy of that directory",
+        normalize_path(&config.witness_file) != normalize_path(&config.mark_file),
+        "witness_file",
+        config.witness_file.display(),
+        "must differ from mark_file",
     )?;
     let http = &config.http;
     require_valid(

@@ -80,6 +80,7 @@ pub(crate) fn format_config(layout: &Layout, state: &ClusterState, node: &NodeSt
         name = (node.name.as_str())
         site = (node.site.as_str())
         data_directory = (format_path(layout.get_data_directory(&node.name))?)
+        witness_file = (format_path(layout.get_runtime_directory(&node.name)?.join("witness"))?)
         token_key_file = (format_path(layout.get_token_key_file())?)
         worker_threads = worker_threads
         peers = (peers.collect::<Vec<_>>())

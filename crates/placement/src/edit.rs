@@ -6,7 +6,7 @@ use refquorum_types::{Epoch, Group, GroupId, NodeId, SEAT_COUNT, Seat};
 
 use crate::map::has_duplicate;
 use crate::site::SiteSummary;
-use crate::{ClusterMap, Move, Node, NodeDescription, NodeState, PlacementError, Recovery};
+use crate::{ClusterMap, Move, Node, NodeDescription, NodeState, PlacementError, Predecessor, Recovery};
 
 impl ClusterMap {
     fn create_next_version(&self) -> Self {
@@ -36,6 +36,7 @@ impl ClusterMap {
     /// The epochs increase even if `storage_id` is unchanged.
     pub fn replace_storage(&self, node: NodeId, storage_id: u64) -> Result<Self, PlacementError> {
         let mut map = self.edit_node(node, |node| node.storage_id = storage_id)?;
+        map.lost_nodes.remove(&node);
         for group in &mut map.groups {
             if let Some(seat_index) = group.find_seat(node) {
                 begin_occupancy(group, seat_index, node);
@@ -79,23 +80,34 @@ impl ClusterMap {
         self.set_node_state(node, NodeState::Dead)
     }
 
+    /// Marks `node` dead, and lets merges proceed without it until `replace_storage`.
+    pub fn declare_node_lost(&self, node: NodeId) -> Result<Self, PlacementError> {
+        let mut map = self.mark_node_dead(node)?;
+        map.lost_nodes.insert(node);
+        Ok(map)
+    }
+
     /// Reverses `drain_node` or `mark_node_dead`. The node stays the occupant of the seats that have not moved.
     pub fn activate_node(&self, node: NodeId) -> Result<Self, PlacementError> {
         self.set_node_state(node, NodeState::Active)
     }
 
-    /// Fails while the node holds a seat or is dedicated to a group.
+    /// Fails while the node holds a seat, is a predecessor or is dedicated to a group.
     pub fn remove_node(&self, node: NodeId) -> Result<Self, PlacementError> {
         let mut map = self.create_next_version();
         let name = map.nodes.remove(self.find_node_index(node)?).name;
         if let seat_count @ 1.. = self.iterate_groups_of_node(node).count() {
             return Err(PlacementError::NodeHoldsSeats { name, seat_count });
         }
+        if let group_count @ 1.. = self.iterate_preceded_groups(node).count() {
+            return Err(PlacementError::SuccessorsDoNotVote { name, group_count });
+        }
         if let Some((&group, _)) = self.dedicated_groups.iter().find(|(_, nodes)| nodes.contains(&node)) {
             return Err(PlacementError::NodeIsDedicated { name, group });
         }
         map.pending_moves.retain(|_, pending| pending.to != node);
-        map.recoveries.values_mut().for_each(|recovery| recovery.sources.retain(|source| *source != node));
+        map.lost_nodes.remove(&node);
+        map.salvage_nodes.remove(&node);
         map.index_nodes()?;
         Ok(map)
     }
@@ -167,26 +179,45 @@ impl ClusterMap {
                 return Err(PlacementError::InvalidMove { seat_move, reason });
             }
             begin_occupancy(group, seat_index, to);
+            let predecessor = Predecessor { node: from, seat_index, successor_epoch: group.epoch };
+            map.predecessors.entry(group_id).or_default().push(predecessor);
             map.pending_moves.remove(&group_id);
         }
         Ok(map)
     }
 
-    /// Begins a new occupancy in every seat of each group in `sources`. The version and their epochs rise by `increment`.
+    /// Returns the map of `version` in which each group in `sources` starts `generation`, with a new occupancy in
+    /// every seat. The sources of a group are nodes with their storage ids.
     pub fn recover_groups(
         &self,
-        sources: &BTreeMap<GroupId, Vec<NodeId>>,
-        increment: u64,
+        sources: &BTreeMap<GroupId, BTreeMap<NodeId, u64>>,
+        version: u64,
+        generation: u64,
     ) -> Result<Self, PlacementError> {
-        let mut map = Self { version: self.version + increment, ..self.clone() };
+        assert!(version > self.version, "version={version} does not exceed {}", self.version);
+        let mut map = Self { version, ..self.clone() };
         for (&id, sources) in sources {
-            sources.iter().try_for_each(|node| self.find_node_index(*node).map(drop))?;
+            sources.keys().try_for_each(|node| self.find_node_index(*node).map(drop))?;
             let group = map.groups.get_mut(id.0 as usize).ok_or(PlacementError::UnknownGroup(id))?;
-            let epoch = Epoch(group.epoch.0 + increment);
+            // No epoch exceeds the version of its map.
+            let epoch = Epoch(version);
             *group = Group { epoch, seats: group.seats.map(|seat| Seat { since_epoch: epoch, ..seat }) };
+            // A source without a seat remains a member until all running occupants have its data.
+            let mut predecessors = Vec::new();
+            for &node in sources.keys().filter(|node| group.find_seat(**node).is_none()) {
+                let seats =
+                    (0..SEAT_COUNT).filter(|index| !self.lost_nodes.contains(&group.seats[*index].node));
+                predecessors.extend(seats.map(|seat_index| Predecessor {
+                    node,
+                    seat_index,
+                    successor_epoch: epoch,
+                }));
+            }
+            map.predecessors.insert(id, predecessors);
             map.pending_moves.remove(&id);
-            map.recoveries.insert(id, Recovery { epoch, sources: sources.clone() });
+            map.recoveries.insert(id, Recovery { epoch, generation, sources: Some(sources.clone()) });
         }
+        map.predecessors.retain(|_, predecessors| !predecessors.is_empty());
         Ok(map)
     }
 }

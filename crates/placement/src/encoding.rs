@@ -1,11 +1,13 @@
 //! The serialized form of the cluster map, in which a seat takes two or three bytes.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use refquorum_types::encoding::{UnknownFields, decode_value, encode_value};
 use refquorum_types::{Epoch, Group, GroupId, NodeId, SEAT_COUNT, Seat};
 use serde::{Deserialize, Serialize};
 
 use crate::map::{has_duplicate, validate_group_count};
-use crate::{ClusterMap, Move, Node, NodeDescription, NodeState, PlacementError, Recovery};
+use crate::{ClusterMap, Move, Node, NodeDescription, NodeState, PlacementError, Predecessor, Recovery};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct EncodedMap {
@@ -17,7 +19,20 @@ pub(crate) struct EncodedMap {
     dedicated_groups: Vec<(GroupId, [NodeIndex; SEAT_COUNT])>,
     /// Each with its seat index and destination.
     pending_moves: Vec<(GroupId, usize, NodeIndex)>,
+    /// The nodes are the sources in the format of 0.1.0. They lack storage ids, and are ignored.
     recoveries: Vec<(GroupId, Epoch, Vec<NodeIndex>)>,
+    #[serde(with = "refquorum_types::added_field")]
+    generations: BTreeMap<GroupId, u64>,
+    #[serde(with = "refquorum_types::added_field")]
+    recovery_sources: BTreeMap<GroupId, BTreeMap<NodeId, u64>>,
+    #[serde(with = "refquorum_types::added_field")]
+    predecessors: BTreeMap<GroupId, Vec<Predecessor>>,
+    #[serde(with = "refquorum_types::added_field")]
+    lost_nodes: BTreeSet<NodeId>,
+    #[serde(with = "refquorum_types::added_field")]
+    salvage_nodes: BTreeSet<NodeId>,
+    #[serde(with = "refquorum_types::added_field")]
+    bypass_version: u64,
     unknown_fields: UnknownFields,
 }
 
@@ -55,9 +70,7 @@ impl From<ClusterMap> for EncodedMap {
             .pending_moves
             .values()
             .map(|pending| (pending.group, pending.seat_index, get_index(pending.to)));
-        let recoveries = map.recoveries.into_iter().map(|(group, Recovery { epoch, sources })| {
-            (group, epoch, sources.into_iter().map(get_index).collect())
-        });
+        let recoveries = map.recoveries.iter();
         let nodes = map.nodes.into_iter().map(
             |Node { name, site, peer_address, weight, state, storage_id, .. }| {
                 (NodeDescription { name, site, peer_address, weight }, state, storage_id)
@@ -74,7 +87,15 @@ impl From<ClusterMap> for EncodedMap {
                 .map(|(&group, nodes)| (group, nodes.map(get_index)))
                 .collect(),
             pending_moves: pending_moves.collect(),
-            recoveries: recoveries.collect(),
+            recoveries: recoveries.clone().map(|(id, recovery)| (*id, recovery.epoch, Vec::new())).collect(),
+            generations: recoveries.clone().map(|(id, recovery)| (*id, recovery.generation)).collect(),
+            recovery_sources: recoveries
+                .filter_map(|(id, recovery)| Some((*id, recovery.sources.clone()?)))
+                .collect(),
+            predecessors: map.predecessors,
+            lost_nodes: map.lost_nodes,
+            salvage_nodes: map.salvage_nodes,
+            bypass_version: map.bypass_version,
             unknown_fields: map.unknown_fields,
         }
     }
@@ -114,11 +135,25 @@ impl TryFrom<EncodedMap> for ClusterMap {
             let (from, to) = (seat.node, resolve_node(&node_ids, destination)?);
             map.pending_moves.insert(group, Move { group, seat_index, from, to });
         }
-        for (group, epoch, sources) in encoded.recoveries {
+        for (group, epoch, _) in encoded.recoveries {
             map.get_group(group).ok_or(PlacementError::UnknownGroup(group))?;
-            let sources = sources.into_iter().map(|index| resolve_node(&node_ids, index));
-            map.recoveries.insert(group, Recovery { epoch, sources: sources.collect::<Result<_, _>>()? });
+            let generation = encoded.generations.get(&group).copied().unwrap_or(0);
+            let sources = encoded.recovery_sources.get(&group).cloned();
+            map.recoveries.insert(group, Recovery { epoch, generation, sources });
         }
+        for (&group, predecessors) in &encoded.predecessors {
+            map.get_group(group).ok_or(PlacementError::UnknownGroup(group))?;
+            if predecessors.iter().any(|old| old.seat_index >= SEAT_COUNT || map.get_node(old.node).is_none())
+            {
+                return Err(PlacementError::InvalidEncoding(format!(
+                    "{group:?} has invalid {predecessors:?}"
+                )));
+            }
+        }
+        map.predecessors = encoded.predecessors;
+        map.lost_nodes = encoded.lost_nodes;
+        map.salvage_nodes = encoded.salvage_nodes;
+        map.bypass_version = encoded.bypass_version;
         map.unknown_fields = encoded.unknown_fields;
         Ok(map)
     }

@@ -26,6 +26,11 @@ pub enum PlacementError {
     InsufficientSite { site: String, node_count: usize, seat_count: usize },
     #[error("node {name:?} still holds {seat_count} seats: drain it or mark it dead, and wait for the moves")]
     NodeHoldsSeats { name: String, seat_count: usize },
+    #[error(
+        "node {name:?} still holds a replica of {group_count} groups, because its successors do not vote yet: \
+         start or replace them, and wait for their copies"
+    )]
+    SuccessorsDoNotVote { name: String, group_count: usize },
     #[error("node {name:?} is dedicated to group {}: release the group first", group.0)]
     NodeIsDedicated { name: String, group: GroupId },
     #[error("group {} needs distinct nodes in the sites {expected:?}, but they are in {actual:?}", group.0)]

@@ -9,6 +9,7 @@ mod edit;
 mod encoding;
 mod error;
 mod map;
+mod members;
 mod planning;
 mod rebalancing;
 mod replacement;
@@ -16,6 +17,7 @@ mod site;
 
 pub use error::PlacementError;
 pub use map::{ClusterMap, INITIAL_EPOCH, MAX_GROUP_COUNT, Node, NodeDescription, NodeState, Recovery};
+pub use members::Predecessor;
 pub use planning::{Move, MoveLimits};
 pub use rebalancing::ClusterObserver;
 pub use replacement::ReplacementPolicy;

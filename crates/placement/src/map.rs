@@ -1,6 +1,6 @@
 //! The cluster map and its lookups.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use refquorum_types::encoding::UnknownFields;
 use refquorum_types::{Epoch, Group, GroupId, NodeId, RepositoryName, SEAT_COUNT};
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::encoding::EncodedMap;
-use crate::{Move, PlacementError};
+use crate::{Move, PlacementError, Predecessor};
 
 pub const MAX_GROUP_COUNT: u32 = 65536;
 /// The epoch of every group and seat of a new cluster.
@@ -42,7 +42,7 @@ pub struct Node {
     pub peer_address: String,
     pub weight: u32,
     pub state: NodeState,
-    /// Identifies the current disk. It is 0 for the nodes that created the cluster.
+    /// Identifies the current disk. The node chooses a new one whenever it cannot prove that the disk is current.
     pub storage_id: u64,
 }
 
@@ -79,15 +79,17 @@ impl Node {
 pub struct Recovery {
     /// The epoch in which all five seats began a new occupancy.
     pub epoch: Epoch,
-    /// The nodes whose earlier data those occupants merge.
-    pub sources: Vec<NodeId>,
+    /// Random. Only data of this generation is ever merged.
+    pub generation: u64,
+    /// The nodes whose earlier data starts the generation, with their storage ids. `None` once a majority has voted.
+    pub sources: Option<BTreeMap<NodeId, u64>>,
 }
 
 /// The nodes of a cluster and the seats of its placement groups. Change it only through its methods.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "EncodedMap", try_from = "EncodedMap")]
 pub struct ClusterMap {
-    /// A hash of the initial node names, sites and weights and of the group count.
+    /// Random. In the result of `create_initial`, a hash of the node names, sites and weights and the group count.
     pub cluster_id: u64,
     /// Starts at 1 and increases with each edit.
     pub version: u64,
@@ -101,6 +103,14 @@ pub struct ClusterMap {
     pub pending_moves: BTreeMap<GroupId, Move>,
     /// The latest recovery of each group that has had one.
     pub recoveries: BTreeMap<GroupId, Recovery>,
+    /// The earlier occupants of the seats whose present occupants are not known to have a complete copy, oldest first.
+    pub predecessors: BTreeMap<GroupId, Vec<Predecessor>>,
+    /// The nodes that an operator has declared lost. No merge waits for them.
+    pub lost_nodes: BTreeSet<NodeId>,
+    /// The nodes whose damaged files may hold the only copy of an update that a recovery has discarded.
+    pub salvage_nodes: BTreeSet<NodeId>,
+    /// The last version that took effect without a write of the map's register, or 0.
+    pub bypass_version: u64,
     pub(crate) node_indexes: BTreeMap<NodeId, usize>,
     /// A node stores and forwards the map of a newer version unchanged.
     pub(crate) unknown_fields: UnknownFields,
@@ -122,6 +132,10 @@ impl ClusterMap {
             dedicated_groups,
             pending_moves,
             recoveries,
+            predecessors: BTreeMap::new(),
+            lost_nodes: BTreeSet::new(),
+            salvage_nodes: BTreeSet::new(),
+            bypass_version: 0,
             node_indexes,
             unknown_fields: UnknownFields::default(),
         };
@@ -163,11 +177,9 @@ impl ClusterMap {
         self.iterate_groups().filter(move |(_, group)| group.find_seat(node).is_some())
     }
 
-    /// Returns whether `group` has restarted without the data that `node` stored for an occupancy of `since_epoch`.
-    /// Such data may contain other updates under the same versions, and must never be merged.
-    pub fn is_data_obsolete(&self, group: GroupId, node: NodeId, since_epoch: Epoch) -> bool {
-        let recovery = self.recoveries.get(&group);
-        recovery.is_some_and(|recovery| since_epoch < recovery.epoch && !recovery.sources.contains(&node))
+    /// Returns the name of `node`, or its id if the map does not list it.
+    pub fn get_node_name(&self, node: NodeId) -> String {
+        self.get_node(node).map_or_else(|| node.to_string(), |node| node.name.clone())
     }
 
     /// Returns the index in `nodes` of the occupant of each seat.

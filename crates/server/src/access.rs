@@ -32,7 +32,9 @@ impl Call<'_> {
             // This reads the repository.
             AdminRoute::IssueToken => return Ok(()),
             // These must work without a majority.
-            AdminRoute::DescribeCluster | AdminRoute::RecoverGroups => return Ok(()),
+            AdminRoute::DescribeCluster | AdminRoute::DeclareNodeLost(_) | AdminRoute::RecoverGroups => {
+                return Ok(());
+            }
             AdminRoute::CreateRepository(name)
             | AdminRoute::UpdateRepository(name)
             | AdminRoute::DeleteRepository(name)

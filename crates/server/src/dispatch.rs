@@ -201,6 +201,7 @@ async fn serve_admin_route(call: &Call<'_>, route: AdminRoute<'_>) -> Result<Res
         AdminRoute::DescribeCluster => cluster::describe_cluster(call).await,
         AdminRoute::DrainNode(name) => cluster::drain_node(call, name).await,
         AdminRoute::ReplaceNode(name) => cluster::replace_node(call, name).await,
+        AdminRoute::DeclareNodeLost(name) => cluster::declare_node_lost(call, name).await,
         AdminRoute::ActivateNode(name) => cluster::activate_node(call, name).await,
         AdminRoute::RemoveNode(name) => cluster::remove_node(call, name).await,
         AdminRoute::RecoverGroups => cluster::recover_groups(call).await,

@@ -171,5 +171,12 @@ pub(crate) async fn forward_call(
             Err(error) => return Err(error.into()),
         };
     }
+    if nodes.is_empty() {
+        last_error = call
+            .server
+            .cluster
+            .context
+            .build_no_quorum_error("no current replica of the repository is reachable from this node");
+    }
     Err(last_error.into())
 }

@@ -136,8 +136,9 @@ impl Outbox {
         }
     }
 
-    /// Replaces the connection. The batch that the previous one was writing is lost.
-    pub fn set_connection(&self, socket: Arc<OwnedWriteHalf>, tls: SharedTls) {
+    /// Replaces the connection. The batch that the previous one was writing is lost. `heartbeat` precedes all
+    /// queued frames, so that the peer checks its payload before it acts on one.
+    pub fn set_connection(&self, socket: Arc<OwnedWriteHalf>, tls: SharedTls, heartbeat: Record) {
         // `Stream::encrypt_batch` limits the buffer.
         tls.lock().set_buffer_limit(None);
         let mut stream = self.stream.lock();
@@ -150,6 +151,9 @@ impl Outbox {
             sent_length: 0,
         });
         let mut queue = self.queue.lock();
+        queue.push_record(heartbeat);
+        queue.records.rotate_right(1);
+        queue.has_heartbeat = true;
         queue.is_connected = true;
         queue.batch_memory = 0;
     }

@@ -121,10 +121,10 @@ impl LinkTask<'_> {
         let (read_half, write_half) = connection.socket.into_split();
         let (write_half, tls) = (Arc::new(write_half), Arc::new(Mutex::new(connection.tls)));
         self.link.protocol_version.store(connection.protocol_version, Relaxed);
-        self.link.outbox.set_connection(write_half.clone(), tls.clone());
+        self.link.outbox.set_connection(write_half.clone(), tls.clone(), self.build_heartbeat());
         self.link.update_liveness(Liveness::handle_connection);
         self.link.pending_requests.abandon_requests();
-        self.send_heartbeat();
+        self.link.outbox.flush();
         if is_inbound {
             self.log_connection();
         }
@@ -221,6 +221,11 @@ impl LinkTask<'_> {
     }
 
     fn send_heartbeat(&self) {
+        self.link.outbox.push_heartbeat(self.build_heartbeat());
+        self.link.outbox.flush();
+    }
+
+    fn build_heartbeat(&self) -> Record {
         let mut payload = self.handler.build_heartbeat(self.link.node);
         if payload.len() > MAX_HEARTBEAT_PAYLOAD_LENGTH {
             tracing::error!(
@@ -231,7 +236,6 @@ impl LinkTask<'_> {
             payload.clear();
         }
         let timestamp = self.shared.start_time.elapsed().as_nanos() as u64;
-        self.link.outbox.push_heartbeat(Record::from_heartbeat(timestamp, payload));
-        self.link.outbox.flush();
+        Record::from_heartbeat(timestamp, payload)
     }
 }

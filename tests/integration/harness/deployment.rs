@@ -72,7 +72,8 @@ impl DeployedNode {
             }
         };
         let text = EXAMPLE_CONFIG.replace("0.0.0.0", &self.address).replace(":443", ":7443");
-        let mut config: toml::Table = text.replace("/var/lib/", "").parse().unwrap();
+        let mut config: toml::Table =
+            text.replace("/var/lib/", "").replace("/run/refquorum/", "").parse().unwrap();
         config.extend(toml::toml! {
             name = (self.name)
             site = (get_site(self))

@@ -177,7 +177,8 @@ impl AntiEntropy {
     async fn poll_peer(self: Arc<Self>, peer: NodeId, mut state: Option<PollState>) -> Option<PollState> {
         let membership = &self.context.membership;
         if let Some((cursor, time)) = state.and_then(|state| state.skipped)
-            && (membership.count_joining_seats() == 0 || time.elapsed() >= REWIND_INTERVAL)
+            && (membership.count_joining_seats() + membership.count_missing_repositories() == 0
+                || time.elapsed() >= REWIND_INTERVAL)
         {
             state = Some(PollState { cursor, skipped: None });
         }
@@ -210,7 +211,7 @@ impl AntiEntropy {
             let map_version = self.context.require_map()?.version;
             let mut page = self.call_node(peer, ListChanges { cursor, map_version }).await?;
             let change_count = page.digests.len();
-            page.digests.retain(|(id, _)| self.context.membership.get_voting_group(id.group).is_some());
+            page.digests.retain(|(id, _)| self.context.membership.get_voting_seats(id).is_some());
             if page.digests.len() < change_count {
                 skipped.get_or_insert((cursor, Instant::now()));
             }

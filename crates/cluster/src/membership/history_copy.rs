@@ -5,14 +5,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use refquorum_membership::SourceClaim;
 use refquorum_replication::{Register, Registers, SeatCopy};
 use refquorum_storage::{Pin, StateBatch, Storage};
 use refquorum_types::{NodeId, ObjectId, RefName, RepositoryId, RepositoryKey, iterate_ancestors};
 use serde::{Deserialize, Serialize};
 
 use super::MembershipDriver;
-use super::seat_copy::list_haves;
-use super::seat_export::ExportRole;
+use super::seat_import::list_haves;
 use crate::object_transfer::fetch::Purpose;
 use crate::replica_host::ReplicaHandle;
 use crate::repository::history::entries::{
@@ -68,7 +68,7 @@ impl HistoryRange {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ExportHistory {
-    role: ExportRole,
+    role: SourceClaim,
     ranges: Vec<HistoryRange>,
 }
 
@@ -88,10 +88,9 @@ impl Rpc for ExportHistory {
 
     async fn execute(self, driver: &Arc<MembershipDriver>, caller: NodeId) -> RpcResult<ExportedHistory> {
         let (Self { role, ranges }, storage) = (self, driver.context.storage.clone());
-        role.check_role(&driver.context, caller)?;
         // The exported registers may be newer than the index.
         storage.wait_until_indexed(storage.get_last_position()).await;
-        let export = move || {
+        let export = move |_: &MembershipDriver| {
             let (mut history, mut budget) = (ExportedHistory::default(), MAX_SCANNED_ENTRY_COUNT);
             for range in ranges {
                 let entries;
@@ -103,10 +102,7 @@ impl Rpc for ExportHistory {
             }
             io::Result::Ok(history)
         };
-        let history = driver.context.run_blocking(export).await?;
-        // The data may have been partly removed, unless the node still has the role.
-        role.check_role(&driver.context, caller)?;
-        Ok(history)
+        Ok(driver.export_data(role, caller, export).await?.value)
     }
 }
 
@@ -174,7 +170,7 @@ impl MembershipDriver {
     /// With `is_incremental`, the local history is complete for this seat up to the local registers.
     pub(super) async fn copy_history(
         self: &Arc<Self>,
-        sources: &[(NodeId, ExportRole)],
+        sources: &[(NodeId, SourceClaim)],
         repositories: &[Snapshots<'_>],
         is_incremental: bool,
     ) -> RpcResult<()> {
@@ -214,7 +210,7 @@ impl MembershipDriver {
 
     async fn store_pages(
         self: &Arc<Self>,
-        source: &(NodeId, ExportRole),
+        source: &(NodeId, SourceClaim),
         pages: Vec<(Snapshots<'_>, Entries)>,
     ) -> RpcResult<()> {
         let mut pins = Vec::new();
@@ -233,7 +229,7 @@ impl MembershipDriver {
     /// Appends those of `entries` that are new, after their objects. Returns the pin of these objects.
     async fn store_entries(
         self: &Arc<Self>,
-        (source, role): &(NodeId, ExportRole),
+        (source, role): &(NodeId, SourceClaim),
         (handle, copies): Snapshots<'_>,
         entries: Entries,
     ) -> RpcResult<Option<Pin>> {

@@ -1,10 +1,9 @@
-//! This node's copy of the cluster map, and the seats in which it votes. `docs/membership.md` states the rules.
-//!
-//! A node votes in a seat only if its storage is the one that the map names, no mark proves that storage
-//! rolled back, and the copy for the seat's current occupancy is durably complete.
+//! Drives the `refquorum_membership` state machine: stores its state, exchanges it with the peers, and copies and
+//! removes seats. `docs/membership.md` states the rules.
 
 mod administration;
 mod data_directory;
+mod founding;
 mod history_copy;
 mod marks;
 mod peers;
@@ -12,40 +11,37 @@ mod reachability;
 mod rebalancer;
 mod recovery;
 mod registration;
+mod restart;
 mod revocation;
 mod seat_copy;
 mod seat_export;
+mod seat_import;
 mod seats;
 mod state;
 mod synchronization;
 #[cfg(test)]
 mod tests;
-mod view;
+mod witness;
 
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
+use refquorum_membership::View;
+pub(crate) use refquorum_membership::{Report, RunPosition};
 use refquorum_placement::ClusterMap;
-use refquorum_types::{Epoch, Group, GroupId, LogPosition, NodeId};
+use refquorum_types::{Epoch, Group, GroupId, LogPosition, NodeId, RepositoryId};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
-pub(crate) use administration::DescribeNode;
 pub use administration::{ClusterStatus, DedicatedGroup, NodeCommand, NodeReport, NodeStatus};
-pub use data_directory::initialize_node;
 pub(crate) use data_directory::{list_quarantine_directories, measure_disk_space, open_storage};
-pub(crate) use history_copy::ExportHistory;
+pub use founding::{Initialization, initialize_node};
 use marks::Marks;
-pub(crate) use marks::RunPosition;
 use peers::Peers;
-pub(crate) use peers::Report;
-pub(crate) use recovery::ListOccupancies;
-pub use recovery::{RecoveredGroup, RecoveryReport};
-pub(crate) use registration::RegisterNode;
-pub(crate) use seat_export::{ExportPacks, ExportSeat};
+pub use recovery::RecoveryReport;
+use registration::RegistrationQueue;
 use state::QueuedEdit;
-pub(crate) use synchronization::{FetchState, OfferState};
-use view::View;
 
 use crate::NodeContext;
 use crate::object_transfer::ObjectTransfer;
@@ -58,6 +54,8 @@ pub(crate) struct Membership {
     /// Serializes the changes of `view`, each of which waits for the log.
     update_lock: tokio::sync::Mutex<()>,
     queued_edits: parking_lot::Mutex<Vec<QueuedEdit>>,
+    /// The storage id that a peer's mark has disproved. The lock orders the replacements of `view`.
+    suspended_storage_id: parking_lot::Mutex<Option<u64>>,
     view_changes: watch::Sender<()>,
     /// The peer that last showed a newer map or revocation list.
     newer_peer: watch::Sender<Option<NodeId>>,
@@ -67,6 +65,8 @@ pub(crate) struct Membership {
     indexed_map_version: AtomicU64,
     /// Whether the first map of this process had another address for this node than its configuration.
     has_new_address: OnceLock<bool>,
+    /// The last result of `NodeContext::list_awaited_nodes`, with its time.
+    awaited_nodes: parking_lot::Mutex<Option<(Instant, Vec<String>)>>,
 }
 
 impl Membership {
@@ -93,6 +93,15 @@ impl Membership {
     /// Returns the seats of `group` if this node votes in it.
     pub fn get_voting_group(&self, group: GroupId) -> Option<Group> {
         self.view.load().get_voting_group(group).copied()
+    }
+
+    /// Like [`Self::get_voting_group`], but `None` for a repository that the seat copy could not read.
+    pub fn get_voting_seats(&self, repository: &RepositoryId) -> Option<Group> {
+        self.view.load().get_voting_seats(repository).copied()
+    }
+
+    pub fn count_missing_repositories(&self) -> usize {
+        self.view.load().iterate_missing_repositories().count()
     }
 
     /// Returns the groups in which this node votes, sorted, with their epochs.
@@ -144,6 +153,7 @@ pub struct MembershipDriver {
     context: Arc<NodeContext>,
     transfer: Arc<ObjectTransfer>,
     replicas: Arc<ReplicaHost>,
+    registrations: RegistrationQueue,
 }
 
 impl Service for MembershipDriver {
@@ -152,25 +162,35 @@ impl Service for MembershipDriver {
     }
 
     fn add_routes(self: &Arc<Self>, router: &mut Router) {
-        router.add_rpc::<DescribeNode>(self);
-        router.add_rpc::<ExportHistory>(self);
-        router.add_rpc::<ExportPacks>(self);
-        router.add_rpc::<ExportSeat>(self);
-        router.add_rpc::<FetchState>(self);
-        router.add_rpc::<ListOccupancies>(self);
-        router.add_rpc::<OfferState>(self);
-        router.add_rpc::<RegisterNode>(self);
+        router.add_rpc::<administration::DescribeNode>(self);
+        router.add_rpc::<founding::PromiseFounding>(self);
+        router.add_rpc::<history_copy::ExportHistory>(self);
+        router.add_rpc::<recovery::ListOccupancies>(self);
+        router.add_rpc::<registration::RegisterNode>(self);
+        router.add_rpc::<restart::AcceptRestart>(self);
+        router.add_rpc::<restart::PromiseRestart>(self);
+        router.add_rpc::<seat_export::ExportPacks>(self);
+        router.add_rpc::<seat_export::ExportSeat>(self);
+        router.add_rpc::<seat_export::ListDigests>(self);
+        router.add_rpc::<synchronization::FetchState>(self);
+        router.add_rpc::<synchronization::OfferState>(self);
     }
 }
 
 impl MembershipDriver {
     pub(crate) fn new(replicas: Arc<ReplicaHost>) -> Self {
-        Self { context: replicas.context.clone(), transfer: replicas.transfer.clone(), replicas }
+        Self {
+            context: replicas.context.clone(),
+            transfer: replicas.transfer.clone(),
+            replicas,
+            registrations: RegistrationQueue::default(),
+        }
     }
 
     pub(crate) fn start_tasks(self: &Arc<Self>) {
         self.update_peer_list();
-        self.context.spawn_task(self.clone().run_verification());
+        self.context.spawn_task(self.clone().run_founding());
+        self.context.spawn_task(self.clone().run_restarts());
         self.context.spawn_task(self.clone().run_mark_sync());
         self.context.spawn_task(self.clone().run_registration());
         self.context.spawn_task(self.clone().run_state_fetches());

@@ -7,14 +7,38 @@ use std::time::Duration;
 use foldhash::quality::FixedState;
 use refquorum_placement::ClusterMap;
 use refquorum_types::{GroupId, NodeId, QUORUM_SIZE};
+use tokio::time::Instant;
 
 use crate::context::NodeContext;
 use crate::{Error, Result};
 
 /// The wait before a probe, and for its response. Each is extended by four round trips, and by the write cycles of a read.
 const PROBE_DELAY: Duration = Duration::from_millis(50);
+/// Every refusal names the awaited nodes, and finding them visits every group.
+const AWAITED_NODES_LIFETIME: Duration = Duration::from_millis(200);
 
 impl NodeContext {
+    /// Returns the names of the unreachable nodes without which a group cannot regain its majority.
+    pub(crate) fn list_awaited_nodes(&self) -> Vec<String> {
+        let mut cache = self.membership.awaited_nodes.lock();
+        cache.take_if(|(time, _)| time.elapsed() >= AWAITED_NODES_LIFETIME);
+        let find_names = || {
+            let view = self.membership.view.load();
+            let (awaited_ids, nodes) =
+                (view.list_awaited_nodes(self), view.state.map.iter().flat_map(|map| &map.nodes));
+            nodes.filter(|node| awaited_ids.contains(&node.id)).map(|node| node.name.clone()).collect()
+        };
+        cache.get_or_insert_with(|| (Instant::now(), find_names())).1.clone()
+    }
+
+    /// Adds to `cause` what an operator can do, if a group waits for a node.
+    pub fn build_no_quorum_error(&self, cause: impl std::fmt::Display) -> Error {
+        let remedies = self.list_awaited_nodes().into_iter().map(|name| {
+            format!("; the cluster waits for node {name}: start it, or run `refquorum cluster declare-lost {name}`")
+        });
+        Error::NoQuorum(format!("{cause}{}", remedies.collect::<String>()))
+    }
+
     pub(crate) fn require_map(&self) -> Result<Arc<ClusterMap>> {
         let map = self.membership.get_map();
         map.ok_or_else(|| Error::NoQuorum("this node has not joined the cluster yet".into()))

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use refquorum_membership::View;
 use refquorum_placement::{ClusterMap, ClusterObserver, MoveLimits, Node, PlacementError, ReplacementPolicy};
 use refquorum_types::{GroupId, NodeId, RepositoryId};
 use tokio::time::Instant;
 
 use super::MembershipDriver;
-use super::view::View;
 
 const PLANNING_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -26,7 +26,7 @@ impl MembershipDriver {
             unresponsive_since = self.track_failures(&map, &unresponsive_since);
             let system_group = RepositoryId::SYSTEM.group;
             let mut occupants = map.groups[system_group.0 as usize].seats.iter().map(|seat| seat.node);
-            if occupants.find(|node| self.is_confirmed_voter(&view, system_group, *node))
+            if occupants.find(|node| view.is_confirmed_voter(&*self.context, system_group, *node))
                 != Some(self.context.node_id)
             {
                 continue;
@@ -84,7 +84,15 @@ impl MembershipDriver {
             tracing::warn!(node = node.name, "marking a node dead after replacement_timeout");
             return map.mark_node_dead(node.id).map(Some);
         }
-        map.advance_moves(&Observer { driver: self, view, unresponsive_since }, MoveLimits::default())
+        if let Some(node) =
+            view.state.declared_nodes.iter().find(|node| !view.is_reachable(&*self.context, **node))
+        {
+            return map.declare_node_lost(*node).map(Some);
+        }
+        let recorded =
+            map.record_complete_copies(|group, node| view.has_complete_copy(&*self.context, group, node));
+        let observer = Observer { driver: self, view, unresponsive_since };
+        Ok(recorded.as_ref().unwrap_or(map).advance_moves(&observer, MoveLimits::default())?.or(recorded))
     }
 }
 
@@ -101,17 +109,10 @@ impl ClusterObserver for Observer<'_> {
     }
 
     fn is_voting(&self, group: GroupId, node: NodeId) -> bool {
-        self.driver.is_confirmed_voter(self.view, group, node)
+        self.view.is_confirmed_voter(&*self.driver.context, group, node)
     }
 
     fn is_prepared(&self, group: GroupId, node: NodeId) -> bool {
-        let context = &self.driver.context;
-        match node == context.node_id {
-            true => self.view.prepared_groups.contains_group(group),
-            false => context
-                .membership
-                .peers
-                .test_report(node, |report| report.prepared_groups.contains_group(group)),
-        }
+        self.view.is_prepared(&*self.driver.context, group, node)
     }
 }

@@ -1,357 +1,298 @@
-//! The new occupant of a seat copies a group, one page of repositories at a time, on a blocking thread.
+//! Copies a group: compares pages of digests with the sources, and imports the repositories that differ.
 //!
-//! The destination of a pending move makes the same pass beforehand, so that the second
-//! pass finds few objects missing. Both passes download a large repository from all near voters.
+//! A merge after a reboot, the second pass of a planned move and a copy that resumes after a crash therefore
+//! transfer only what has changed.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use rand::seq::SliceRandom;
+use refquorum_membership::{CopyKind, CopyTask, Occupancy, Phase, SourceClaim, Sources};
 use refquorum_replication::SeatCopy;
-use refquorum_storage::Pin;
-use refquorum_types::{Epoch, GroupId, NodeId, ObjectId, QUORUM_SIZE, RepositoryId};
+use refquorum_types::{NodeId, RepositoryId, RepositoryKey};
 use tokio::time::Instant;
 
 use super::MembershipDriver;
-use super::seat_export::{ExportPacks, ExportRole, ExportSeat, Selection, SourceRole};
-use super::state::put_value;
-use super::view::{Occupancy, Phase};
-use crate::context::read_metadata;
-use crate::encoding::encode_value;
+use super::seat_export::{DigestPage, Export, ExportSeat, ListDigests};
+use super::seat_import::{Copies, Importer};
 use crate::object_transfer::ROUND_TRIP_RESOLUTION;
-use crate::object_transfer::division::remove_duplicates;
-use crate::object_transfer::fetch::{Boundary, PackRequest, Purpose};
-use crate::replica_host::{ReplicaHandle, list_common_tips};
-use crate::rpc::{RpcResult, Service};
+use crate::rpc::{Rpc, RpcResult, Service};
 
-const CURSOR_KEY_PREFIX: &[u8] = b"seat_cursor/";
-/// What one repository counts against `copy_rate`, in addition to its packs.
-const REPOSITORY_COST_BYTES: usize = 4096;
-/// Bounds the snapshots of one repository whose objects the sources collect before they are fetched.
-const MAX_SNAPSHOT_COUNT: usize = 16;
+const MAX_BATCH_LENGTH: usize = 512;
+/// With more failures in one group, the cause is not in the repositories.
+const MAX_MISSING_REPOSITORY_COUNT: usize = 1024;
 /// A busy repository is copied again before the node votes, so that clients do not wait for its catch-up.
 /// These bound the number of such repositories, and the repetitions that take longer than `MAX_LAG`.
 const MAX_BUSY_REPOSITORY_COUNT: usize = 64;
 const MAX_REFRESH_COUNT: usize = 16;
 const MAX_LAG: Duration = Duration::from_millis(200);
-/// The source reads the commit of each have, so a request lists only this many beside those of the changed refs.
-const UNRELATED_HAVE_COUNT: usize = 256;
 
-pub(super) type Sources = Vec<(NodeId, SourceRole)>;
-/// One for each source.
-type Copies = Vec<SeatCopy>;
-
-/// The snapshots of a repository, and the objects that their import needs.
-struct PendingImport {
-    handle: Arc<ReplicaHandle>,
-    copies: Copies,
-    wants: Vec<ObjectId>,
-}
-
-pub(super) struct SeatCopier {
-    pub driver: Arc<MembershipDriver>,
-    pub group: GroupId,
-    /// What the node records when the copy is complete.
-    pub result: Occupancy,
-    /// Whether the copy for a pending move has preceded this one.
-    pub is_prepared: bool,
+struct SeatCopier<'a> {
+    driver: &'a Arc<MembershipDriver>,
+    /// Its result collects the repositories that cannot be read.
+    task: CopyTask,
+    /// Each with the time of its snapshot.
+    busy_repositories: Vec<(RepositoryId, Instant)>,
 }
 
 impl MembershipDriver {
-    /// Returns three other voters of `group`, nearest first, or else the sources of a recovery or the previous
-    /// occupant of this node's seat.
-    pub(super) fn select_sources(&self, group: GroupId, is_pending: bool) -> Option<Sources> {
-        let membership = &self.context.membership;
-        let view = membership.view.load_full();
-        let mut voters = self.context.list_responsive_replicas(group);
-        voters.shuffle(&mut rand::rng());
-        voters.sort_by_cached_key(|node| {
-            self.context
-                .transport
-                .get_round_trip(*node)
-                .map(|time| time.as_micros() / ROUND_TRIP_RESOLUTION.as_micros())
-        });
-        let describe_voter = |node| Some((node, SourceRole::Voter(view.find_since_epoch(group, node)?)));
-        let sources: Sources = voters.into_iter().filter_map(describe_voter).take(QUORUM_SIZE).collect();
-        if sources.len() == QUORUM_SIZE || is_pending {
-            return (sources.len() == QUORUM_SIZE).then_some(sources);
+    /// Prefers near voters, and lists the nearest source first.
+    pub(super) fn select_sources(&self, task: &CopyTask) -> Option<Sources> {
+        let get_distance = |node: NodeId| {
+            let round_trip = self.context.transport.get_round_trip(node);
+            round_trip.map(|time| time.as_micros() / ROUND_TRIP_RESOLUTION.as_micros())
+        };
+        let mut voters = self.context.list_responsive_replicas(task.group);
+        voters.shuffle(&mut self.context.create_generator());
+        voters.sort_by_cached_key(|node| get_distance(*node));
+        let mut sources =
+            self.context.membership.view.load().select_sources(&*self.context, task, &voters)?;
+        sources.claims.sort_by_cached_key(|(node, _)| get_distance(*node));
+        Some(sources)
+    }
+
+    pub(super) async fn copy_group(self: &Arc<Self>, task: CopyTask) -> RpcResult<()> {
+        let mut copier = SeatCopier { driver: self, task, busy_repositories: Vec::new() };
+        let is_retry = copier.task.kind == CopyKind::MissingRepositories;
+        if is_retry {
+            let repositories = copier.get_occupancy().into_iter().flat_map(|own| own.missing_repositories);
+            copier.import_repositories(&copier.require_sources()?, &repositories.collect::<Vec<_>>()).await?;
+        } else {
+            copier.copy_pages().await?;
         }
-        if let Some(recovery) = view.find_recovery(group, self.context.node_id) {
-            let nodes = recovery.sources.iter().filter(|node| **node != self.context.node_id);
-            return nodes
-                .map(|node| {
-                    self.context.is_node_responsive(*node).then_some((*node, SourceRole::RecoverySource))
-                })
-                .collect();
+        // Exports and listings read the index.
+        self.context.storage.wait_until_indexed(self.context.storage.get_last_position()).await;
+        let (missing_count, task) = (copier.task.result.missing_repositories.len(), copier.task);
+        self.update_state(move |state| state.finish_copy(task)).await;
+        match is_retry && missing_count > 0 {
+            true => Err(format!("{missing_count} repositories are still missing").into()),
+            false => Ok(()),
         }
-        let nodes = view.state.map.iter().flat_map(|map| &map.nodes).map(|node| node.id);
-        let predecessors = nodes.filter(|node| {
-            membership.peers.test_report(*node, |report| report.released_groups.contains_group(group))
-                && self.context.is_node_responsive(*node)
-        });
-        let predecessor = rand::seq::IteratorRandom::choose(predecessors, &mut rand::rng())?;
-        Some(vec![(predecessor, SourceRole::Predecessor)])
+    }
+
+    /// Sends a request to every source, and returns the values and their occupancies if these are sufficient. This
+    /// node has then adopted the map and the revocations of every source.
+    async fn call_sources<T: Sync, R: Rpc<Service = Self, Response = Export<T>> + Sync>(
+        self: &Arc<Self>,
+        sources: &Sources,
+        build_request: impl Fn(SourceClaim) -> R,
+    ) -> RpcResult<(Vec<T>, Vec<Option<Occupancy>>)> {
+        let requests = sources.claims.iter().map(|&(node, claim)| self.call_node(node, build_request(claim)));
+        let exports = try_join_all(requests).await?;
+        for ((node, _), export) in sources.claims.iter().zip(&exports) {
+            let is_outdated = || {
+                let state = &self.context.membership.view.load().state;
+                state.get_map_version() < export.map_version
+                    || state.revocations.version < export.revocation_version
+            };
+            if is_outdated() {
+                self.fetch_state(*node).await?;
+            }
+            if is_outdated() {
+                return Err(format!("source {node} has lost its state").into());
+            }
+        }
+        let (values, occupancies): (_, Vec<_>) =
+            exports.into_iter().map(|export| (export.value, export.occupancy)).unzip();
+        if !sources.is_sufficient(&self.context.membership.view.load(), &occupancies, None) {
+            return Err(
+                "the group has fewer than three intact replicas; see `refquorum cluster recover`".into()
+            );
+        }
+        Ok((values, occupancies))
+    }
+
+    /// Returns the snapshots of at least the first of `repositories`. `None` means that too many sources lack one.
+    pub(super) async fn fetch_snapshots(
+        self: &Arc<Self>,
+        sources: &Sources,
+        repositories: &[RepositoryId],
+    ) -> RpcResult<Vec<Option<Copies>>> {
+        let build_request = |claim| ExportSeat { claim, repositories: repositories.to_vec() };
+        let (responses, occupancies) = self.call_sources(sources, build_request).await?;
+        let lengths = responses.iter().map(Vec::len).filter(|length| *length > 0);
+        let repositories = &repositories[..lengths.fold(repositories.len(), usize::min)];
+        let mut responses: Vec<_> = responses.into_iter().map(Vec::into_iter).collect();
+        let view = self.context.membership.view.load();
+        let take_copies = |repository| {
+            let copies: Copies =
+                responses.iter_mut().map(|copies| copies.next().unwrap_or_default()).collect();
+            sources.is_sufficient(&view, &occupancies, Some(repository)).then_some(copies)
+        };
+        Ok(repositories.iter().map(take_copies).collect())
     }
 }
 
-impl SeatCopier {
-    pub fn is_pending(&self) -> bool {
-        self.result.phase == Phase::Prepared
+impl<'a> SeatCopier<'a> {
+    fn require_sources(&self) -> RpcResult<Sources> {
+        Ok(self.driver.select_sources(&self.task).ok_or("too few sources are reachable")?)
     }
 
-    /// Copies the repositories that an earlier call has not, and then records `result`.
-    pub fn copy_group(&self) -> RpcResult<()> {
-        let (storage, since_epoch) = (&self.driver.context.storage, self.result.since_epoch);
-        let cursor_key = build_cursor_key(self.group);
-        let cursor: Option<(Epoch, RepositoryId)> = read_metadata(storage, &cursor_key)?;
-        let mut start_after = cursor.filter(|(epoch, _)| *epoch == since_epoch).map(|(_, end)| end);
-        let mut busy_repositories = Vec::new();
+    fn get_occupancy(&self) -> Option<Occupancy> {
+        self.driver.context.membership.view.load().state.occupancies.get(&self.task.group).cloned()
+    }
+
+    fn create_importer<'b>(&self, sources: &'b Sources) -> Importer<'b>
+    where
+        'a: 'b,
+    {
+        let is_incremental = self.task.kind == CopyKind::Seat
+            && self.get_occupancy().is_some_and(|own| matches!(own.phase, Phase::Prepared | Phase::Complete));
+        Importer { driver: self.driver, sources, kind: self.task.kind, is_incremental, is_throttled: true }
+    }
+
+    async fn copy_pages(&mut self) -> RpcResult<()> {
+        self.remove_obsolete_data().await?;
+        let mut start_after = None;
         loop {
-            let sources = self.driver.select_sources(self.group, self.is_pending());
-            let sources = sources.ok_or("too few sources are reachable")?;
-            let (repositories, end) = self.fetch_copies(&sources, Selection::Page { start_after })?;
-            let started_at = Instant::now();
-            let busy = repositories
-                .iter()
-                .filter(|(_, copies)| is_busy(copies))
-                .map(|(id, _)| (id.clone(), started_at));
-            busy_repositories.extend(busy.take(MAX_BUSY_REPOSITORY_COUNT - busy_repositories.len()));
-            if !repositories.is_empty() {
-                self.record_occupancy(Occupancy { phase: Phase::Incomplete, ..self.result });
-                self.import_page(&sources, repositories)?;
-            }
-            // The cursor follows the imports in the log, so it is never more durable than they are.
-            put_value(storage, &cursor_key, end.as_ref().map(|end| (since_epoch, end)).as_ref());
-            start_after = end;
+            let sources = self.require_sources()?;
+            let repositories;
+            (repositories, start_after) = self.compare_page(&sources, start_after).await?;
+            self.import_repositories(&sources, &repositories).await?;
             if start_after.is_none() {
-                if let Err(error) = self.refresh_repositories(&sources, busy_repositories) {
+                if let Err(error) = self.refresh_busy_repositories(&sources).await {
                     tracing::debug!(%error, "leaving a busy repository to the catch-up");
                 }
-                self.record_occupancy(self.result);
                 return Ok(());
             }
         }
     }
 
-    /// Imports newer snapshots of repositories, given with the time of their last one, while that reduces their lag.
-    fn refresh_repositories(
+    /// Data of an earlier generation remains until the sources can replace it, because another recovery may need it.
+    async fn remove_obsolete_data(&self) -> RpcResult<()> {
+        let (view, group) = (self.driver.context.membership.view.load_full(), self.task.group);
+        if view.state.has_obsolete_data(group) {
+            self.driver.fetch_snapshots(&self.require_sources()?, &[]).await?;
+            self.driver.remove_group(group, view.state.occupancies.get(&group).cloned()).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the repositories in which a source differs from this node, and the end of the range that was compared.
+    async fn compare_page(
         &self,
         sources: &Sources,
-        repositories: Vec<(RepositoryId, Instant)>,
+        start_after: Option<RepositoryId>,
+    ) -> RpcResult<(Vec<RepositoryId>, Option<RepositoryId>)> {
+        let (storage, group, start) =
+            (self.driver.context.storage.clone(), self.task.group, start_after.clone());
+        let read_page = move || DigestPage::read_page(&storage, group, start.as_ref());
+        let own_page = self.driver.context.run_blocking(read_page).await?;
+        let known_hash = own_page.compute_hash();
+        let build_request = |claim| ListDigests { claim, start_after: start_after.clone(), known_hash };
+        let (pages, occupancies) = self.driver.call_sources(sources, build_request).await?;
+        let end = pages.iter().flatten().chain([&own_page]).filter_map(DigestPage::get_end).min().cloned();
+
+        let own_digests: BTreeMap<_, _> = own_page.0.into_iter().collect();
+        let digests = pages.into_iter().flatten().flat_map(|page| page.0);
+        let different = digests.filter(|(id, digest)| own_digests.get(id) != Some(digest)).map(|(id, _)| id);
+        // The digest of a repository that a node lacks proves nothing.
+        let missing = occupancies
+            .into_iter()
+            .chain([self.get_occupancy()])
+            .flatten()
+            .flat_map(|held| held.missing_repositories);
+        let is_in_range =
+            |id: &RepositoryId| Some(id) > start_after.as_ref() && end.as_ref().is_none_or(|end| id <= end);
+        let repositories: BTreeSet<_> = different.chain(missing).filter(is_in_range).collect();
+        Ok((repositories.into_iter().collect(), end))
+    }
+
+    async fn import_repositories(
+        &mut self,
+        sources: &Sources,
+        mut repositories: &[RepositoryId],
     ) -> RpcResult<()> {
-        for (repository, mut copied_at) in repositories {
-            let mut previous_lag = Duration::MAX;
+        let importer = self.create_importer(sources);
+        while !repositories.is_empty() {
+            self.begin_copy().await?;
+            let batch = &repositories[..repositories.len().min(MAX_BATCH_LENGTH)];
+            let snapshots = self.driver.fetch_snapshots(sources, batch).await?;
+            repositories = &repositories[snapshots.len()..];
+            let (mut available, mut remaining) = (Vec::new(), Vec::new());
+            for (repository, copies) in batch.iter().cloned().zip(snapshots) {
+                if self.busy_repositories.len() < MAX_BUSY_REPOSITORY_COUNT
+                    && copies.as_deref().is_some_and(is_busy)
+                {
+                    self.busy_repositories.push((repository.clone(), Instant::now()));
+                }
+                match copies {
+                    Some(copies) => available.push((repository, copies)),
+                    None => remaining.push(repository),
+                }
+            }
+            remaining.extend(importer.import_small_repositories(available).await?);
+            for repository in remaining {
+                if let Err(error) = importer.import_repository(&repository).await {
+                    if error
+                        .downcast_ref()
+                        .is_some_and(|error: &io::Error| error.kind() == io::ErrorKind::StorageFull)
+                    {
+                        return Err(error);
+                    }
+                    self.skip_repository(sources, repository, error.to_string()).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn begin_copy(&self) -> RpcResult<()> {
+        let (view, task) = (self.driver.context.membership.view.load_full(), self.task.clone());
+        let has_begun =
+            view.state.is_task_current(&task) && view.state.get_mergeable_occupancy(task.group).is_some();
+        if has_begun || self.driver.update_state(move |state| state.begin_copy(&task)).await {
+            return Ok(());
+        }
+        Err("a recovery or a new storage id has superseded the copy".into())
+    }
+
+    /// Continues without a repository that cannot be imported, unless the cause is the failure of a source.
+    async fn skip_repository(
+        &mut self,
+        sources: &Sources,
+        repository: RepositoryId,
+        error: String,
+    ) -> RpcResult<()> {
+        self.driver.fetch_snapshots(sources, &[]).await?;
+        let missing_repositories = &mut self.task.result.missing_repositories;
+        if !matches!(repository.key, RepositoryKey::Git { .. })
+            || missing_repositories.len() >= MAX_MISSING_REPOSITORY_COUNT
+        {
+            return Err(format!("cannot copy {repository:?}: {error}").into());
+        }
+        if self.task.kind != CopyKind::MissingRepositories {
+            tracing::error!(?repository, %error, "cannot copy a repository; continuing without a vote for it");
+        }
+        self.busy_repositories.retain(|(busy, _)| *busy != repository);
+        missing_repositories.insert(repository);
+        Ok(())
+    }
+
+    /// Imports newer snapshots while that reduces the lag. It fetches without the throttle, as a voter's catch-up
+    /// does, so that the lag shrinks despite the writers.
+    async fn refresh_busy_repositories(&self, sources: &Sources) -> RpcResult<()> {
+        let importer =
+            Importer { is_incremental: true, is_throttled: false, ..self.create_importer(sources) };
+        for (repository, copied_at) in &self.busy_repositories {
+            let (mut previous_lag, mut copied_at) = (Duration::MAX, *copied_at);
             for _ in 0..MAX_REFRESH_COUNT {
                 let lag = copied_at.elapsed();
                 if lag <= MAX_LAG || lag > previous_lag / 4 * 3 {
                     break;
                 }
                 (previous_lag, copied_at) = (lag, Instant::now());
-                self.refresh_repository(sources, &repository)?;
+                importer.import_repository(repository).await?;
             }
         }
         Ok(())
     }
-
-    /// Fetches without the throttle, as a voter's catch-up does, so that the lag shrinks despite the writers.
-    fn refresh_repository(&self, sources: &Sources, repository: &RepositoryId) -> RpcResult<()> {
-        let driver = &self.driver;
-        let (mut repositories, _) = self.fetch_copies(sources, Selection::Repository(repository.clone()))?;
-        let handle = tokio::runtime::Handle::current().block_on(driver.replicas.open_replica(repository))?;
-        let import = plan_import(handle, repositories.remove(repository).unwrap_or_default());
-        let haves = list_haves(&import.handle, &import.copies);
-        let _pin = self.fetch_objects(&import.handle, sources[0].0, &import.wants, haves, false)?;
-        self.finish_imports(sources, vec![import], true)?;
-        Ok(())
-    }
-
-    fn record_occupancy(&self, occupancy: Occupancy) {
-        let group = self.group;
-        if self.driver.context.membership.view.load().state.occupancies.get(&group) != Some(&occupancy) {
-            let update =
-                self.driver.update_state(move |state| _ = state.occupancies.insert(group, occupancy));
-            tokio::runtime::Handle::current().block_on(update);
-        }
-    }
-
-    fn list_export_roles(&self, sources: &Sources) -> Vec<(NodeId, ExportRole)> {
-        let (group, since_epoch) = (self.group, (!self.is_pending()).then_some(self.result.since_epoch));
-        sources.iter().map(|&(node, role)| (node, ExportRole { group, since_epoch, role })).collect()
-    }
-
-    /// Returns the copies in the range that the pages of all sources cover, and the end of that range.
-    fn fetch_copies(
-        &self,
-        sources: &Sources,
-        selection: Selection,
-    ) -> RpcResult<(BTreeMap<RepositoryId, Copies>, Option<RepositoryId>)> {
-        let requests = self.list_export_roles(sources).into_iter().map(|(node, role)| {
-            self.driver.call_node(node, ExportSeat { role, selection: selection.clone() })
-        });
-        let pages = tokio::runtime::Handle::current().block_on(try_join_all(requests))?;
-        let end = pages.iter().filter_map(|page| page.end.clone()).min();
-        let mut repositories = BTreeMap::<_, Copies>::new();
-        for (index, page) in pages.into_iter().enumerate() {
-            for (repository, copy) in page.copies {
-                if end.as_ref().is_none_or(|end| repository <= *end) {
-                    repositories
-                        .entry(repository)
-                        .or_insert_with(|| vec![SeatCopy::default(); sources.len()])[index] = copy;
-                }
-            }
-        }
-        Ok((repositories, end))
-    }
-
-    fn import_page(&self, sources: &Sources, repositories: BTreeMap<RepositoryId, Copies>) -> RpcResult<()> {
-        let (mut pending_imports, mut separate_imports) = (VecDeque::new(), Vec::new());
-        let (mut complete_imports, mut pins) = (Vec::new(), Vec::new());
-        // Returns the import if it lacks objects.
-        let mut pin_import = |import: PendingImport| {
-            let pin = import.handle.objects.pin_objects(&import.wants)?;
-            if !pin.is_complete() {
-                return RpcResult::Ok(Some(import));
-            }
-            pins.push(pin);
-            self.driver.context.counters.copied_repositories.inc();
-            complete_imports.push(import);
-            Ok(None)
-        };
-        for (repository, copies) in repositories {
-            self.driver.transfer.wait_for_copy_capacity(REPOSITORY_COST_BYTES);
-            let handle =
-                tokio::runtime::Handle::current().block_on(self.driver.replicas.open_replica(&repository))?;
-            pending_imports.extend(pin_import(plan_import(handle, copies))?);
-        }
-        while !pending_imports.is_empty() {
-            let build_request = |import: &PendingImport| PackRequest {
-                repository: import.handle.id.clone(),
-                wants: import.wants.clone(),
-                haves: list_haves(&import.handle, &import.copies),
-                boundary: Boundary::Unknown,
-            };
-            let request = ExportPacks(pending_imports.iter().map(build_request).collect());
-            let packs =
-                tokio::runtime::Handle::current().block_on(self.driver.call_node(sources[0].0, request))?;
-            for (pack, import) in packs.into_iter().zip(std::iter::from_fn(|| pending_imports.pop_front())) {
-                match pack.and_then(|pack| self.store_pack(&import.handle, &pack).ok()) {
-                    Some(_pin) => separate_imports.extend(pin_import(import)?),
-                    None => separate_imports.push(import),
-                }
-            }
-        }
-        self.finish_imports(sources, complete_imports, self.is_prepared)?;
-        separate_imports.into_iter().try_for_each(|import| self.import_repository(sources, import))
-    }
-
-    /// Copies the history, and then imports the snapshots. The caller pins their objects.
-    fn finish_imports(
-        &self,
-        sources: &Sources,
-        imports: Vec<PendingImport>,
-        is_incremental: bool,
-    ) -> RpcResult<()> {
-        let snapshots: Vec<_> = imports.iter().map(|import| (&import.handle, &import.copies[..])).collect();
-        let sources = self.list_export_roles(sources);
-        tokio::runtime::Handle::current().block_on(self.driver.copy_history(
-            &sources,
-            &snapshots,
-            is_incremental,
-        ))?;
-        for PendingImport { handle, mut copies, .. } in imports {
-            if self.is_pending() {
-                copies.iter_mut().for_each(|copy| copy.votes.clear());
-            }
-            let result =
-                self.driver.replicas.drive_replica(&handle, |replica| replica.import_seat_copies(&copies));
-            result.map_err(|_| format!("the import of {:?} lacks objects", handle.id))?;
-        }
-        Ok(())
-    }
-
-    /// Fetches from each source in turn. If they have collected objects of the snapshot meanwhile, it takes a
-    /// new snapshot, for which it fetches only the difference.
-    fn import_repository(&self, sources: &Sources, mut import: PendingImport) -> RpcResult<()> {
-        let handle = import.handle.clone();
-        let (mut pins, mut haves) = (Vec::new(), list_haves(&handle, &import.copies));
-        for _ in 0..MAX_SNAPSHOT_COUNT {
-            pins.push(handle.objects.pin_objects(&import.wants)?);
-            let mut failure_count = 0;
-            for &(source, _) in sources {
-                match self.fetch_objects(&handle, source, &import.wants, haves.clone(), true) {
-                    Ok(pin) if pin.is_complete() => break,
-                    Ok(_) => {}
-                    Err(error) if failure_count + 1 == sources.len() => {
-                        return Err(format!("cannot fetch the objects of {:?}: {error}", handle.id).into());
-                    }
-                    Err(_) => failure_count += 1,
-                }
-            }
-            if handle.objects.pin_objects(&import.wants)?.is_complete() {
-                self.driver.context.counters.copied_repositories.inc();
-                return self.finish_imports(sources, vec![import], self.is_prepared);
-            }
-            haves = import.wants;
-            let (mut repositories, _) =
-                self.fetch_copies(sources, Selection::Repository(handle.id.clone()))?;
-            import = plan_import(handle.clone(), repositories.remove(&handle.id).unwrap_or_default());
-        }
-        Err(format!("the sources lacked objects of {MAX_SNAPSHOT_COUNT} snapshots of {:?}", handle.id).into())
-    }
-
-    /// Fetches those of `wants` that are absent and that `source` has, and pins all. `haves` are likely ancestors.
-    pub(super) fn fetch_objects(
-        &self,
-        handle: &Arc<ReplicaHandle>,
-        source: NodeId,
-        wants: &[ObjectId],
-        haves: Vec<ObjectId>,
-        is_throttled: bool,
-    ) -> RpcResult<Pin> {
-        let (pin, purpose) = (handle.objects.pin_objects(wants)?, Purpose::Copy { is_throttled });
-        if pin.is_complete() {
-            return Ok(pin);
-        }
-        let fetch =
-            self.driver.transfer.fetch_history(&handle.transfer, source, pin.get_missing(), haves, purpose);
-        tokio::runtime::Handle::current().block_on(fetch)?;
-        Ok(handle.objects.pin_objects(wants)?)
-    }
-
-    fn store_pack(&self, handle: &ReplicaHandle, pack: &[u8]) -> RpcResult<Pin> {
-        let pack = self.driver.transfer.receive_pack(pack, Purpose::Copy { is_throttled: true })?;
-        Ok(handle.objects.insert_pack(pack)?)
-    }
-}
-
-fn plan_import(handle: Arc<ReplicaHandle>, copies: Copies) -> PendingImport {
-    let wants = handle.lock_replica().list_import_oids(&copies);
-    PendingImport { handle, copies, wants }
-}
-
-pub(super) fn build_cursor_key(group: GroupId) -> Vec<u8> {
-    [CURSOR_KEY_PREFIX, &encode_value(&group)].concat()
-}
-
-/// Returns local values that the objects of `copies` probably build on. A restored disk, an earlier occupancy or a
-/// pending move may have left a part of the repository.
-pub(super) fn list_haves(handle: &ReplicaHandle, copies: &[SeatCopy]) -> Vec<ObjectId> {
-    let registers = handle.get_registers();
-    let mut haves = list_common_tips(handle);
-    haves.extend(
-        registers.iterate_prefix("").filter_map(|(_, local)| local.get_oid()).take(UNRELATED_HAVE_COUNT),
-    );
-    for (name, register) in copies.iter().flat_map(|copy| &copy.registers) {
-        let local = registers.get_register(name.as_str()).filter(|local| local.version < register.version);
-        haves.extend(local.and_then(|local| local.get_oid()));
-    }
-    remove_duplicates(&mut haves);
-    haves
 }
 
 /// Returns whether an update was in flight during the snapshots.
-fn is_busy(copies: &Copies) -> bool {
+fn is_busy(copies: &[SeatCopy]) -> bool {
     copies.iter().any(|copy| !copy.votes.is_empty() || copy.registers != copies[0].registers)
 }

@@ -1,4 +1,4 @@
-//! The source of a seat copy: pages of repository state, and batches of small packs.
+//! The source of a seat copy: pages of digests, snapshots of repositories, and batches of small packs.
 
 use std::io;
 use std::sync::Arc;
@@ -7,122 +7,115 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use refquorum_git::ObjectCache;
+use refquorum_membership::{Occupancy, Phase, SourceClaim};
 use refquorum_replication::SeatCopy;
-use refquorum_types::{Epoch, GroupId, NodeId, RepositoryId};
+use refquorum_storage::Storage;
+use refquorum_types::{GroupId, NodeId, RepositoryId};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::MembershipDriver;
-use super::view::Phase;
-use crate::NodeContext;
+use crate::encoding::encode_value;
 use crate::object_transfer::fetch::PackRequest;
-use crate::replica_host::read_stored_seat_copy;
+use crate::replica_host::{read_seat_digest, read_stored_seat_copy};
 use crate::rpc::{Rpc, RpcResult};
 
-const MAX_PAGE_REPOSITORY_COUNT: usize = 512;
-/// A page ends with the repository that reaches this count.
-const MAX_PAGE_REGISTER_COUNT: usize = 32_768;
+const MAX_DIGEST_COUNT: usize = 4096;
+/// A response ends with the repository that reaches this count.
+const MAX_REGISTER_COUNT: usize = 32_768;
 /// A repository with more stored bytes is fetched by a request of its own.
 const MAX_BATCHED_REPOSITORY_SIZE: u64 = 128 << 10;
 /// A batch ends with the pack that reaches this size.
 const MAX_BATCH_SIZE: usize = 4 << 20;
 const BATCH_CACHE_SIZE: u64 = 1 << 20;
 
-/// The role in which the receiver exports.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) enum SourceRole {
-    /// As the voter of another seat, which it has occupied since this epoch.
-    Voter(Epoch),
-    /// As the previous occupant of the caller's seat.
-    Predecessor,
-    /// As a source of the recovery with which the caller's occupancy began.
-    RecoverySource,
+/// Data of a source, with the state in which the source read it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Export<T> {
+    pub value: T,
+    pub occupancy: Option<Occupancy>,
+    pub map_version: u64,
+    pub revocation_version: u64,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) enum Selection {
-    Page { start_after: Option<RepositoryId> },
-    Repository(RepositoryId),
+/// Consecutive repositories of a group, each with a digest of its registers and votes.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct DigestPage(pub Vec<(RepositoryId, u128)>);
+
+impl DigestPage {
+    /// Blocks.
+    pub fn read_page(
+        storage: &Storage,
+        group: GroupId,
+        start_after: Option<&RepositoryId>,
+    ) -> io::Result<Self> {
+        let repositories = storage.list_repositories(group, start_after, MAX_DIGEST_COUNT)?.into_iter();
+        let digests = repositories.map(|id| read_seat_digest(storage, &id).map(|digest| (id, digest)));
+        digests.collect::<io::Result<_>>().map(Self)
+    }
+
+    pub fn compute_hash(&self) -> u128 {
+        xxh3_128(&encode_value(self))
+    }
+
+    /// Returns the last repository that the page covers, or `None` if it covers the rest of the group.
+    pub fn get_end(&self) -> Option<&RepositoryId> {
+        self.0.get(MAX_DIGEST_COUNT - 1).map(|(repository, _)| repository)
+    }
 }
 
-/// The relation between the caller of an export of `group` and its receiver.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct ExportRole {
-    pub group: GroupId,
-    /// The epoch since which the caller has occupied its seat, or `None` for the destination of a pending move.
-    pub since_epoch: Option<Epoch>,
-    pub role: SourceRole,
+/// Asks for a page of digests. The response is `None` if the page has `known_hash`, or the source has no data.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListDigests {
+    pub claim: SourceClaim,
+    pub start_after: Option<RepositoryId>,
+    pub known_hash: u128,
 }
 
-/// Asks for repositories of a group.
+impl Rpc for ListDigests {
+    const PATH: &'static str = "/list-digests";
+    const TIMEOUT: Duration = Duration::from_mins(2);
+    type Service = MembershipDriver;
+    type Response = Export<Option<DigestPage>>;
+
+    async fn execute(self, driver: &Arc<MembershipDriver>, caller: NodeId) -> RpcResult<Self::Response> {
+        let Self { claim, start_after, known_hash } = self;
+        let read_page = move |driver: &MembershipDriver| {
+            let page = DigestPage::read_page(&driver.context.storage, claim.group, start_after.as_ref())?;
+            Ok((page.compute_hash() != known_hash).then_some(page))
+        };
+        driver.export_data(claim, caller, read_page).await
+    }
+}
+
+/// Asks for snapshots. The response covers a prefix of `repositories`, which is empty only if the source has no data.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ExportSeat {
-    pub(super) role: ExportRole,
-    pub(super) selection: Selection,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct SeatPage {
-    /// Sorted.
-    pub(super) copies: Vec<(RepositoryId, SeatCopy)>,
-    /// The last repository that the page covers, or `None` if it covers the rest of the selection.
-    pub(super) end: Option<RepositoryId>,
-}
-
-impl ExportRole {
-    pub fn check_role(&self, context: &NodeContext, caller: NodeId) -> RpcResult<()> {
-        let (Self { group, since_epoch, role }, view, own_id) =
-            (*self, context.membership.view.load(), context.node_id);
-        let is_destination = view.get_pending_move(group).is_some_and(|pending| pending.to == caller);
-        if view.find_since_epoch(group, caller) != since_epoch || !(since_epoch.is_some() || is_destination) {
-            return Err(format!(
-                "the map does not give the caller a seat in {group:?} since {since_epoch:?}"
-            )
-            .into());
-        }
-        let occupancy = view.state.get_occupancy(group);
-        let has_role = match role {
-            SourceRole::Voter(epoch) => {
-                view.voting_groups.contains_group(group)
-                    && occupancy.is_some_and(|own| own.since_epoch == epoch)
-            }
-            SourceRole::Predecessor => {
-                let expected = since_epoch.map(|successor_epoch| Phase::Released { successor_epoch });
-                view.released_groups.contains_group(group) && occupancy.map(|own| own.phase) == expected
-            }
-            // A source that has lost its disk since the recovery has no data, or a later occupancy.
-            SourceRole::RecoverySource => {
-                view.is_member
-                    && view.state.occupancies.contains_key(&group)
-                    && view
-                        .find_recovery(group, caller)
-                        .is_some_and(|recovery| recovery.sources.contains(&own_id))
-                    && view.find_since_epoch(group, own_id).is_none_or(|epoch| Some(epoch) == since_epoch)
-            }
-        };
-        if has_role { Ok(()) } else { Err(format!("the node does not have {role:?} in {group:?}").into()) }
-    }
+    pub claim: SourceClaim,
+    pub repositories: Vec<RepositoryId>,
 }
 
 impl Rpc for ExportSeat {
     const PATH: &'static str = "/export-seat";
     const TIMEOUT: Duration = Duration::from_mins(2);
     type Service = MembershipDriver;
-    type Response = SeatPage;
+    type Response = Export<Vec<SeatCopy>>;
 
-    async fn execute(self, driver: &Arc<MembershipDriver>, caller: NodeId) -> RpcResult<SeatPage> {
-        let source = driver.clone();
-        let export = move || {
-            self.role.check_role(&source.context, caller)?;
-            let view = source.context.membership.view.load_full();
-            if self.role.since_epoch.is_some() {
-                source.index_earlier_votes(view.state.get_map_version())?;
+    async fn execute(self, driver: &Arc<MembershipDriver>, caller: NodeId) -> RpcResult<Self::Response> {
+        let Self { claim, repositories } = self;
+        let read_copies = move |driver: &MembershipDriver| {
+            let (mut copies, mut register_count) = (Vec::new(), 0);
+            for repository in &repositories {
+                let copy = driver.read_seat_copy(repository)?;
+                register_count += copy.registers.len();
+                copies.push(copy);
+                if register_count >= MAX_REGISTER_COUNT {
+                    break;
+                }
             }
-            let page = source.export_page(self.role.group, &self.selection)?;
-            // The data may have been partly removed, unless the node still has the role.
-            self.role.check_role(&source.context, caller)?;
-            Ok(page)
+            Ok(copies)
         };
-        driver.context.run_blocking(export).await
+        driver.export_data(claim, caller, read_copies).await
     }
 }
 
@@ -161,6 +154,39 @@ impl Rpc for ExportPacks {
 }
 
 impl MembershipDriver {
+    /// Runs the blocking `read_data` if `claim` holds before and after it, and if the node has data that it may export.
+    pub(super) async fn export_data<T: Default + Send + 'static>(
+        self: &Arc<Self>,
+        claim: SourceClaim,
+        caller: NodeId,
+        read_data: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
+    ) -> RpcResult<Export<T>> {
+        let view = self.context.membership.view.load_full();
+        let (occupancy, mut value) = (claim.check_source(&view, caller)?.cloned(), T::default());
+        if let Some(occupancy) = &occupancy {
+            let driver = self.clone();
+            let export = move || {
+                if claim.since_epoch.is_some() {
+                    driver.index_earlier_votes(view.state.get_map_version())?;
+                }
+                read_data(&driver)
+            };
+            value = self.context.run_blocking(export).await?;
+            let phase =
+                claim.check_source(&self.context.membership.view.load(), caller)?.map(|own| own.phase);
+            if phase.is_none_or(|phase| phase == Phase::Incomplete && phase != occupancy.phase) {
+                return Err(format!("the node has begun to remove {:?}", claim.group).into());
+            }
+        }
+        let state = &self.context.membership.view.load().state;
+        Ok(Export {
+            value,
+            occupancy,
+            map_version: state.get_map_version(),
+            revocation_version: state.revocations.version,
+        })
+    }
+
     /// Blocks until the index has every vote that was cast under a map older than the adopted `map_version`.
     fn index_earlier_votes(&self, map_version: u64) -> io::Result<()> {
         let indexed_version = &self.context.membership.indexed_map_version;
@@ -173,27 +199,11 @@ impl MembershipDriver {
         Ok(())
     }
 
-    fn export_page(&self, group: GroupId, selection: &Selection) -> io::Result<SeatPage> {
-        let storage = &self.context.storage;
-        let repositories = match selection {
-            Selection::Page { start_after } => {
-                storage.list_repositories(group, start_after.as_ref(), MAX_PAGE_REPOSITORY_COUNT)?
-            }
-            Selection::Repository(repository) => vec![repository.clone()],
-        };
-        let (mut page, mut register_count) = (SeatPage { copies: Vec::new(), end: None }, 0);
-        for repository in repositories {
-            let copy = match self.replicas.table.find_replica(&repository) {
-                Some(handle) => handle.lock_replica().export_seat_copy(),
-                None => read_stored_seat_copy(storage, &repository)?,
-            };
-            register_count += copy.registers.len();
-            page.copies.push((repository.clone(), copy));
-            if page.copies.len() == MAX_PAGE_REPOSITORY_COUNT || register_count >= MAX_PAGE_REGISTER_COUNT {
-                page.end = Some(repository);
-                break;
-            }
+    /// Blocks until a step of the replica that has already begun has ended.
+    pub(super) fn read_seat_copy(&self, repository: &RepositoryId) -> io::Result<SeatCopy> {
+        match self.replicas.table.find_replica(repository) {
+            Some(handle) => Ok(handle.lock_replica().export_seat_copy()),
+            None => read_stored_seat_copy(&self.context.storage, repository),
         }
-        Ok(page)
     }
 }

@@ -1,56 +1,30 @@
 //! Changes the cluster map and the revocation list in their registers, and broadcasts the committed values.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
+use refquorum_membership::{Revocations, SYSTEM_GROUP, StateUpdate};
 use refquorum_placement::ClusterMap;
 use refquorum_replication::Value;
 use refquorum_types::{NodeId, RefName, RepositoryId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::MembershipDriver;
-use super::revocation::Revocations;
-use super::view::State;
+use super::{Membership, MembershipDriver};
 use crate::encoding::{decode_for_update, decode_value, encode_value};
 use crate::replica_host::read_stored_value;
 use crate::replica_host::register::{ReadRegister, SwapRegister};
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::{Error, Result};
 
-const MAP_REGISTER: &str = "map";
+pub(super) const MAP_REGISTER: &str = "map";
 pub(super) const REVOCATION_REGISTER: &str = "revocations";
 const MAX_ATTEMPT_COUNT: usize = 32;
 const REGISTER_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const OFFER_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Committed values of the system registers. `None` means that the receiver already has the value.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct StateUpdate {
-    cluster_id: u64,
-    map: Option<Arc<ClusterMap>>,
-    revocations: Option<Arc<Revocations>>,
-}
-
-impl StateUpdate {
-    /// Returns this update without the parts that `state` has or must refuse.
-    fn select_newer_parts(self, state: &State) -> Self {
-        let is_acceptable = match &state.map {
-            Some(map) => map.cluster_id == self.cluster_id,
-            // The first map comes with the revocations, so that the node never accepts a revoked token.
-            None => self.map.is_some() && self.revocations.is_some(),
-        };
-        Self {
-            cluster_id: self.cluster_id,
-            map: self.map.filter(|map| is_acceptable && map.version > state.get_map_version()),
-            revocations: self
-                .revocations
-                .filter(|list| is_acceptable && list.version > state.revocations.version),
-        }
-    }
-}
 
 /// Asks for the state that is newer than the caller's.
 #[derive(Serialize, Deserialize)]
@@ -67,13 +41,9 @@ impl Rpc for FetchState {
 
     async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<StateUpdate> {
         let state = &driver.context.membership.view.load().state;
-        let map = state.map.clone().ok_or("the node has no cluster map")?;
-        let needs_revocations = self.map_version == 0 || state.revocations.version > self.revocation_version;
-        Ok(StateUpdate {
-            cluster_id: map.cluster_id,
-            map: (map.version > self.map_version).then_some(map),
-            revocations: needs_revocations.then(|| state.revocations.clone()),
-        })
+        Ok(state
+            .build_update(self.map_version, self.revocation_version)
+            .ok_or("the node has no cluster map")?)
     }
 }
 
@@ -93,22 +63,23 @@ impl Rpc for OfferState {
     }
 }
 
+impl Membership {
+    /// Returns whether `request` writes a map whose proposer has missed a restart or recovery of the system group.
+    /// Such a map can be committed, because those leave the register unchanged, but no node may adopt it.
+    pub fn writes_bypassed_map(&self, request: &SwapRegister) -> bool {
+        let is_map = request.repository == RepositoryId::SYSTEM && request.name.as_str() == MAP_REGISTER;
+        let new =
+            request.new.as_ref().filter(|_| is_map).and_then(|bytes| decode_value::<ClusterMap>(bytes).ok());
+        new.zip(self.get_map()).is_some_and(|(new, own)| new.bypass_version < own.bypass_version)
+    }
+}
+
 impl MembershipDriver {
-    async fn adopt_update(self: &Arc<Self>, update: StateUpdate) {
-        let newer = update.clone().select_newer_parts(&self.context.membership.view.load().state);
-        if newer.map.is_none() && newer.revocations.is_none() {
-            return;
+    pub(super) async fn adopt_update(self: &Arc<Self>, update: StateUpdate) {
+        if self.context.membership.view.load().state.needs_update(&update) {
+            let (node_id, random_id) = (self.context.node_id, self.context.environment.generate_random());
+            self.update_state(move |state| state.handle_update(node_id, update, random_id)).await;
         }
-        let node_id = self.context.node_id;
-        self.update_state(move |state| {
-            let update = update.select_newer_parts(state);
-            if let Some(map) = update.map {
-                tracing::info!(version = map.version, "adopting a cluster map");
-                state.adopt_map(node_id, map);
-            }
-            state.revocations = update.revocations.unwrap_or_else(|| state.revocations.clone());
-        })
-        .await;
     }
 
     pub(super) async fn fetch_state(self: &Arc<Self>, peer: NodeId) -> RpcResult<()> {
@@ -139,15 +110,13 @@ impl MembershipDriver {
         loop {
             tokio::time::sleep(OFFER_INTERVAL).await;
             let view = self.context.membership.view.load_full();
-            let is_system_voter = view.voting_groups.contains_group(RepositoryId::SYSTEM.group);
-            let Some(map) = view.state.map.as_ref().filter(|_| is_system_voter) else { continue };
+            let has_system_seat = view.find_since_epoch(SYSTEM_GROUP, self.context.node_id).is_some();
+            let Some(map) = view.state.map.as_ref().filter(|_| has_system_seat) else { continue };
             let offer_state = async |node| {
                 if self.context.transport.probe_peer(node, OFFER_INTERVAL / 2).await
                     && !self.context.is_node_responsive(node)
+                    && let Some(update) = view.state.build_update(0, 0)
                 {
-                    let revocations = Some(view.state.revocations.clone());
-                    let update =
-                        StateUpdate { cluster_id: map.cluster_id, map: Some(map.clone()), revocations };
                     self.call_node(node, OfferState(update)).await.ok();
                 }
             };
@@ -173,6 +142,7 @@ impl MembershipDriver {
                         cluster_id: self.context.require_map()?.cluster_id,
                         map,
                         revocations,
+                        ..StateUpdate::default()
                     })
                     .await;
                 }
@@ -230,10 +200,16 @@ impl MembershipDriver {
         self: &Arc<Self>,
         edit: impl Fn(&ClusterMap) -> Result<Option<ClusterMap>>,
     ) -> Result<u64> {
+        let is_edited = AtomicBool::new(false);
+        let edit =
+            |map: &ClusterMap| edit(map).inspect(|next| is_edited.store(next.is_some(), Ordering::Relaxed));
         let map = self
             .update_system_register(MAP_REGISTER, self.context.require_map()?, |map| map.version, edit)
             .await?;
-        self.broadcast_update(Some(map.clone()), None).await?;
+        // A value that was only read has not passed `writes_bypassed_map`.
+        if is_edited.into_inner() {
+            self.broadcast_update(Some(map.clone()), None).await?;
+        }
         Ok(map.version)
     }
 
@@ -244,7 +220,8 @@ impl MembershipDriver {
         revocations: Option<Arc<Revocations>>,
     ) -> Result<()> {
         let own_map = self.context.require_map()?;
-        let update = StateUpdate { cluster_id: own_map.cluster_id, map, revocations };
+        let own_update = self.context.membership.view.load().state.build_update(u64::MAX, u64::MAX);
+        let update = StateUpdate { map, revocations, ..own_update.unwrap_or_default() };
         let nodes =
             own_map.nodes.iter().map(|node| node.id).filter(|node| self.context.is_node_responsive(*node));
         // A peer that misses the offer fetches the update after its next heartbeat.

@@ -10,7 +10,7 @@ use refquorum_types::{
     Epoch, GroupId, NodeId, ObjectFormat, RefName, RepositoryId, RepositoryKey, RepositoryName,
 };
 
-use super::marks::Mark;
+use super::witness::Witness;
 use crate::Error;
 use crate::encoding::encode_value;
 use crate::node::peer::PeerEndpoint;
@@ -23,11 +23,6 @@ const REPOSITORY: RepositoryId = RepositoryId {
 };
 
 impl TestNode {
-    /// The node does not vote until this permits it.
-    async fn set_verification(&self, is_verified: bool) {
-        self.cluster.membership.update_state(move |state| state.is_verified = is_verified).await;
-    }
-
     async fn store_register(&self, repository: &RepositoryId, name: &str, data: Vec<u8>) {
         let transaction = TransactionId { proposer: 1, counter: 1 };
         let register = Register { version: 1, value: Some(Value::Data(data.into())), transaction };
@@ -56,7 +51,10 @@ async fn removal_of_a_group_waits_for_a_replica_that_is_loaded_meanwhile() {
         })
     });
     start_receiver.recv().unwrap();
-    let removal = cluster.context.run_blocking(move || remover.membership.remove_group(GROUP));
+    let removal = cluster.context.spawn_task(async move {
+        let occupancy = remover.context.membership.view.load().state.occupancies.get(&GROUP).cloned();
+        remover.membership.remove_group(GROUP, occupancy).await
+    });
     while cluster.replicas.table.count_replicas() > 0 {
         tokio::time::sleep(Duration::from_millis(5)).await;
     }
@@ -76,13 +74,13 @@ async fn removal_of_a_group_waits_for_a_replica_that_is_loaded_meanwhile() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn replica_sees_no_durable_position_beyond_the_mark_file() {
+async fn replica_sees_no_durable_position_beyond_the_witness() {
     let node = TestNode::start_node().await;
     // This syncs the log without a callback that advances the mark.
     node.store_register(&REPOSITORY, "refs/heads/main", vec![1]).await;
     let handle = node.cluster.replicas.open_replica(&REPOSITORY).await.unwrap();
     let position = handle.lock_replica().get_host_mut().get_durable_position();
-    let mark = Mark::read_file(&node.cluster.context.config.mark_file).unwrap();
+    let mark = Witness::open_file(&node.cluster.context.config.witness_file).unwrap().read_mark().unwrap();
     assert!(position <= mark.position, "position={position:?}, mark={mark:?}");
 }
 
@@ -117,11 +115,11 @@ async fn proxies_a_cached_name_without_resolving_it_after_the_loss_of_the_seat()
     let catalog_id = RepositoryId { group: GROUP, key: RepositoryKey::CatalogEntry(name.clone()) };
     let entry = (&name, REPOSITORY, RefName::from_trusted("refs/heads/main"), None::<u64>);
     node.store_register(&catalog_id, "entry", encode_value(&entry)).await;
-    node.set_verification(true).await;
     node.cluster.repositories.open_repository(&name, 0).await.unwrap();
 
     // Resolving the name would fail with `NoQuorum`.
-    node.set_verification(false).await;
+    let membership = &node.cluster.context.membership;
+    membership.suspend_voting(membership.get_storage_id());
     let error = node.cluster.repositories.open_repository(&name, 0).await.err();
     assert!(matches!(error, Some(Error::Elsewhere(_))), "{error:?}");
 }

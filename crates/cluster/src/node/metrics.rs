@@ -95,6 +95,16 @@ impl Collector for ClusterCollector {
                 cluster.context.membership.count_joining_seats() as u64,
             ),
             (
+                "awaited_nodes",
+                "Unreachable nodes for which a group waits until they are declared lost",
+                cluster.context.list_awaited_nodes().len() as u64,
+            ),
+            (
+                "missing_repositories",
+                "Repositories that a seat copy could not read",
+                cluster.context.membership.count_missing_repositories() as u64,
+            ),
+            (
                 "peer_write_cycle_microseconds",
                 "Time between writes to a peer; 0 without congestion",
                 transport.write_cycle.as_micros() as u64,

@@ -76,7 +76,10 @@ impl Cluster {
         transport: Arc<dyn PeerNetwork>,
     ) -> Result<Arc<Self>, StartError> {
         let repairs = Arc::new(RepairQueue::default());
-        let storage = open_storage(repairs.install_callbacks(build_storage_options(&config)))?;
+        let storage = open_storage(
+            repairs.install_callbacks(build_storage_options(&config)),
+            environment.get_system_time(),
+        )?;
         let context = NodeContext::begin_run(config, environment, storage, transport).await?;
         let transfer = Arc::new(ObjectTransfer::new(context.clone(), repairs)?);
         let replicas = Arc::new(ReplicaHost::new(transfer.clone()));

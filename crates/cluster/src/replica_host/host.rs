@@ -115,7 +115,7 @@ impl Host for NodeHost {
         match self.cached_group {
             Some((cached_revision, group)) if cached_revision == revision => group,
             _ => {
-                let group = self.context.membership.get_voting_group(self.repository.group);
+                let group = self.context.membership.get_voting_seats(&self.repository);
                 self.cached_group = Some((revision, group));
                 group
             }

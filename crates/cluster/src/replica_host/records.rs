@@ -7,6 +7,7 @@ use refquorum_storage::{StateBatch, Storage};
 use refquorum_types::{RefName, RepositoryId};
 use serde::Serialize;
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::NodeContext;
 use crate::encoding::{decode_value, encode_value};
@@ -123,6 +124,15 @@ pub(crate) fn read_stored_seat_copy(storage: &Storage, repository: &RepositoryId
     let state = load_state(storage, repository, usize::MAX)?.expect("no replica has usize::MAX keys");
     let registers = state.registers.into_iter().map(|(name, stored)| (name, stored.register)).collect();
     Ok(SeatCopy { registers, votes: state.votes, divergence: state.divergence })
+}
+
+/// Returns a digest of what [`read_stored_seat_copy`] would return, without reading the registers.
+pub(crate) fn read_seat_digest(storage: &Storage, repository: &RepositoryId) -> io::Result<u128> {
+    // A commit turns a vote into a register, so in this order the result covers at least one of them.
+    let votes = storage.scan_state(repository, &build_key(VOTE_TAG, &[]), None, usize::MAX)?;
+    let divergence = storage.get_state(repository, &build_key(DIVERGENCE_TAG, &[]))?;
+    let digest = storage.get_digest(repository)?.unwrap_or(0);
+    Ok(xxh3_128(&encode_value(&(votes, divergence, digest))))
 }
 
 /// Precedes the batch that records a divergence of `repository`.

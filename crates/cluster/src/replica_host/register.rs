@@ -75,6 +75,7 @@ impl Rpc for SwapRegister {
             return Ok(SwapOutcome::NotVoter);
         }
         let handle = replicas.open_replica(&self.repository).await?;
+        let swap = self.clone();
         let request = UpdateRequest {
             is_exclusive: handle.get_registers().iterate_prefix(&format!("{}/", self.name)).next().is_some(),
             commands: vec![Command {
@@ -86,6 +87,9 @@ impl Rpc for SwapRegister {
             ..UpdateRequest::default()
         };
         Ok(match replicas.update_registers(&handle, request).await {
+            UpdateOutcome::Committed if replicas.context.membership.writes_bypassed_map(&swap) => {
+                SwapOutcome::Unknown
+            }
             UpdateOutcome::Committed => SwapOutcome::Swapped,
             UpdateOutcome::Rejected(_) => SwapOutcome::Stale,
             UpdateOutcome::Refused if !is_voter() => SwapOutcome::NotVoter,
@@ -109,10 +113,10 @@ impl ReplicaHost {
     {
         for node in self.context.list_coordinators(group) {
             if let Ok(result) = self.call_node(node, request.clone()).await {
-                return result.map_err(Error::NoQuorum);
+                return result.map_err(|cause| self.context.build_no_quorum_error(cause));
             }
         }
-        Err(Error::NoQuorum(NO_REPLICA_MESSAGE.into()))
+        Err(self.context.build_no_quorum_error(NO_REPLICA_MESSAGE))
     }
 
     /// Returns whether the register held the expected value.
@@ -130,6 +134,6 @@ impl ReplicaHost {
                 Err(_) => {}
             }
         }
-        Err(Error::NoQuorum(NO_REPLICA_MESSAGE.into()))
+        Err(self.context.build_no_quorum_error(NO_REPLICA_MESSAGE))
     }
 }

@@ -212,7 +212,7 @@ impl ReplicaHost {
         repository: &RepositoryId,
     ) -> RpcResult<Arc<ReplicaHandle>> {
         let group = repository.group;
-        if self.context.membership.get_voting_group(group).is_none() {
+        if self.context.membership.get_voting_seats(repository).is_none() {
             return Err(format!("the node is not a voter of {group:?}").into());
         }
         Ok(self.open_replica(repository).await?)

@@ -39,7 +39,7 @@ impl Rpc for InspectReplica {
     type Response = (ReplicaState, u128);
 
     async fn execute(self, repositories: &Arc<Repositories>, _caller: NodeId) -> RpcResult<Self::Response> {
-        let is_voting = repositories.context.membership.get_voting_group(self.0.group).is_some();
+        let is_voting = repositories.context.membership.get_voting_seats(&self.0).is_some();
         Ok((
             if is_voting { ReplicaState::Voting } else { ReplicaState::Joining },
             repositories.replicas.get_local_digest(&self.0)?,

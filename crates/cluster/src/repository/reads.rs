@@ -186,7 +186,7 @@ impl Repository {
             Err(ReadError::Lagging | ReadError::NotVoter) if !options.waits_while_lagging => {
                 Err(Error::Elsewhere(self.list_proxy_targets()))
             }
-            Err(error) => Err(Error::NoQuorum(error.to_string())),
+            Err(error) => Err(self.repositories.context.build_no_quorum_error(error)),
         }
     }
 

@@ -54,6 +54,8 @@ fn spreads_the_seats_of_a_dead_node_and_then_removes_it() {
     let (map, steps) =
         complete_moves(create_map(&[10, 10, 5]).mark_node_dead(node).unwrap(), MoveLimits::default());
     assert_eq!(steps[0].iter().map(|seat_move| seat_move.to).collect::<BTreeSet<_>>().len(), 9);
+    assert!(map.remove_node(node).unwrap_err().to_string().contains("successors do not vote"));
+    let map = map.record_complete_copies(|_, _| true).unwrap();
     assert_eq!(map.remove_node(node).unwrap().get_node(node), None);
 }
 

@@ -96,17 +96,14 @@ fn moves_the_minimum_number_of_seats_to_ten_new_nodes() {
 }
 
 #[test]
-fn recovery_makes_the_earlier_data_of_all_but_its_sources_obsolete() {
+fn recovery_keeps_its_sources_until_the_new_occupants_vote() {
     let (map, Move { group, from, to, .. }) = create_pending_move();
-    let map = map.recover_groups(&[(group, vec![from])].into(), 100).unwrap();
+    let map = map.recover_groups(&[(group, [(from, 0), (to, 1)].into())].into(), 101, 7).unwrap();
     assert!(map.groups[0].seats.iter().all(|seat| seat.since_epoch == Epoch(101)));
-    assert!(map.pending_moves.is_empty());
+    assert!(map.pending_moves.is_empty() && map.remove_node(to).is_err());
+    let map = map.declare_node_lost(from).unwrap();
     assert_eq!(ClusterMap::decode_bytes(&map.encode_bytes()).as_ref(), Ok(&map));
-    for (node, since_epoch, expected) in [(from, 1, false), (to, 1, true), (to, 101, false)] {
-        assert_eq!(
-            map.is_data_obsolete(group, node, Epoch(since_epoch)),
-            expected,
-            "since_epoch={since_epoch}"
-        );
-    }
+    assert_eq!(map.record_complete_copies(|_, _| false), None);
+    let map = map.record_complete_copies(|_, _| true).unwrap().remove_node(to).unwrap();
+    assert_eq!((map.recoveries[&group].generation, &map.recoveries[&group].sources), (7, &None));
 }

@@ -33,6 +33,14 @@ struct RecoveryRequest {
     accept_data_loss: bool,
 }
 
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct LossDeclaration {
+    /// Permits the declaration although another member of one of the node's groups is already declared lost.
+    #[serde(default)]
+    accept_data_loss: bool,
+}
+
 fn build_change_response(map_version: u64) -> Response {
     build_json_response(StatusCode::OK, &MapChange { map_version })
 }
@@ -59,6 +67,16 @@ pub(crate) async fn drain_node(call: &Call<'_>, node: &str) -> Result<Response> 
 ))]
 pub(crate) async fn replace_node(call: &Call<'_>, node: &str) -> Result<Response> {
     Ok(build_change_response(call.server.cluster.membership.change_node(node, NodeCommand::Replace).await?))
+}
+
+/// Let rebooted nodes merge without an unreachable node, and mark it dead. No acknowledged update is lost if at most
+/// two members of each group are declared lost, empty or restored from an older image. Needs an admin token.
+#[utoipa::path(post, path = "/cluster/nodes/{node}/declare-lost", request_body = LossDeclaration, responses(
+    (status = 200, description = "The merges continue in the background", body = MapChange),
+))]
+pub(crate) async fn declare_node_lost(call: &Call<'_>, node: &str) -> Result<Response> {
+    let LossDeclaration { accept_data_loss } = call.parse_json().await?;
+    Ok(build_change_response(call.server.cluster.membership.declare_node_lost(node, accept_data_loss).await?))
 }
 
 /// Let a draining or dead node hold seats again. Needs an admin token.

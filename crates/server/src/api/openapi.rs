@@ -37,6 +37,7 @@ use crate::response::{ErrorResponse, JSON_TYPE, Response, build_ok_response};
         cluster::describe_cluster,
         cluster::drain_node,
         cluster::replace_node,
+        cluster::declare_node_lost,
         cluster::activate_node,
         cluster::remove_node,
         cluster::recover_groups,

@@ -118,7 +118,7 @@ impl Repositories {
     }
 
     async fn open_entry(self: &Arc<Self>, entry: Arc<CatalogEntry>, hop_count: u8) -> Result<Repository> {
-        if self.context.membership.get_voting_group(entry.repository.group).is_none() {
+        if self.context.membership.get_voting_seats(&entry.repository).is_none() {
             return Err(self.build_elsewhere_error(entry.repository.group));
         }
         if hop_count == 0 && self.transfer.repairs.is_damaged(&entry.repository) {

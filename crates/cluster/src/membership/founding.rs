@@ -1,0 +1,161 @@
+//! `refquorum init`, and the creation of the first map once all founders run.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use refquorum_config::NodeConfig;
+use refquorum_membership::{Founding, PeerObserver, State, StateUpdate, create_first_map};
+use refquorum_placement::{ClusterMap, NodeDescription, PlacementError};
+use refquorum_storage::{OpenError, Storage};
+use refquorum_types::NodeId;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::MembershipDriver;
+use super::data_directory::list_quarantine_directories;
+use super::marks::read_mark_file;
+use super::state::{append_changes, load_state};
+use crate::StartError;
+use crate::node::build_storage_options;
+use crate::rpc::{Rpc, RpcResult, Service};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Initialization {
+    /// The node takes part in the creation of a cluster, unless a peer already has one.
+    Founder,
+    /// Nothing was changed, for this reason.
+    Unchanged(&'static str),
+}
+
+/// Its `cluster_id` is a hash of the settings in which all founders must agree.
+fn build_initial_map(config: &NodeConfig) -> Result<ClusterMap, PlacementError> {
+    let nodes = config.peers.iter().map(|peer| NodeDescription {
+        name: peer.name.clone(),
+        site: peer.site.clone(),
+        peer_address: peer.address.clone(),
+        weight: peer.weight,
+    });
+    ClusterMap::create_initial(nodes.collect(), config.group_count)
+}
+
+/// Permits a new node to create a cluster together with all of its `peers`. It is safe to call at any time.
+pub fn initialize_node(config: &NodeConfig) -> Result<Initialization, StartError> {
+    if config.find_own_peer_entry().is_none() {
+        return Ok(Initialization::Unchanged("it is not in peers, so it joins their cluster when it starts"));
+    }
+    let storage = match Storage::open_directory(build_storage_options(config)) {
+        Err(OpenError::Locked(_)) => return Ok(Initialization::Unchanged("it is running")),
+        Err(OpenError::Corrupt(_)) => return Ok(Initialization::Unchanged("its data directory is damaged")),
+        result => result?,
+    };
+    let result = permit_founding(config, &storage);
+    storage.close_storage();
+    result
+}
+
+fn permit_founding(config: &NodeConfig, storage: &Storage) -> Result<Initialization, StartError> {
+    let state = load_state(storage)?;
+    if state.map.is_some() {
+        return Ok(Initialization::Unchanged("it already belongs to a cluster"));
+    }
+    if !list_quarantine_directories(&config.data_directory)?.is_empty() {
+        return Ok(Initialization::Unchanged("its data directory has damaged files of a cluster"));
+    }
+    if read_mark_file(&config.mark_file).is_some() {
+        return Ok(Initialization::Unchanged(
+            "mark_file shows that it already belongs to a cluster, from which it rebuilds itself when it starts; to \
+             create a new cluster, delete that file first",
+        ));
+    }
+    build_initial_map(config)?;
+    append_changes(storage, &state, &State { founding: Founding::Permitted, ..state.clone() });
+    storage.block_until_indexed(storage.get_last_position())?;
+    Ok(Initialization::Founder)
+}
+
+/// Returns the receiver's storage id for the first map of `cluster_id`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PromiseFounding {
+    cluster_id: u64,
+    settings_hash: u64,
+}
+
+impl Rpc for PromiseFounding {
+    const PATH: &'static str = "/promise-founding";
+    type Service = MembershipDriver;
+    type Response = u64;
+
+    async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<u64> {
+        if driver.build_initial_map().await?.cluster_id != self.settings_hash {
+            let name = &driver.context.config.name;
+            return Err(format!("node {name:?} has other peers or another group_count").into());
+        }
+        Ok(driver.update_state(move |state| state.promise_founding(self.cluster_id)).await?)
+    }
+}
+
+impl MembershipDriver {
+    /// The founder with the first name creates the cluster.
+    pub(super) async fn run_founding(self: Arc<Self>) {
+        let (config, mut warned_at) = (&self.context.config, Instant::now());
+        let peer_names: Vec<_> =
+            config.peers.iter().map(|peer| &peer.name).filter(|name| **name != config.name).collect();
+        while self.context.membership.view.load().state.can_found_cluster() {
+            let mut absent_names = peer_names.clone();
+            absent_names.retain(|name| {
+                !self.context.test_peer(NodeId::from_name(name), |report| report.can_found_cluster)
+            });
+            if !absent_names.is_empty() {
+                if warned_at.elapsed() >= WARNING_INTERVAL {
+                    tracing::warn!(
+                        ?absent_names,
+                        "a new cluster needs all peers running, each after `refquorum init`"
+                    );
+                    warned_at = Instant::now();
+                }
+            } else if peer_names.iter().all(|name| config.name < **name)
+                && let Err(error) = self.create_cluster().await
+            {
+                tracing::warn!(%error, "cannot create the cluster");
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn build_initial_map(&self) -> Result<ClusterMap, PlacementError> {
+        let context = self.context.clone();
+        self.context.run_blocking(move || build_initial_map(&context.config)).await
+    }
+
+    async fn create_cluster(self: &Arc<Self>) -> RpcResult<()> {
+        let (map, cluster_id) = (self.build_initial_map().await?, self.context.environment.generate_random());
+        let (nodes, settings_hash): (Vec<_>, _) =
+            (map.nodes.iter().map(|node| node.id).collect(), map.cluster_id);
+        let promises =
+            nodes.iter().map(|node| self.call_node(*node, PromiseFounding { cluster_id, settings_hash }));
+        let storage_ids = try_join_all(promises).await?;
+        let map = Arc::new(create_first_map(map, cluster_id, &nodes.into_iter().zip(storage_ids).collect()));
+        self.adopt_first_map(map.clone()).await;
+        Ok(self.broadcast_update(Some(map), Some(Arc::default())).await?)
+    }
+
+    async fn adopt_first_map(self: &Arc<Self>, map: Arc<ClusterMap>) {
+        let (cluster_id, revocations) = (map.cluster_id, Some(Arc::default()));
+        self.adopt_update(StateUpdate { cluster_id, map: Some(map), revocations, ..StateUpdate::default() })
+            .await;
+    }
+
+    /// Makes this node a voter without the promises of the other founders.
+    #[cfg(test)]
+    pub(crate) async fn create_cluster_alone(self: &Arc<Self>) {
+        let map = self.build_initial_map().await.unwrap();
+        let storage_id = self.update_state(|state| state.promise_founding(1)).await.unwrap();
+        let storage_ids = map.nodes.iter().map(|node| (node.id, storage_id)).collect();
+        self.adopt_first_map(Arc::new(create_first_map(map, 1, &storage_ids))).await;
+    }
+}

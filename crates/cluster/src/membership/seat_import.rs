@@ -1,0 +1,184 @@
+//! Merges snapshots of repositories into the local replicas: first the objects, then the history, then the registers.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use refquorum_membership::{CopyKind, Sources};
+use refquorum_replication::SeatCopy;
+use refquorum_storage::Pin;
+use refquorum_types::{NodeId, ObjectId, RepositoryId};
+
+use super::MembershipDriver;
+use super::seat_export::ExportPacks;
+use crate::object_transfer::division::remove_duplicates;
+use crate::object_transfer::fetch::{Boundary, PackRequest, Purpose};
+use crate::replica_host::{ReplicaHandle, list_common_tips};
+use crate::rpc::{RpcResult, Service};
+
+/// What one repository counts against `copy_rate`, in addition to its packs.
+const REPOSITORY_COST_BYTES: usize = 4096;
+/// Bounds the snapshots of one repository whose objects the sources collect before they are fetched.
+const MAX_SNAPSHOT_COUNT: usize = 16;
+/// The source reads the commit of each have, so a request lists only this many beside those of the changed refs.
+const UNRELATED_HAVE_COUNT: usize = 256;
+
+/// One for each source.
+pub(super) type Copies = Vec<SeatCopy>;
+
+/// The snapshots of a repository, and the objects that their import needs.
+struct Import {
+    handle: Arc<ReplicaHandle>,
+    copies: Copies,
+    wants: Vec<ObjectId>,
+    /// Keeps those of `wants` that are present.
+    pin: Pin,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Importer<'a> {
+    pub driver: &'a Arc<MembershipDriver>,
+    pub sources: &'a Sources,
+    pub kind: CopyKind,
+    /// Whether the local history is complete for this seat up to the local registers.
+    pub is_incremental: bool,
+    pub is_throttled: bool,
+}
+
+impl Importer<'_> {
+    /// Imports the repositories that lack few objects, with shared requests. Returns the others.
+    pub async fn import_small_repositories(
+        &self,
+        repositories: Vec<(RepositoryId, Copies)>,
+    ) -> RpcResult<Vec<RepositoryId>> {
+        let (mut complete_imports, mut pending_imports) = (Vec::new(), VecDeque::new());
+        for (repository, copies) in repositories {
+            match self.plan_import(&repository, copies).await? {
+                import if import.pin.is_complete() => complete_imports.push(import),
+                import => pending_imports.push_back(import),
+            }
+            self.driver.context.counters.copied_repositories.inc();
+        }
+        let mut remaining_repositories = Vec::new();
+        while !pending_imports.is_empty() {
+            let build_request = |import: &Import| PackRequest {
+                repository: import.handle.id.clone(),
+                wants: import.wants.clone(),
+                haves: list_haves(&import.handle, &import.copies),
+                boundary: Boundary::Unknown,
+            };
+            let request = ExportPacks(pending_imports.iter().map(build_request).collect());
+            let packs = self.driver.call_node(self.sources.claims[0].0, request).await?;
+            let imports = pending_imports.drain(..packs.len()).zip(packs).collect();
+            for import in self.store_packs(imports).await? {
+                match import.pin.is_complete() {
+                    true => complete_imports.push(import),
+                    false => remaining_repositories.push(import.handle.id.clone()),
+                }
+            }
+        }
+        let repositories: Vec<_> = complete_imports.iter().map(|import| import.handle.id.clone()).collect();
+        if let Err(error) = self.finish_imports(complete_imports).await {
+            tracing::debug!(%error, "importing the repositories of a batch one by one");
+            remaining_repositories.extend(repositories);
+        }
+        Ok(remaining_repositories)
+    }
+
+    /// Fetches from each source in turn. If they have collected objects of the snapshot meanwhile, it takes a
+    /// new snapshot, for which it fetches only the difference.
+    pub async fn import_repository(&self, repository: &RepositoryId) -> RpcResult<()> {
+        let (mut pins, mut previous_wants) = (Vec::new(), None);
+        for _ in 0..MAX_SNAPSHOT_COUNT {
+            let mut snapshots =
+                self.driver.fetch_snapshots(self.sources, std::slice::from_ref(repository)).await?;
+            let copies = snapshots.pop().flatten().ok_or("too many sources lack the repository")?;
+            let mut import = self.plan_import(repository, copies).await?;
+            let haves = previous_wants.unwrap_or_else(|| list_haves(&import.handle, &import.copies));
+            let mut result = Ok(());
+            for &(source, _) in &self.sources.claims {
+                if !import.pin.is_complete() {
+                    result = result.and(self.fetch_objects(&mut import, source, haves.clone()).await);
+                }
+            }
+            if import.pin.is_complete() {
+                return self.finish_imports(vec![import]).await;
+            }
+            result?;
+            pins.push(import.pin);
+            previous_wants = Some(import.wants);
+        }
+        Err(format!("the sources lacked objects of {MAX_SNAPSHOT_COUNT} snapshots").into())
+    }
+
+    async fn plan_import(&self, repository: &RepositoryId, copies: Copies) -> RpcResult<Import> {
+        let (handle, transfer) =
+            (self.driver.replicas.open_replica(repository).await?, self.driver.transfer.clone());
+        let cost_bytes = if self.is_throttled { REPOSITORY_COST_BYTES } else { 0 };
+        let plan = move || {
+            transfer.wait_for_copy_capacity(cost_bytes);
+            let wants = handle.lock_replica().list_import_oids(&copies);
+            Ok(Import { pin: handle.objects.pin_objects(&wants)?, handle, copies, wants })
+        };
+        self.driver.context.run_blocking(plan).await
+    }
+
+    async fn store_packs(&self, imports: Vec<(Import, Option<Bytes>)>) -> RpcResult<Vec<Import>> {
+        let (transfer, purpose) =
+            (self.driver.transfer.clone(), Purpose::Copy { is_throttled: self.is_throttled });
+        let store_pack = move |(mut import, pack): (Import, Option<Bytes>)| {
+            let pack = pack.and_then(|pack| transfer.receive_pack(&pack[..], purpose).ok());
+            if let Some(_pin) = pack.and_then(|pack| import.handle.objects.insert_pack(pack).ok()) {
+                import.pin = import.handle.objects.pin_objects(&import.wants)?;
+            }
+            Ok(import)
+        };
+        self.driver.context.run_blocking(move || imports.into_iter().map(store_pack).collect()).await
+    }
+
+    /// Fetches the absent objects that `source` has. `haves` are likely ancestors.
+    async fn fetch_objects(
+        &self,
+        import: &mut Import,
+        source: NodeId,
+        haves: Vec<ObjectId>,
+    ) -> RpcResult<()> {
+        let (transfer, target) = (&self.driver.transfer, &import.handle.transfer);
+        let purpose = Purpose::Copy { is_throttled: self.is_throttled };
+
+        transfer.fetch_history(target, source, import.pin.get_missing(), haves, purpose).await?;
+        import.pin = transfer.pin_objects(target, import.wants.clone()).await?;
+        Ok(())
+    }
+
+    async fn finish_imports(&self, imports: Vec<Import>) -> RpcResult<()> {
+        let snapshots: Vec<_> = imports.iter().map(|import| (&import.handle, &import.copies[..])).collect();
+        self.driver.copy_history(&self.sources.claims, &snapshots, self.is_incremental).await?;
+        let (replicas, kind) = (self.driver.replicas.clone(), self.kind);
+        let import_copies = move |Import { handle, mut copies, pin: _pin, .. }| {
+            if kind == CopyKind::FirstPass {
+                copies.iter_mut().for_each(|copy| copy.votes.clear());
+            }
+            let result = replicas.drive_replica(&handle, |replica| replica.import_seat_copies(&copies));
+            result.map_err(|_| format!("the import of {:?} lacks objects", handle.id))?;
+            Ok(())
+        };
+        self.driver.context.run_blocking(move || imports.into_iter().try_for_each(import_copies)).await
+    }
+}
+
+/// Returns local values that the objects of `copies` probably build on. A restored disk, an earlier occupancy or a
+/// pending move may have left a part of the repository.
+pub(super) fn list_haves(handle: &ReplicaHandle, copies: &[SeatCopy]) -> Vec<ObjectId> {
+    let registers = handle.get_registers();
+    let mut haves = list_common_tips(handle);
+    haves.extend(
+        registers.iterate_prefix("").filter_map(|(_, local)| local.get_oid()).take(UNRELATED_HAVE_COUNT),
+    );
+    for (name, register) in copies.iter().flat_map(|copy| &copy.registers) {
+        let local = registers.get_register(name.as_str()).filter(|local| local.version < register.version);
+        haves.extend(local.and_then(|local| local.get_oid()));
+    }
+    remove_duplicates(&mut haves);
+    haves
+}

@@ -1,0 +1,200 @@
+//! Starts a new generation of the groups that have permanently lost their majority, from the remaining data.
+//!
+//! All five seats begin a new occupancy, and merge the data of every source before they vote. So the group
+//! continues from one state, although that state may lack acknowledged updates.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use refquorum_placement::{ClusterMap, NodeState};
+use refquorum_types::{GroupId, NodeId, QUORUM_SIZE};
+use serde::{Deserialize, Serialize};
+
+use crate::sources::count_intact_seats;
+use crate::{MembershipError, Occupancy, Phase, Registration, Result, SYSTEM_GROUP, State};
+
+/// A recovery raises the map version by at least this, and by a random part of it, so that of two concurrent
+/// recoveries one supersedes the other.
+const VERSION_INCREMENT: u64 = 100_000;
+
+/// What one node holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inventory {
+    map_version: u64,
+    pub(crate) promised_version: u64,
+    registration: Option<Registration>,
+    storage_id: u64,
+    occupancies: BTreeMap<GroupId, Occupancy>,
+}
+
+impl Inventory {
+    pub fn new(state: &State, registration: Option<Registration>) -> Self {
+        Self {
+            map_version: state.get_map_version(),
+            promised_version: state.restart.promised_version,
+            registration,
+            storage_id: state.identity.storage_id,
+            occupancies: state.occupancies.clone(),
+        }
+    }
+
+    pub(crate) fn find_mergeable(&self, map: &ClusterMap, group: GroupId) -> Option<&Occupancy> {
+        self.occupancies.get(&group).filter(|occupancy| !occupancy.is_obsolete(map, group))
+    }
+
+    /// An invalid registration blocks no other node. Its own node reports the error.
+    pub(crate) fn register_node(&self, map: ClusterMap) -> ClusterMap {
+        self.registration.as_ref().and_then(|registration| registration.edit_map(&map).ok()?).unwrap_or(map)
+    }
+}
+
+#[derive(Debug, Serialize)]
+pub struct RecoveredGroup {
+    pub group: u32,
+    pub intact_replica_count: usize,
+    /// The nodes whose data is merged. Without any, the group restarts empty.
+    pub sources: Vec<String>,
+}
+
+/// The answers of the reachable nodes, under the map of the node that asked.
+pub struct ClusterInventory {
+    pub map: Arc<ClusterMap>,
+    pub inventories: BTreeMap<NodeId, Inventory>,
+    /// The unreachable nodes whose data the operator discards.
+    pub lost_nodes: BTreeSet<NodeId>,
+}
+
+pub struct RecoveryPlan {
+    cluster: ClusterInventory,
+    /// The sources of each group that has fewer than three intact replicas, with their storage ids.
+    sources: BTreeMap<GroupId, BTreeMap<NodeId, u64>>,
+}
+
+impl ClusterInventory {
+    pub fn plan_recovery(mut self) -> Result<RecoveryPlan> {
+        for (node, inventory) in &self.inventories {
+            let (name, actual, expected) =
+                (self.map.get_node_name(*node), inventory.map_version, self.map.version);
+            if self.lost_nodes.contains(node) {
+                return Err(MembershipError::Invalid(format!(
+                    "node {name:?} is listed as lost, but is reachable"
+                )));
+            }
+            if actual != expected {
+                return Err(MembershipError::Conflict(format!(
+                    "node {name:?} has map_version={actual}, expected {expected}"
+                )));
+            }
+        }
+        let mut sources = BTreeMap::new();
+        for (group, _) in self.map.clone().iterate_groups() {
+            if self.count_intact_replicas(group) < QUORUM_SIZE {
+                self.lost_nodes.extend(self.list_absent_members(group)?);
+                sources.insert(group, self.select_sources(group));
+            }
+        }
+        Ok(RecoveryPlan { cluster: self, sources })
+    }
+
+    fn count_intact_replicas(&self, group: GroupId) -> usize {
+        let holders = (self.inventories.iter())
+            .filter_map(|(node, inventory)| Some((*node, inventory.find_mergeable(&self.map, group)?)));
+        count_intact_seats(&self.map, group, &holders.collect())
+    }
+
+    /// Fails unless `group` can be recovered without them.
+    fn list_absent_members(&self, group: GroupId) -> Result<BTreeSet<NodeId>> {
+        let map = &self.map;
+        let mut absent_members = map.list_members(group);
+        absent_members.retain(|node| !self.inventories.contains_key(node));
+        // The old epoch cannot continue elsewhere once a majority of its seats has left it.
+        let seats = map.groups[group.0 as usize].seats.iter();
+        if seats.filter(|seat| !absent_members.contains(&seat.node)).count() < QUORUM_SIZE {
+            let names: BTreeSet<_> = absent_members.iter().map(|node| map.get_node_name(*node)).collect();
+            return Err(MembershipError::Invalid(format!(
+                "group {} needs {QUORUM_SIZE} running nodes, but {names:?} are unreachable; start them, with an \
+                 empty data directory if theirs is lost",
+                group.0,
+            )));
+        }
+        let is_dead = |node| map.get_node(node).is_some_and(|node| node.state == NodeState::Dead);
+        if let Some(node) = absent_members.difference(&self.lost_nodes).find(|node| !is_dead(**node)) {
+            return Err(MembershipError::Invalid(format!(
+                "node {:?} is unreachable and may have data of group {}; start it, or list it as lost",
+                map.get_node_name(*node),
+                group.0
+            )));
+        }
+        Ok(absent_members)
+    }
+
+    /// Returns the holders of one generation: the latest of which a node has more than a partial copy, if any.
+    fn select_sources(&self, group: GroupId) -> BTreeMap<NodeId, u64> {
+        let holders = (self.inventories.iter()).filter_map(|(node, inventory)| {
+            Some(((*node, inventory.storage_id), inventory.occupancies.get(&group)?))
+        });
+        let get_generation = |held: &Occupancy| (held.generation, held.is_obsolete(&self.map, group));
+        let latest = holders.clone().map(|(_, held)| held).max_by_key(|held| {
+            (held.phase != Phase::Incomplete, !held.is_obsolete(&self.map, group), held.since_epoch)
+        });
+        let generation = latest.map(get_generation);
+        holders
+            .filter(|(_, held)| Some(get_generation(held)) == generation)
+            .map(|(source, _)| source)
+            .collect()
+    }
+}
+
+impl RecoveryPlan {
+    pub fn describe_groups(&self) -> Vec<RecoveredGroup> {
+        let describe_group = |(group, sources): (&GroupId, &BTreeMap<NodeId, u64>)| {
+            let mut sources: Vec<_> =
+                sources.keys().map(|node| self.cluster.map.get_node_name(*node)).collect();
+            sources.sort();
+            RecoveredGroup {
+                group: group.0,
+                intact_replica_count: self.cluster.count_intact_replicas(*group),
+                sources,
+            }
+        };
+        self.sources.iter().map(describe_group).collect()
+    }
+
+    /// Returns whether the register of the map is blocked too, so that the new map takes effect without a write.
+    pub fn bypasses_register(&self) -> bool {
+        self.sources.contains_key(&SYSTEM_GROUP)
+    }
+
+    /// Returns a later version of `current` in which the groups start the random `generation`.
+    ///
+    /// The surviving map may be far older than one that only a lost disk holds. A version of at least `unix_time`
+    /// in microseconds exceeds that one too, also if it stems from another recovery of the same backup.
+    pub fn edit_map(&self, current: &ClusterMap, generation: u64, unix_time: Duration) -> Result<ClusterMap> {
+        let ClusterInventory { map: planned, inventories, lost_nodes } = &self.cluster;
+        if self.sources.keys().any(|id| current.get_group(*id) != planned.get_group(*id)) {
+            return Err(MembershipError::Conflict(
+                "the seats of a blocked group changed during the recovery".into(),
+            ));
+        }
+        let map = lost_nodes.iter().try_fold(current.clone(), |map, node| map.declare_node_lost(*node))?;
+        let mut map = inventories.values().fold(map, |map, inventory| inventory.register_node(map));
+        for &group in self.sources.keys() {
+            let is_complete = |node: &NodeId| {
+                let held =
+                    inventories.get(node).and_then(|inventory| inventory.find_mergeable(planned, group));
+                held.is_some_and(|held| held.is_intact() && held.missing_repositories.is_empty())
+            };
+            map.salvage_nodes
+                .extend(current.list_members(group).into_iter().filter(|node| !is_complete(node)));
+        }
+        let mut version = map.version + 1;
+        if self.bypasses_register() {
+            let promised_versions = inventories.values().map(|inventory| inventory.promised_version);
+            let floor = promised_versions.fold(version, u64::max).max(unix_time.as_micros() as u64);
+            version = floor + VERSION_INCREMENT + generation % VERSION_INCREMENT;
+            map.bypass_version = version;
+        }
+        Ok(map.recover_groups(&self.sources, version, generation)?)
+    }
+}

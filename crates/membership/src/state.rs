@@ -1,0 +1,213 @@
+//! The durable membership state of a node, and its transitions at a start and at the adoption of a map.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use refquorum_placement::ClusterMap;
+use refquorum_types::{Epoch, GroupId, NodeId, RepositoryId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Continuity, Founding, RestartState, Revocations};
+
+/// The identity of the data directory. It lasts as long as the node can prove that it has lost no vote.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub storage_id: u64,
+    /// Set once an adopted map has named `storage_id`.
+    pub is_registered: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    /// The data of the group is partial: it is being copied or removed.
+    Incomplete,
+    Complete,
+    /// Complete, and the seat passed directly to the occupancy that began in `successor_epoch`.
+    Released {
+        successor_epoch: Epoch,
+    },
+    /// The first pass of a pending move is complete.
+    Prepared,
+    /// The data was complete, but a mark proves that later votes are missing.
+    RolledBack,
+    /// The data is one of the inputs from which a recovery starts its generation.
+    RecoverySource,
+}
+
+/// Describes the data that a node holds of a group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Occupancy {
+    /// If this is not the node's current storage id, the data is unverified.
+    pub storage_id: u64,
+    /// For a pending move, the epoch in which the copy began.
+    pub since_epoch: Epoch,
+    pub phase: Phase,
+    /// That of the group's latest recovery when the copy began, or 0.
+    #[serde(with = "refquorum_types::added_field")]
+    pub generation: u64,
+    /// The repositories that the copy could not read. The node does not vote for them.
+    #[serde(with = "refquorum_types::added_field")]
+    pub missing_repositories: BTreeSet<RepositoryId>,
+}
+
+impl Occupancy {
+    pub fn new(storage_id: u64, since_epoch: Epoch, phase: Phase, generation: u64) -> Self {
+        Self { storage_id, since_epoch, phase, generation, missing_repositories: BTreeSet::new() }
+    }
+
+    /// Returns whether the node may have voted with this data, and is not known to have lost any of it.
+    pub fn is_intact(&self) -> bool {
+        matches!(self.phase, Phase::Complete | Phase::Released { .. })
+    }
+
+    /// Returns whether a recovery of `group` has excluded this data. It may hold other updates under the same
+    /// versions, and must never be merged.
+    pub fn is_obsolete(&self, map: &ClusterMap, group: GroupId) -> bool {
+        let recovery = map.recoveries.get(&group);
+        self.generation != recovery.map_or(0, |recovery| recovery.generation)
+            || recovery.is_some_and(|recovery| self.since_epoch < recovery.epoch)
+    }
+}
+
+/// Each method that takes a `random_id` uses it if the node needs a new storage id.
+#[derive(Clone, Default)]
+pub struct State {
+    pub identity: Identity,
+    pub founding: Founding,
+    pub map: Option<Arc<ClusterMap>>,
+    pub revocations: Arc<Revocations>,
+    pub occupancies: BTreeMap<GroupId, Occupancy>,
+    pub restart: RestartState,
+    /// The nodes that an operator has declared lost while `map` could not be changed.
+    pub declared_nodes: BTreeSet<NodeId>,
+}
+
+impl State {
+    pub fn get_map_version(&self) -> u64 {
+        self.map.as_ref().map_or(0, |map| map.version)
+    }
+
+    /// Returns the occupancy of `group` if it belongs to the current storage.
+    pub fn get_verified_occupancy(&self, group: GroupId) -> Option<&Occupancy> {
+        self.get_mergeable_occupancy(group).filter(|own| own.storage_id == self.identity.storage_id)
+    }
+
+    /// Returns the occupancy of `group` unless it is obsolete.
+    pub fn get_mergeable_occupancy(&self, group: GroupId) -> Option<&Occupancy> {
+        let map = self.map.as_ref()?;
+        self.occupancies.get(&group).filter(|own| !own.is_obsolete(map, group))
+    }
+
+    pub fn has_obsolete_data(&self, group: GroupId) -> bool {
+        self.occupancies.contains_key(&group) && self.get_mergeable_occupancy(group).is_none()
+    }
+
+    /// Makes this node a new occupant of all its seats. It keeps its data as a source for the merges.
+    fn replace_identity(&mut self, random_id: u64) {
+        self.identity = Identity { storage_id: random_id, is_registered: false };
+    }
+
+    pub fn handle_start(&mut self, node_id: NodeId, continuity: Continuity, random_id: u64) {
+        // A crash may have lost the records that follow an adopted map.
+        let node = self.map.as_ref().and_then(|map| map.get_node(node_id));
+        self.identity.is_registered |= node.is_some_and(|node| node.storage_id == self.identity.storage_id);
+        self.restart.handle_adoption(self.get_map_version());
+        if self.identity.is_registered {
+            self.founding = Founding::Joined;
+        }
+        if continuity == Continuity::RolledBack {
+            self.mark_rolled_back(|_| true);
+        }
+        if continuity != Continuity::Verified {
+            self.replace_identity(random_id);
+        }
+    }
+
+    /// Handles a peer's mark of `storage_id` that the data directory lacks.
+    pub fn handle_rollback(&mut self, storage_id: u64, random_id: u64) {
+        self.mark_rolled_back(|own| own.storage_id == storage_id);
+        if self.identity.storage_id == storage_id {
+            self.replace_identity(random_id);
+        }
+    }
+
+    /// Returns whether [`Self::handle_rollback`] would change anything.
+    pub(crate) fn relies_on_storage(&self, storage_id: u64) -> bool {
+        self.identity.storage_id == storage_id
+            || self.occupancies.values().any(|own| own.storage_id == storage_id && own.is_intact())
+    }
+
+    fn mark_rolled_back(&mut self, is_affected: impl Fn(&Occupancy) -> bool) {
+        for own in self.occupancies.values_mut().filter(|own| own.is_intact() && is_affected(own)) {
+            own.phase = Phase::RolledBack;
+        }
+    }
+
+    /// Returns whether the node has a map, but has neither registered in its cluster nor any data of it.
+    pub fn can_leave_cluster(&self) -> bool {
+        self.map.is_some() && self.founding != Founding::Joined && self.occupancies.is_empty()
+    }
+
+    /// Handles a voter of another cluster. An empty node may have fetched its map from a disk of a former cluster.
+    pub fn handle_foreign_voter(&mut self, random_id: u64) {
+        if self.can_leave_cluster() {
+            *self = Self::default();
+            self.replace_identity(random_id);
+        }
+    }
+
+    /// Adopts `map`, which is newer and of the same cluster.
+    pub(crate) fn adopt_map(&mut self, node_id: NodeId, map: Arc<ClusterMap>, random_id: u64) {
+        self.finish_founding(node_id, &map);
+        self.release_seats(node_id, &map);
+        self.enter_generations(node_id, &map);
+        match map.get_node(node_id).map(|node| node.storage_id == self.identity.storage_id) {
+            Some(true) if map.lost_nodes.contains(&node_id) => {
+                tracing::warn!("this node was declared lost; merging from the peers before it votes again");
+                self.replace_identity(random_id);
+            }
+            Some(true) => (self.identity.is_registered, self.founding) = (true, Founding::Joined),
+            Some(false) if self.identity.is_registered => {
+                tracing::error!("the cluster map names a later disk of this node; rebuilding from the peers");
+                self.replace_identity(random_id);
+            }
+            None if self.founding == Founding::Joined => {
+                tracing::warn!(
+                    "this node was removed from the cluster; erase its data directory to add it again"
+                );
+            }
+            _ => {}
+        }
+        self.restart.handle_adoption(map.version);
+        self.declared_nodes.clear();
+        self.map = Some(map);
+    }
+
+    fn release_seats(&mut self, node_id: NodeId, map: &ClusterMap) {
+        for (id, old) in self.map.iter().flat_map(|old| old.iterate_groups_of_node(node_id)) {
+            let (Some(seat_index), Some(new)) = (old.find_seat(node_id), map.get_group(id)) else { continue };
+            let successor = new.seats[seat_index];
+            if let Some(own) = self.occupancies.get_mut(&id)
+                && (own.phase, own.since_epoch) == (Phase::Complete, old.seats[seat_index].since_epoch)
+                && successor.node != node_id
+                && successor.since_epoch.0 == old.epoch.0 + 1
+            {
+                own.phase = Phase::Released { successor_epoch: successor.since_epoch };
+            }
+        }
+    }
+
+    /// Carries the data over into the generations of which this storage is a source. Any other copy of the same
+    /// disk starts under another storage id, so its data becomes obsolete.
+    fn enter_generations(&mut self, node_id: NodeId, map: &ClusterMap) {
+        let storage_id = self.identity.storage_id;
+        for (&group, recovery) in &map.recoveries {
+            if let Some(own) = self.occupancies.get_mut(&group)
+                && own.is_obsolete(map, group)
+                && recovery.sources.as_ref().is_some_and(|sources| sources.get(&node_id) == Some(&storage_id))
+            {
+                *own = Occupancy::new(storage_id, recovery.epoch, Phase::RecoverySource, recovery.generation);
+            }
+        }
+    }
+}

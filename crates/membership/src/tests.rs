@@ -1,0 +1,347 @@
+//! Decisions of whole clusters whose nodes exchange their states directly.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use refquorum_placement::{ClusterMap, Move, NodeDescription, PlacementError};
+use refquorum_types::{NodeId, RepositoryId};
+
+use crate::*;
+
+const FOUNDERS: [&str; 5] = ["a", "b", "c", "d", "e"];
+
+fn describe_node(name: &str) -> NodeDescription {
+    NodeDescription { name: name.into(), site: "east".into(), peer_address: "host:1".into(), weight: 1 }
+}
+
+/// A cluster with one group.
+#[derive(Clone, Default)]
+struct Cluster {
+    states: BTreeMap<&'static str, State>,
+    stopped_names: BTreeSet<&'static str>,
+    last_random_id: u64,
+}
+
+impl PeerObserver for Cluster {
+    fn test_peer(&self, node: NodeId, predicate: impl FnOnce(&Report) -> bool) -> bool {
+        let name = self.get_name(node);
+        !self.stopped_names.contains(name) && predicate(&self.build_view(name).build_report(None, None))
+    }
+}
+
+impl Cluster {
+    fn create_cluster() -> Self {
+        let (mut cluster, mut storage_ids) = (Self::default(), BTreeMap::new());
+        for name in FOUNDERS {
+            cluster.start_node(name, State { founding: Founding::Permitted, ..State::default() });
+            storage_ids.insert(NodeId::from_name(name), cluster.get_state(name).promise_founding(7).unwrap());
+        }
+        let map = ClusterMap::create_initial(FOUNDERS.map(describe_node).into(), 1).unwrap();
+        cluster.broadcast_map(create_first_map(map, 7, &storage_ids));
+        cluster
+    }
+
+    fn generate_id(&mut self) -> u64 {
+        self.last_random_id += 1;
+        self.last_random_id
+    }
+
+    fn get_name(&self, node: NodeId) -> &'static str {
+        self.states.keys().find(|name| NodeId::from_name(name) == node).unwrap()
+    }
+
+    fn get_state(&mut self, name: &str) -> &mut State {
+        self.states.get_mut(name).unwrap()
+    }
+
+    fn get_map(&self) -> Arc<ClusterMap> {
+        self.states.values().filter_map(|state| state.map.clone()).max_by_key(|map| map.version).unwrap()
+    }
+
+    fn list_running_names(&self) -> Vec<&'static str> {
+        self.states.keys().copied().filter(|name| !self.stopped_names.contains(name)).collect()
+    }
+
+    fn build_view(&self, name: &str) -> View {
+        View::new(NodeId::from_name(name), 0, self.states[name].clone(), false)
+    }
+
+    fn is_voting(&self, name: &str) -> bool {
+        self.build_view(name).get_voting_group(SYSTEM_GROUP).is_some()
+    }
+
+    fn build_inventory(&self, name: &str) -> Inventory {
+        Inventory::new(&self.states[name], self.states[name].build_registration(describe_node(name), true))
+    }
+
+    fn start_node(&mut self, name: &'static str, mut state: State) {
+        state.handle_start(NodeId::from_name(name), Continuity::Unverified, self.generate_id());
+        self.states.insert(name, state);
+    }
+
+    fn reboot_nodes(&mut self, names: &[&'static str]) {
+        names.iter().for_each(|name| self.start_node(name, self.states[name].clone()));
+    }
+
+    fn send_map(&mut self, name: &str, map: &Arc<ClusterMap>) {
+        let (map, revocations, random_id) = (Some(map.clone()), Some(Arc::default()), self.generate_id());
+        let update = StateUpdate { cluster_id: 7, map, revocations, ..StateUpdate::default() };
+        self.get_state(name).handle_update(NodeId::from_name(name), update, random_id);
+    }
+
+    fn broadcast_map(&mut self, map: impl Into<Arc<ClusterMap>>) {
+        let map = map.into();
+        self.list_running_names().into_iter().for_each(|name| self.send_map(name, &map));
+    }
+
+    fn register_node(&mut self, name: &str) {
+        self.broadcast_map(self.get_map());
+        let registration = self.states[name].build_registration(describe_node(name), true).unwrap();
+        self.broadcast_map(registration.edit_map(&self.get_map()).unwrap().unwrap());
+    }
+
+    /// Runs a round of `coordinator`, and calls `inject_fault` before each promise and each acceptance.
+    fn run_restart(
+        &mut self,
+        coordinator: &str,
+        mut inject_fault: impl FnMut(&mut Self) -> Option<()>,
+    ) -> Option<Arc<ClusterMap>> {
+        let plan = self.build_view(coordinator).plan_restart(self)?;
+        let names: Vec<_> = plan.members.iter().map(|node| self.get_name(*node)).collect();
+        let inventories: Vec<_> = names.iter().map(|name| self.build_inventory(name)).collect();
+        let (version, mut promises) = (plan.select_version(&inventories).ok()?, Vec::new());
+        for name in &names {
+            inject_fault(self)?;
+            let accepted_map = self.get_state(name).promise_restart(7, plan.base.version, version).ok()?;
+            let inventory = self.build_inventory(name);
+            promises.push(RestartPromise::<u64> {
+                inventory,
+                accepted_map,
+                committed_map: None,
+                voted_maps: Vec::new(),
+            });
+        }
+        let map = Arc::new(plan.build_map(version, &promises).ok()?);
+        for name in &names {
+            inject_fault(self)?;
+            self.get_state(name).accept_restart(map.clone()).ok()?;
+        }
+        Some(map)
+    }
+
+    fn restart_group(&mut self) -> bool {
+        self.broadcast_map(self.get_map());
+        let map = self.list_running_names().into_iter().find_map(|name| self.run_restart(name, |_| Some(())));
+        map.map(|map| self.broadcast_map(map)).is_some()
+    }
+
+    /// Returns the role of the sources if the merge of `repository` completes.
+    fn merge_seat(&mut self, name: &str, repository: Option<&RepositoryId>) -> Option<SourceRole> {
+        let view = self.build_view(name);
+        let SeatTask::Copy(task) = view.select_task(self, SYSTEM_GROUP)? else { return None };
+        let voters = self.list_running_names().into_iter().filter(|name| self.is_voting(name));
+        let sources = view.select_sources(self, &task, &voters.map(NodeId::from_name).collect::<Vec<_>>())?;
+        let occupancies = sources.claims.iter().map(|(node, claim)| {
+            claim
+                .check_source(&self.build_view(self.get_name(*node)), NodeId::from_name(name))
+                .unwrap()
+                .cloned()
+        });
+        sources.is_sufficient(&view, &occupancies.collect::<Vec<_>>(), repository).then_some(())?;
+        self.get_state(name).finish_copy(task);
+        self.is_voting(name).then_some(sources.role)
+    }
+
+    /// Moves the seat of "a" to the new node "x".
+    fn move_seat(&mut self) {
+        self.start_node("x", State::default());
+        self.register_node("x");
+        let (map, from, to) = (self.get_map(), NodeId::from_name("a"), NodeId::from_name("x"));
+        let seat_index = map.groups[0].find_seat(from).unwrap();
+        self.broadcast_map(map.apply_moves(&[Move { group: SYSTEM_GROUP, seat_index, from, to }]).unwrap());
+    }
+
+    fn recover_group(&mut self) {
+        let map = self.get_map();
+        self.broadcast_map(map.clone());
+        let inventories =
+            self.states.keys().map(|name| (NodeId::from_name(name), self.build_inventory(name))).collect();
+        let plan =
+            ClusterInventory { map: map.clone(), inventories, lost_nodes: BTreeSet::new() }.plan_recovery();
+        let generation = self.generate_id();
+        self.broadcast_map(plan.unwrap().edit_map(&map, generation, Duration::ZERO).unwrap());
+    }
+}
+
+#[test]
+fn votes_after_a_reboot_only_under_a_new_epoch_and_after_a_merge() {
+    let mut cluster = Cluster::create_cluster();
+    cluster.get_state("a").handle_start(NodeId::from_name("a"), Continuity::Verified, 99);
+    assert!(cluster.is_voting("a"));
+    cluster.reboot_nodes(&["a"]);
+    assert_eq!((cluster.merge_seat("a", None), cluster.restart_group()), (None, false));
+    cluster.register_node("a");
+    assert!(!cluster.is_voting("a"));
+    for (stopped_names, expected) in [(vec!["b", "c"], None), (vec!["b"], Some(SourceRole::Voter))] {
+        cluster.stopped_names = stopped_names.into_iter().collect();
+        assert_eq!(cluster.merge_seat("a", None), expected);
+    }
+}
+
+#[test]
+fn restarts_only_with_all_members_and_three_intact_replicas() {
+    let cases: [(&[_], &[_], bool, bool); 6] = [
+        (&[], &[], false, true),
+        (&["a", "b"], &[], false, true),
+        (&["a", "b", "c"], &[], false, false),
+        (&[], &["d"], false, false),
+        (&["a"], &["d"], true, true),
+        (&["a", "b"], &["d"], true, false),
+    ];
+    for case @ (empty_names, stopped_names, is_declared, expected) in cases {
+        let mut cluster = Cluster::create_cluster();
+        cluster.reboot_nodes(&FOUNDERS);
+        empty_names.iter().for_each(|name| cluster.start_node(name, State::default()));
+        cluster.broadcast_map(cluster.get_map());
+        cluster.stopped_names.extend(stopped_names);
+        let stopped_nodes: BTreeSet<_> = stopped_names.iter().map(|name| NodeId::from_name(name)).collect();
+        assert_eq!(cluster.build_view("e").list_awaited_nodes(&cluster), stopped_nodes);
+        for state in cluster.states.values_mut().filter(|_| is_declared) {
+            stopped_nodes.iter().for_each(|node| state.declare_node_lost(1, *node, false).unwrap());
+            assert!(state.declare_node_lost(1, NodeId::from_name("c"), false).is_err());
+        }
+        assert_eq!(cluster.restart_group(), expected, "{case:?}");
+        assert_eq!(cluster.merge_seat("a", None), expected.then_some(SourceRole::Member), "{case:?}");
+    }
+}
+
+#[test]
+fn restart_continues_from_the_vote_with_the_highest_ballot() {
+    let mut cluster = Cluster::create_cluster();
+    cluster.reboot_nodes(&FOUNDERS);
+    let plan = FOUNDERS.iter().find_map(|name| cluster.build_view(name).plan_restart(&cluster)).unwrap();
+    let promises = plan.members.iter().zip([(1, "x"), (3, "y"), (2, "z"), (1, "x"), (1, "x")]).map(
+        |(node, (ballot, name))| RestartPromise {
+            inventory: cluster.build_inventory(cluster.get_name(*node)),
+            accepted_map: None,
+            committed_map: None,
+            voted_maps: vec![(ballot, Arc::new(plan.base.add_node(describe_node(name), 1).unwrap()))],
+        },
+    );
+    let map = plan.build_map(2000, &promises.collect::<Vec<_>>()).unwrap();
+    assert_eq!(map.nodes.last().unwrap().name, "y");
+}
+
+#[test]
+fn successor_without_a_copy_does_not_substitute_for_its_predecessor() {
+    let mut cluster = Cluster::create_cluster();
+    cluster.move_seat();
+    let result = cluster.get_map().remove_node(NodeId::from_name("a"));
+    assert!(matches!(result, Err(PlacementError::SuccessorsDoNotVote { group_count: 1, .. })));
+    let mut rebooted = cluster.clone();
+    rebooted.reboot_nodes(&["b", "c", "d", "e", "x"]);
+    rebooted.stopped_names.insert("a");
+    assert!(!rebooted.restart_group());
+
+    cluster.stopped_names.extend(["b", "c"]);
+    assert_eq!(cluster.merge_seat("x", None), Some(SourceRole::Predecessor));
+    let view = cluster.build_view("d");
+    let map =
+        cluster.get_map().record_complete_copies(|group, node| view.has_complete_copy(&cluster, group, node));
+    map.unwrap().remove_node(NodeId::from_name("a")).unwrap();
+}
+
+#[test]
+fn voter_is_no_source_of_a_repository_that_it_lacks() {
+    let mut cluster = Cluster::create_cluster();
+    cluster
+        .get_state("b")
+        .occupancies
+        .get_mut(&SYSTEM_GROUP)
+        .unwrap()
+        .missing_repositories
+        .insert(RepositoryId::SYSTEM);
+    assert!(
+        cluster.is_voting("b") && cluster.build_view("b").get_voting_seats(&RepositoryId::SYSTEM).is_none()
+    );
+    cluster.start_node("a", State::default());
+    cluster.register_node("a");
+    assert_eq!(cluster.merge_seat("a", Some(&RepositoryId::SYSTEM)), None);
+    assert_eq!(cluster.merge_seat("a", None), Some(SourceRole::Voter));
+}
+
+#[test]
+fn recovery_survives_a_reboot_and_excludes_another_image_of_its_source() {
+    let mut cluster = Cluster::create_cluster();
+    let image = cluster.states["a"].clone();
+    FOUNDERS[1..].iter().for_each(|name| cluster.start_node(name, State::default()));
+    cluster.recover_group();
+    cluster.reboot_nodes(&FOUNDERS);
+    assert!(cluster.restart_group());
+    assert!(FOUNDERS.iter().all(|name| cluster.merge_seat(name, None).is_some()));
+    for (name, expected) in [("a", true), ("b", false)] {
+        assert_eq!(
+            cluster.build_view(name).can_delete_damaged_files(&cluster, true),
+            expected,
+            "name={name}"
+        );
+    }
+
+    cluster.start_node("a", image);
+    cluster.register_node("a");
+    assert!(cluster.states["a"].has_obsolete_data(SYSTEM_GROUP));
+    assert_eq!(cluster.merge_seat("a", None), None);
+}
+
+/// Records `map`, and checks that it and all maps that were decided before form one chain.
+fn assert_one_lineage(decided_maps: &mut Vec<Arc<ClusterMap>>, map: Arc<ClusterMap>, seed: u64) {
+    for other in &*decided_maps {
+        let (old, new) = if other.version < map.version { (other, &map) } else { (&map, other) };
+        let [old_group, new_group] = [old, new].map(|map| map.groups[0]);
+        assert!(old.version < new.version && old_group.epoch < new_group.epoch, "seed={seed}");
+        for (old_seat, new_seat) in old_group.seats.into_iter().zip(new_group.seats) {
+            let [old_id, new_id] = [old, new].map(|map| map.get_node(new_seat.node).unwrap().storage_id);
+            assert!(
+                (old_id, old_seat) == (new_id, new_seat) || new_seat.since_epoch > old_group.epoch,
+                "seed={seed}"
+            );
+        }
+    }
+    decided_maps.push(map);
+}
+
+#[test]
+fn interrupted_restarts_with_two_restored_images_never_fork_the_map() {
+    let mut decision_count = 0;
+    for seed in 0..300 {
+        let (mut cluster, mut generator) = (Cluster::create_cluster(), StdRng::seed_from_u64(seed));
+        let (mut decided_maps, mut images) = (vec![cluster.get_map()], vec![cluster.states.clone()]);
+        for _ in 0..100 {
+            let mut inject_fault = |cluster: &mut Cluster| {
+                let name = FOUNDERS[generator.random_range(0..FOUNDERS.len())];
+                match generator.random_range(0..24) {
+                    0 | 1 => return None,
+                    2..=5 => cluster.reboot_nodes(&[name]),
+                    6 => images.push(cluster.states.clone()),
+                    7 if name < "c" => cluster
+                        .start_node(name, images[generator.random_range(0..images.len())][name].clone()),
+                    8 | 9 => {
+                        cluster.send_map(name, &decided_maps[generator.random_range(0..decided_maps.len())])
+                    }
+                    10..=13 => cluster.broadcast_map(cluster.get_map()),
+                    _ => {}
+                }
+                Some(())
+            };
+            inject_fault(&mut cluster);
+            if let Some(map) = FOUNDERS.iter().find_map(|name| cluster.run_restart(name, &mut inject_fault)) {
+                assert_one_lineage(&mut decided_maps, map, seed);
+                decision_count += 1;
+            }
+        }
+    }
+    assert!(decision_count > 1000, "decision_count={decision_count}");
+}
