@@ -91,9 +91,10 @@ impl Error {
                 (StatusCode::UNPROCESSABLE_ENTITY, "limit_exceeded")
             }
             RefError::MissingObject { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "missing_object"),
-            RefError::NotCommit { .. } | RefError::DeletesDefaultBranch | RefError::Duplicate => {
-                (StatusCode::UNPROCESSABLE_ENTITY, "invalid_request")
-            }
+            RefError::NotCommit { .. }
+            | RefError::UnclonableName { .. }
+            | RefError::DeletesDefaultBranch
+            | RefError::Duplicate => (StatusCode::UNPROCESSABLE_ENTITY, "invalid_request"),
         };
         Self::new(status, code, format_args!("{name}: {error}"))
     }

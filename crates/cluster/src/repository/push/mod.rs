@@ -55,6 +55,8 @@ pub enum RefError {
     Stale { expected: Option<ObjectId>, actual: Option<ObjectId> },
     #[error("name conflicts with {other}")]
     NameConflict { other: RefName },
+    #[error("invalid ref name: {reason}")]
+    UnclonableName { reason: String },
     #[error("missing object {oid}")]
     MissingObject { oid: ObjectId },
     #[error("a branch must point to a commit, but {oid} is a {kind}")]
@@ -242,7 +244,12 @@ impl<'a> Push<'a> {
         let check_update = |update: &RefUpdate| match update.new_oid {
             _ if repeated_names.contains(&update.name) => Some(RefError::Duplicate),
             None if update.name == *repository.get_default_branch() => Some(RefError::DeletesDefaultBranch),
-            _ => None,
+            None => None,
+            Some(_) => update
+                .name
+                .check_clonable()
+                .err()
+                .map(|error| RefError::UnclonableName { reason: error.reason }),
         };
         push.fail_commands(
             updates

@@ -75,7 +75,7 @@ impl Repository {
     }
 
     fn resolve_targets(&self, oids: &[ObjectId]) -> Result<Vec<Option<(ObjectKind, RefTarget)>>, GitError> {
-        let resolve_target = |oid| match self.get_reader().peel_object(oid) {
+        let resolve_target = |oid| match self.get_reader().peel_new_target(oid) {
             Err(GitError::MissingObject { .. }) => Ok(None),
             result => result.map(Some),
         };
