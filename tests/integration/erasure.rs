@@ -26,10 +26,10 @@ impl Secret {
         let node = description.get_node(node_name).unwrap();
         let descriptors =
             node.pid.into_iter().flat_map(|pid| std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap());
-        let open_files = descriptors
-            .flatten()
-            .map(|entry| entry.path())
-            .filter(|path| path.read_link().is_ok_and(|target| target.starts_with(&node.data_directory)));
+        let open_files = descriptors.flatten().map(|entry| entry.path()).filter(|path| {
+            path.read_link()
+                .is_ok_and(|target| target.starts_with(node.data_directory.canonicalize().unwrap()))
+        });
         let has_sample = |bytes: Vec<u8>| {
             bytes.windows(16).any(|window| window == &self.0[100..116] || window == &self.0[1000..1016])
         };
