@@ -1,8 +1,11 @@
 //! Large ref transactions commit, stay within the limits, and leave other repositories and scopes alone.
 
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use rand::seq::IteratorRandom;
+use rustix::thread::{CpuSet, sched_getaffinity};
 use serde_json::Value;
 
 use crate::harness::*;
@@ -12,7 +15,7 @@ const REF_SIZE: usize = 1064;
 
 /// Returns names of 1,000 bytes.
 fn build_names(directory: &str, count: usize) -> Vec<String> {
-    let prefix = format!("refs/heads/{directory}/{}", format!("{}/", "x".repeat(199)).repeat(4));
+    let prefix = format!("refs/heads/{directory}/{}", format!("{}/", "x".repeat(35)).repeat(24));
     (0..count).map(|index| format!("{prefix}{index:0width$}", width = 1000 - prefix.len())).collect()
 }
 
@@ -24,6 +27,25 @@ fn update_names(
     new_oid: Option<&str>,
 ) -> Response {
     remote.update_refs(node_name, &names.iter().map(|name| (&**name, old_oid, new_oid)).collect::<Vec<_>>())
+}
+
+/// Starts a cluster whose nodes share four cores.
+fn start_small_nodes() -> TestCluster {
+    let cluster = TestCluster::start_private(&["--set=worker_threads=2"]);
+    let allowed_set = sched_getaffinity(None).unwrap();
+    let cores = (0..CpuSet::MAX_CPU).filter(|core| allowed_set.is_set(*core)).sample(&mut rand::rng(), 4);
+    let core_list = cores.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
+    for node_name in NODES {
+        let pid = cluster.get_node(node_name).pid.unwrap().to_string();
+        expect_success(Command::new("taskset").args([
+            "--all-tasks",
+            "--cpu-list",
+            "--pid",
+            &core_list,
+            &pid,
+        ]));
+    }
+    cluster
 }
 
 /// Returns a repository with one commit on `main`, and its oid.
@@ -66,7 +88,7 @@ fn run_beside_reads<T>(remote: &Remote, node_names: &[&str], action: impl FnOnce
 
 #[test]
 fn serves_other_repositories_beside_the_largest_transactions() {
-    let cluster = TestCluster::start_private(&["--set=worker_threads=2"]);
+    let cluster = start_small_nodes();
     let ((remote, oid), (other, _)) = (create_remote(&cluster), create_remote(&cluster));
     run_beside_reads(&other, &NODES, || {
         assert_eq!(create_concurrently(&remote, &oid, 15_000), [200; 5]);
@@ -81,7 +103,7 @@ fn serves_other_repositories_beside_the_largest_transactions() {
 
 #[test]
 fn serves_other_repositories_beside_a_large_catch_up() {
-    let cluster = TestCluster::start_private(&["--set=worker_threads=2"]);
+    let cluster = start_small_nodes();
     let ((remote, oid), (other, _)) = (create_remote(&cluster), create_remote(&cluster));
     cluster.kill_nodes(&[WEST_2]);
     for directory in ["a", "b", "c"] {
@@ -124,4 +146,35 @@ fn leaves_room_for_other_scopes_when_one_is_full() {
         update_names(&agent, node_name, &names[1..], Some(&oid), None).expect_status(200);
     }
     update_names(&mirror, EAST_1, &build_names("mirror", 3 * max_count), None, Some(&oid)).expect_status(200);
+}
+
+/// Only one of the two updates fits in `max_refs_size`.
+#[test]
+fn takes_the_lock_of_a_paused_coordinator_and_fails_its_update() {
+    let cluster = TestCluster::start_private(&[
+        "--set=limits.max_refs_size=8MiB",
+        "--near-rtt=200ms",
+        "--far-rtt=200ms",
+    ]);
+    let (remote, oid) = create_remote(&cluster);
+    let [first_names, second_names] =
+        ["first", "second"].map(|directory| build_names(directory, (5 << 20) / REF_SIZE));
+    let read_sent_bytes = || -> usize {
+        let text = cluster.send_request(EAST_1, "GET", "/metrics", &[], &[]).unwrap().text;
+        text.lines()
+            .find_map(|line| line.strip_prefix("refquorum_peer_sent_bytes_total ")?.parse().ok())
+            .unwrap()
+    };
+    std::thread::scope(|scope| {
+        let first = scope.spawn(|| update_names(&remote, EAST_1, &first_names, None, Some(&oid)));
+        wait_until("east-1 has the lock and sends the large Prepare", || read_sent_bytes() > 4 << 20);
+        cluster.pause_node(EAST_1).unwrap();
+        let second = update_names(&remote, WEST_1, &second_names, None, Some(&oid));
+        cluster.resume_node(EAST_1).unwrap();
+        second.expect_status(200);
+        first.join().unwrap().expect_status(503);
+    });
+    remote.wait_until_converged(WEST_1);
+    assert_eq!(remote.read_ref(EAST_1, &first_names[0]), None);
+    update_names(&remote, EAST_1, &second_names, Some(&oid), None).expect_status(200);
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use refquorum_replication::{
-    Command, Priority, ReadError, Rejection, Selector, Settings, UpdateOutcome, UpdateRequest,
+    Command, Priority, ReadError, Rejection, Selector, Settings, UpdateOutcome, UpdateRequest, Value,
 };
 use refquorum_simulation::{Delivery, Operation, OperationId, Outcome, Scenario, Simulation};
 use refquorum_types::{NodeId, RefName, SEAT_COUNT};
@@ -368,4 +368,19 @@ fn doubles_the_timeout_of_a_large_transaction_before_it_is_sent_again() {
     measure_operation(simulation, id, Some(Outcome::Update(UpdateOutcome::Refused)));
     // The deadline is at 41.5 s, and the Prepares are sent at about 0, 10 and 30 s.
     assert_eq!(receiver.try_iter().filter(|node| *node == 1).count(), 3);
+}
+
+#[test]
+fn keeps_a_quarter_of_the_size_limit_for_refs() {
+    let mut scenario = Scenario::build_realistic();
+    scenario.settings = Settings { max_registers_size: 1000, ..Settings::default() }.into();
+    let simulation = &mut Simulation::new(scenario, 0, false);
+    let rejection = UpdateOutcome::Rejected(vec![(0, Rejection::SizeLimit { max_size: 750 })]);
+    for (name, size, expected) in [("refs/d", 700, UpdateOutcome::Committed), ("refs/e", 1, rejection)] {
+        let new = Some(Value::Data(vec![0; size].into()));
+        let commands = vec![Command { name: RefName::from_trusted(name), expected: None, new }];
+        let id = simulation.start_update(0, UpdateRequest { commands, ..UpdateRequest::default() }, false);
+        measure_operation(simulation, id, Some(Outcome::Update(expected)));
+    }
+    measure_push(simulation, 0, "refs/e");
 }
