@@ -97,10 +97,16 @@ impl ClusterInventory {
         Ok(RecoveryPlan { cluster: self, sources })
     }
 
+    /// Returns the count of the repository of `group` that has the fewest.
     fn count_intact_replicas(&self, group: GroupId) -> usize {
         let holders = (self.inventories.iter())
             .filter_map(|(node, inventory)| Some((*node, inventory.find_mergeable(&self.map, group)?)));
-        count_intact_seats(&self.map, group, &holders.collect())
+        let count_replicas = |repository| {
+            let holders = holders.clone().filter(|(_, held)| held.has_repository(repository));
+            count_intact_seats(&self.map, group, &holders.collect())
+        };
+        let counts = holders.clone().flat_map(|(_, held)| &held.missing_repositories).map(count_replicas);
+        counts.fold(count_intact_seats(&self.map, group, &holders.clone().collect()), usize::min)
     }
 
     /// Fails unless `group` can be recovered without them.

@@ -92,7 +92,12 @@ impl Sources {
             .zip(occupancies.iter().map(Option::as_ref)))
         .chain([(view.node_id, own)])
         .filter_map(|(node, occupancy)| Some((node, occupancy?)))
-        .filter(|(_, occupancy)| repository.is_none_or(|id| !occupancy.missing_repositories.contains(id)))
+        .filter(|(_, occupancy)| {
+            repository.is_none_or(|id| match self.role {
+                SourceRole::Member => occupancy.has_repository(id),
+                SourceRole::Voter | SourceRole::Predecessor => !occupancy.missing_repositories.contains(id),
+            })
+        })
         .collect();
         match self.role {
             SourceRole::Voter => holders.len() >= QUORUM_SIZE,
@@ -142,6 +147,14 @@ pub(crate) fn has_sufficient_data(
 }
 
 impl View {
+    /// Returns whether this node's data of `repository` counts as the intact replica of a seat.
+    pub fn has_intact_replica(&self, repository: &RepositoryId) -> bool {
+        let own =
+            self.state.get_mergeable_occupancy(repository.group).filter(|own| own.has_repository(repository));
+        let holders = own.map(|own| (self.node_id, own)).into_iter().collect();
+        self.state.map.as_ref().is_some_and(|map| count_intact_seats(map, repository.group, &holders) > 0)
+    }
+
     /// Returns the first three of `voters`, or else the previous occupant of this node's seat, or else all members.
     /// `voters` are the other reachable voters of the group, best first.
     pub fn select_sources(

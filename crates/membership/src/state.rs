@@ -48,11 +48,20 @@ pub struct Occupancy {
     /// The repositories that the copy could not read. The node does not vote for them.
     #[serde(with = "refquorum_types::added_field")]
     pub missing_repositories: BTreeSet<RepositoryId>,
+    /// Those of `missing_repositories` of which the node still has the intact replica of its previous occupancy.
+    #[serde(with = "refquorum_types::added_field")]
+    pub unmerged_repositories: BTreeSet<RepositoryId>,
 }
 
 impl Occupancy {
     pub fn new(storage_id: u64, since_epoch: Epoch, phase: Phase, generation: u64) -> Self {
-        Self { storage_id, since_epoch, phase, generation, missing_repositories: BTreeSet::new() }
+        let (missing_repositories, unmerged_repositories) = Default::default();
+        Self { storage_id, since_epoch, phase, generation, missing_repositories, unmerged_repositories }
+    }
+
+    /// Returns whether a merge from all members may count this data for `repository`.
+    pub fn has_repository(&self, repository: &RepositoryId) -> bool {
+        !self.missing_repositories.contains(repository) || self.unmerged_repositories.contains(repository)
     }
 
     /// Returns whether the node may have voted with this data, and is not known to have lost any of it.

@@ -195,6 +195,10 @@ impl MembershipDriver {
                 let requested = ranges.iter().take(MAX_RANGE_COUNT).cloned().collect();
                 let request = ExportHistory { role: source.1, ranges: requested };
                 let ExportedHistory { pages, rest } = self.call_node(source.0, request).await?;
+                if pages.is_empty() {
+                    // The source is a member without data.
+                    break;
+                }
                 let mut merged_pages = BTreeMap::<_, Entries>::new();
                 for (range, entries) in ranges.drain(..pages.len()).zip(pages) {
                     merged_pages.entry(range.repository).or_default().extend(entries);

@@ -268,7 +268,10 @@ impl<'a> SeatCopier<'a> {
             tracing::error!(?repository, %error, "cannot copy a repository; continuing without a vote for it");
         }
         self.busy_repositories.retain(|(busy, _)| *busy != repository);
-        missing_repositories.insert(repository);
+        missing_repositories.insert(repository.clone());
+        if self.driver.context.membership.view.load().has_intact_replica(&repository) {
+            self.task.result.unmerged_repositories.insert(repository);
+        }
         Ok(())
     }
 

@@ -111,7 +111,10 @@ impl MembershipDriver {
             tokio::time::sleep(OFFER_INTERVAL).await;
             let view = self.context.membership.view.load_full();
             let has_system_seat = view.find_since_epoch(SYSTEM_GROUP, self.context.node_id).is_some();
-            let Some(map) = view.state.map.as_ref().filter(|_| has_system_seat) else { continue };
+            // After the loss of the system group, any node may have the only map.
+            let is_responsible =
+                has_system_seat || self.context.list_responsive_replicas(SYSTEM_GROUP).is_empty();
+            let Some(map) = view.state.map.as_ref().filter(|_| is_responsible) else { continue };
             let offer_state = async |node| {
                 if self.context.transport.probe_peer(node, OFFER_INTERVAL / 2).await
                     && !self.context.is_node_responsive(node)
