@@ -1,0 +1,173 @@
+//! The clock, randomness and threads of a simulated node process, for the cluster layer and for the storage.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use futures_util::{FutureExt, stream};
+use http_body_util::{BodyExt, StreamBody};
+use refquorum_cluster::environment::{
+    BlockingPool, BodyConsumer, BodyProducer, Environment, Executor, TimerCallback, TimerWaker,
+};
+use refquorum_storage::{Corruption, StorageOptions, VirtualScheduler, set_virtual_scheduler, sleep_thread};
+use refquorum_transport::body::box_body;
+use refquorum_transport::{Body, BoxFuture};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, timeout_at};
+
+use crate::coroutine::{self, run_coroutine};
+use crate::executor::{
+    ProcessId, get_current_process, get_elapsed_time, get_process_name, is_process_alive, spawn_task,
+};
+use crate::random::{choose_item, sample_duration, sample_number};
+
+/// The Unix time at which every schedule begins.
+const START_TIME: Duration = Duration::from_secs(1_800_000_000);
+const DISK_BYTES: u64 = 1 << 40;
+
+thread_local! {
+    static MAX_DISK_LATENCY: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    /// By node name.
+    static CLOCK_OFFSETS: RefCell<BTreeMap<&'static str, Duration>> = const { RefCell::new(BTreeMap::new()) };
+    static EXITING_PROCESSES: RefCell<BTreeSet<ProcessId>> = const { RefCell::new(BTreeSet::new()) };
+}
+
+/// Each method refers to the process of the running task.
+pub struct SimulatedEnvironment;
+
+/// Prepares this thread for a new schedule.
+pub fn reset_environment(max_disk_latency: Duration) {
+    set_virtual_scheduler(Some(Rc::new(SimulatedEnvironment)));
+    MAX_DISK_LATENCY.set(max_disk_latency);
+    CLOCK_OFFSETS.take();
+    EXITING_PROCESSES.take();
+}
+
+/// Sets the time by which the time of day of a node is ahead.
+pub fn set_clock_offset(node_name: &'static str, offset: Duration) {
+    CLOCK_OFFSETS.with_borrow_mut(|offsets| offsets.insert(node_name, offset));
+}
+
+/// Returns whether the process has found its index damaged, after which a real one restarts.
+pub fn is_process_exiting(process: ProcessId) -> bool {
+    EXITING_PROCESSES.with_borrow(|processes| processes.contains(&process))
+}
+
+struct FailedBody;
+
+impl io::Read for FailedBody {
+    fn read(&mut self, _buffer: &mut [u8]) -> io::Result<usize> {
+        Err(io::ErrorKind::ConnectionReset.into())
+    }
+}
+
+impl Environment for SimulatedEnvironment {
+    fn get_system_time(&self) -> SystemTime {
+        let name = get_process_name(get_current_process());
+        let offset = CLOCK_OFFSETS.with_borrow(|offsets| offsets.get(name).copied().unwrap_or_default());
+        SystemTime::UNIX_EPOCH + START_TIME + get_elapsed_time() + offset
+    }
+
+    fn generate_random(&self) -> u64 {
+        sample_number()
+    }
+
+    fn spawn_task(&self, _executor: Executor, task: BoxFuture<'static, ()>) {
+        spawn_task(get_current_process(), task);
+    }
+
+    fn spawn_blocking(&self, _pool: BlockingPool, task: Box<dyn FnOnce() + Send>) {
+        self.spawn_coroutine(task);
+    }
+
+    fn start_timer(&self, mut callback: TimerCallback) -> io::Result<TimerWaker> {
+        let signal = Arc::new(Notify::new());
+        let waker_signal = signal.clone();
+        spawn_task(get_current_process(), async move {
+            loop {
+                match callback() {
+                    Some(deadline) => _ = timeout_at(deadline, signal.notified()).await,
+                    None => signal.notified().await,
+                }
+            }
+        });
+        Ok(Box::new(move || waker_signal.notify_one()))
+    }
+
+    fn produce_body(&self, producer: BodyProducer) -> Body {
+        let (sender, receiver) = oneshot::channel();
+        self.spawn_coroutine(Box::new(|| {
+            let mut content = Vec::new();
+            if producer(&mut content) {
+                _ = sender.send(hyper::body::Frame::data(Bytes::from(content)));
+            }
+        }));
+        box_body(StreamBody::new(stream::once(receiver.boxed())))
+    }
+
+    fn consume_body(&self, body: Body, consumer: BodyConsumer) {
+        spawn_task(get_current_process(), async {
+            let content = body.collect().await.map(|content| content.to_bytes());
+            let consume_content = || match content {
+                Ok(content) => consumer(&mut &content[..]),
+                Err(_) => consumer(&mut io::BufReader::new(FailedBody)),
+            };
+            run_coroutine(consume_content).await
+        });
+    }
+}
+
+impl VirtualScheduler for SimulatedEnvironment {
+    /// Small files make images cheap, and checkpoints, recycled segments and compactions frequent.
+    fn adjust_options(&self, options: StorageOptions) -> StorageOptions {
+        let (process, on_corruption) = (get_current_process(), options.on_corruption.clone());
+        StorageOptions {
+            segment_bytes: 64 << 10,
+            checkpoint_bytes: choose_item(&[8 << 10, 32 << 10]),
+            data_file_bytes: choose_item(&[2 << 10, 1 << 20]),
+            deletion_batch_length: choose_item(&[1, 8, 2048]),
+            entry_cache_bytes: 16 << 10,
+            measure_space: Arc::new(|_| Ok((DISK_BYTES, DISK_BYTES))),
+            on_corruption: Arc::new(move |corruption| match corruption {
+                Corruption::Index { .. } => _ = EXITING_PROCESSES.with_borrow_mut(|set| set.insert(process)),
+                corruption => on_corruption(corruption),
+            }),
+            on_fatal_error: Arc::new(move |error| {
+                assert!(is_process_exiting(process), "the storage has failed: {error}")
+            }),
+            ..options
+        }
+    }
+
+    fn spawn_coroutine(&self, run: Box<dyn FnOnce()>) {
+        spawn_task(get_current_process(), run_coroutine(run));
+    }
+
+    fn get_waker(&self) -> std::task::Waker {
+        coroutine::get_waker()
+    }
+
+    fn suspend_coroutine(&self, deadline: Option<Instant>) -> bool {
+        let can_suspend = is_process_alive(get_current_process()) && !std::thread::panicking();
+        if can_suspend {
+            coroutine::suspend_coroutine(deadline);
+        }
+        can_suspend
+    }
+
+    fn wait_for_disk(&self) {
+        sleep_thread(sample_duration(MAX_DISK_LATENCY.get()));
+    }
+
+    fn get_system_time(&self) -> SystemTime {
+        Environment::get_system_time(self)
+    }
+
+    fn generate_random(&self) -> u64 {
+        sample_number()
+    }
+}

@@ -1,0 +1,26 @@
+//! Deterministic simulation of whole nodes.
+//!
+//! [`run_schedule`] runs five to seven production [`Cluster`](refquorum_cluster::Cluster) nodes with their real
+//! storage on one thread in virtual time. One seed determines the requests, the faults, the operator's commands
+//! and the order of all tasks. The checker of `refquorum check` judges what the clients saw.
+
+mod coroutine;
+mod environment;
+mod executor;
+mod faults;
+mod frontend;
+mod machine;
+mod mutations;
+mod network;
+mod operator;
+mod random;
+mod recorder;
+mod scenario;
+mod schedule;
+mod simulation;
+mod statistics;
+mod workload;
+
+pub use mutations::MUTATIONS;
+pub use schedule::run_schedule;
+pub use statistics::Statistics;

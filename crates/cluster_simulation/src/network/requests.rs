@@ -1,0 +1,85 @@
+//! Requests and probes between simulated processes. Each body travels as one message.
+
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use http::{Request, Response};
+use http_body_util::BodyExt;
+use refquorum_transport::body::create_full_body;
+use refquorum_transport::{Body, BoxFuture, RequestError};
+use refquorum_types::NodeId;
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+
+use super::Endpoint;
+use super::endpoint::TICK_INTERVAL;
+use crate::executor::spawn_task;
+
+impl Endpoint {
+    /// Runs `respond` in the process of `listener`. The channel closes if the connection fails.
+    fn start_exchange<T: Send + 'static>(
+        &self,
+        listener: &Endpoint,
+        respond: BoxFuture<'static, Option<T>>,
+    ) -> oneshot::Receiver<T> {
+        let (route, (mut sender, receiver)) = (self.build_route(listener), oneshot::channel());
+        let exchange = async move {
+            let transfer_message = async |route: &super::Route| {
+                sleep(route.sample_delay()).await;
+                (route.wait_until_open().await && !route.sample_loss()).then_some(())
+            };
+            transfer_message(&route).await?;
+            let receive_cancellation = async {
+                sender.closed().await;
+                transfer_message(&route).await
+            };
+            let response = tokio::select! {
+                biased;
+                response = respond => response?,
+                Some(()) = receive_cancellation => return None,
+            };
+            transfer_message(&route.reverse_direction()).await?;
+            sender.send(response).ok()
+        };
+        spawn_task(listener.process, exchange.map(drop));
+        receiver
+    }
+
+    pub(super) async fn probe_peer(&self, node: NodeId, timeout: Duration) -> bool {
+        let listener = self.network.find_listener(node);
+        let echo = listener.map(|listener| self.start_exchange(&listener, async { Some(()) }.boxed()));
+        sleep(timeout).await;
+        echo.is_some_and(|mut echo| echo.try_recv().is_ok())
+    }
+
+    pub(super) async fn send_request(
+        &self,
+        node: NodeId,
+        request: Request<Body>,
+    ) -> Result<Response<Body>, RequestError> {
+        let (head, body) = request.into_parts();
+        let listener = self.network.find_listener(node).filter(|_| !self.is_silent(node));
+        let (Some(listener), Ok(body)) = (listener, body.collect().await) else {
+            sleep(Duration::from_millis(1)).await;
+            return Err(RequestError::NotSent { node, reason: "cannot connect".into() });
+        };
+        tracing::trace!(%node, path = %head.uri, "sending a request");
+        let (caller, receiver) = (self.build_route(&listener).sender, listener.clone());
+        let respond = async move {
+            let request = Request::from_parts(head, create_full_body(body.to_bytes()));
+            let (head, body) = receiver.get_handler().handle_request(caller, request).await.into_parts();
+            Some(Response::from_parts(head, create_full_body(body.collect().await.ok()?.to_bytes())))
+        };
+        let wait_for_silence = async {
+            while !self.is_silent(node) {
+                sleep(TICK_INTERVAL).await;
+            }
+        };
+        let response = tokio::select! {
+            biased;
+            response = self.start_exchange(&listener, respond.boxed()) => response.ok(),
+            () = wait_for_silence => None,
+        };
+        response.ok_or_else(|| RequestError::MaybeSent { node, reason: "the connection failed".into() })
+    }
+}

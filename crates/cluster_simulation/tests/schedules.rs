@@ -1,0 +1,58 @@
+//! The schedules that run with every build.
+
+use std::ops::Range;
+
+use refquorum_cluster_simulation::{MUTATIONS, Statistics, run_schedule};
+use refquorum_simulation::mutation::check_substitutions;
+
+fn run_seed(seed: u64) -> Statistics {
+    match std::panic::catch_unwind(|| run_schedule(seed, false)) {
+        Ok(Ok(statistics)) => statistics,
+        result => panic!("{result:?}\ncargo run -p refquorum-cluster-simulation -- replay {seed}"),
+    }
+}
+
+fn run_seeds(seeds: Range<u64>) {
+    let mut total = Statistics::default();
+    seeds.for_each(|seed| total += run_seed(seed));
+    let events = [
+        "UpdateRefs Success",
+        "UpdateRefs Rejected",
+        "UpdateRefs Refused",
+        "UpdateRefs Unknown",
+        "Fetch Success",
+        "ReadHistory Values",
+        "CollectGarbage Success",
+        "RenameRepository Success",
+        "UndeleteRepository Success",
+        "fault Reboot",
+        "fault Rollback",
+        "command Recover",
+    ];
+    for event in events {
+        assert!(total.counts.contains_key(event), "no schedule has the event {event:?}: {total:?}");
+    }
+}
+
+#[test]
+fn satisfies_the_guarantees_in_the_first_seed_range() {
+    run_seeds(0..20);
+}
+
+#[test]
+fn satisfies_the_guarantees_in_the_second_seed_range() {
+    run_seeds(20..40);
+}
+
+#[test]
+fn replays_a_seed_identically() {
+    for seed in 40..44 {
+        let other_thread = std::thread::spawn(move || run_seed(seed));
+        assert_eq!(run_seed(seed), other_thread.join().unwrap(), "seed={seed}");
+    }
+}
+
+#[test]
+fn every_substitution_matches_the_source_once() {
+    check_substitutions(&[MUTATIONS]);
+}
