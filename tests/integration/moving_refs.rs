@@ -1,5 +1,6 @@
 //! Clones and fetches by real Git whose refs change between the listing and the pack request.
 
+use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Command, Output};
@@ -81,8 +82,9 @@ fn read_request_start(input: &mut BufReader<TcpStream>) -> Vec<u8> {
     while !head.ends_with("\r\n\r\n") {
         assert_ne!(input.read_line(&mut head).unwrap(), 0, "closed after {head:?}");
     }
-    let body = if head.starts_with("POST") { input.fill_buf().unwrap() } else { &[] };
-    [head.replacen("\r\n", "\r\nConnection: close\r\n", 1).as_bytes(), body].concat()
+    let body = if head.starts_with("POST") { input.fill_buf().unwrap().to_vec() } else { Vec::new() };
+    input.consume(body.len());
+    [head.replacen("\r\n", "\r\nConnection: close\r\n", 1).into_bytes(), body].concat()
 }
 
 #[test]
@@ -139,8 +141,15 @@ fn rewrite_branches(remote: &Remote, branch_count: usize, label: &str) -> GitRep
         )
     };
     local.run_git_with_input(&["fast-import"], names.map(format_commit).collect::<String>().as_bytes());
-    local.run_git(&["pack-refs", "--all"]);
-    local.run_git(&["push", "--quiet", "--atomic", "--mirror", &remote.get_url(EAST_1)]);
+    // The time of `git push --mirror` is quadratic in the number of refs.
+    let (old_refs, new_refs) = (remote.list_refs(EAST_1), local.list_refs());
+    let names: BTreeSet<_> = old_refs.keys().chain(new_refs.keys()).collect();
+    let updates = names.into_iter().map(|name| {
+        (name.as_str(), old_refs.get(name).map(String::as_str), new_refs.get(name).map(String::as_str))
+    });
+    let pack = local.run_git_with_input(&["pack-objects", "--stdout", "--all"], b"");
+    let report = remote.send_raw_push(EAST_1, "atomic", &updates.collect::<Vec<_>>(), &pack);
+    assert!(report.contains(&format!("ok {MAIN}")), "{report:.300}");
     local
 }
 
