@@ -40,6 +40,9 @@ enum DevCommand {
     Partition {
         #[arg(value_name = "NODE,NODE...", value_delimiter = ',', required = true)]
         nodes: Vec<String>,
+        /// Nodes that still reach both sides
+        #[arg(long, value_name = "NODE,NODE...", value_delimiter = ',')]
+        except: Vec<String>,
     },
     /// End the partition
     Heal,
@@ -99,7 +102,9 @@ pub fn run_dev(arguments: DevArguments) -> Result<()> {
         DevCommand::Start { node, reboot: true } => cluster.reboot_node(&node),
         DevCommand::Pause { node } => cluster.pause_node(&node),
         DevCommand::Resume { node } => cluster.resume_node(&node),
-        DevCommand::Partition { nodes } => cluster.partition_nodes(&nodes),
+        DevCommand::Partition { nodes, except } => {
+            cluster.set_partition(crate::Partition::new(&nodes, &except))
+        }
         DevCommand::Proxy { near_rtt, far_rtt } => crate::proxy::shards::run_shard(near_rtt, far_rtt),
         DevCommand::Heal => cluster.heal_partition(),
         DevCommand::AddNode { site } => cluster.add_node(&site).map(|node| println!("{}", node.name)),

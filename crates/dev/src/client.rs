@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 
+use crate::Partition;
 use crate::control::{Request, send_request};
 use crate::layout::Layout;
 use crate::readiness::{POLL_INTERVAL, probe_endpoint};
@@ -55,13 +56,15 @@ impl DevCluster {
 
     /// Stops peer traffic between `node_names` and all other nodes. Replaces any earlier partition.
     pub fn partition_nodes(&self, node_names: &[impl AsRef<str>]) -> Result<()> {
-        self.execute_request(&Request::Partition(
-            node_names.iter().map(|name| name.as_ref().into()).collect(),
-        ))
+        self.set_partition(Partition::new(node_names, &[]))
+    }
+
+    pub fn set_partition(&self, partition: Partition) -> Result<()> {
+        self.execute_request(&Request::Partition(partition))
     }
 
     pub fn heal_partition(&self) -> Result<()> {
-        self.execute_request(&Request::Partition(Vec::new()))
+        self.set_partition(Partition::default())
     }
 
     /// Starts an additional node in `site` with an empty data directory. It is not yet a member.

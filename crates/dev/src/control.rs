@@ -11,23 +11,18 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 
 use crate::NodeDescription;
+use crate::Partition;
 
 const MAX_REQUEST_LENGTH: u64 = 1 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
     Kill(String),
-    Start {
-        node_name: String,
-        is_reboot: bool,
-    },
+    Start { node_name: String, is_reboot: bool },
     Pause(String),
     Resume(String),
-    /// An empty list ends the partition.
-    Partition(Vec<String>),
-    AddNode {
-        site: String,
-    },
+    Partition(Partition),
+    AddNode { site: String },
 }
 
 /// The added node for [`Request::AddNode`], or an error message.

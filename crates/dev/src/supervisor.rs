@@ -249,10 +249,12 @@ pub(crate) async fn execute_request(
             wait_until(supervisor, |supervisor| supervisor.has_stopped_or_exited(&node_name, pid)).await?;
         }
         Request::Resume(node_name) => drop(supervisor.lock().signal_node(&node_name, Signal::CONT)?),
-        Request::Partition(node_names) => {
+        Request::Partition(partition) => {
             let mut supervisor = supervisor.lock();
-            node_names.iter().try_for_each(|node_name| supervisor.state.get_node(node_name).map(drop))?;
-            supervisor.proxy.set_partition(node_names)?;
+            partition
+                .iterate_names()
+                .try_for_each(|node_name| supervisor.state.get_node(node_name).map(drop))?;
+            supervisor.proxy.set_partition(partition)?;
         }
         Request::AddNode { site } => return supervisor.lock().add_node(&site).map(Some),
     }

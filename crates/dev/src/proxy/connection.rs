@@ -1,6 +1,5 @@
 //! A proxied connection: two sockets and a pipe in each direction.
 
-use std::collections::HashSet;
 use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -12,6 +11,7 @@ use refquorum_types::NodeId;
 
 use super::pipe::Pipe;
 use super::socket::configure_socket;
+use crate::Partition;
 
 const INTERESTS: Interest = Interest::READABLE.add(Interest::WRITABLE);
 
@@ -66,9 +66,8 @@ impl Connection {
         }
     }
 
-    pub fn apply_partition(&mut self, isolated_nodes: &HashSet<NodeId>) {
-        self.is_partitioned =
-            isolated_nodes.contains(&self.route.source) != isolated_nodes.contains(&self.route.destination);
+    pub fn apply_partition(&mut self, partition: &Partition) {
+        self.is_partitioned = partition.separates_nodes(self.route.source, self.route.destination);
     }
 
     pub fn record_readiness(&mut self, event: &Event) {

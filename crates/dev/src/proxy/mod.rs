@@ -12,7 +12,7 @@ mod socket;
 mod tests;
 mod worker;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -27,6 +27,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use self::connection::{Connection, Route};
 use self::worker::{Command, WorkerHandle};
+use crate::Partition;
 use crate::node_config::get_core_count;
 use crate::up::report_event;
 
@@ -96,14 +97,12 @@ impl DelayProxy {
         Ok(bound_address)
     }
 
-    /// Holds all traffic between `node_names` and the other nodes, and releases any other held traffic.
+    /// Holds all traffic across `partition`, and releases any other held traffic.
     /// No byte crosses the partition after this returns.
-    pub fn set_partition(&self, node_names: &[impl AsRef<str>]) -> io::Result<()> {
-        let isolated_nodes: HashSet<_> =
-            node_names.iter().map(|name| NodeId::from_name(name.as_ref())).collect();
+    pub fn set_partition(&self, partition: &Partition) -> io::Result<()> {
         let (completion_guard, completion) = mpsc::channel();
         for worker in self.0.frame_pool.workers.iter().chain(&self.0.http_pool.workers) {
-            worker.send_command(Command::SetPartition(isolated_nodes.clone(), completion_guard.clone()))?;
+            worker.send_command(Command::SetPartition(partition.clone(), completion_guard.clone()))?;
         }
         drop(completion_guard);
         let Err(mpsc::RecvError) = completion.recv();

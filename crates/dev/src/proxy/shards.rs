@@ -14,6 +14,7 @@ use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
 use super::DelayProxy;
+use crate::Partition;
 use crate::process::spawn_dependent_process;
 
 /// Two sockets for each of one frame connection and three HTTP connections.
@@ -29,7 +30,7 @@ pub(crate) fn calculate_shard_count(node_count: usize, descriptor_limit: u64) ->
 enum Request {
     SetSite { node_name: String, site: String },
     AddListener { node_name: String, listen_address: SocketAddr, node_address: SocketAddr },
-    SetPartition(Vec<String>),
+    SetPartition(Partition),
 }
 
 impl Request {
@@ -39,7 +40,7 @@ impl Request {
             Self::AddListener { node_name, listen_address, node_address } => {
                 proxy.add_listener(node_name, *listen_address, *node_address)?;
             }
-            Self::SetPartition(node_names) => proxy.set_partition(node_names)?,
+            Self::SetPartition(partition) => proxy.set_partition(partition)?,
         }
         Ok(())
     }
@@ -118,8 +119,8 @@ impl ShardedProxy {
             .with_context(|| format!("cannot listen on {listen_address} for {node_name}"))
     }
 
-    pub fn set_partition(&mut self, node_names: Vec<String>) -> Result<()> {
-        self.broadcast_request(&Request::SetPartition(node_names))
+    pub fn set_partition(&mut self, partition: Partition) -> Result<()> {
+        self.broadcast_request(&Request::SetPartition(partition))
     }
 
     fn broadcast_request(&mut self, request: &Request) -> Result<()> {

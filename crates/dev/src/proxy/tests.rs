@@ -12,7 +12,6 @@ const NEAR_RTT: Duration = Duration::from_millis(4);
 const FAR_RTT: Duration = Duration::from_millis(30);
 const SILENCE_PERIOD: Duration = Duration::from_millis(200);
 const IO_TIMEOUT: Duration = Duration::from_secs(30);
-const NO_NODES: [&str; 0] = [];
 
 struct Fixture {
     proxy: DelayProxy,
@@ -117,9 +116,9 @@ fn keeps_streams_intact_across_repeated_partitions() {
             scope.spawn(|| {
                 for chunk in expected.chunks(1_000_003) {
                     client_writer.write_all(chunk).unwrap();
-                    fixture.proxy.set_partition(&["east-1"]).unwrap();
+                    fixture.proxy.set_partition(&Partition::new(&["east-1"], &[])).unwrap();
                     std::thread::sleep(Duration::from_millis(2));
-                    fixture.proxy.set_partition(&NO_NODES).unwrap();
+                    fixture.proxy.set_partition(&Partition::default()).unwrap();
                 }
                 client_writer.shutdown(Shutdown::Write).unwrap();
             });
@@ -132,7 +131,7 @@ fn keeps_streams_intact_across_repeated_partitions() {
 fn partition_holds_bytes_closes_and_new_connections_until_healed() {
     let fixture = Fixture::new();
     let (mut client, mut server) = fixture.connect_nodes("west-1", "east-1");
-    fixture.proxy.set_partition(&["east-1", "east-2"]).unwrap();
+    fixture.proxy.set_partition(&Partition::new(&["east-1", "east-2"], &[])).unwrap();
     client.write_all(b"request").unwrap();
     drop(client);
     let (proxy_address, listener) = &fixture.nodes["west-1"];
@@ -145,7 +144,7 @@ fn partition_holds_bytes_closes_and_new_connections_until_healed() {
     measure_round_trip(&mut fixture.connect_nodes("east-1", "east-2"));
     measure_round_trip(&mut fixture.connect_nodes("west-1", "far-1"));
 
-    fixture.proxy.set_partition(&NO_NODES).unwrap();
+    fixture.proxy.set_partition(&Partition::default()).unwrap();
     assert_eq!(read_to_end(&mut server), b"request");
     listener.accept().unwrap().0.read_exact(&mut [0; Preamble::LENGTH]).unwrap();
 }

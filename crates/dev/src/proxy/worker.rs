@@ -1,6 +1,6 @@
 //! A thread that forwards a set of connections, woken by socket events and by one timerfd.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -10,13 +10,13 @@ use std::time::{Duration, Instant};
 
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
-use refquorum_types::NodeId;
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
 };
 use slab::Slab;
 
 use super::connection::{Connection, get_connection_index};
+use crate::Partition;
 
 const COMMAND_TOKEN: Token = Token(usize::MAX);
 const TIMER_TOKEN: Token = Token(usize::MAX - 1);
@@ -30,7 +30,7 @@ const MAX_EVENT_COUNT: usize = 256;
 pub(super) enum Command {
     AddConnection(Box<Connection>),
     /// The worker drops the sender when it has applied the partition.
-    SetPartition(HashSet<NodeId>, Sender<Infallible>),
+    SetPartition(Partition, Sender<Infallible>),
     Exit,
 }
 
@@ -54,7 +54,7 @@ impl WorkerHandle {
             timer,
             timer_deadline: None,
             commands,
-            isolated_nodes: HashSet::new(),
+            partition: Partition::default(),
             entries: Slab::new(),
             deadlines: BTreeSet::new(),
             ready_indexes: Vec::new(),
@@ -94,7 +94,7 @@ struct Worker {
     timer: OwnedFd,
     timer_deadline: Option<Instant>,
     commands: Receiver<Command>,
-    isolated_nodes: HashSet<NodeId>,
+    partition: Partition,
     entries: Slab<Entry>,
     deadlines: BTreeSet<(Instant, usize)>,
     /// Connections to serve in the next iteration.
@@ -169,19 +169,19 @@ impl Worker {
         loop {
             match self.commands.try_recv() {
                 Ok(Command::AddConnection(mut connection)) => {
-                    connection.apply_partition(&self.isolated_nodes);
+                    connection.apply_partition(&self.partition);
                     let vacant_entry = self.entries.vacant_entry();
                     if connection.register_source(self.poll.registry(), vacant_entry.key()).is_ok() {
                         self.ready_indexes.push(vacant_entry.key());
                         vacant_entry.insert(Entry { connection: *connection, deadline: None });
                     }
                 }
-                Ok(Command::SetPartition(isolated_nodes, _completion_guard)) => {
+                Ok(Command::SetPartition(partition, _completion_guard)) => {
                     for (index, entry) in &mut self.entries {
-                        entry.connection.apply_partition(&isolated_nodes);
+                        entry.connection.apply_partition(&partition);
                         self.ready_indexes.push(index);
                     }
-                    self.isolated_nodes = isolated_nodes;
+                    self.partition = partition;
                 }
                 Err(TryRecvError::Empty) => return true,
                 Ok(Command::Exit) | Err(TryRecvError::Disconnected) => return false,
