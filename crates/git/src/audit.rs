@@ -5,7 +5,7 @@ use refquorum_types::ObjectId;
 
 use crate::ingest::{MAX_TREE_DEPTH, SpecialFile, TreeGraph, check_object, check_special_file};
 use crate::reachability::RecentTrees;
-use crate::{Error, ObjectKind, ObjectReader, OidMap, Result};
+use crate::{BYTES_PER_OID, Error, ObjectKind, ObjectReader, OidMap, Result};
 
 /// Checks what refs reach. An object that several of them reach is checked once.
 pub struct Auditor<'a> {
@@ -92,9 +92,11 @@ impl<'a> Auditor<'a> {
         }
         // The tree of a commit is checked before its parents, while it is cached.
         let mut distinct_oids = crate::OidSet::default();
-        let is_unchecked =
-            |(oid, kind): &(ObjectId, _)| *kind != ObjectKind::Blob && distinct_oids.insert(*oid);
-        let unchecked_links = links.added.into_iter().rev().filter(is_unchecked).collect();
+        let is_unchecked = |(oid, kind): &(ObjectId, _)| {
+            *kind != ObjectKind::Blob && self.results.get(oid) != Some(&None) && distinct_oids.insert(*oid)
+        };
+        let unchecked_links: Vec<_> = links.added.into_iter().rev().filter(is_unchecked).collect();
+        reader.charge_bytes(BYTES_PER_OID)?;
         Ok(Frame {
             oid,
             tree_data: Some(data).filter(|data| is_tree && RecentTrees::keeps_tree(data)),

@@ -13,6 +13,8 @@ use crate::{Error, ObjectKind, ObjectReader, OidSet, PackWriter, Result, hash_ob
 
 /// Maximum number of components of a path. It bounds the recursion of the builder.
 const MAX_PATH_DEPTH: u64 = 256;
+/// The memory of the parsed entries, the new version and the delta of a changed tree.
+const BYTES_PER_TREE_BYTE: usize = 8;
 
 #[derive(Clone, Debug)]
 pub enum FileChange {
@@ -163,6 +165,7 @@ impl Builder<'_> {
     ) -> Result<Option<ObjectId>> {
         let old_data =
             old_oid.map(|oid| self.reader.load_data(&oid, ObjectKind::Tree)).transpose()?.unwrap_or_default();
+        self.reader.charge_bytes(BYTES_PER_TREE_BYTE * old_data.len())?;
         let mut entries = BTreeMap::new();
         if let Some(old_oid) = &old_oid {
             for entry in TreeIterator::new(self.reader.get_object_format(), &old_data) {

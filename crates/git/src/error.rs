@@ -30,6 +30,9 @@ pub enum Error {
     InvalidRequest(String),
     #[error("{actual} exceeds the limit {name}={limit}")]
     LimitExceeded { name: &'static str, limit: u64, actual: u64 },
+    /// The request had no effect, and may succeed later.
+    #[error("overloaded: other requests use memory_budget={capacity}")]
+    MemoryShortage { capacity: u64 },
     /// The stored bytes are damaged, and [`crate::EntrySource::report_corruption`] has been called.
     #[error("stored object {oid} is corrupt")]
     CorruptEntry { oid: ObjectId },
@@ -40,7 +43,7 @@ pub enum Error {
 impl Error {
     /// Returns whether the cause is the input, as opposed to a failure of this node or the connection.
     pub fn is_client_error(&self) -> bool {
-        !matches!(self, Self::CorruptEntry { .. } | Self::Io(_))
+        !matches!(self, Self::MemoryShortage { .. } | Self::CorruptEntry { .. } | Self::Io(_))
     }
 }
 

@@ -13,6 +13,7 @@ mod entry;
 mod error;
 mod generate;
 mod ingest;
+mod memory;
 mod memory_source;
 pub mod object;
 pub mod pack;
@@ -33,10 +34,11 @@ pub use entry::{
 };
 pub use error::{Error, Result, SyntaxError};
 pub use generate::{
-    BasePackOptions, Filter, HistoryNode, PackOptions, SpooledEntries, SpooledPeerPack, list_history,
-    read_peer_pack, write_pack, write_peer_pack, write_scanned_peer_pack,
+    BasePackOptions, Filter, HistoryNode, PackOptions, SpooledEntries, SpooledPeerPack, charge_peer_pack,
+    list_history, read_peer_pack, write_pack, write_peer_pack, write_scanned_peer_pack,
 };
 pub use ingest::{Limits, index_pack};
+pub use memory::{MemoryBudget, Reservation, ShortagePolicy};
 pub use memory_source::MemorySource;
 pub use object::{Object, hash_object};
 pub use pack::PackWriter;
@@ -46,3 +48,5 @@ pub use space_check::SpaceCheck;
 
 type OidMap<V> = foldhash::HashMap<refquorum_types::ObjectId, V>;
 type OidSet = foldhash::HashSet<refquorum_types::ObjectId>;
+/// The memory of one element of an `OidSet` or a small `OidMap`, with the free slots and the copy during growth.
+const BYTES_PER_OID: usize = 96;

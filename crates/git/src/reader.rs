@@ -16,7 +16,7 @@ use crate::object::{Commit, FileMode, Tag, TreeIterator};
 use crate::zlib::{CHUNK_SIZE, deflate_bytes, inflate_bytes, inflate_stream};
 use crate::{
     CacheKey, EntryHeader, EntrySource, Error, MAX_TOLERATED_DELTA_DEPTH, Object, ObjectCache, ObjectKind,
-    Result, StoredEntry,
+    Reservation, Result, StoredEntry,
 };
 
 /// Largest object that is held in memory. Only blobs are larger; they are stored whole and streamed.
@@ -41,11 +41,34 @@ pub struct ObjectReader<'a> {
     pub(crate) caches_entries: bool,
     /// Caches the result of each delta in a chain, and not only the whole object at its root.
     pub(crate) caches_delta_results: bool,
+    pub(crate) reservation: Option<&'a Reservation>,
 }
 
 impl<'a> ObjectReader<'a> {
     pub fn new(source: &'a dyn EntrySource, cache: &'a ObjectCache, cache_key: CacheKey) -> Self {
-        Self { source, cache, cache_key, caches_entries: false, caches_delta_results: true }
+        Self {
+            source,
+            cache,
+            cache_key,
+            caches_entries: false,
+            caches_delta_results: true,
+            reservation: None,
+        }
+    }
+
+    /// Charges the objects that are read, and the tables of traversals and validation, to `reservation`.
+    pub fn with_reservation(self, reservation: &'a Reservation) -> Self {
+        Self { reservation: Some(reservation), ..self }
+    }
+
+    /// Charges memory that the caller holds until the end of its task.
+    pub fn charge_bytes(&self, byte_count: usize) -> Result<()> {
+        self.reservation.map_or(Ok(()), |reservation| reservation.charge_bytes(byte_count))
+    }
+
+    /// Charges the temporary buffers for an object of `size` bytes.
+    pub(crate) fn charge_object(&self, size: u64) -> Result<()> {
+        self.reservation.map_or(Ok(()), |reservation| reservation.charge_object(size))
     }
 
     pub fn get_object_format(&self) -> ObjectFormat {
@@ -239,6 +262,7 @@ impl<'a> ObjectReader<'a> {
 
     fn inflate_entry(&self, entry: &StoredEntry) -> Result<Vec<u8>> {
         let size = entry.header.delta.map_or(entry.header.size, |delta| delta.size);
+        self.charge_object(size.max(entry.header.size))?;
         let stream = self.read_stream(entry)?;
         let (data, _) = inflate_bytes(&stream, size).ok_or_else(|| self.report_corruption(entry))?;
         if self.caches_entries {

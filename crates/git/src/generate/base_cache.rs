@@ -15,9 +15,10 @@ use refquorum_types::ObjectId;
 
 use super::base_pack::BasePack;
 use super::inventory::{Inventory, WorkBudget};
-use super::writer::{EntryFormat, KEEPALIVE_INTERVAL, PackOutput, write_entries};
+use super::writer::{EntryFormat, PackOutput, WAITING_KEEPALIVE_INTERVAL, write_entries};
 use super::{PackOptions, PackPrefix, PackSpecification, TypedOid, list_objects, peel_to_commits};
-use crate::{CacheKey, ObjectKind, ObjectReader, OidSet, Result, SpaceCheck};
+use crate::memory::PeakSize;
+use crate::{BYTES_PER_OID, CacheKey, ObjectKind, ObjectReader, OidSet, Result, SpaceCheck};
 
 const MAX_PACK_COUNT: usize = 128;
 const MAX_PACKS_PER_REPOSITORY: usize = 4;
@@ -171,7 +172,7 @@ impl BasePackCache {
             }
             let is_building = state.building_keys.contains(&key);
             if is_building && outdated.is_none() {
-                let result = self.build_end.wait_for(&mut state, KEEPALIVE_INTERVAL);
+                let result = self.build_end.wait_for(&mut state, WAITING_KEEPALIVE_INTERVAL);
                 drop(state);
                 if result.timed_out() {
                     client.flush()?;
@@ -243,7 +244,7 @@ pub(super) fn subtract_base(
     base: &BasePack,
     keep_alive: &mut dyn FnMut() -> Result<()>,
 ) -> Result<PackSpecification> {
-    let mut haves: Vec<TypedOid> = Vec::new();
+    let (mut haves, peak_pending_size) = (Vec::<TypedOid>::new(), PeakSize::default());
     let (mut pending, mut seen_oids) = (peel_to_commits(reader, &specification.wants)?, OidSet::default());
     while let Some(oid) = pending.pop() {
         if !seen_oids.insert(oid) {
@@ -253,6 +254,7 @@ pub(super) fn subtract_base(
         } else {
             pending.extend(reader.load_commit(&oid, |commit| commit.parents)?);
         }
+        reader.charge_bytes(BYTES_PER_OID + peak_pending_size.record_size(2 * size_of_val(&pending[..])))?;
         keep_alive()?;
     }
     Ok(PackSpecification { haves, has_exact_boundary: true, ..specification.clone() })

@@ -67,20 +67,35 @@ pub(super) fn compute_changes(
         .map(load_tree_oid)
         .collect::<Result<PreviousOids>>()?;
     let mut changes = CommitChanges::default();
-    let mut pending = VecDeque::from([((load_tree_oid(commit)?, ObjectKind::Tree), 0, parent_trees)]);
-    // A tree can occur at exponentially many paths. Breadth first, it is compared once, at its smallest depth.
-    let mut compared_trees = OidSet::default();
-    while let Some(((oid, kind), depth, previous_oids)) = pending.pop_front() {
-        if previous_oids.contains(&oid) || compared_trees.contains(&oid) {
-            continue;
+    // A tree can occur at exponentially many paths. Breadth first, it is queued once, at its smallest depth.
+    let (mut listed_keys, mut removed_oids) = (foldhash::HashSet::default(), OidSet::default());
+    let (mut children, mut child_depth) =
+        (vec![((load_tree_oid(commit)?, ObjectKind::Tree), parent_trees)], 0);
+    let mut pending = VecDeque::new();
+    loop {
+        for ((oid, kind), previous_oids) in children {
+            // Each previous version of a blob is an object that the receiver has.
+            let previous_key =
+                previous_oids.first().map(|previous| if kind == ObjectKind::Tree { oid } else { *previous });
+            if previous_oids.contains(&oid) || !listed_keys.insert((oid, previous_key)) {
+                continue;
+            }
+            changes.added.push(Change {
+                oid,
+                kind,
+                depth: child_depth,
+                previous: previous_oids.first().copied(),
+            });
+            if kind == ObjectKind::Tree && !previous_oids.is_empty() {
+                pending.push_back((oid, child_depth, previous_oids));
+            }
         }
-        changes.added.push(Change { oid, kind, depth, previous: previous_oids.first().copied() });
-        if kind == ObjectKind::Tree && !previous_oids.is_empty() {
-            compared_trees.insert(oid);
-            let children = compare_trees(reader, &oid, &previous_oids, &mut changes.removed)?;
-            pending
-                .extend(children.into_iter().map(|(child, previous_oids)| (child, depth + 1, previous_oids)));
-        }
+        // These tables are temporary, like the buffers of an object.
+        reader.charge_object((size_of::<Change>() * (listed_keys.len() + removed_oids.len())) as u64)?;
+        let Some((tree, depth, previous_oids)) = pending.pop_front() else { break };
+        let add_removed =
+            |link: TypedOid| changes.removed.extend(removed_oids.insert(link.0).then_some(link));
+        (children, child_depth) = (compare_trees(reader, &tree, &previous_oids, add_removed)?, depth + 1);
     }
     Ok(changes)
 }
@@ -90,7 +105,7 @@ fn compare_trees(
     reader: &ObjectReader<'_>,
     tree: &ObjectId,
     old_trees: &[ObjectId],
-    removed: &mut Vec<TypedOid>,
+    mut add_removed: impl FnMut(TypedOid),
 ) -> Result<Vec<(TypedOid, PreviousOids)>> {
     let data = reader.load_data(tree, ObjectKind::Tree)?;
     // Each child with the address of its name in `data`, which identifies it across diffs, and its diff count.
@@ -99,12 +114,14 @@ fn compare_trees(
     for old_tree in old_trees {
         old_data.push(reader.load_data(old_tree, ObjectKind::Tree)?);
     }
+    reader
+        .charge_object((2 * data.len() + old_data.iter().map(|data| data.len() / 4).sum::<usize>()) as u64)?;
     for (old_index, old_data) in old_data.iter().enumerate() {
         for change in TreeDiff::new(reader.get_object_format(), old_data, &data) {
             let change = change.map_err(|error| error.attach_object(tree, ObjectKind::Tree))?;
             let old_link = change.old.and_then(TreeEntry::get_link);
             let Some((entry, link)) = change.new.and_then(|entry| Some((entry, entry.get_link()?))) else {
-                removed.extend(old_link.filter(|_| old_index == 0));
+                old_link.filter(|_| old_index == 0).into_iter().for_each(&mut add_removed);
                 continue;
             };
             let name_address = entry.name.as_ptr().addr();

@@ -9,13 +9,17 @@ use std::collections::BinaryHeap;
 use refquorum_types::ObjectId;
 use smallvec::SmallVec;
 
-use crate::{ObjectReader, OidMap, Result};
+use crate::memory::PeakSize;
+use crate::{BYTES_PER_OID, ObjectReader, OidMap, Result};
 
 /// A want that is at most this many commits ahead of haves is selected without reading any have.
 const MAX_SHORT_WALK_LENGTH: usize = 16;
 /// Excluded commits that are visited after the last candidate, in case of equal or decreasing times.
 const MAX_EXTRA_WALK_LENGTH: usize = 256;
 const MIN_EXTRA_WALK_LENGTH: usize = 5;
+/// The memory of a commit and of a link to a parent, with the queues of a walk.
+const BYTES_PER_NODE: usize = 2 * size_of::<CommitNode>() + BYTES_PER_OID;
+const BYTES_PER_PARENT: usize = 20;
 
 pub(crate) struct CommitNode {
     pub(crate) oid: ObjectId,
@@ -49,6 +53,7 @@ pub(crate) struct CommitGraph<'a> {
     insertion_count: usize,
     /// Number of queued commits that are not excluded.
     candidate_count: usize,
+    peak_size: PeakSize,
 }
 
 impl<'a> CommitGraph<'a> {
@@ -60,6 +65,7 @@ impl<'a> CommitGraph<'a> {
             queue: BinaryHeap::new(),
             insertion_count: 0,
             candidate_count: 0,
+            peak_size: PeakSize::default(),
         };
         for index in graph.add_nodes(shallow_commits) {
             graph.nodes[index as usize].is_shallow = true;
@@ -98,6 +104,8 @@ impl<'a> CommitGraph<'a> {
             let (time, parents) =
                 self.reader.load_commit(&oid, |commit| (commit.get_commit_time(), commit.parents))?;
             let parents = self.add_nodes(if is_shallow { &[] } else { &parents });
+            let growth = self.peak_size.record_size(BYTES_PER_NODE * self.nodes.len());
+            self.reader.charge_bytes(growth + BYTES_PER_PARENT * parents.len())?;
             let node = &mut self.nodes[index as usize];
             (node.time, node.parents, node.is_loaded) = (time, parents, true);
         }

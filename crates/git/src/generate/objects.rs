@@ -1,6 +1,7 @@
 //! Lists the objects of a pack.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
@@ -9,11 +10,15 @@ use refquorum_types::ObjectId;
 use super::changes::{Change, CommitChanges, compute_changes, load_changes};
 use super::entries::{LoadedEntry, load_object_size, load_whole_entry};
 use super::{CommitGraph, Filter, PackPrefix, PackSpecification, TypedOid, peel_to_commits};
-use crate::object::visit_links;
-use crate::{Error, ObjectKind, ObjectReader, OidMap, OidSet, Result};
+use crate::cache::HeapSize;
+use crate::memory::PeakSize;
+use crate::object::TreeIterator;
+use crate::{BYTES_PER_OID, Error, ObjectKind, ObjectReader, OidMap, OidSet, Result};
 
 /// Number of the receiver's commits that replace the parents of a shallow commit.
 const MAX_REFERENCE_COMMIT_COUNT: usize = 2;
+/// The memory of a listed object, with its index and its state in the writer.
+const BYTES_PER_OBJECT: usize = 2 * size_of::<PackObject>() + BYTES_PER_OID;
 
 pub(super) struct PackObject {
     pub(super) oid: ObjectId,
@@ -71,8 +76,11 @@ struct Lister<'a, 'b> {
     /// False if the receiver has nothing, or if the depth of an object decides whether it has it.
     tracks_receiver_objects: bool,
     list: ObjectList<'b>,
-    /// The smallest depth at which the entries of each tree were listed.
+    /// The smallest depth at which the entries of each tree are listed. It is 0 without a depth limit.
     tree_depths: OidMap<u32>,
+    /// The smallest depth comes first, because a tree is listed again at each smaller one, and then the newest tree.
+    pending_trees: BinaryHeap<(Reverse<u32>, usize, ObjectId)>,
+    peak_size: PeakSize,
     keep_alive: &'a mut dyn FnMut() -> Result<()>,
 }
 
@@ -98,6 +106,8 @@ pub(super) fn list_objects<'b>(
         tracks_receiver_objects,
         list: ObjectList { base, ..ObjectList::default() },
         tree_depths: OidMap::default(),
+        pending_trees: BinaryHeap::new(),
+        peak_size: PeakSize::default(),
         keep_alive,
     };
     lister.list.receiver_oids.extend(specification.haves.iter().map(|(oid, _)| *oid));
@@ -150,14 +160,11 @@ impl Lister<'_, '_> {
         if kind != ObjectKind::Commit {
             self.list.add_object(oid, None);
         }
-        let mut pending = Vec::new();
         if kind == ObjectKind::Tree {
             // As in Git, the depth of a filter counts from the entries of a requested tree.
-            self.visit_entries(&oid, |(oid, kind)| {
-                pending.push(Change { oid, kind, depth: 0, previous: None })
-            })?;
+            self.add_entries(&oid, 0)?;
         }
-        self.add_objects(pending)
+        self.expand_pending_trees()
     }
 
     fn add_changes(&mut self, changes: &CommitChanges) -> Result<()> {
@@ -166,49 +173,47 @@ impl Lister<'_, '_> {
                 self.list.add_receiver_object(previous);
             }
             if changes.added.iter().any(|change| change.previous.is_none()) {
-                self.add_moved_objects(changes.removed.clone())?;
+                self.add_moved_objects(&changes.removed)?;
             }
         }
-        let mut pending = Vec::new();
-        changes.added.iter().try_for_each(|change| self.add_change(change, &mut pending))?;
-        self.add_objects(pending)
+        changes.added.iter().try_for_each(|change| self.add_change(change))?;
+        self.expand_pending_trees()
     }
 
     /// Records the content of removed paths, so that a renamed file or directory is not sent again.
-    fn add_moved_objects(&mut self, mut pending: Vec<TypedOid>) -> Result<()> {
-        while let Some((oid, kind)) = pending.pop() {
-            if self.list.add_receiver_object(oid) && kind == ObjectKind::Tree {
-                self.visit_entries(&oid, |link| pending.push(link))?;
+    fn add_moved_objects(&mut self, removed: &[TypedOid]) -> Result<()> {
+        let add_object = |list: &mut ObjectList<'_>, (oid, kind): TypedOid| {
+            (list.add_receiver_object(oid) && kind == ObjectKind::Tree).then_some(oid)
+        };
+        let mut trees: Vec<_> = removed.iter().filter_map(|link| add_object(&mut self.list, *link)).collect();
+        while let Some(tree) = trees.pop() {
+            visit_entries(self.reader, &tree, |link| {
+                trees.extend(add_object(&mut self.list, link));
+                Ok(())
+            })?;
+            self.charge_growth()?;
+        }
+        Ok(())
+    }
+
+    fn expand_pending_trees(&mut self) -> Result<()> {
+        while let Some((Reverse(depth), _, oid)) = self.pending_trees.pop() {
+            if self.tree_depths[&oid] == depth {
+                self.add_entries(&oid, depth + 1)?;
             }
         }
-        Ok(())
+        self.charge_growth()
     }
 
-    fn add_objects(&mut self, mut pending: Vec<Change>) -> Result<()> {
-        if self.filter.depth_limit.is_some() {
-            return self.add_objects_by_depth(pending);
-        }
-        while let Some(change) = pending.pop() {
-            self.add_change(&change, &mut pending)?;
-        }
-        Ok(())
+    fn add_entries(&mut self, tree: &ObjectId, depth: u32) -> Result<()> {
+        visit_entries(self.reader, tree, |(oid, kind)| {
+            self.add_change(&Change { oid, kind, depth, previous: None })
+        })?;
+        self.charge_growth()
     }
 
-    /// Under a depth limit, a tree is listed again at each smaller depth, so the smallest must come first.
-    fn add_objects_by_depth(&mut self, mut pending: Vec<Change>) -> Result<()> {
-        let mut levels = BTreeMap::<u32, Vec<Change>>::new();
-        pending.drain(..).for_each(|change| levels.entry(change.depth).or_default().push(change));
-        while let Some((depth, changes)) = levels.pop_first() {
-            changes.iter().try_for_each(|change| self.add_change(change, &mut pending))?;
-            if !pending.is_empty() {
-                levels.entry(depth + 1).or_default().append(&mut pending);
-            }
-        }
-        Ok(())
-    }
-
-    /// Adds one object. The entries of a tree without a previous version are appended to `pending`.
-    fn add_change(&mut self, change: &Change, pending: &mut Vec<Change>) -> Result<()> {
+    /// Adds one object. A tree without a previous version is queued for its entries, unless it is a duplicate.
+    fn add_change(&mut self, change: &Change) -> Result<()> {
         (self.keep_alive)()?;
         let Change { oid, kind, depth, previous } = *change;
         if !self.filter.includes_depth(depth) || self.list.receiver_oids.contains(&oid) {
@@ -226,20 +231,16 @@ impl Lister<'_, '_> {
             let known_depth = self.tree_depths.entry(oid).or_insert(u32::MAX);
             if relevant_depth < *known_depth {
                 *known_depth = relevant_depth;
-                self.visit_entries(&oid, |(oid, kind)| {
-                    pending.push(Change { oid, kind, depth: depth + 1, previous: None })
-                })?;
+                self.pending_trees.push((Reverse(relevant_depth), self.tree_depths.len(), oid));
             }
         }
         Ok(())
     }
 
-    fn visit_entries(&self, tree: &ObjectId, mut visit_entry: impl FnMut(TypedOid)) -> Result<()> {
-        let data = self.reader.load_data(tree, ObjectKind::Tree)?;
-        visit_links(self.reader.get_object_format(), ObjectKind::Tree, &data, |oid, kind| {
-            visit_entry((oid, kind))
-        })
-        .map_err(|error| error.attach_object(tree, ObjectKind::Tree))
+    fn charge_growth(&self) -> Result<()> {
+        let oid_count = self.list.receiver_oids.len() + self.tree_depths.len() + self.pending_trees.len();
+        let size = BYTES_PER_OBJECT * self.list.objects.len() + BYTES_PER_OID * oid_count;
+        self.reader.charge_bytes(self.peak_size.record_size(size))
     }
 
     fn add_optional_tags(&mut self, tags: &[(ObjectId, ObjectId)]) -> Result<()> {
@@ -262,9 +263,24 @@ impl Lister<'_, '_> {
                 Err(Error::MissingObject { .. }) => continue,
                 entries => entries?,
             };
+            self.reader.charge_bytes(
+                entries.iter().map(|entry| 2 * BYTES_PER_OBJECT + entry.get_heap_size()).sum(),
+            )?;
             chain.iter().for_each(|tag| self.list.add_object(*tag, None));
             self.list.tag_entries.extend(chain.into_iter().zip(entries));
         }
         Ok(())
     }
+}
+
+fn visit_entries(
+    reader: &ObjectReader<'_>,
+    tree: &ObjectId,
+    mut visit_entry: impl FnMut(TypedOid) -> Result<()>,
+) -> Result<()> {
+    for entry in TreeIterator::new(reader.get_object_format(), &reader.load_data(tree, ObjectKind::Tree)?) {
+        let entry = entry.map_err(|error| error.attach_object(tree, ObjectKind::Tree))?;
+        entry.get_link().map_or(Ok(()), &mut visit_entry)?;
+    }
+    Ok(())
 }

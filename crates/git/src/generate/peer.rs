@@ -26,10 +26,11 @@ use super::{
     Inventory, PackOptions, PackPrefix, PackSpecification, list_objects, look_up_haves, look_up_wants,
 };
 use crate::content::Content;
+use crate::ingest::BYTES_PER_ENTRY;
 use crate::object::visit_links;
 use crate::{
-    EntryHeader, Error, IndexedPack, ObjectKind, ObjectReader, OidSet, PackData, PackEntry, PackManifest,
-    Result, StoredEntry,
+    BYTES_PER_OID, EntryHeader, Error, IndexedPack, ObjectKind, ObjectReader, OidSet, PackData, PackEntry,
+    PackManifest, Reservation, Result, StoredEntry,
 };
 
 const FILE_BUFFER_SIZE: usize = 256 << 10;
@@ -76,6 +77,7 @@ pub fn list_history(
                 .map_err(|error| error.attach_object(&oid, kind))?;
             }
             let StoredEntry { header, file, offset, .. } = reader.get_entry(&oid)?;
+            reader.charge_bytes(2 * size_of::<HistoryNode>() + BYTES_PER_OID * links.len())?;
             nodes.push(HistoryNode { oid, links, file, range: offset..offset + header.compressed_size });
         }
         if level.is_empty() {
@@ -215,6 +217,14 @@ fn read_record<T: DeserializeOwned>(input: &mut impl BufRead) -> Result<T> {
     input.read_exact(record)?;
     decode_value(record)
         .map_err(|error| Error::InvalidPack(format!("invalid record in a peer pack: {error}")))
+}
+
+/// Charges the memory for reading and storing the peer pack in `input`, and returns the whole input.
+pub fn charge_peer_pack(mut input: impl BufRead, reservation: &Reservation) -> Result<impl BufRead> {
+    let counts @ [_, _, _, _, entry_count @ ..] = read_bytes::<8>(&mut input)?;
+    reservation
+        .charge_bytes(FILE_BUFFER_SIZE + BYTES_PER_ENTRY * u32::from_be_bytes(entry_count) as usize)?;
+    Ok(io::Read::chain(io::Cursor::new(counts), input))
 }
 
 /// Reads one peer pack. Its data goes to a file in `temporary_directory` if it exceeds `max_memory_size`.

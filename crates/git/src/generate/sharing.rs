@@ -7,7 +7,7 @@ use std::sync::Arc;
 use quick_cache::sync::GuardResult;
 use refquorum_types::{ObjectFormat, ObjectId};
 
-use super::writer::KEEPALIVE_INTERVAL;
+use super::writer::WAITING_KEEPALIVE_INTERVAL;
 use super::{PackSpecification, generate_pack};
 use crate::cache::HeapSize;
 use crate::zlib::CHUNK_SIZE;
@@ -58,6 +58,7 @@ impl HeapSize for Option<Arc<SharedPack>> {
 
 /// Holds a pack back until it is complete or too large, so that a slow client never delays the others.
 struct PackCapture<'a, F> {
+    reader: &'a ObjectReader<'a>,
     output: &'a mut dyn Write,
     pack: SharedPack,
     max_size: usize,
@@ -67,8 +68,10 @@ struct PackCapture<'a, F> {
 
 impl<F: FnOnce(Option<Arc<SharedPack>>)> Write for PackCapture<'_, F> {
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
-        if let Some(publish_pack) = self.publish_pack.take_if(|_| self.pack.size + data.len() > self.max_size)
-        {
+        let is_too_large = |_: &mut F| {
+            self.pack.size + data.len() > self.max_size || self.reader.charge_bytes(data.len()).is_err()
+        };
+        if let Some(publish_pack) = self.publish_pack.take_if(is_too_large) {
             publish_pack(None);
             std::mem::take(&mut self.pack).write_chunks(self.output)?;
         }
@@ -105,8 +108,12 @@ pub(crate) fn write_shared_pack(
 ) -> Result<()> {
     let key = compute_key(reader, specification)?;
     let guard = loop {
-        match reader.cache.packs.get_value_or_guard(&key, Some(KEEPALIVE_INTERVAL)) {
-            GuardResult::Value(Some(pack)) => return Ok(pack.write_chunks(output)?),
+        match reader.cache.packs.get_value_or_guard(&key, Some(WAITING_KEEPALIVE_INTERVAL)) {
+            GuardResult::Value(Some(pack)) => {
+                // A slow client keeps the pack in memory after its eviction.
+                reader.charge_bytes(pack.size)?;
+                return Ok(pack.write_chunks(output)?);
+            }
             GuardResult::Value(None) => return generate_pack(reader, specification, output),
             GuardResult::Guard(guard) => break guard,
             GuardResult::Timeout => output.flush()?,
@@ -114,6 +121,7 @@ pub(crate) fn write_shared_pack(
     };
     let publish_pack = Some(|pack: Option<Arc<SharedPack>>| _ = guard.insert(pack));
     let mut capture = PackCapture {
+        reader,
         output,
         pack: SharedPack::default(),
         max_size: reader.cache.max_shared_pack_size,

@@ -11,12 +11,16 @@ use super::PackOptions;
 use super::entries::{LoadedEntry, load_new_delta, load_stored_entry, load_whole_entry};
 use super::objects::ObjectList;
 use super::peer::encode_entry_record;
+use crate::memory::PeakSize;
 use crate::object::Hasher;
 use crate::pack::{EntryType, encode_entry_header};
 use crate::zlib::CHUNK_SIZE;
 use crate::{Delta, EntryHeader, MAX_BUFFERED_OBJECT_SIZE, ObjectKind, ObjectReader, Result};
 
 pub(super) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+/// A request that waits for the work of another one sends its keepalives at this interval. The first marks it as
+/// long-lived, so that it delays no small request.
+pub(super) const WAITING_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
 /// The clock is read once per this many units of work.
 const CLOCK_CHECK_INTERVAL: u32 = 64;
 /// A new delta is not added to a chain of this depth, which is Git's default `pack.depth`.
@@ -152,10 +156,11 @@ pub(super) fn write_entries(
         output,
     };
     let (mut chain, max_cached_size) = (Vec::new(), reader.cache.entries.capacity() / 4);
+    let peak_chain_size = PeakSize::default();
     for first_index in 0..list.objects.len() {
         // The rest of a pack that is too large for the cache would only evict reusable entries.
         writer.reader.caches_entries &= writer.output.get_offset() < max_cached_size;
-        let mut next_index = Some(first_index);
+        let (mut next_index, mut chain_size) = (Some(first_index), 0);
         while let Some(index) = next_index.filter(|index| writer.states[*index] == WriteState::Unvisited) {
             writer.states[index] = WriteState::Waiting;
             let oid = &list.objects[index].oid;
@@ -168,8 +173,10 @@ pub(super) fn write_entries(
                 .delta
                 .and_then(|delta| list.indexes.get(&delta.base))
                 .map(|index| *index as usize);
+            chain_size += entry.stream.as_ref().map_or(0, |stream| stream.len());
             chain.push((index, entry, next_index));
         }
+        reader.charge_bytes(peak_chain_size.record_size(chain_size))?;
         while let Some((index, entry, base_index)) = chain.pop() {
             writer.write_object(index, entry, base_index, index != first_index)?;
         }

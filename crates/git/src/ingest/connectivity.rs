@@ -16,7 +16,7 @@ use super::tree_depth::TreeGraph;
 use crate::content::Content;
 use crate::error::check_kind;
 use crate::object::{Commit, TreeDiff, TreeEntry, visit_links};
-use crate::{EntrySource, ObjectKind, ObjectReader, OidMap, Result, StoredEntry};
+use crate::{BYTES_PER_OID, EntrySource, ObjectKind, ObjectReader, OidMap, Result, StoredEntry};
 
 /// Up to this many open links to trees and blobs, lookups cost less than reading the parent's trees.
 const MAX_DIRECT_LOOKUP_COUNT: usize = 2;
@@ -102,6 +102,7 @@ fn check_links(
         special_files,
         tree_graph,
         root_trees,
+        ..
     } = table;
     let overlay = PackOverlay {
         pack,
@@ -168,6 +169,7 @@ fn pair_root_trees(
     let mut children: OidMap<Vec<(ObjectId, ObjectId)>> = OidMap::default();
     if !external_trees.is_empty() {
         for entry in entries.as_slice().iter().filter(|entry| entry.header.kind == ObjectKind::Commit) {
+            reader.charge_bytes(4 * BYTES_PER_OID)?;
             reader.load_commit(&entry.oid, |commit| {
                 commit
                     .parents

@@ -18,6 +18,7 @@ use std::path::PathBuf;
 
 pub(crate) use entry_name::{SpecialFile, check_entry_name};
 pub(crate) use fsck::{check_object, check_special_file};
+pub(crate) use scan::BYTES_PER_ENTRY;
 pub(crate) use tree_depth::TreeGraph;
 
 use crate::content::{Content, append_to_pack};
@@ -30,7 +31,6 @@ pub(crate) const MAX_TREE_DEPTH: u32 = 2048;
 #[derive(Clone, Debug)]
 pub struct Limits {
     pub max_pack_size: u64,
-    /// Validation needs about 200 bytes of memory per object.
     pub max_object_count: u64,
     pub max_blob_size: u64,
     /// Deltas may produce 1 GiB, plus this many bytes per byte of the pack, plus four times their stored bases.
@@ -112,7 +112,7 @@ fn validate_pack(
 ) -> Result<IndexedPack> {
     let pack = Content::open_pack(&data)?;
     check_limit("max_pack_size", limits.max_pack_size, pack.get_size())?;
-    let (table, scanned) = scan::scan_pack(&pack, reader.get_object_format(), limits)?;
+    let (table, scanned) = scan::scan_pack(&pack, reader, limits)?;
     let (mut table, appendix) =
         resolve::resolve_pack(&pack, scanned, table, reader, limits, uses_cached_bases)?;
     let data = append_to_pack(data, appendix, limits)?;

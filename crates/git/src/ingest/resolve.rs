@@ -20,6 +20,7 @@ use crate::cache::CachedObject;
 use crate::content::Content;
 use crate::delta::{DeltaDecoder, Instruction, apply_delta};
 use crate::error::check_limit;
+use crate::memory::PeakSize;
 use crate::object::Hasher;
 use crate::reader::choose_compression;
 use crate::zlib::{inflate_bytes, inflate_stream};
@@ -53,9 +54,11 @@ struct Resolver<'a> {
     format: ObjectFormat,
     limits: &'a Limits,
     is_small_pack: bool,
+    thread_count: usize,
     table: Mutex<PackTable>,
     /// Whole copies of the deltas that are too deep or too large.
     appendix: Mutex<SpooledTempFile>,
+    peak_waiting_size: PeakSize,
     inflated_size: AtomicU64,
     expanded_size: AtomicU64,
     max_expanded_size: AtomicU64,
@@ -79,8 +82,10 @@ pub(super) fn resolve_pack(
         format: reader.get_object_format(),
         limits,
         is_small_pack: object_count <= MAX_SMALL_PACK_OBJECT_COUNT,
+        thread_count: if object_count < MIN_PARALLEL_OBJECT_COUNT { 1 } else { limits.thread_count },
         table: table.into(),
         appendix: tempfile::spooled_tempfile_in(MAX_MEMORY_APPENDIX_SIZE, &limits.temporary_directory).into(),
+        peak_waiting_size: PeakSize::default(),
         expanded_size: 0.into(),
         max_expanded_size: pack
             .get_size()
@@ -88,11 +93,7 @@ pub(super) fn resolve_pack(
             .saturating_add(MIN_EXPANSION_LIMIT)
             .into(),
     };
-    resolver.resolve_whole_entries(if object_count < MIN_PARALLEL_OBJECT_COUNT {
-        1
-    } else {
-        limits.thread_count
-    })?;
+    resolver.resolve_whole_entries()?;
     resolver.resolve_external_bases(uses_cached_bases)?;
     Ok((resolver.table.into_inner(), resolver.appendix.into_inner()))
 }
@@ -107,8 +108,8 @@ fn iterate_trees(links: &[(ObjectId, ObjectKind)]) -> impl Iterator<Item = Objec
 }
 
 impl Resolver<'_> {
-    fn resolve_whole_entries(&self, thread_count: usize) -> Result<()> {
-        let whole_entries = &self.scanned.whole_entries;
+    fn resolve_whole_entries(&self) -> Result<()> {
+        let (whole_entries, thread_count) = (&self.scanned.whole_entries, self.thread_count);
         let next_index = AtomicUsize::new(0);
         let run_worker = || {
             while let Some((entry_offset, position)) = whole_entries.get(next_index.fetch_add(1, Relaxed)) {
@@ -245,6 +246,8 @@ impl Resolver<'_> {
                 }
                 waiting_size += base.content.get_memory_size();
                 waiting_bases.push(base);
+                self.reader
+                    .charge_bytes(self.peak_waiting_size.record_size(self.thread_count * waiting_size))?;
             }
             base = object;
         }
@@ -297,6 +300,7 @@ impl Resolver<'_> {
             self.expanded_size.fetch_add(size, Relaxed) + size,
         )?;
         if size.max(base.content.get_size()).max(instructions.get_size()) <= MAX_BUFFERED_OBJECT_SIZE {
+            self.charge_object(size)?;
             let data = apply_delta(&base.content.read_all()?, &instructions.read_all()?)?;
             return Ok((hash_object(self.format, base.kind, &data)?, Content::Memory(data.into())));
         }
@@ -350,6 +354,7 @@ impl Resolver<'_> {
         {
             table.implied_objects.extend(links.removed);
         }
+        table.charge_growth(self.reader)?;
         drop(table);
         if self.is_small_pack {
             self.reader.cache_object(&oid, &CachedObject { object: Object { kind, data }, depth });
@@ -384,10 +389,16 @@ impl Resolver<'_> {
                 inflate_stream(&mut self.pack.open_range(stream), size, |chunk| Ok(output.write_all(chunk)?))
             });
         }
+        self.charge_object(size)?;
         let offset = stream.start;
         let (data, _) = inflate_bytes(&self.pack.read_range(stream)?, size)
             .ok_or_else(|| Error::InvalidPack(format!("corrupt zlib stream at offset {offset}")))?;
         Ok(Content::Memory(data.into()))
+    }
+
+    /// Each thread may hold an object of this `size`.
+    fn charge_object(&self, size: u64) -> Result<()> {
+        self.reader.charge_object(size * self.thread_count as u64)
     }
 
     fn count_inflated_size(&self, size: u64) -> Result<()> {

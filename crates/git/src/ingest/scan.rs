@@ -14,11 +14,13 @@ use crate::error::check_limit;
 use crate::object::Hasher;
 use crate::pack::{EntryType, read_entry_header, read_pack_header};
 use crate::zlib::{inflate_bytes, inflate_stream};
-use crate::{EntryHeader, Error, MAX_BUFFERED_OBJECT_SIZE, ObjectKind, PackEntry, Result};
+use crate::{EntryHeader, Error, MAX_BUFFERED_OBJECT_SIZE, ObjectKind, ObjectReader, PackEntry, Result};
 
 /// Inflated entries are kept up to this total, so that a small pack is inflated only once.
 const MAX_RETAINED_SIZE: u64 = 4 << 20;
 const RETAINED_ENTRY_OVERHEAD: u64 = 128;
+/// The memory of an entry in the tables of validation, and then in those of its insertion into the store.
+pub(crate) const BYTES_PER_ENTRY: usize = 208;
 /// A header byte and an empty zlib stream.
 const MIN_ENTRY_SIZE: u64 = 9;
 const MAX_STREAM_OVERHEAD: u64 = 64 << 10;
@@ -102,9 +104,10 @@ fn verify_checksum(pack: &Content, format: ObjectFormat) -> Result<u64> {
 
 pub(super) fn scan_pack(
     pack: &Content,
-    format: ObjectFormat,
+    reader: &ObjectReader<'_>,
     limits: &Limits,
 ) -> Result<(PackTable, ScannedPack)> {
+    let format = reader.get_object_format();
     let trailer_offset = verify_checksum(pack, format)?;
     let mut input =
         PackInput { input: pack.open_range(0..trailer_offset), offset: 0, crc: crc32fast::Hasher::new() };
@@ -112,8 +115,10 @@ pub(super) fn scan_pack(
     check_limit("max_object_count", limits.max_object_count, object_count.into())?;
     let (mut table, mut scanned) = (PackTable::default(), ScannedPack::default());
     let mut retained_size = 0;
+    let entry_count = u64::from(object_count).min(trailer_offset / MIN_ENTRY_SIZE) as usize;
+    reader.charge_bytes(BYTES_PER_ENTRY * entry_count)?;
     // A reallocation would double the peak memory.
-    table.entries.reserve_entries(u64::from(object_count).min(trailer_offset / MIN_ENTRY_SIZE) as usize);
+    table.entries.reserve_entries(entry_count);
     for _ in 0..object_count {
         let entry_offset = input.offset;
         let (entry_type, size) = read_entry_header(&mut input, format)?;
@@ -135,6 +140,7 @@ pub(super) fn scan_pack(
         })?;
         if let Some(data) = data.filter(|_| retained_size + size < MAX_RETAINED_SIZE) {
             retained_size += size + RETAINED_ENTRY_OVERHEAD;
+            reader.charge_bytes((size + RETAINED_ENTRY_OVERHEAD) as usize)?;
             scanned.retained.push((offset, data.into()));
         }
         // Readers buffer the stream of a small object, so padding must not make it large.

@@ -9,7 +9,8 @@ use refquorum_types::ObjectId;
 use super::entry_name::SpecialFile;
 use super::tree_depth::TreeGraph;
 use crate::error::check_kind;
-use crate::{ObjectKind, OidMap, PackEntry, Result};
+use crate::memory::PeakSize;
+use crate::{BYTES_PER_OID, ObjectKind, ObjectReader, OidMap, PackEntry, Result};
 
 /// Further implied objects are not recorded, which only costs lookups.
 pub(super) const MAX_IMPLIED_OBJECT_COUNT: usize = 1 << 18;
@@ -72,9 +73,21 @@ pub(super) struct PackTable {
     pub(super) tree_graph: TreeGraph,
     /// The trees of the commits and tags.
     pub(super) root_trees: Vec<ObjectId>,
+    peak_size: PeakSize,
 }
 
 impl PackTable {
+    /// Charges the growth of the tables other than `entries`.
+    pub(super) fn charge_growth(&self, reader: &ObjectReader<'_>) -> Result<()> {
+        let oid_count = self.open_links.len()
+            + self.external_bases.len()
+            + self.implied_objects.len()
+            + self.special_files.len()
+            + self.root_trees.len();
+        reader.charge_bytes(self.peak_size.record_size(BYTES_PER_OID * oid_count))?;
+        self.tree_graph.charge_growth(reader, 0)
+    }
+
     /// Adds a resolved delta. An object that has served as an external base stays external, because
     /// its entry in the pack can depend on a delta against itself. Returns the depth of the entry that is
     /// kept, which is the first of its oid.

@@ -10,8 +10,9 @@ use std::ops::Range;
 use refquorum_types::ObjectId;
 
 use crate::error::check_limit;
+use crate::memory::PeakSize;
 use crate::object::visit_links;
-use crate::{ObjectKind, ObjectReader, OidMap, Result};
+use crate::{BYTES_PER_OID, ObjectKind, ObjectReader, OidMap, Result};
 
 /// Further trees are read again, because the number of links is not bounded by the object count.
 const MIN_RECORDED_LINK_COUNT: usize = 1 << 17;
@@ -52,9 +53,17 @@ pub(crate) struct TreeGraph {
     /// For a stored tree, another one that lists it.
     stored_parents: OidMap<ObjectId>,
     heights: OidMap<Height>,
+    peak_size: PeakSize,
 }
 
 impl TreeGraph {
+    /// `stack_link_count` is the capacity of the `pending` lists of a traversal.
+    pub(super) fn charge_growth(&self, reader: &ObjectReader<'_>, stack_link_count: usize) -> Result<()> {
+        let oid_count = self.new_trees.capacity() / 2 + self.stored_parents.len() + self.heights.len();
+        let link_size = size_of::<(ObjectId, u8)>() * (self.links.capacity() + stack_link_count);
+        reader.charge_bytes(self.peak_size.record_size(BYTES_PER_OID * oid_count + link_size))
+    }
+
     /// `added_subtrees` are those that the delta `base` lacks, or all of a whole tree.
     pub(super) fn add_new_tree(
         &mut self,
@@ -86,7 +95,7 @@ impl TreeGraph {
         max_depth: u32,
         add_stored_links: &mut dyn FnMut(&mut Self) -> Result<()>,
     ) -> Result<()> {
-        let mut stack: Vec<Frame> = Vec::new();
+        let (mut stack, mut stack_link_count) = (Vec::<Frame>::new(), 0);
         let (mut oid, mut depth, mut needs_exact) = (root, 0, false);
         loop {
             let find_height = |graph: &Self| graph.find_height(&oid, depth, max_depth, needs_exact);
@@ -99,6 +108,8 @@ impl TreeGraph {
                     height = find_height(self);
                     pending = height.is_none().then(|| read_subtrees(reader, &oid)).transpose()?;
                 }
+                stack_link_count += pending.as_ref().map_or(0, Vec::capacity);
+                self.charge_growth(reader, stack_link_count)?;
                 let height = Height { value: 0, is_exact };
                 stack.extend(pending.map(|pending| Frame { oid, depth, height, pending }));
             }
@@ -109,7 +120,7 @@ impl TreeGraph {
                     return check_limit("max_tree_depth", max_depth.into(), total_depth.into());
                 }
                 stack.clear();
-                (oid, depth, needs_exact) = (root, 0, true);
+                (oid, depth, needs_exact, stack_link_count) = (root, 0, true, 0);
                 continue;
             }
             (oid, depth, needs_exact) = loop {
@@ -120,6 +131,7 @@ impl TreeGraph {
                 }
                 total_depth = frame.depth + frame.height.value;
                 self.heights.insert(frame.oid, frame.height);
+                stack_link_count -= frame.pending.capacity();
                 stack.pop();
             };
         }

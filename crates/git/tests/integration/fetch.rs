@@ -275,7 +275,11 @@ fn answers_protocol_edge_cases() {
     let unknown = "2".repeat(40);
     let (v0, v2) = (ProtocolVersion::V0, ProtocolVersion::V2);
     let cases = [
-        (v0, format!("want {unknown}|0000|done"), format!("ERR not our ref {unknown}\n")),
+        (
+            v0,
+            format!("want {unknown}|0000|done"),
+            format!("ERR not our ref {unknown}: the repository never had this object"),
+        ),
         (v0, format!("want {tip}|0000|have {unknown}|done"), "0008NAK\nPACK".into()),
         (v0, format!("want {tip}|0000|have {old}|done"), format!("ACK {old}\nPACK")),
         (

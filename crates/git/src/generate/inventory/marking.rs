@@ -175,6 +175,7 @@ impl<'a, 'b> Marker<'a, 'b> {
         let (mut waiting_size, mut row) = (0, root);
         loop {
             self.output.keep_alive()?;
+            self.reader.charge_object(u64::from(self.table.get_row(row).size) + waiting_size as u64 / 4)?;
             let object = self.resolve_row(row, bases.last().map(|(base, _)| base));
             let Node { first_delta, next_sibling, .. } = self.nodes[row as usize];
             if let Some((_, next_delta)) = bases.last_mut() {

@@ -91,7 +91,7 @@ impl<'a> Inventory<'a> {
         output: &mut PackOutput<'_>,
     ) -> Result<Self> {
         let reader = ObjectReader { caches_entries: false, caches_delta_results: false, ..*reader };
-        let mut table = EntryTable::scan_store(reader.source, output)?;
+        let mut table = EntryTable::scan_store(&reader, output)?;
         let roots = wants.iter().map(|(oid, _)| table.load_row(&reader, oid)).collect::<Result<Vec<_>>>()?;
         let reachability = Marker::new(reader, &mut table, output).mark_closure(&roots)?;
         Ok(Self { reader, table, reachability, first_row: roots.first().copied(), use_offset_deltas })

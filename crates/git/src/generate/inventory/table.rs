@@ -6,10 +6,12 @@ use foldhash::fast::RandomState;
 use refquorum_types::ObjectId;
 
 use crate::generate::writer::PackOutput;
-use crate::{EntrySource, ObjectKind, ObjectReader, Result, StoredEntry};
+use crate::{ObjectKind, ObjectReader, Result, StoredEntry};
 
 /// The index of no row. It is also the `base` of a short delta, and of one whose base the scan did not see.
 pub(super) const NO_ROW: u32 = u32::MAX;
+/// The memory of a row, with its marks, its links and its state in a writer.
+const BYTES_PER_ROW: usize = 144;
 
 /// A [`StoredEntry`] that refers to its base by row index. Its sizes saturate.
 pub(super) struct Row {
@@ -60,10 +62,11 @@ pub(super) struct EntryTable {
 }
 
 impl EntryTable {
-    pub(super) fn scan_store(source: &dyn EntrySource, output: &mut PackOutput<'_>) -> Result<Self> {
-        let scanner = source.get_scanner().expect("the caller requires a source with a scanner");
+    pub(super) fn scan_store(reader: &ObjectReader<'_>, output: &mut PackOutput<'_>) -> Result<Self> {
+        let scanner = reader.source.get_scanner().expect("the caller requires a source with a scanner");
         // Objects can arrive during the scan, and a reallocation would double the peak memory.
         let capacity = scanner.count_entries()? as usize * 9 / 8;
+        reader.charge_bytes(BYTES_PER_ROW * capacity)?;
         let (mut rows, mut base_oids) = (Vec::with_capacity(capacity), Vec::new());
         let mut keepalive_result = Ok(());
         scanner.scan_entries(&mut |entry| {

@@ -1,0 +1,288 @@
+//! The memory budget of a node's requests. See `docs/memory.md`.
+//!
+//! A task charges its [`Reservation`] as its tables grow, and releases everything at its end. Large and long-lived
+//! tasks share three quarters of the budget, so small ones always find memory, and never wait. A task waits once,
+//! when it stops being small. Afterwards it grows or fails at once, so no task waits for a waiting one.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+use crate::{Error, Result};
+
+/// A task is small up to this fraction of the budget.
+const SMALL_TASK_DIVISOR: u64 = 256;
+/// The waiting tasks are small, so they hold at most an eighth of the budget.
+const MAX_WAITING_COUNT: usize = 32;
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(30);
+/// A reservation grows by this and a sixteenth more than it needs, so that few charges take the lock.
+const MIN_GROWTH_SIZE: u64 = 8 << 10;
+/// An object is in memory with its base, its delta, a compressed copy and its parsed links.
+const BUFFERS_PER_OBJECT: u64 = 6;
+
+/// What a task does when the budget cannot cover it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ShortagePolicy {
+    /// For asynchronous code, which must not block.
+    Fail,
+    WaitOrFail,
+    /// For replication, which must be able to copy whatever has been accepted.
+    WaitOrExceed,
+}
+
+pub struct MemoryBudget {
+    capacity: u64,
+    admission_timeout: Duration,
+    state: Mutex<BudgetState>,
+    state_change: Condvar,
+}
+
+#[derive(Default)]
+struct BudgetState {
+    small_size: u64,
+    /// The total of the large and the long-lived reservations.
+    large_size: u64,
+    waiting_tickets: VecDeque<u64>,
+    next_ticket: u64,
+}
+
+impl BudgetState {
+    fn select_total(&mut self, is_large: bool) -> &mut u64 {
+        if is_large { &mut self.large_size } else { &mut self.small_size }
+    }
+}
+
+impl MemoryBudget {
+    pub fn new(capacity: u64) -> Arc<Self> {
+        Self::with_timeout(capacity, ADMISSION_TIMEOUT)
+    }
+
+    fn with_timeout(capacity: u64, admission_timeout: Duration) -> Arc<Self> {
+        Arc::new(Self { capacity, admission_timeout, state: Mutex::default(), state_change: Condvar::new() })
+    }
+
+    pub fn create_reservation(self: &Arc<Self>, policy: ShortagePolicy) -> Reservation {
+        let (charged_size, granted_size, object_buffers, state) = Default::default();
+        Reservation { budget: self.clone(), policy, charged_size, granted_size, object_buffers, state }
+    }
+
+    /// Charges a response to the budget until it has been sent, which can take long. Does not wait.
+    pub fn reserve_response(self: &Arc<Self>, content: Bytes) -> Result<Bytes> {
+        struct ReservedBytes(Bytes, #[expect(dead_code)] Reservation);
+        impl AsRef<[u8]> for ReservedBytes {
+            fn as_ref(&self) -> &[u8] {
+                &self.0
+            }
+        }
+        let reservation = self.create_reservation(ShortagePolicy::Fail);
+        reservation.charge_transfer_bytes(content.len())?;
+        Ok(Bytes::from_owner(ReservedBytes(content, reservation)))
+    }
+
+    pub fn get_reserved_size(&self) -> u64 {
+        let state = self.state.lock();
+        state.small_size + state.large_size
+    }
+
+    /// Returns whether small tasks hold half of the memory that is guaranteed to them.
+    pub fn has_many_small_tasks(&self) -> bool {
+        self.state.lock().small_size >= (self.capacity - self.get_large_limit()) / 2
+    }
+
+    fn get_large_limit(&self) -> u64 {
+        self.capacity / 4 * 3
+    }
+
+    /// Waits in order of arrival until `size` fits, and the other large tasks have room to double.
+    fn wait_for_admission(&self, state: &mut MutexGuard<'_, BudgetState>, size: u64) -> bool {
+        let (ticket, limit) = (state.next_ticket, self.get_large_limit());
+        let is_blocked = |state: &mut BudgetState| {
+            state.waiting_tickets[0] != ticket
+                || state.large_size > (limit / 2).min(limit.saturating_sub(size))
+        };
+        if state.waiting_tickets.len() == MAX_WAITING_COUNT {
+            return false;
+        }
+        state.next_ticket += 1;
+        state.waiting_tickets.push_back(ticket);
+        self.state_change.wait_while_for(state, is_blocked, self.admission_timeout);
+        let is_admitted = !is_blocked(state);
+        state.waiting_tickets.retain(|other| *other != ticket);
+        self.state_change.notify_all();
+        is_admitted
+    }
+}
+
+/// The memory of one task, which may have several threads. It is released on drop.
+pub struct Reservation {
+    budget: Arc<MemoryBudget>,
+    policy: ShortagePolicy,
+    charged_size: AtomicU64,
+    /// The share of the budget. It changes under the lock of `state`.
+    granted_size: AtomicU64,
+    object_buffers: PeakSize,
+    state: Mutex<ReservationState>,
+}
+
+#[derive(Default)]
+struct ReservationState {
+    /// Whether `granted_size` is part of `BudgetState::large_size`.
+    is_large: bool,
+    small_task_permit: Option<Box<dyn Send>>,
+}
+
+/// The largest size of one data structure that has been charged.
+#[derive(Default)]
+pub(crate) struct PeakSize(AtomicU64);
+
+impl PeakSize {
+    /// Records `size`, and returns the amount by which it exceeds the earlier ones.
+    pub(crate) fn record_size(&self, size: usize) -> usize {
+        size.saturating_sub(self.0.fetch_max(size as u64, Relaxed) as usize)
+    }
+}
+
+impl Reservation {
+    /// Bytes in transit to or from a client count as long-lived above this size.
+    const MAX_SHORT_TRANSFER_SIZE: u64 = 1 << 20;
+
+    pub fn charge_bytes(&self, byte_count: usize) -> Result<()> {
+        let size = self.charged_size.fetch_add(byte_count as u64, Relaxed) + byte_count as u64;
+        if size <= self.granted_size.load(Relaxed) {
+            return Ok(());
+        }
+        self.grow_share(size, false)
+            .inspect_err(|_| _ = self.charged_size.fetch_sub(byte_count as u64, Relaxed))
+    }
+
+    /// Charges bytes whose lifetime a client controls.
+    pub fn charge_transfer_bytes(&self, byte_count: usize) -> Result<()> {
+        if self.charged_size.load(Relaxed) + byte_count as u64 > Self::MAX_SHORT_TRANSFER_SIZE {
+            self.mark_long_lived()?;
+        }
+        self.charge_bytes(byte_count)
+    }
+
+    /// Charges the buffers for an object of `size` bytes, unless the task has had a larger one.
+    pub(crate) fn charge_object(&self, size: u64) -> Result<()> {
+        self.charge_bytes(self.object_buffers.record_size((BUFFERS_PER_OBJECT * size) as usize))
+    }
+
+    /// Counts this task as a large one, because a slow client may hold it. Does not wait.
+    pub fn mark_long_lived(&self) -> Result<()> {
+        self.grow_share(0, true)
+    }
+
+    /// Holds `permit` while the task is small, so that the tasks that wait for it do not wait for a large one.
+    pub fn hold_while_small(&self, permit: impl Send + 'static) {
+        self.state.lock().small_task_permit = Some(Box::new(permit));
+    }
+
+    fn grow_share(&self, size: u64, is_long_lived: bool) -> Result<()> {
+        let (budget, mut own_state) = (&*self.budget, self.state.lock());
+        let (capacity, large_limit) = (budget.capacity, budget.get_large_limit());
+        let (old_size, may_exceed) =
+            (self.granted_size.load(Relaxed), self.policy == ShortagePolicy::WaitOrExceed);
+        if size > large_limit && !may_exceed {
+            return Err(Error::LimitExceeded {
+                name: "memory_budget",
+                limit: capacity,
+                actual: size.div_ceil(3) * 4,
+            });
+        }
+        let new_size = (size + size / 16 + MIN_GROWTH_SIZE).min(large_limit.max(size)).max(old_size);
+        let max_small_size = capacity / SMALL_TASK_DIVISOR;
+        let is_large = own_state.is_large || is_long_lived || new_size > max_small_size;
+        own_state.small_task_permit.take_if(|_| is_large);
+
+        let mut state = budget.state.lock();
+        let needs_admission =
+            self.policy != ShortagePolicy::Fail && (old_size..new_size).contains(&max_small_size);
+        let is_admitted = !needs_admission || budget.wait_for_admission(&mut state, new_size);
+        let limit = if is_large {
+            large_limit.min(capacity.saturating_sub(state.small_size))
+        } else {
+            capacity - state.large_size.min(large_limit)
+        };
+        let other_size =
+            *state.select_total(is_large) - if is_large == own_state.is_large { old_size } else { 0 };
+        if !(may_exceed || is_admitted && other_size + new_size <= limit) {
+            return Err(Error::MemoryShortage { capacity });
+        }
+        *state.select_total(own_state.is_large) -= old_size;
+        *state.select_total(is_large) += new_size;
+        own_state.is_large = is_large;
+        self.granted_size.store(new_size, Relaxed);
+        Ok(())
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        let (size, is_large) = (*self.granted_size.get_mut(), self.state.get_mut().is_large);
+        if size > 0 {
+            *self.budget.state.lock().select_total(is_large) -= size;
+        }
+        if is_large {
+            self.budget.state_change.notify_all();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::ShortagePolicy::{Fail, WaitOrExceed, WaitOrFail};
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    fn reserve_bytes(budget: &Arc<MemoryBudget>, policy: ShortagePolicy, size: usize) -> Result<Reservation> {
+        let reservation = budget.create_reservation(policy);
+        reservation.charge_bytes(size).map(|()| reservation)
+    }
+
+    #[test]
+    fn keeps_a_quarter_for_small_tasks() {
+        let budget = MemoryBudget::with_timeout(1 << 30, Duration::ZERO);
+        let result = reserve_bytes(&budget, WaitOrFail, 768 * MIB + 1);
+        assert!(matches!(result, Err(Error::LimitExceeded { name: "memory_budget", .. })));
+        let large_tasks = [300, 100].map(|size| reserve_bytes(&budget, WaitOrFail, size * MIB).unwrap());
+        assert!(matches!(reserve_bytes(&budget, WaitOrFail, 5 * MIB), Err(Error::MemoryShortage { .. })));
+        assert!(matches!(large_tasks[0].charge_bytes(400 * MIB), Err(Error::MemoryShortage { .. })));
+        large_tasks[0].charge_bytes(300 * MIB).unwrap();
+        let peer_task = reserve_bytes(&budget, WaitOrExceed, 2000 * MIB).unwrap();
+        let small_tasks: Vec<_> = std::iter::from_fn(|| reserve_bytes(&budget, Fail, 3 * MIB).ok()).collect();
+        assert_eq!(small_tasks.len(), 80);
+        assert!(small_tasks[0].mark_long_lived().is_err());
+        drop((large_tasks, peer_task, small_tasks));
+        assert_eq!(budget.get_reserved_size(), 0);
+    }
+
+    #[test]
+    fn admits_waiting_tasks_in_order_and_releases_their_permits() {
+        let (budget, permit) = (MemoryBudget::new(1 << 30), Arc::new(()));
+        let running_task = reserve_bytes(&budget, WaitOrFail, 300 * MIB).unwrap();
+        let start_task = |size: usize, waiting_count| {
+            let reservation = budget.create_reservation(WaitOrFail);
+            reservation.hold_while_small(permit.clone());
+            let thread = std::thread::spawn(move || reservation.charge_bytes(size).map(|()| reservation));
+            while budget.state.lock().waiting_tickets.len() < waiting_count {
+                assert!(!thread.is_finished(), "size={size}");
+            }
+            thread
+        };
+        let (first, second) = (start_task(600 * MIB, 1), start_task(10 * MIB, 2));
+        assert_eq!(Arc::strong_count(&permit), 1);
+        reserve_bytes(&budget, WaitOrFail, MIB).unwrap();
+        drop(running_task);
+        let first = first.join().unwrap().unwrap();
+        assert_eq!(budget.state.lock().waiting_tickets.len(), 1);
+        drop(first);
+        second.join().unwrap().unwrap();
+    }
+}
