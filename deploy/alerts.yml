@@ -79,7 +79,14 @@ groups:
         for: 5m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} free disk space. A node exits when its disk is full."
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} free disk space."
+
+      - alert: RefquorumDiskBelowWatermark
+        expr: refquorum_disk_available_bytes < refquorum_disk_watermark_bytes
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} refuses objects of the fastest-growing repositories. Enlarge its disk, add a node, or run `refquorum repo purge`."
 
       - alert: RefquorumNodeAwaited
         expr: max(refquorum_awaited_nodes) > 0

@@ -48,7 +48,8 @@ fn get_filler_path(cluster: &TestCluster, node_name: &str) -> PathBuf {
 fn set_free_space(cluster: &TestCluster, node_name: &str, free_bytes: u64) {
     let mut file = File::create(get_filler_path(cluster, node_name)).unwrap();
     let statistics = rustix::fs::fstatvfs(&file).unwrap();
-    io::copy(&mut io::repeat(0).take(statistics.f_bavail * statistics.f_frsize - free_bytes), &mut file).unwrap();
+    io::copy(&mut io::repeat(0).take(statistics.f_bavail * statistics.f_frsize - free_bytes), &mut file)
+        .unwrap();
     std::thread::sleep(std::time::Duration::from_millis(500));
 }
 
@@ -78,14 +79,17 @@ fn assert_refused(output: Option<String>) {
 #[test]
 fn refuses_deltas_of_a_large_blob_before_the_disks_are_full() {
     let cluster = start_on_small_disks();
-    let ((remote, local), (other_remote, other_local)) = (create_repository(&cluster), create_repository(&cluster));
+    let ((remote, local), (other_remote, other_local)) =
+        (create_repository(&cluster), create_repository(&cluster));
     let mut content = generate_random_bytes(17 << 20);
     assert_refused((0..DISK_BYTES / (16 * MIB)).find_map(|_| {
         content.push(0);
         push_file(&remote, &local, EAST_1, &content)
     }));
     // Small packs go through the log, whose failure stops a node.
-    assert_refused((0..1000).find_map(|_| push_file(&remote, &local, WEST_1, &generate_random_bytes(120_000))));
+    assert_refused(
+        (0..1000).find_map(|_| push_file(&remote, &local, WEST_1, &generate_random_bytes(120_000))),
+    );
     // One small pack that expands to more than the disk holds.
     for _ in 0..8 {
         content.push(0);
@@ -114,7 +118,11 @@ fn needs_space_on_a_majority_only_and_serves_deletions_without() {
     }
     assert_eq!(push_file(&remote, &local, WEST_1, &generate_random_bytes(16 << 20)), None);
     for node_name in NODES {
-        assert_eq!(push_file(&remote, &local, node_name, node_name.as_bytes()), None, "node_name={node_name}");
+        assert_eq!(
+            push_file(&remote, &local, node_name, node_name.as_bytes()),
+            None,
+            "node_name={node_name}"
+        );
     }
     local.run_git(&["push", &remote.get_url(WEST_1), "main:refs/heads/other"]);
 
@@ -158,8 +166,10 @@ fn starts_and_purges_on_a_disk_without_a_free_byte() {
 fn rejects_objects_beyond_max_stored_size() {
     let cluster = TestCluster::get_shared();
     let (remote, local) = create_repository(&cluster);
-    let read_stored_bytes = |node_name| remote.send_get(node_name, "").expect_json(200)["stored_bytes"].as_u64().unwrap();
-    let set_limit = |limit| remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": limit})).expect_status(200);
+    let read_stored_bytes =
+        |node_name| remote.send_get(node_name, "").expect_json(200)["stored_bytes"].as_u64().unwrap();
+    let set_limit =
+        |limit| remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": limit})).expect_status(200);
     let mut content = generate_random_bytes(17 << 20);
     set_limit(Some(20 * MIB));
     assert_eq!(push_file(&remote, &local, EAST_1, &content), None);

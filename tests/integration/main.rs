@@ -12,6 +12,7 @@ mod coordinator;
 mod deletion;
 mod deployment;
 mod dev_cluster;
+mod disk_space;
 mod disks;
 mod divergence;
 mod erasure;

@@ -10,7 +10,6 @@ use refquorum_types::{GroupId, NodeId, SEAT_COUNT};
 use serde::{Deserialize, Serialize};
 
 use super::MembershipDriver;
-use super::data_directory::measure_disk_space;
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::{Error, Result};
 
@@ -104,7 +103,7 @@ impl Rpc for DescribeNode {
             copied_repository_count: driver.context.counters.copied_repositories.get(),
             copied_bytes: driver.context.counters.copied_bytes.get(),
             stored_bytes: storage.log_bytes + storage.index_bytes + storage.data_bytes,
-            available_bytes: measure_disk_space(&context.config.data_directory)?.0,
+            available_bytes: context.storage.get_disk_space().available_bytes,
         })
     }
 }

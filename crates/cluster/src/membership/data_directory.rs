@@ -42,9 +42,3 @@ pub(crate) fn list_quarantine_directories(data_directory: &Path) -> io::Result<V
     }
     Ok(directories)
 }
-
-/// Returns the available and the total bytes of the file system.
-pub(crate) fn measure_disk_space(data_directory: &Path) -> io::Result<(u64, u64)> {
-    let statistics = rustix::fs::statvfs(data_directory)?;
-    Ok((statistics.f_bavail * statistics.f_frsize, statistics.f_blocks * statistics.f_frsize))
-}

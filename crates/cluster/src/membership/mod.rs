@@ -35,7 +35,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 pub use administration::{ClusterStatus, DedicatedGroup, NodeCommand, NodeReport, NodeStatus};
-pub(crate) use data_directory::{list_quarantine_directories, measure_disk_space, open_storage};
+pub(crate) use data_directory::{list_quarantine_directories, open_storage};
 pub use founding::{Initialization, initialize_node};
 use marks::Marks;
 use peers::Peers;

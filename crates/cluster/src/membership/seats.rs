@@ -11,7 +11,7 @@ use refquorum_types::GroupId;
 use tokio::time::Instant;
 
 use super::MembershipDriver;
-use super::data_directory::{list_quarantine_directories, measure_disk_space};
+use super::data_directory::list_quarantine_directories;
 use crate::rpc::RpcResult;
 
 /// A small group spends most of its copy on round trips and syncs, and `copy_rate` limits the large ones.
@@ -131,8 +131,8 @@ impl MembershipDriver {
     }
 
     fn is_disk_full(&self) -> bool {
-        measure_disk_space(&self.context.config.data_directory)
-            .is_ok_and(|(available, total)| available < total / MIN_FREE_SPACE_DIVISOR)
+        let space = self.context.storage.get_disk_space();
+        space.available_bytes < space.capacity_bytes / MIN_FREE_SPACE_DIVISOR
     }
 
     pub(super) fn has_damaged_files(&self) -> bool {

@@ -9,7 +9,6 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
 use crate::Cluster;
-use crate::membership::measure_disk_space;
 use crate::replica_host::list_diverged_repositories;
 
 struct ClusterCollector(Arc<Cluster>);
@@ -74,9 +73,7 @@ impl Collector for ClusterCollector {
         for (name, help, value) in totals {
             encode_metric(&mut encoder, name, help, ConstCounter::new(value))?;
         }
-        // A file system that cannot be measured appears full.
-        let (available_bytes, capacity_bytes) =
-            measure_disk_space(&cluster.context.config.data_directory).unwrap_or((0, 1));
+        let space = cluster.context.storage.get_disk_space();
         let diverged_count = list_diverged_repositories(&cluster.context.storage).map_or(0, |ids| ids.len());
         let gauges = [
             (
@@ -123,8 +120,18 @@ impl Collector for ClusterCollector {
                 "Disk space of the base packs of clones",
                 cluster.transfer.object_cache.get_base_pack_bytes(),
             ),
-            ("disk_available_bytes", "Free space in the file system of the data directory", available_bytes),
-            ("disk_capacity_bytes", "Size of the file system of the data directory", capacity_bytes),
+            (
+                "disk_available_bytes",
+                "Free space in the file system of the data directory",
+                space.available_bytes,
+            ),
+            ("disk_capacity_bytes", "Size of the file system of the data directory", space.capacity_bytes),
+            (
+                "disk_watermark_bytes",
+                "Free space below which growing repositories are refused",
+                space.get_watermark_bytes(),
+            ),
+            ("disk_reserve_bytes", "Free space below which all new objects are refused", space.reserve_bytes),
             ("backlog_bytes", "Logged bytes that are not yet indexed", storage.backlog_bytes),
         ];
         gauges.into_iter().try_for_each(|(name, help, value)| {
