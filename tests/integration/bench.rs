@@ -34,6 +34,18 @@ fn main_job_recovers_from_a_far_pause_a_lost_site_and_an_erased_disk() {
 }
 
 #[test]
+fn main_job_runs_over_https_with_real_git_clients_and_a_restart() {
+    let cluster = TestCluster::start_private(&["--tls", "--set=group_count=8"]);
+    assert!(cluster.get_node(EAST_1).url.starts_with("https://"));
+    let report = run_bench(
+        &cluster,
+        "main --branches 40 --files 1 --read-rate 200 --push-rate 20 --warm-up 0s --duration 1s --git-clients 1 \
+         --fault-gap 200ms --fault kill:far-1@500ms+200ms",
+    );
+    assert_answered(&report, &["whole_push", "ref_lookup", "git_push"]);
+}
+
+#[test]
 fn main_job_reports_disk_use_per_interval_and_for_the_live_data() {
     let report = run_bench(
         &TestCluster::start_private(&["--set=group_count=8"]),

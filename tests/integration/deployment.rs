@@ -3,7 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use refquorum_admin::create_agent;
+use refquorum_client::create_agent;
 use serde_json::{Value, json};
 use ureq::http::Request;
 

@@ -2,21 +2,15 @@
 
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use refquorum_client::create_agent;
 use refquorum_config::read_text;
 use refquorum_dev::DevCluster;
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
-use ureq::Agent;
 use ureq::http::Uri;
-use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
 use crate::client::Client;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const DEFAULT_DEV_DIRECTORY: &str = ".refquorum";
 
 #[derive(clap::Args)]
@@ -96,34 +90,6 @@ fn parse_base_url(text: &str, allows_plain_http: bool) -> Result<String> {
         "{url} would receive the token unencrypted: use https://, or pass --allow-plain-http"
     );
     Ok(url.into())
-}
-
-/// Creates an HTTP client that trusts the certificates in `ca_file`, or else the system's. It uses no proxy,
-/// follows no redirect, and returns every status as a response.
-pub fn create_agent(ca_file: Option<&Path>) -> Result<Agent> {
-    let certificates = match ca_file {
-        Some(path) => {
-            let certificates: Result<Vec<_>, _> =
-                CertificateDer::pem_slice_iter(read_text(path)?.as_bytes()).collect();
-            let certificates = certificates.ok().filter(|certificates| !certificates.is_empty());
-            certificates
-                .with_context(|| format!("{}: expected at least one PEM certificate", path.display()))?
-        }
-        None => rustls_native_certs::load_native_certs().certs,
-    };
-    let roots = certificates.iter().map(|certificate| Certificate::from_der(certificate).to_owned());
-    #[expect(deprecated, reason = "ring has no post-quantum key exchange")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let tls_config = TlsConfig::builder()
-        .root_certs(RootCerts::Specific(Arc::new(roots.collect())))
-        .unversioned_rustls_crypto_provider(provider);
-    let config = Agent::config_builder()
-        .tls_config(tls_config.build())
-        .timeout_connect(Some(CONNECT_TIMEOUT))
-        .proxy(None)
-        .max_redirects(0)
-        .http_status_as_error(false);
-    Ok(config.build().into())
 }
 
 #[cfg(test)]

@@ -19,8 +19,6 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 
-pub use connection::create_agent;
-
 use crate::client::Client;
 use crate::connection::ConnectionArguments;
 use crate::output::Output;

@@ -2,9 +2,12 @@
 
 use std::cell::RefCell;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::TryFutureExt;
+use rustls::ClientConfig;
+use rustls::pki_types::ServerName;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::failure::Failure;
@@ -18,6 +21,18 @@ pub struct Endpoint {
     /// The value of the `Host` header.
     pub host: String,
     pub address: SocketAddr,
+    /// `None` for plain HTTP.
+    pub tls: Option<(Arc<ClientConfig>, ServerName<'static>)>,
+}
+
+impl Endpoint {
+    pub fn get_url(&self) -> String {
+        format!("{}://{}", if self.tls.is_some() { "https" } else { "http" }, self.host)
+    }
+
+    pub async fn open_connection(&self) -> std::io::Result<Connection> {
+        Connection::connect_to_address(self.address, self.tls.clone()).await
+    }
 }
 
 pub struct Pool {
@@ -39,13 +54,13 @@ impl Pool {
     /// Opens a connection that does not return to the pool.
     pub async fn open_connection(&self) -> Result<(Connection, SemaphorePermit<'_>), Failure> {
         let permit = self.acquire_permit().await?;
-        Ok((Connection::connect_to_address(self.endpoint.address).await?, permit))
+        Ok((self.endpoint.open_connection().await?, permit))
     }
 
     /// Opens idle connections until there are `count`, so that no measured request has to.
     pub async fn open_idle_connections(&self, count: usize) -> Result<(), Failure> {
         while self.idle.borrow().len() < count.min(self.permits.available_permits()) {
-            let connection = Connection::connect_to_address(self.endpoint.address).await?;
+            let connection = self.endpoint.open_connection().await?;
             self.idle.borrow_mut().push(connection);
         }
         Ok(())
@@ -77,12 +92,12 @@ impl Pool {
     ) -> Result<T, Failure> {
         let _permit = self.acquire_permit().await?;
         loop {
-            let idle = std::iter::from_fn(|| self.idle.borrow_mut().pop()).find(Connection::is_open);
+            let idle = std::iter::from_fn(|| self.idle.borrow_mut().pop()).find_map(Connection::into_open);
             let may_resend = is_idempotent && idle.is_some();
             let mut connection = match idle {
                 Some(connection) => connection,
                 // Boxing the rare path keeps the future of every read small.
-                None => Box::pin(Connection::connect_to_address(self.endpoint.address)).await?,
+                None => Box::pin(self.endpoint.open_connection()).await?,
             };
             let error = match connection.exchange_request(&self.endpoint.host, request).await {
                 Ok(response) => {

@@ -28,7 +28,8 @@ impl FetchedPack {
         let mut fetched = Self::default();
         let is_valid = fetched.decode_entries(pack, None).is_some() && {
             let (content, trailer) = pack.split_at(pack.len() - OID_LENGTH);
-            ring::digest::digest(&ring::digest::SHA1_FOR_LEGACY_USE_ONLY, content).as_ref() == trailer
+            aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA1_FOR_LEGACY_USE_ONLY, content).as_ref()
+                == trailer
         };
         is_valid
             .then_some(fetched)

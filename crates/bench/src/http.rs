@@ -3,10 +3,15 @@
 use std::io::{self, Write};
 use std::mem::MaybeUninit;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
+use futures_util::FutureExt;
+use rustls::ClientConfig;
+use rustls::pki_types::ServerName;
 use sirocco::Format;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
 
 const MIN_READ_SIZE: usize = 2048;
 const MAX_INFLATED_SIZE: usize = 1 << 30;
@@ -84,19 +89,32 @@ fn parse_head(bytes: &[u8]) -> io::Result<Option<Head>> {
     Ok(Some(head))
 }
 
+trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
 pub struct Connection {
-    stream: TcpStream,
+    stream: Box<dyn Stream>,
     buffer: Vec<u8>,
     is_reusable: bool,
 }
 
 impl Connection {
-    pub async fn connect_to_address(address: SocketAddr) -> io::Result<Self> {
+    pub async fn connect_to_address(
+        address: SocketAddr,
+        tls: Option<(Arc<ClientConfig>, ServerName<'static>)>,
+    ) -> io::Result<Self> {
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
         // Closing with RST leaves no TIME_WAIT entry. At one connection per push, those entries
         // would use up the 28,000 ephemeral ports of an address pair.
         stream.set_zero_linger()?;
+        let stream: Box<dyn Stream> = match tls {
+            Some((config, name)) => {
+                Box::new(Box::pin(TlsConnector::from(config).connect(name, stream)).await?)
+            }
+            None => Box::new(stream),
+        };
         Ok(Self { stream, buffer: Vec::new(), is_reusable: true })
     }
 
@@ -112,11 +130,13 @@ impl Connection {
         request.encode_request(host, &mut self.buffer);
         let result = self.stream.write_all(&self.buffer[..self.buffer.len() - withheld_length]).await;
         self.buffer.clear();
-        result
+        result?;
+        self.stream.flush().await
     }
 
     pub async fn send_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.stream.write_all(bytes).await
+        self.stream.write_all(bytes).await?;
+        self.stream.flush().await
     }
 
     pub async fn receive_response(&mut self) -> io::Result<Response<'_>> {
@@ -152,9 +172,9 @@ impl Connection {
         self.receive_response().await.map_err(|error| send_result.err().unwrap_or(error))
     }
 
-    /// Returns false if the server has closed this idle connection. Usually makes no system call.
-    pub fn is_open(&self) -> bool {
-        self.stream.try_read(&mut [0]).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+    /// Returns this idle connection unless the server has closed it. Usually makes no system call.
+    pub fn into_open(mut self) -> Option<Self> {
+        self.stream.read(&mut [0]).now_or_never().is_none().then_some(self)
     }
 
     pub fn has_response_bytes(&self) -> bool {
@@ -217,7 +237,7 @@ mod tests {
         b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nab\r\n3\r\ncde\r\n0\r\n\r\n";
 
     async fn receive_bytes(listener: &TcpListener, bytes: &[u8]) -> io::Result<(u16, Vec<u8>)> {
-        let mut connection = Connection::connect_to_address(listener.local_addr()?).await?;
+        let mut connection = Connection::connect_to_address(listener.local_addr()?, None).await?;
         listener.accept().await?.0.write_all(bytes).await?;
         connection.receive_response().await.map(|response| (response.status, response.body.to_vec()))
     }

@@ -82,7 +82,7 @@ impl<'a> Remote<'a> {
     }
 
     pub fn get_url(&self) -> String {
-        format!("http://{}{}", self.pool.endpoint.host, self.repository.git_path)
+        format!("{}{}", self.pool.endpoint.get_url(), self.repository.git_path)
     }
 
     pub fn build_advertisement_request(&self) -> Request<'a> {

@@ -11,7 +11,7 @@ use refquorum_dev::{ClusterDescription, DevCluster};
 use crate::arguments::BULK_TIMEOUT;
 use crate::client::Endpoint;
 use crate::remote::Repository;
-use crate::stock::StockGit;
+use crate::stock::{GitAccess, StockGit};
 use crate::usage::{ProcessUsage, measure_disk_bytes};
 
 #[derive(clap::Args, Debug)]
@@ -49,19 +49,28 @@ pub struct Target {
     pub endpoints: Vec<Endpoint>,
     /// The admin token of a cluster, or the value of `--token`.
     pub token: Option<String>,
+    ca_file: Option<PathBuf>,
 }
 
-/// Returns the endpoint and the path of an `http://` URL.
-fn parse_url(name: &str, site: &str, url: &str) -> Result<(Endpoint, String)> {
+/// Returns the endpoint and the path of a URL. HTTPS trusts `ca_file`, or else the system's certificates.
+fn parse_url(name: &str, site: &str, url: &str, ca_file: Option<&Path>) -> Result<(Endpoint, String)> {
     let uri: http::Uri = url.parse().with_context(|| format!("invalid URL of {name}"))?;
-    let (Some("http"), Some(authority)) = (uri.scheme_str(), uri.authority()) else {
-        bail!("the URL of {name} must start with http://; the generator has no TLS client");
+    let (Some(scheme @ ("http" | "https")), Some(authority)) = (uri.scheme_str(), uri.authority()) else {
+        bail!("the URL of {name} must start with http:// or https://");
     };
     ensure!(!authority.as_str().contains('@'), "the URL of {name} has credentials; pass --token instead");
-    let host_and_port = format!("{}:{}", authority.host(), authority.port_u16().unwrap_or(80));
+    let (default_port, tls) = match scheme {
+        "https" => {
+            let server_name = authority.host().trim_matches(['[', ']']).to_owned().try_into()?;
+            (443, Some((refquorum_client::create_tls_config(ca_file)?, server_name)))
+        }
+        _ => (80, None),
+    };
+    let host_and_port = format!("{}:{}", authority.host(), authority.port_u16().unwrap_or(default_port));
     let address = host_and_port.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
     let address = address.with_context(|| format!("cannot resolve {host_and_port}"))?;
-    let endpoint = Endpoint { name: name.into(), site: site.into(), host: authority.to_string(), address };
+    let endpoint =
+        Endpoint { name: name.into(), site: site.into(), host: authority.to_string(), address, tls };
     Ok((endpoint, uri.path().trim_end_matches('/').to_owned()))
 }
 
@@ -76,23 +85,25 @@ impl Target {
                 Self::from_description(ClusterDescription::read_file(path)?, path, TargetKind::Cluster)?
             }
             (None, None, Some(url), None) => {
-                let (endpoint, git_path) = parse_url("server", "server", url)?;
+                let (endpoint, git_path) = parse_url("server", "server", url, None)?;
                 let kind = TargetKind::Url(Repository { name: git_path.clone(), git_path });
                 Self {
                     kind,
                     description: url.clone(),
                     endpoints: vec![endpoint],
+                    ca_file: None,
                     token: options.token.clone(),
                 }
             }
             (None, None, None, Some(directory)) => {
                 let server = StockGit::start_server(directory)?;
-                let (endpoint, _) = parse_url("stock-git", "stock-git", &server.get_url())?;
+                let (endpoint, _) = parse_url("stock-git", "stock-git", &server.get_url(), None)?;
                 let description = server.version.clone();
                 Self {
                     kind: TargetKind::StockGit(server),
                     description,
                     endpoints: vec![endpoint],
+                    ca_file: None,
                     token: None,
                 }
             }
@@ -107,19 +118,27 @@ impl Target {
 
     fn from_description(cluster: ClusterDescription, path: &Path, kind: TargetKind) -> Result<Self> {
         ensure!(!cluster.nodes.is_empty(), "{} lists no nodes", path.display());
-        let endpoints = cluster.nodes.iter().map(|node| Ok(parse_url(&node.name, &node.site, &node.url)?.0));
+        let endpoints = cluster
+            .nodes
+            .iter()
+            .map(|node| Ok(parse_url(&node.name, &node.site, &node.url, cluster.ca_file.as_deref())?.0));
         let description = format!("{} nodes in {}", cluster.nodes.len(), path.display());
         Ok(Self {
             kind,
             description,
             endpoints: endpoints.collect::<Result<_>>()?,
             token: Some(cluster.admin_token),
+            ca_file: cluster.ca_file.map(std::path::absolute).transpose()?,
         })
     }
 
     /// Returns whether the target has refquorum's JSON API and its rules for rejections.
     pub fn is_cluster(&self) -> bool {
         matches!(self.kind, TargetKind::Dev(_) | TargetKind::Cluster)
+    }
+
+    pub fn get_git_access<'a>(&'a self, token: Option<&'a str>) -> GitAccess<'a> {
+        GitAccess { token, ca_file: self.ca_file.as_deref() }
     }
 
     pub fn is_url(&self) -> bool {

@@ -80,12 +80,27 @@ impl CertificateAuthority {
     pub fn issue_node_certificate(&self, node_name: &str) -> Result<KeyAndCertificate, ConfigError> {
         validate_name(node_name)
             .map_err(|reason| ConfigError::InvalidNodeName { name: node_name.into(), reason })?;
+        self.issue_certificate(
+            node_name,
+            &[ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth],
+        )
+    }
+
+    /// Issues a certificate for an HTTPS listener at `host`, which is a DNS name or an IP address.
+    pub fn issue_https_certificate(&self, host: &str) -> Result<KeyAndCertificate, ConfigError> {
+        self.issue_certificate(host, &[ExtendedKeyUsagePurpose::ServerAuth])
+    }
+
+    fn issue_certificate(
+        &self,
+        name: &str,
+        usages: &[ExtendedKeyUsagePurpose],
+    ) -> Result<KeyAndCertificate, ConfigError> {
         let issuer = Issuer::from_ca_cert_pem(&self.0.certificate_pem, KeyPair::from_pem(&self.0.key_pem)?)?;
         let key = generate_key()?;
-        let mut parameters = create_parameters(node_name, vec![node_name.to_owned()])?;
+        let mut parameters = create_parameters(name, vec![name.to_owned()])?;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        parameters.extended_key_usages =
-            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        parameters.extended_key_usages = usages.to_vec();
         parameters.use_authority_key_identifier_extension = true;
         let certificate_pem = parameters.signed_by(&key, &issuer)?.pem();
         Ok(KeyAndCertificate { certificate_pem, key_pem: key.serialize_pem() })

@@ -5,7 +5,6 @@ use std::path::Path;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
-use ring::rand::SystemRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::ConfigError;
@@ -43,11 +42,10 @@ struct KeyFileEntry {
     secret: String,
 }
 
-fn generate_random_bytes<const LENGTH: usize>() -> [u8; LENGTH]
-where
-    [u8; LENGTH]: ring::rand::RandomlyConstructable,
-{
-    ring::rand::generate(&SystemRandom::new()).expect("the system random number generator failed").expose()
+fn generate_random_bytes<const LENGTH: usize>() -> [u8; LENGTH] {
+    let mut bytes = [0; LENGTH];
+    aws_lc_rs::rand::fill(&mut bytes).expect("the system random number generator failed");
+    bytes
 }
 
 impl TokenKeys {

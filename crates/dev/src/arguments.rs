@@ -73,6 +73,9 @@ pub(crate) struct UpArguments {
     /// HTTP port of the first node of a new cluster; 0 picks free ports
     #[arg(long, value_name = "PORT", default_value_t = 7101)]
     pub base_port: u16,
+    /// Serve HTTPS, with certificates that the `ca_file` in cluster.json signs
+    #[arg(long = "tls")]
+    pub serves_https: bool,
     /// Set a key in every node's configuration, such as limits.max_pack_size=1GiB
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub settings: Vec<Setting>,

@@ -75,9 +75,11 @@ impl DevCluster {
 
     /// Waits until the node's `/readyz` answers 200.
     pub fn wait_until_ready(&self, node_name: &str, timeout: Duration) -> Result<()> {
-        let url = format!("{}/readyz", self.read_description()?.get_node(node_name)?.url);
+        let description = self.read_description()?;
+        let agent = refquorum_client::create_agent(description.ca_file.as_deref())?;
+        let url = format!("{}/readyz", description.get_node(node_name)?.url);
         let start_time = Instant::now();
-        while let Err(error) = probe_endpoint(&url) {
+        while let Err(error) = probe_endpoint(&agent, &url) {
             ensure!(
                 start_time.elapsed() < timeout,
                 "{node_name} is not ready after timeout={timeout:?}: {error:#}"

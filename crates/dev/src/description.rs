@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ClusterDescription {
     pub admin_token: String,
+    /// The certificates that clients of a cluster with HTTPS trust.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ca_file: Option<PathBuf>,
     pub nodes: Vec<NodeDescription>,
 }
 

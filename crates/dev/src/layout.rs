@@ -36,6 +36,11 @@ impl Layout {
         self.get_key_directory().join("ca.key")
     }
 
+    /// Returns the files of the certificate and the key that all nodes use for HTTPS.
+    pub fn get_https_files(&self) -> [PathBuf; 2] {
+        ["https.crt", "https.key"].map(|name| self.get_key_directory().join(name))
+    }
+
     pub fn get_token_key_file(&self) -> PathBuf {
         self.get_key_directory().join("token-keys.toml")
     }

@@ -100,6 +100,14 @@ pub(crate) fn format_config(layout: &Layout, state: &ClusterState, node: &NodeSt
         object_size = (format_cache_size(default_cache.object_size))
         response_size = (format_cache_size(default_cache.response_size))
     };
+    if state.serves_https {
+        let [certificate_file, key_file] = layout.get_https_files().map(format_path);
+        let files = toml::toml! {
+            certificate_file = (certificate_file?)
+            key_file = (key_file?)
+        };
+        table["http"].as_table_mut().expect("http is a table").insert("tls".into(), files.into());
+    }
     for setting in &state.settings {
         setting.apply_to_table(&mut table)?;
     }

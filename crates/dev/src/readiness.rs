@@ -10,15 +10,6 @@ pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
-fn create_agent(timeout: Duration) -> Agent {
-    Agent::config_builder()
-        .proxy(None)
-        .http_status_as_error(false)
-        .timeout_global(Some(timeout))
-        .build()
-        .into()
-}
-
 fn check_status(mut response: Response<Body>, expected_statuses: &[u16]) -> Result<()> {
     let status = response.status().as_u16();
     ensure!(
@@ -30,12 +21,18 @@ fn check_status(mut response: Response<Body>, expected_statuses: &[u16]) -> Resu
 }
 
 /// Succeeds if a GET of `url` answers 200.
-pub(crate) fn probe_endpoint(url: &str) -> Result<()> {
-    check_status(create_agent(PROBE_TIMEOUT).get(url).call()?, &[200])
+pub(crate) fn probe_endpoint(agent: &Agent, url: &str) -> Result<()> {
+    check_status(agent.get(url).config().timeout_global(Some(PROBE_TIMEOUT)).build().call()?, &[200])
 }
 
 /// Succeeds if the repository was created or already exists.
-pub(crate) fn create_repository(node_url: &str, admin_token: &str, repository_name: &str) -> Result<()> {
-    let request = create_agent(WRITE_TIMEOUT).put(format!("{node_url}/api/v1/repos/{repository_name}"));
+pub(crate) fn create_repository(
+    agent: &Agent,
+    node_url: &str,
+    admin_token: &str,
+    repository_name: &str,
+) -> Result<()> {
+    let request = agent.put(format!("{node_url}/api/v1/repos/{repository_name}"));
+    let request = request.config().timeout_global(Some(WRITE_TIMEOUT)).build();
     check_status(request.header("Authorization", format!("Bearer {admin_token}")).send_empty()?, &[201, 409])
 }

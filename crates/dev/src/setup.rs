@@ -2,12 +2,12 @@
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use refquorum_config::{CertificateAuthority, FileAccess, TokenKeys, replace_file};
+use refquorum_config::{CertificateAuthority, FileAccess, KeyAndCertificate, TokenKeys, replace_file};
 use rustix::process::Signal;
 
 use crate::arguments::UpArguments;
@@ -64,6 +64,7 @@ pub(crate) fn prepare_cluster(
     };
     state.near_rtt = arguments.near_rtt.unwrap_or(state.near_rtt);
     state.far_rtt = arguments.far_rtt.unwrap_or(state.far_rtt);
+    state.serves_https |= arguments.serves_https;
     for setting in &arguments.settings {
         state.settings.retain(|stored_setting| stored_setting.key != setting.key);
         state.settings.push(setting.clone());
@@ -77,6 +78,12 @@ pub(crate) fn prepare_cluster(
     if state.admin_token.is_empty() {
         state.admin_token = initialize_cluster(layout, executable, &state)?;
         state.write_file(layout)?;
+    }
+    if state.serves_https {
+        write_key_pair(
+            &load_authority(layout)?.issue_https_certificate("127.0.0.1")?,
+            layout.get_https_files(),
+        )?;
     }
     Ok(state)
 }
@@ -122,12 +129,18 @@ pub(crate) fn write_config(layout: &Layout, state: &ClusterState, node: &NodeSta
     )?)
 }
 
+fn load_authority(layout: &Layout) -> Result<CertificateAuthority> {
+    Ok(CertificateAuthority::load_files(&layout.get_ca_certificate_file(), &layout.get_ca_key_file())?)
+}
+
+fn write_key_pair(pair: &KeyAndCertificate, [certificate_file, key_file]: [PathBuf; 2]) -> Result<()> {
+    replace_file(&key_file, &pair.key_pem, FileAccess::Secret)?;
+    Ok(replace_file(&certificate_file, &pair.certificate_pem, FileAccess::Public)?)
+}
+
 pub(crate) fn write_certificate(layout: &Layout, node_name: &str) -> Result<()> {
-    let authority =
-        CertificateAuthority::load_files(&layout.get_ca_certificate_file(), &layout.get_ca_key_file())?;
-    let pair = authority.issue_node_certificate(node_name)?;
-    replace_file(&layout.get_key_file(node_name), &pair.key_pem, FileAccess::Secret)?;
-    Ok(replace_file(&layout.get_certificate_file(node_name), &pair.certificate_pem, FileAccess::Public)?)
+    let pair = load_authority(layout)?.issue_node_certificate(node_name)?;
+    write_key_pair(&pair, [layout.get_certificate_file(node_name), layout.get_key_file(node_name)])
 }
 
 /// Creates the keys, runs `refquorum init` for every node, and returns an admin token.

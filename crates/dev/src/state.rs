@@ -69,18 +69,14 @@ pub(crate) struct NodeState {
     pub proxy_port: u16,
 }
 
-impl NodeState {
-    pub fn get_url(&self) -> String {
-        format!("http://{}", get_loopback_address(self.http_port))
-    }
-}
-
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ClusterState {
     pub sites: Sites,
     pub near_rtt: Duration,
     pub far_rtt: Duration,
     pub base_port: u16,
+    #[serde(default)]
+    pub serves_https: bool,
     pub settings: Vec<Setting>,
     /// Empty until every founding node is initialized. No node has run before that.
     pub admin_token: String,
@@ -88,10 +84,23 @@ pub(crate) struct ClusterState {
 }
 
 impl ClusterState {
+    pub fn get_url(&self, node: &NodeState) -> String {
+        format!(
+            "{}://{}",
+            if self.serves_https { "https" } else { "http" },
+            get_loopback_address(node.http_port)
+        )
+    }
+
+    pub fn get_ca_file(&self, layout: &Layout) -> Option<std::path::PathBuf> {
+        self.serves_https.then(|| layout.get_ca_certificate_file())
+    }
+
     /// Creates the state of a cluster that has no nodes yet.
     pub fn new(sites: Sites, base_port: u16) -> Self {
         Self {
             sites,
+            serves_https: false,
             near_rtt: Duration::from_millis(1),
             far_rtt: Duration::from_millis(25),
             base_port,

@@ -81,7 +81,7 @@ impl Supervisor {
         NodeDescription {
             name: node.name.clone(),
             site: node.site.clone(),
-            url: node.get_url(),
+            url: self.state.get_url(node),
             pid: self.get_pid(&node.name),
             data_directory: self.layout.get_data_directory(&node.name),
             peer_address: get_loopback_address(node.proxy_port).to_string(),
@@ -98,7 +98,11 @@ impl Supervisor {
     fn update_description(&self) -> Result<()> {
         if self.is_published {
             let nodes = self.state.nodes.iter().map(|node| self.describe_node(node)).collect();
-            let description = ClusterDescription { admin_token: self.state.admin_token.clone(), nodes };
+            let description = ClusterDescription {
+                admin_token: self.state.admin_token.clone(),
+                ca_file: self.state.get_ca_file(&self.layout),
+                nodes,
+            };
             let text = serde_json::to_string_pretty(&description)? + "\n";
             replace_file(&self.layout.get_description_file(), &text, FileAccess::Secret)?;
         }

@@ -81,7 +81,7 @@ async fn supervise_nodes(
     for node in &state.nodes {
         supervisor.lock().start_node(&node.name)?;
     }
-    let mut startup = std::pin::pin!(wait_until_serving(supervisor, &state));
+    let mut startup = std::pin::pin!(wait_until_serving(layout, supervisor, &state));
     let mut is_starting = true;
     let mut requests = JoinSet::new();
     loop {
@@ -120,14 +120,19 @@ async fn supervise_nodes(
 }
 
 /// Waits until every running node serves requests, and creates the example repository.
-async fn wait_until_serving(supervisor: &Mutex<Supervisor>, state: &ClusterState) -> Result<()> {
+async fn wait_until_serving(
+    layout: &Layout,
+    supervisor: &Mutex<Supervisor>,
+    state: &ClusterState,
+) -> Result<()> {
+    let agent = refquorum_client::create_agent(state.get_ca_file(layout).as_deref())?;
     let mut report_time = Instant::now();
     for node in &state.nodes {
         // An added node is not ready until it has joined.
-        let url = node.get_url() + if node.is_founder { "/readyz" } else { "/healthz" };
+        let url = state.get_url(node) + if node.is_founder { "/readyz" } else { "/healthz" };
         while supervisor.lock().get_pid(&node.name).is_some() {
-            let url = url.clone();
-            let Err(error) = spawn_blocking(move || probe_endpoint(&url)).await? else { break };
+            let (agent, url) = (agent.clone(), url.clone());
+            let Err(error) = spawn_blocking(move || probe_endpoint(&agent, &url)).await? else { break };
             if report_time.elapsed() >= PROGRESS_INTERVAL {
                 report_time = Instant::now();
                 report_event(format_args!("waiting for {}: {error:#}", node.name));
@@ -135,9 +140,9 @@ async fn wait_until_serving(supervisor: &Mutex<Supervisor>, state: &ClusterState
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
-    let (node_url, admin_token) = (state.nodes[0].get_url(), state.admin_token.clone());
+    let (node_url, admin_token) = (state.get_url(&state.nodes[0]), state.admin_token.clone());
     if let Err(error) =
-        spawn_blocking(move || create_repository(&node_url, &admin_token, EXAMPLE_REPOSITORY)).await?
+        spawn_blocking(move || create_repository(&agent, &node_url, &admin_token, EXAMPLE_REPOSITORY)).await?
     {
         report_event(format_args!("warning: cannot create {EXAMPLE_REPOSITORY}: {error:#}"));
     }
@@ -158,23 +163,27 @@ fn format_instructions(layout: &Layout, state: &ClusterState) -> Result<String> 
     let mut text =
         format!("{node_count} nodes are running (near round trip {near_rtt:?}, far {far_rtt:?}):\n\n");
     for node in &state.nodes {
-        writeln!(text, "  {:<10} {}", node.name, node.get_url())?;
+        writeln!(text, "  {:<10} {}", node.name, state.get_url(node))?;
     }
-    let format_remote = |port| format!("http://git:$TOKEN@127.0.0.1:{port}/{EXAMPLE_REPOSITORY}.git");
+    let format_remote =
+        |node| format!("{}/{EXAMPLE_REPOSITORY}.git", state.get_url(node).replace("://", "://git:$TOKEN@"));
+    let quoted_ca_file = state.get_ca_file(layout).map(|path| path.to_string_lossy().replace('\'', r"'\''"));
+    let trust_command =
+        quoted_ca_file.map(|path| format!("export GIT_SSL_CAINFO='{path}'\n  ")).unwrap_or_default();
     let last_founder =
         state.nodes.iter().rfind(|node| node.is_founder).context("the cluster has no founding node")?;
     write!(
         text,
         "\nPush through one node and read through another:\n\n  \
-         TOKEN={token}\n  \
+         {trust_command}TOKEN={token}\n  \
          git clone {first_remote}\n  \
          git -C hello commit --allow-empty -m 'Add a commit'\n  \
          git -C hello push origin HEAD:main\n  \
          git ls-remote {last_remote}\n\n\
          {description_file} lists the nodes and their logs. Ctrl-C stops the cluster.\n",
         token = state.admin_token,
-        first_remote = format_remote(state.nodes[0].http_port),
-        last_remote = format_remote(last_founder.http_port),
+        first_remote = format_remote(&state.nodes[0]),
+        last_remote = format_remote(last_founder),
         description_file = layout.get_description_file().display(),
     )?;
     Ok(text)

@@ -27,8 +27,7 @@ pub(crate) fn load_acceptor(config: &HttpsConfig) -> Result<TlsAcceptor, NodeErr
     let key_pem = std::fs::read(&config.key_file).map_err(|error| build_error(&config.key_file, error))?;
     let key = PrivateKeyDer::from_pem_slice(&key_pem)
         .map_err(|_| build_error(&config.key_file, "expected a PEM private key"))?;
-    #[expect(deprecated, reason = "ring has no post-quantum key exchange")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let mut server_config = ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()
         .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))

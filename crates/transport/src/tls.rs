@@ -53,13 +53,7 @@ impl TlsContext {
             ));
         }
 
-        // The provider prefers P-384, whose key exchange costs over ten times as much CPU.
-        let kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
-        #[expect(deprecated, reason = "ring has no post-quantum key exchange")]
-        let provider = Arc::new(rustls::crypto::CryptoProvider {
-            kx_groups,
-            ..rustls::crypto::ring::default_provider()
-        });
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
             .build()
             .map_err(|error| create_error("CA bundle", error))?;

@@ -61,7 +61,11 @@ impl<'a> GitClients<'a> {
             };
             let clone_directory = TempDir::with_prefix("refquorum-bench-")?;
             let arguments = ["clone", "--single-branch", "--branch=main", "--sparse", &remote.get_url(), "."];
-            run_git(clone_directory.path(), token.as_deref(), &arguments)?;
+            run_git(
+                clone_directory.path(),
+                Some(workload.run.target.get_git_access(token.as_deref())),
+                &arguments,
+            )?;
             for (key, value) in
                 [("user.name", "Agent"), ("user.email", "agent@example.com"), ("gc.auto", "0")]
             {
@@ -101,9 +105,13 @@ impl<'a> GitClients<'a> {
             // Git has no timeout by default, and would wait for a paused node.
             let timeout = format!("http.lowSpeedTime={}", worker.run.timeout.as_secs().max(1));
             let arguments = ["-c", "http.lowSpeedLimit=1", "-c", &timeout, "push", option, url, &refspec];
-            run_git(directory, client.token.as_deref(), &arguments)
-                .map(drop)
-                .map_err(|error| Failure::Failed(error.to_string()))
+            run_git(
+                directory,
+                Some(self.workload.run.target.get_git_access(client.token.as_deref())),
+                &arguments,
+            )
+            .map(drop)
+            .map_err(|error| Failure::Failed(error.to_string()))
         };
         let old = tracked.get_history().get_current();
         let lease = format!(

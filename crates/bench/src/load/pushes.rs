@@ -13,7 +13,6 @@ use super::{Branch, LoadOptions, Workload};
 use crate::client::limit_duration;
 use crate::failure::Failure;
 use crate::history::{Outcome, RefValue, UpdateTicket};
-use crate::http::Connection;
 use crate::protocol::{RefUpdate, encode_push, iterate_advertised_refs, parse_push_response};
 use crate::random::create_random;
 use crate::recorder::Operation;
@@ -230,7 +229,7 @@ impl Workload<'_> {
         }
         let mut connection = match connection.into_idle() {
             Some(connection) => connection,
-            None => Connection::connect_to_address(endpoint.address).await?,
+            None => endpoint.open_connection().await?,
         };
         *post = begin_post();
         let response =

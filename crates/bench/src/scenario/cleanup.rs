@@ -221,7 +221,7 @@ impl<'a> Cleanup<'a> {
             return Ok(None);
         }
         let remote = worker.get_remote(node_index, &self.workload.repository);
-        let mut connection = Connection::connect_to_address(remote.pool.endpoint.address).await?;
+        let mut connection = remote.pool.endpoint.open_connection().await?;
         let rest = &update.body[worker.draw_index(update.body.len())..];
         connection
             .send_request(&remote.pool.endpoint.host, &remote.build_push_request(&update.body), rest.len())

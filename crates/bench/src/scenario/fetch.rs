@@ -158,8 +158,12 @@ fn prepare_repository(run: &Run, options: &FetchOptions) -> Result<Repository> {
     if let Some(path) = &options.import {
         let repository = run.target.select_repository(format!("bench/import-{}", run.seed));
         create_empty_repository(run, &repository)?;
-        let url = format!("http://{}{}", run.target.endpoints[0].host, repository.git_path);
-        run_git(path, run.target.token.as_deref(), &["push", &url, &format!("HEAD:{}", options.ref_name)])?;
+        let url = format!("{}{}", run.target.endpoints[0].get_url(), repository.git_path);
+        run_git(
+            path,
+            Some(run.target.get_git_access(run.target.token.as_deref())),
+            &["push", &url, &format!("HEAD:{}", options.ref_name)],
+        )?;
         run.target.finish_setup()?;
         run.report_value("repository", &repository.name);
         return Ok(repository);

@@ -6,6 +6,7 @@ mod scope;
 use std::sync::Arc;
 use std::time::Duration;
 
+use aws_lc_rs::{digest, hmac};
 use base64::Engine;
 use base64::engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD};
 pub(crate) use claims::{Claims, Grant, get_unix_milliseconds};
@@ -14,7 +15,6 @@ use parking_lot::RwLock;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use refquorum_config::{TokenKey, TokenKeys};
-use ring::{digest, hmac};
 pub(crate) use scope::{RefPattern, WriteScope};
 
 use crate::error::{Error, Result};
