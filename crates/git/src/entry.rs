@@ -1,11 +1,14 @@
 //! Compressed object entries: the unit that packs, the object store and replication exchange.
 
 use std::io;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use refquorum_types::{ObjectFormat, ObjectId};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
+
+use crate::packed::PackedHistory;
 
 /// Git cannot apply a delta with fewer bytes of instructions. Only a delta with an empty result has fewer.
 pub const MIN_DELTA_SIZE: u64 = 4;
@@ -14,6 +17,8 @@ pub const MAX_DELTA_DEPTH: u16 = 50;
 /// A longer chain does not wait for an ordinary collection. A replica can exceed [`MAX_DELTA_DEPTH`] in normal
 /// operation, because its entry of a base can be deeper than that of the replica that validated a delta.
 pub const MAX_TOLERATED_DELTA_DEPTH: u16 = 2 * MAX_DELTA_DEPTH;
+/// The error of [`EntrySource::read_entry`] for an entry that was replaced or deleted after its lookup.
+pub const STALE_ENTRY_ERROR_KIND: io::ErrorKind = io::ErrorKind::StaleNetworkFileHandle;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ObjectKind {
@@ -77,6 +82,17 @@ pub trait EntrySource: Send + Sync {
     fn get_object_format(&self) -> ObjectFormat;
 
     fn find_entry(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>>;
+
+    /// Looks up the base of a delta. A source with several entries per object returns one that forms no cycle,
+    /// which the results of [`Self::find_entry`] may.
+    fn find_base(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
+        self.find_entry(oid)
+    }
+
+    /// Returns `None` if the source has no segment.
+    fn get_packed_history(&self) -> io::Result<Option<Arc<dyn PackedHistory>>> {
+        Ok(None)
+    }
 
     /// Fills `buffer` from the zlib stream of `entry`, starting `start` bytes into it.
     /// The entry stays readable for as long as its object is pinned, even if compaction moves it.

@@ -17,6 +17,7 @@ mod memory;
 mod memory_source;
 pub mod object;
 pub mod pack;
+pub mod packed;
 pub mod pkt_line;
 mod reachability;
 mod reader;
@@ -30,7 +31,7 @@ pub use cache::{CacheKey, ObjectCache};
 pub use commit_builder::{BuiltCommit, CommitRequest, FileChange, build_commit};
 pub use entry::{
     Delta, EntryHeader, EntryScanner, EntrySource, IndexedPack, MAX_DELTA_DEPTH, MAX_TOLERATED_DELTA_DEPTH,
-    MIN_DELTA_SIZE, ObjectKind, PackData, PackEntry, PackManifest, StoredEntry,
+    MIN_DELTA_SIZE, ObjectKind, PackData, PackEntry, PackManifest, STALE_ENTRY_ERROR_KIND, StoredEntry,
 };
 pub use error::{Error, Result, SyntaxError};
 pub use generate::{

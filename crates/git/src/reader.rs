@@ -12,11 +12,11 @@ use crate::delta::apply_delta;
 use crate::error::{check_kind, check_limit};
 use crate::generate::cache_stored_entry;
 use crate::ingest::check_object;
-use crate::object::{Commit, FileMode, Tag, TreeIterator};
+use crate::object::{Commit, FileMode, Hasher, Tag, TreeIterator};
 use crate::zlib::{CHUNK_SIZE, deflate_bytes, inflate_bytes, inflate_stream};
 use crate::{
     CacheKey, EntryHeader, EntrySource, Error, MAX_TOLERATED_DELTA_DEPTH, Object, ObjectCache, ObjectKind,
-    Reservation, Result, StoredEntry,
+    Reservation, Result, STALE_ENTRY_ERROR_KIND, StoredEntry,
 };
 
 /// Largest object that is held in memory. Only blobs are larger; they are stored whole and streamed.
@@ -91,11 +91,7 @@ impl<'a> ObjectReader<'a> {
         if entry.header.delta.is_some() || entry.header.size <= MAX_CACHED_BLOB_SIZE as u64 {
             return Ok(output.write_all(&self.resolve_entry(&entry)?.object.data)?);
         }
-        let mut stream = BufReader::with_capacity(CHUNK_SIZE, self.open_stream(&entry)?);
-        match inflate_stream(&mut stream, entry.header.size, |chunk| Ok(output.write_all(chunk)?)) {
-            Err(Error::InvalidPack(_)) => Err(self.report_corruption(&entry)),
-            result => result,
-        }
+        self.stream_whole_entry(&entry, |chunk| Ok(output.write_all(chunk)?))
     }
 
     /// Returns the kind of `oid` and the value for a ref that points to it.
@@ -145,6 +141,33 @@ impl<'a> ObjectReader<'a> {
     /// A delta resolves to at most [`MAX_BUFFERED_OBJECT_SIZE`] bytes.
     pub fn encode_whole_entry(&self, entry: &StoredEntry) -> Result<(EntryHeader, Vec<u8>)> {
         Ok(encode_whole_object(&self.resolve_entry(entry)?.object))
+    }
+
+    /// Returns whether the content of `entry` hashes to its oid. Only its bases may come from the cache.
+    pub fn verify_hash(&self, entry: &StoredEntry) -> Result<bool> {
+        let header = &entry.header;
+        let mut hasher = Hasher::start_object(self.get_object_format(), header.kind, header.size);
+        if header.delta.is_some() || header.size <= MAX_BUFFERED_OBJECT_SIZE {
+            hasher.update(&self.resolve_uncached_entry(entry)?.object.data);
+        } else {
+            self.stream_whole_entry(entry, |chunk| {
+                hasher.update(chunk);
+                Ok(())
+            })?;
+        }
+        Ok(hasher.finish_hash().is_ok_and(|oid| oid == entry.oid))
+    }
+
+    fn stream_whole_entry(
+        &self,
+        entry: &StoredEntry,
+        consume_chunk: impl FnMut(&[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let mut stream = BufReader::with_capacity(CHUNK_SIZE, self.open_stream(entry)?);
+        match inflate_stream(&mut stream, entry.header.size, consume_chunk) {
+            Err(Error::InvalidPack(_)) => Err(self.report_corruption(entry)),
+            result => result,
+        }
     }
 
     pub(crate) fn get_entry(&self, oid: &ObjectId) -> Result<StoredEntry> {
@@ -216,10 +239,13 @@ impl<'a> ObjectReader<'a> {
     pub(crate) fn resolve_uncached_entry(&self, entry: &StoredEntry) -> Result<CachedObject> {
         let mut entry = *entry;
         for _ in 0..MAX_CHAIN_ATTEMPT_COUNT {
-            match self.resolve_chain(entry)? {
-                Some(cached) => return Ok(cached),
-                None => entry = self.get_entry(&entry.oid)?,
+            match self.resolve_chain(entry) {
+                Ok(Some(cached)) => return Ok(cached),
+                Ok(None) => {}
+                Err(Error::Io(error)) if error.kind() == STALE_ENTRY_ERROR_KIND => {}
+                Err(error) => return Err(error),
             }
+            entry = self.get_entry(&entry.oid)?;
         }
         Err(Error::MissingObject { oid: entry.oid })
     }
@@ -235,14 +261,14 @@ impl<'a> ObjectReader<'a> {
                 break cached;
             };
             // In a cycle, the entry at some index equals the one at half that index.
-            if deltas.get(deltas.len() / 2).is_some_and(|earlier| earlier.oid == entry.oid) {
+            if deltas.get(deltas.len() / 2).is_some_and(|earlier| *earlier == entry) {
                 return Err(self.report_corruption(&entry));
             }
             deltas.push(entry);
             if let Some(cached) = self.find_cached_object(&delta.base) {
                 break cached;
             }
-            let Some(base_entry) = self.source.find_entry(&delta.base)? else { return Ok(None) };
+            let Some(base_entry) = self.source.find_base(&delta.base)? else { return Ok(None) };
             entry = base_entry;
         };
         for entry in deltas.iter().rev() {

@@ -53,6 +53,10 @@ impl EntrySource for PackOverlay<'_> {
         }
     }
 
+    fn find_base(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
+        if self.entries.find_entry(oid).is_some() { self.find_entry(oid) } else { self.store.find_base(oid) }
+    }
+
     fn read_entry(&self, entry: &StoredEntry, start: u64, buffer: &mut [u8]) -> io::Result<()> {
         if self.inflated_size.fetch_add(entry.header.size + READ_COST, Relaxed) > self.max_inflated_size {
             return Err(io::ErrorKind::QuotaExceeded.into());

@@ -1,0 +1,9 @@
+//! The contents of a store's immutable packs. See `docs/packs.md`.
+
+mod history;
+mod plan;
+mod writer;
+
+pub use history::{EntryRange, PackRanges, PackedHistory, Segment};
+pub use plan::{PackPlan, PackSize, UnpackedCommits};
+pub use writer::{MAX_DELTIFIED_SIZE, WrittenPack, write_planned_pack};

@@ -1,0 +1,243 @@
+//! Selects and orders the objects of a new pack.
+
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
+use refquorum_types::ObjectId;
+use serde::{Deserialize, Serialize};
+
+use super::PackedHistory;
+use crate::object::{TreeDiff, TreeEntry};
+use crate::{ObjectKind, ObjectReader, OidSet, Result, StoredEntry};
+
+/// Outside the history, a smaller whole tree is not worth a delta.
+const MIN_SIMILAR_TREE_SIZE: u64 = 2048;
+
+/// The size of a pack, or a limit of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PackSize {
+    pub object_count: u64,
+    pub byte_count: u64,
+}
+
+impl PackSize {
+    /// Returns the larger of the two ratios to `limit`.
+    pub fn get_fraction(self, limit: Self) -> f64 {
+        let count_fraction = self.object_count as f64 / limit.object_count as f64;
+        count_fraction.max(self.byte_count as f64 / limit.byte_count as f64)
+    }
+
+    pub fn reaches_limit(self, limit: Self) -> bool {
+        self.object_count >= limit.object_count || self.byte_count >= limit.byte_count
+    }
+}
+
+impl std::iter::Sum for PackSize {
+    fn sum<I: Iterator<Item = Self>>(sizes: I) -> Self {
+        sizes.fold(Self::default(), |total, size| Self {
+            object_count: total.object_count + size.object_count,
+            byte_count: total.byte_count + size.byte_count,
+        })
+    }
+}
+
+pub(super) struct PlannedObject {
+    pub(super) entry: StoredEntry,
+    /// The base to try if the stored entry is whole, or if its base is unusable.
+    pub(super) similar_oid: Option<ObjectId>,
+}
+
+/// The distinct objects of a new pack. Those of one kind are written in this order.
+#[derive(Default)]
+pub struct PackPlan {
+    pub(super) objects: Vec<PlannedObject>,
+    indexes: HashTable<usize>,
+    hasher: RandomState,
+    stored_bytes: u64,
+}
+
+impl PackPlan {
+    /// Orders `entries` by their locations, with each base before its deltas, and pairs the whole versions of each
+    /// large directory.
+    pub fn from_unordered_entries(reader: &ObjectReader<'_>, mut entries: Vec<StoredEntry>) -> Result<Self> {
+        entries.sort_unstable_by_key(|entry| entry.oid);
+        let mut order: Vec<_> = (0..entries.len()).collect();
+        order.sort_unstable_by_key(|index| (entries[*index].file, entries[*index].offset));
+        let (mut plan, mut is_visited, mut chain) = (Self::default(), vec![false; entries.len()], Vec::new());
+        plan.objects.reserve_exact(entries.len());
+        let mut trees_by_first_name = foldhash::HashMap::default();
+        for index in order {
+            let mut next_index = Some(index);
+            while let Some(index) = next_index.filter(|index| !is_visited[*index]) {
+                is_visited[index] = true;
+                chain.push(entries[index]);
+                let base = entries[index].header.delta.map(|delta| delta.base);
+                next_index =
+                    base.and_then(|base| entries.binary_search_by_key(&base, |entry| entry.oid).ok());
+            }
+            while let Some(entry @ StoredEntry { oid, header, .. }) = chain.pop() {
+                let mut similar_oid = None;
+                if header.kind == ObjectKind::Tree
+                    && header.delta.is_none()
+                    && header.size >= MIN_SIMILAR_TREE_SIZE
+                {
+                    let data = reader.resolve_entry(&entry)?.object.data;
+                    let first_name = &data[..memchr::memchr(0, &data).unwrap_or(0)];
+                    similar_oid = trees_by_first_name.insert((first_name.to_vec(), data.len().ilog2()), oid);
+                }
+                plan.add_object(entry, similar_oid);
+            }
+        }
+        Ok(plan)
+    }
+
+    /// Appends `entry` unless its object is planned. Its delta is kept if its base precedes it.
+    pub fn add_entry(&mut self, entry: StoredEntry) {
+        if !self.has_object(&entry.oid) {
+            self.add_object(entry, None);
+        }
+    }
+
+    /// Counts the bytes of the stored entries.
+    pub fn get_size(&self) -> PackSize {
+        PackSize { object_count: self.objects.len() as u64, byte_count: self.stored_bytes }
+    }
+
+    pub fn iterate_entries(&self) -> impl Iterator<Item = &StoredEntry> {
+        self.objects.iter().map(|object| &object.entry)
+    }
+
+    pub fn has_object(&self, oid: &ObjectId) -> bool {
+        self.find_index(oid).is_some()
+    }
+
+    pub(super) fn find_index(&self, oid: &ObjectId) -> Option<usize> {
+        self.indexes.find(self.hasher.hash_one(oid), |index| self.objects[*index].entry.oid == *oid).copied()
+    }
+
+    fn add_object(&mut self, entry: StoredEntry, similar_oid: Option<ObjectId>) {
+        let index = self.objects.len();
+        self.objects.push(PlannedObject { entry, similar_oid });
+        self.stored_bytes += entry.header.compressed_size;
+        let hash_index = |index: &usize| self.hasher.hash_one(self.objects[*index].entry.oid);
+        self.indexes.insert_unique(hash_index(&index), index, hash_index);
+    }
+
+    /// Adds `commit` and what it reaches. All that its parents reach must be planned or in `history`.
+    fn add_commit(
+        &mut self,
+        reader: &ObjectReader<'_>,
+        history: &dyn PackedHistory,
+        commit: &ObjectId,
+    ) -> Result<()> {
+        self.add_object(reader.get_entry(commit)?, None);
+        let (tree, parent) =
+            reader.load_commit(commit, |commit| (commit.tree, commit.parents.first().copied()))?;
+        let parent_tree =
+            parent.map(|parent| reader.load_commit(&parent, |parent| parent.tree)).transpose()?;
+        let mut pending = vec![(tree, parent_tree)];
+        while let Some((oid, previous_oid)) = pending.pop() {
+            if self.has_object(&oid) || history.find_entry(&oid)?.is_some() {
+                continue;
+            }
+            let entry = reader.get_entry(&oid)?;
+            self.add_object(entry, previous_oid);
+            if entry.header.kind != ObjectKind::Tree {
+                continue;
+            }
+            let old_data = previous_oid.map(|oid| reader.load_data(&oid, ObjectKind::Tree)).transpose()?;
+            let data = reader.resolve_entry(&entry)?.object.data;
+            for change in TreeDiff::new(reader.get_object_format(), &old_data.unwrap_or_default(), &data) {
+                let change = change.map_err(|error| error.attach_object(&oid, ObjectKind::Tree))?;
+                let [old_oid, new_oid] = [change.old, change.new]
+                    .map(|entry| entry.and_then(TreeEntry::get_link).map(|(oid, _)| oid));
+                pending.extend(new_oid.map(|new_oid| (new_oid, old_oid)));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The commits that a tip reaches and that no segment has.
+pub struct UnpackedCommits {
+    /// The first segments, whose tips the tip reaches. The others do not count as history.
+    pub segment_count: usize,
+    /// Each commit follows its parents. The flag marks one that can end a segment, because it reaches all earlier
+    /// ones and the tip of the last segment.
+    commits: VecDeque<(ObjectId, bool)>,
+}
+
+impl UnpackedCommits {
+    pub fn list_commits(
+        reader: &ObjectReader<'_>,
+        history: &dyn PackedHistory,
+        tip: ObjectId,
+    ) -> Result<Self> {
+        let mut segment_count = history.get_segments().len();
+        loop {
+            let result = Self::walk_commits(reader, history, segment_count, tip)?;
+            if result.segment_count == segment_count {
+                return Ok(result);
+            }
+            segment_count = result.segment_count;
+        }
+    }
+
+    /// Stops at the first `segment_count` segments. If `tip` does not reach the tip of the last, the result has only
+    /// a lower `segment_count` to try.
+    fn walk_commits(
+        reader: &ObjectReader<'_>,
+        history: &dyn PackedHistory,
+        segment_count: usize,
+        tip: ObjectId,
+    ) -> Result<Self> {
+        let mut result = Self { segment_count: 0, commits: VecDeque::new() };
+        let (mut visited_oids, mut stack) = (OidSet::default(), vec![(tip, true, false)]);
+        while let Some((oid, is_first_parent_ancestor, is_expanded)) = stack.pop() {
+            if is_expanded {
+                result
+                    .commits
+                    .push_back((oid, is_first_parent_ancestor && result.segment_count == segment_count));
+            } else if !visited_oids.insert(oid) {
+                continue;
+            } else if let Some((index, _)) =
+                history.find_entry(&oid)?.filter(|(index, _)| *index < segment_count)
+            {
+                let is_segment_tip = history.get_segments()[index].tip == oid;
+                result.segment_count = result.segment_count.max(index + usize::from(is_segment_tip));
+            } else {
+                stack.push((oid, is_first_parent_ancestor, true));
+                let parents =
+                    reader.load_commit(&oid, |commit| commit.parents)?.into_iter().enumerate().rev();
+                stack.extend(
+                    parents.map(|(index, parent)| (parent, is_first_parent_ancestor && index == 0, false)),
+                );
+            }
+        }
+        Ok(result)
+    }
+
+    pub fn count_commits(&self) -> usize {
+        self.commits.len()
+    }
+
+    /// Removes the oldest commits until their objects reach `limit` and a segment can end. Returns the tip and the
+    /// plan of that segment. `history` has the first `segment_count` segments and the results of earlier calls.
+    pub fn plan_segment(
+        &mut self,
+        reader: &ObjectReader<'_>,
+        history: &dyn PackedHistory,
+        limit: PackSize,
+    ) -> Result<Option<(ObjectId, PackPlan)>> {
+        let mut plan = PackPlan::default();
+        while let Some((commit, can_end_segment)) = self.commits.pop_front() {
+            plan.add_commit(reader, history, &commit)?;
+            if can_end_segment && (self.commits.is_empty() || plan.get_size().reaches_limit(limit)) {
+                return Ok(Some((commit, plan)));
+            }
+        }
+        Ok(None)
+    }
+}
