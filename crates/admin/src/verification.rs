@@ -1,10 +1,12 @@
-//! Compares the ref digests of a repository's replicas.
+//! Compares the ref digests of a repository's replicas, and reports its unclonable refs.
 
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use refquorum_types::RepositoryName;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use ureq::http::Method;
 
 use crate::bulk::{Outcome, Parallelism, Selection};
 use crate::client::Client;
@@ -19,6 +21,9 @@ pub struct VerifyArguments {
     /// How long the replicas of one repository may take to agree
     #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = humantime::parse_duration)]
     timeout: Duration,
+    /// Check all reachable commits, trees and tags now, instead of reporting the result of the last audit
+    #[arg(long)]
+    objects: bool,
     #[command(flatten)]
     parallelism: Parallelism,
 }
@@ -65,7 +70,34 @@ fn classify_replicas(first: &[Replica], current: &[Replica]) -> Outcome {
     }
 }
 
-fn verify_repository(client: &Client, name: &RepositoryName, timeout: Duration) -> Result<Outcome> {
+fn describe_unclonable_refs(client: &Client, name: &RepositoryName, audits: bool) -> Result<Vec<String>> {
+    #[derive(Deserialize)]
+    struct RefList {
+        refs: Vec<UnclonableRef>,
+    }
+    #[derive(Deserialize)]
+    struct UnclonableRef {
+        name: String,
+        reason: String,
+    }
+    let path = format!("repos/{name}/unclonable-refs?audit={audits}");
+    let list: RefList = match audits {
+        true => client.call_api_with_timeout(Method::GET, &path, &Value::Null, None)?,
+        false => client.get_json(&path)?,
+    };
+    Ok(list.refs.iter().map(|UnclonableRef { name, reason }| format!("{name}: {reason}")).collect())
+}
+
+fn verify_repository(client: &Client, name: &RepositoryName, arguments: &VerifyArguments) -> Result<Outcome> {
+    let outcome = compare_replicas(client, name, arguments.timeout)?;
+    if outcome.is_failure {
+        return Ok(outcome);
+    }
+    let findings = describe_unclonable_refs(client, name, arguments.objects)?;
+    Ok(if findings.is_empty() { outcome } else { Outcome::from_failure("unclonable", findings.join("; ")) })
+}
+
+fn compare_replicas(client: &Client, name: &RepositoryName, timeout: Duration) -> Result<Outcome> {
     let (start_time, first) = (Instant::now(), list_replicas(client, name)?);
     let mut outcome = classify_replicas(&first, &first);
     while matches!(outcome.status, "changing" | "diverged") && start_time.elapsed() < timeout {
@@ -85,7 +117,7 @@ pub(crate) fn verify_repositories(
         output,
         &names,
         |name| name,
-        |name, _| verify_repository(client, name, arguments.timeout),
+        |name, _| verify_repository(client, name, arguments),
     )
 }
 

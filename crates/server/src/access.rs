@@ -40,6 +40,7 @@ impl Call<'_> {
             | AdminRoute::DeleteRepository(name)
             | AdminRoute::UndeleteRepository(name)
             | AdminRoute::RenameRepository(name)
+            | AdminRoute::ListUnclonableRefs(name)
             | AdminRoute::CollectGarbage(name) => parse_repository_name(name).ok(),
             AdminRoute::ListAllRepositories
             | AdminRoute::ListRepositories { .. }

@@ -12,7 +12,7 @@ use refquorum_transport::Body;
 use refquorum_types::RepositoryName;
 
 use crate::access::check_token;
-use crate::api::{cluster, commits, contents, divergences, openapi, refs, repositories, tokens};
+use crate::api::{audit, cluster, commits, contents, divergences, openapi, refs, repositories, tokens};
 use crate::body::RequestBody;
 use crate::call::{Call, Origin, RequestId, parse_repository_name};
 use crate::error::{Error, Result};
@@ -196,6 +196,7 @@ async fn serve_admin_route(call: &Call<'_>, route: AdminRoute<'_>) -> Result<Res
         AdminRoute::UndeleteRepository(name) => repositories::undelete_repository(call, name).await,
         AdminRoute::UpdateRepository(name) => repositories::update_repository(call, name).await,
         AdminRoute::RenameRepository(name) => repositories::rename_repository(call, name).await,
+        AdminRoute::ListUnclonableRefs(name) => audit::list_unclonable_refs(call, name).await,
         AdminRoute::CollectGarbage(name) => repositories::collect_garbage(call, name).await,
         AdminRoute::RevokeToken => tokens::revoke_token(call).await,
         AdminRoute::DescribeCluster => cluster::describe_cluster(call).await,

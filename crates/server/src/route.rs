@@ -39,6 +39,7 @@ pub(crate) enum AdminRoute<'a> {
     UndeleteRepository(&'a str),
     RenameRepository(&'a str),
     CollectGarbage(&'a str),
+    ListUnclonableRefs(&'a str),
     RevokeToken,
     DescribeCluster,
     DrainNode(&'a str),
@@ -109,6 +110,7 @@ impl<'a> Route<'a> {
                 AdminRoute::IssueToken
                     | AdminRoute::ListRepositories { .. }
                     | AdminRoute::CollectGarbage(_)
+                    | AdminRoute::ListUnclonableRefs(_)
                     | AdminRoute::DescribeCluster
             ),
             Self::Repository(_, route) => {
@@ -243,6 +245,7 @@ fn find_repository_route<'a>(method: &str, path: &'a str) -> Option<Route<'a>> {
         ("POST", "undelete", "") => return Some(Route::Admin(AdminRoute::UndeleteRepository(name))),
         ("POST", "rename", "") => return Some(Route::Admin(AdminRoute::RenameRepository(name))),
         ("POST", "gc", "") => return Some(Route::Admin(AdminRoute::CollectGarbage(name))),
+        ("GET", "unclonable-refs", "") => return Some(Route::Admin(AdminRoute::ListUnclonableRefs(name))),
         ("GET", "", "") => RepositoryRoute::Describe,
         ("GET", "replicas", "") => RepositoryRoute::ListReplicas,
         ("GET", "refs", "") => RepositoryRoute::ListRefs,

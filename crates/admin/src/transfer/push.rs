@@ -95,12 +95,16 @@ impl Push<'_> {
     fn encode_commands(&self, updates: &[RefUpdate]) -> Vec<u8> {
         let zero_oid = self.object_format.to_hash_kind().null().to_string();
         let format = self.object_format.as_str();
-        let mut capabilities = format!("\0report-status side-band-64k atomic object-format={format}");
+        let mut capabilities =
+            format!("\0report-status side-band-64k atomic push-options object-format={format}");
         let mut output = Vec::new();
         for RefUpdate { name, old_oid, new_oid } in updates {
             let (old_oid, suffix) = (old_oid.unwrap_or(&zero_oid), std::mem::take(&mut capabilities));
             encode_line(&mut output, format_args!("{old_oid} {new_oid} {name}{suffix}"));
         }
+        encode_flush(&mut output);
+        // With this push option, the cluster accepts the unordered trees of old history.
+        encode_line(&mut output, "import");
         encode_flush(&mut output);
         output
     }

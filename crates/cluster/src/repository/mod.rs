@@ -1,6 +1,7 @@
 //! What clients do with repositories: the catalog, reads, updates, receipts, history and collection.
 
 mod access;
+pub(crate) mod audit;
 pub(crate) mod catalog;
 pub(crate) mod claims;
 mod clone_tips;
@@ -17,6 +18,7 @@ mod snapshot;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+pub use self::audit::UnclonableRef;
 use self::catalog::NameCache;
 pub use self::catalog::{MutableSettings, PurgeScope, RepositorySettings};
 use self::claims::Claims;
@@ -87,6 +89,7 @@ impl Repositories {
     }
 
     pub(crate) fn start_tasks(self: &Arc<Self>) {
+        self.context.spawn_task(self.clone().run_audits());
         self.context.spawn_task(self.collector.clone().run_collections(self.clone()));
     }
 }

@@ -34,6 +34,8 @@ pub struct Repository {
     pub(crate) limited_prefixes: smallvec::SmallVec<[Arc<str>; 1]>,
     /// Set by [`Self::confirm_all_refs`].
     pub(crate) has_full_barrier: bool,
+    /// Set for an administrator's import. See [`refquorum_git::Limits::allows_unordered_trees`].
+    pub allows_unordered_trees: bool,
 }
 
 impl Repository {

@@ -2,6 +2,7 @@
 //!
 //! A new route needs a variant in `route.rs`, an arm in `dispatch.rs`, and an entry in `openapi.rs`.
 
+pub(crate) mod audit;
 pub(crate) mod cluster;
 pub(crate) mod commits;
 pub(crate) mod contents;

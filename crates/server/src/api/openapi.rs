@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use serde_json::{Value, json};
 use utoipa::OpenApi;
 
-use super::{cluster, commits, contents, divergences, refs, repositories, tokens};
+use super::{audit, cluster, commits, contents, divergences, refs, repositories, tokens};
 use crate::response::{ErrorResponse, JSON_TYPE, Response, build_ok_response};
 
 #[derive(OpenApi)]
@@ -23,6 +23,7 @@ use crate::response::{ErrorResponse, JSON_TYPE, Response, build_ok_response};
         repositories::undelete_repository,
         repositories::rename_repository,
         repositories::list_replicas,
+        audit::list_unclonable_refs,
         repositories::collect_garbage,
         refs::list_refs,
         refs::read_ref,

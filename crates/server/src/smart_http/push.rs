@@ -192,6 +192,9 @@ async fn open_current_repository(
 ) -> Result<Repository> {
     let mut repository = call.open_repository(name).await?;
     repository.check_current()?;
+    repository.allows_unordered_trees =
+        section.request.push_options.iter().any(|option| option[..] == *b"import")
+            && call.claims.check_admin().is_ok();
     let format = repository.get_object_format();
     // Neither a rejection nor a pack that can be used only once may go to an earlier owner of the name.
     if is_spooled || format != section.format {

@@ -135,6 +135,7 @@ impl Repositories {
             limited_prefixes: Default::default(),
             token_id: None,
             has_full_barrier: false,
+            allows_unordered_trees: false,
         })
     }
 

@@ -52,7 +52,11 @@ impl Repository {
         new_oids: &[ObjectId],
     ) -> Result<StoredPack, GitError> {
         self.repositories.context.counters.validated_packs.inc();
-        let limits = Limits { max_inflated_size, ..self.repositories.transfer.pack_limits.clone() };
+        let limits = Limits {
+            max_inflated_size,
+            allows_unordered_trees: self.allows_unordered_trees,
+            ..self.repositories.transfer.pack_limits.clone()
+        };
         let pack = index_pack(data, &self.get_reader(), &limits)?;
         if let size @ 1.. = get_stored_size(&pack) {
             let get_use = |growth_bytes| SpaceUse::PushedObjects { growth_bytes };

@@ -1,0 +1,167 @@
+//! Finds the refs that stock Git cannot clone, and re-encodes the deltas that are too short or too deep.
+//!
+//! Version 0.1.0 accepted both, so a node audits each of its repositories once, in the background.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use refquorum_git::{Auditor, CacheKey, ObjectCache, ObjectReader};
+use refquorum_types::{ObjectId, RefName, RepositoryId, RepositoryKey};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::context::{read_metadata, write_metadata};
+use crate::encoding::{decode_value, encode_value};
+use crate::environment::BlockingPool;
+use crate::replica_host::{ReplicaHandle, read_stored_value};
+use crate::{Repositories, Repository, Result};
+
+const PROGRESS_KEY: &[u8] = b"audit_progress";
+/// Followed by a repository. The value is its list of [`UnclonableRef`].
+const FINDINGS_KEY_PREFIX: &[u8] = b"unclonable_refs/";
+const MAX_FINDING_COUNT: usize = 100;
+const PAGE_SIZE: usize = 256;
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// Each background step is followed by a pause of its own duration, up to this.
+const MAX_PAUSE: Duration = Duration::from_secs(60);
+const OBJECT_CACHE_BYTES: u64 = 32 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnclonableRef {
+    pub name: RefName,
+    pub oid: ObjectId,
+    pub reason: String,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Progress {
+    last_repository: Option<RepositoryId>,
+    is_complete: bool,
+}
+
+fn build_findings_key(repository: &RepositoryId) -> Vec<u8> {
+    [FINDINGS_KEY_PREFIX, &encode_value(repository)].concat()
+}
+
+impl Repository {
+    /// Returns the first 100 findings of this replica's last audit.
+    pub fn list_unclonable_refs(&self) -> Result<Vec<UnclonableRef>> {
+        let key = build_findings_key(&self.handle.id);
+        Ok(read_metadata(&self.repositories.context.storage, &key)?.unwrap_or_default())
+    }
+
+    /// Reads every commit, tree and tag that the current refs reach, and returns the first 100 findings.
+    pub async fn audit_refs(&self) -> Result<Vec<UnclonableRef>> {
+        self.read_all_refs().await?;
+        self.repositories.audit_refs(self.handle.clone()).await
+    }
+}
+
+fn find_unclonable_refs(handle: &ReplicaHandle) -> Result<Vec<UnclonableRef>> {
+    let cache = ObjectCache::new(OBJECT_CACHE_BYTES);
+    let mut auditor =
+        Auditor::new(ObjectReader::new(&*handle.objects, &cache, CacheKey::from_repository(&handle.id)));
+    let (registers, mut findings) = (handle.get_registers().clone(), Vec::new());
+    for (name, register) in registers.iterate_prefix("refs/") {
+        let Some(oid) = register.get_oid().filter(|_| findings.len() < MAX_FINDING_COUNT) else { continue };
+        let pin = handle.objects.pin_objects(&[oid])?;
+        let reason = match name.check_clonable() {
+            Err(error) => Some(format!("invalid ref name: {}", error.reason)),
+            Ok(()) if pin.is_complete() => auditor.find_defect(oid)?.map(String::from),
+            // The value has been replaced and collected.
+            Ok(()) => None,
+        };
+        findings.extend(reason.map(|reason| UnclonableRef { name: name.clone(), oid, reason }));
+    }
+    Ok(findings)
+}
+
+impl Repositories {
+    async fn audit_refs(&self, handle: Arc<ReplicaHandle>) -> Result<Vec<UnclonableRef>> {
+        let (storage, repository) = (&self.context.storage, handle.id.clone());
+        let findings = self.context.run_blocking(move || find_unclonable_refs(&handle)).await?;
+        for UnclonableRef { name, reason, .. } in &findings {
+            tracing::warn!(
+                ?repository,
+                ?name,
+                reason,
+                "found an unclonable ref; run `refquorum repo verify`"
+            );
+        }
+        let (key, value) =
+            (build_findings_key(&repository), (!findings.is_empty()).then(|| encode_value(&findings)));
+        if storage.get_metadata(&key)?.as_deref() != value.as_deref() {
+            storage.wait_until_indexed(storage.put_metadata(&key, value.as_deref())).await;
+        }
+        Ok(findings)
+    }
+
+    async fn reencode_deltas(&self, repository: &RepositoryId) -> Result<()> {
+        let store = self.context.storage.open_objects(repository);
+        let task = self.context.run_in_pool(BlockingPool::NormalPriority, move || store.reencode_deltas());
+        if let delta_count @ 1.. = task.await? {
+            tracing::info!(?repository, delta_count, "re-encoded short or deep deltas");
+        }
+        Ok(())
+    }
+
+    async fn audit_replica(self: &Arc<Self>, repository: &RepositoryId) -> Result<()> {
+        self.audit_refs(self.replicas.open_replica(repository).await?).await.map(drop)
+    }
+
+    pub(super) async fn run_audits(self: Arc<Self>) {
+        loop {
+            match self.run_audit_round().await {
+                Ok(true) => continue,
+                Ok(false) => {}
+                Err(error) => tracing::warn!(%error, "cannot list the repositories to audit"),
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns whether more repositories await their first audit.
+    async fn run_audit_round(self: &Arc<Self>) -> io::Result<bool> {
+        let storage = &self.context.storage;
+        if let Some(repository) = storage.take_reencoding_request() {
+            run_paced_step(&repository, self.reencode_deltas(&repository)).await;
+        }
+        for (key, value) in storage.scan_metadata(FINDINGS_KEY_PREFIX)? {
+            let repository = decode_value(&key[FINDINGS_KEY_PREFIX.len()..])?;
+            let has_changed = |finding: &UnclonableRef| {
+                let value = read_stored_value(storage, &repository, &finding.name);
+                value.is_ok_and(|value| value.and_then(|value| value.get_oid()) != Some(finding.oid))
+            };
+            if decode_value::<Vec<UnclonableRef>>(&value)?.iter().any(has_changed) {
+                run_paced_step(&repository, self.audit_replica(&repository)).await;
+            }
+        }
+        let progress: Progress = read_metadata(storage, PROGRESS_KEY)?.unwrap_or_default();
+        if progress.is_complete {
+            return Ok(false);
+        }
+        let page = storage.list_all_repositories(progress.last_repository.as_ref(), PAGE_SIZE)?;
+        for repository in page.iter().filter(|repository| matches!(repository.key, RepositoryKey::Git { .. }))
+        {
+            let audit =
+                async { self.reencode_deltas(repository).await.and(self.audit_replica(repository).await) };
+            run_paced_step(repository, audit).await;
+        }
+        let progress =
+            Progress { is_complete: page.len() < PAGE_SIZE, last_repository: page.last().cloned() };
+        write_metadata(storage, PROGRESS_KEY, &progress).await;
+        if progress.is_complete && !page.is_empty() {
+            tracing::info!("audited all repositories");
+        }
+        Ok(!progress.is_complete)
+    }
+}
+
+async fn run_paced_step(repository: &RepositoryId, step: impl Future<Output = Result<()>>) {
+    let started_at = Instant::now();
+    if let Err(error) = step.await {
+        tracing::warn!(?repository, %error, "cannot audit a repository");
+    }
+    tokio::time::sleep(started_at.elapsed().min(MAX_PAUSE)).await;
+}

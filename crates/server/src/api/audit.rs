@@ -1,0 +1,43 @@
+//! Reports the refs that stock Git cannot clone.
+
+use http::StatusCode;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use crate::call::{Call, parse_repository_name};
+use crate::error::Result;
+use crate::response::{Response, build_json_response};
+
+#[derive(Serialize, ToSchema)]
+struct UnclonableRefList {
+    /// The first 100.
+    refs: Vec<UnclonableRef>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct UnclonableRef {
+    name: String,
+    oid: String,
+    /// The defect of the name, or of an object that the ref reaches.
+    reason: String,
+}
+
+/// List the refs whose names or objects a push could no longer create. Needs an admin token.
+#[utoipa::path(get, path = "/repos/{owner}/{name}/unclonable-refs", params(
+    ("audit" = Option<bool>, Query, description = "Read all reachable commits, trees and tags now, instead of \
+        returning the result of the called replica's last audit"),
+), responses((status = 200, description = "The refs", body = UnclonableRefList)))]
+pub(crate) async fn list_unclonable_refs(call: &Call<'_>, name: &str) -> Result<Response> {
+    let repository = call.open_repository(&parse_repository_name(name)?).await?;
+    let findings = match call.parse_parameter("audit")?.unwrap_or_default() {
+        true => repository.audit_refs().await?,
+        false => repository.list_unclonable_refs()?,
+    };
+    let convert_finding = |refquorum_cluster::UnclonableRef { name, oid, reason }| UnclonableRef {
+        name: name.to_string(),
+        oid: oid.to_string(),
+        reason,
+    };
+    let refs = findings.into_iter().map(convert_finding).collect();
+    Ok(build_json_response(StatusCode::OK, &UnclonableRefList { refs }))
+}
