@@ -34,6 +34,7 @@ mod proxy;
 mod push;
 mod recovery;
 mod revocation;
+mod seat_copies;
 mod smart_http;
 mod stored_formats;
 mod system_faults;

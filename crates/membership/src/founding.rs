@@ -50,6 +50,10 @@ impl State {
                 }
             }
         }
+        self.forbid_founding();
+    }
+
+    pub(crate) fn forbid_founding(&mut self) {
         if self.founding != Founding::Joined {
             self.founding = Founding::Forbidden;
         }

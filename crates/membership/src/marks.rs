@@ -101,11 +101,13 @@ impl RunHistory {
         file_mark: Option<Mark>,
     ) -> Continuity {
         let is_contained = |mark: &Mark| self.contains_mark(mark, durable_position);
+        let is_own = |mark: &&Mark| mark.storage_id == storage_id;
         // A witness of another storage may stem from a start on an unmounted volume, which cast no vote.
-        let own_witness = witness.filter(|mark| mark.storage_id == storage_id);
-        if witness.is_some_and(|mark| mark.run_index >= self.first_index && is_contained(&mark)) {
+        if !witness.iter().chain(&file_mark).filter(is_own).all(is_contained) {
+            Continuity::RolledBack
+        } else if witness.is_some_and(|mark| mark.run_index >= self.first_index && is_contained(&mark)) {
             Continuity::Verified
-        } else if own_witness.iter().chain(&file_mark).all(is_contained) {
+        } else if file_mark.iter().all(is_contained) {
             Continuity::Unverified
         } else {
             Continuity::RolledBack
@@ -142,6 +144,27 @@ mod tests {
             flipped[bit / 8] ^= 1 << (bit % 8);
             assert_eq!(Mark::decode_bytes(&flipped), None, "bit={bit}");
             assert_eq!(Mark::decode_bytes(&bytes[..bit / 8]), None, "length={}", bit / 8);
+        }
+    }
+
+    #[test]
+    fn verifies_a_start_only_by_a_witness_that_no_mark_contradicts() {
+        let mut history = RunHistory::default();
+        history.add_run(7, LogPosition(0));
+        let (current, later) = (Some(create_mark(0, 7, 100)), Some(create_mark(0, 7, 101)));
+        let foreign = Some(Mark { storage_id: 1, ..create_mark(0, 8, 5) });
+        let cases = [
+            (current, None, Continuity::Verified),
+            (current, foreign, Continuity::Verified),
+            (None, current, Continuity::Unverified),
+            (foreign, current, Continuity::Unverified),
+            (later, current, Continuity::RolledBack),
+            (current, later, Continuity::RolledBack),
+            (None, foreign, Continuity::RolledBack),
+        ];
+        for (witness, file_mark, expected) in cases {
+            let actual = history.classify_start(9, LogPosition(100), witness, file_mark);
+            assert_eq!(actual, expected, "witness={witness:?}, file_mark={file_mark:?}");
         }
     }
 

@@ -126,6 +126,7 @@ impl State {
         }
         if continuity == Continuity::RolledBack {
             self.mark_rolled_back(|_| true);
+            self.forbid_founding();
         }
         if continuity != Continuity::Verified {
             self.replace_identity(random_id);

@@ -71,7 +71,10 @@ impl View {
     }
 
     pub(crate) fn can_vote_in(&self, group: GroupId) -> bool {
-        self.is_registered && !(group == SYSTEM_GROUP && self.state.restart.is_pending())
+        let awaits_restart = group == SYSTEM_GROUP
+            && self.state.restart.is_pending()
+            && self.find_since_epoch(group, self.node_id).is_some();
+        self.is_registered && !awaits_restart
     }
 
     fn is_incoming(&self, group: GroupId) -> bool {
@@ -90,7 +93,7 @@ impl View {
     pub fn iterate_missing_repositories(&self) -> impl Iterator<Item = &RepositoryId> {
         self.partial_groups
             .iterate_groups()
-            .flat_map(|group| &self.state.occupancies[&group].missing_repositories)
+            .flat_map(|group| self.state.occupancies[&group].missing_repositories.iter())
     }
 
     pub fn get_pending_move(&self, group: GroupId) -> Option<&Move> {

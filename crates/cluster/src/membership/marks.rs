@@ -29,11 +29,12 @@ pub(super) struct Marks {
     history: RunHistory,
     /// Advances only after the witness has it.
     position: AtomicU64,
-    /// The lock orders the writes of both files.
+    /// The lock orders the writes of the witness.
     identity: Mutex<Identity>,
     witness: Witness,
     path: PathBuf,
-    file: File,
+    /// Has its own lock, so that a slow disk delays no vote.
+    file: Mutex<File>,
     is_dirty: AtomicBool,
     has_failed: AtomicBool,
 }
@@ -67,7 +68,7 @@ impl Marks {
             identity: Mutex::default(),
             witness,
             path: path.into(),
-            file,
+            file: Mutex::new(file),
             is_dirty: AtomicBool::new(false),
             has_failed: AtomicBool::new(false),
         };
@@ -116,15 +117,15 @@ impl Marks {
 
     /// Blocks. Until the storage is registered, the mark file keeps the evidence of the previous one.
     pub fn write_file(&self) {
-        let identity = self.identity.lock();
+        let file = self.file.lock();
+        let identity = *self.identity.lock();
         self.is_dirty.store(false, Ordering::Release);
         if !identity.is_registered {
             return;
         }
-        let result = self.file.write_all_at(&self.get_mark(identity.storage_id).encode_bytes(), 0);
-        drop(identity);
+        let result = file.write_all_at(&self.get_mark(identity.storage_id).encode_bytes(), 0);
         // An outdated mark is still true, so the node continues.
-        if let Err(error) = result.and_then(|()| self.file.sync_data())
+        if let Err(error) = result.and_then(|()| file.sync_data())
             && !self.has_failed.swap(true, Ordering::Relaxed)
         {
             tracing::error!(mark_file = %self.path.display(), %error, "cannot update the mark file");

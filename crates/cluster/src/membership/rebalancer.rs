@@ -113,6 +113,10 @@ impl ClusterObserver for Observer<'_> {
     }
 
     fn is_prepared(&self, group: GroupId, node: NodeId) -> bool {
-        self.view.is_prepared(&*self.driver.context, group, node)
+        let (view, peers) = (self.view, &*self.driver.context);
+        // Each further move would leave an unreadable repository with one voter less.
+        let mut seats = view.get_group(group).into_iter().flat_map(|group| group.seats);
+        view.is_prepared(peers, group, node)
+            && seats.all(|seat| view.has_complete_copy(peers, group, seat.node))
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use rand::seq::SliceRandom;
-use refquorum_membership::{CopyKind, CopyTask, Occupancy, Phase, SourceClaim, Sources};
+use refquorum_membership::{CopyKind, CopyTask, Occupancy, Phase, SourceClaim, SourceRole, Sources};
 use refquorum_replication::SeatCopy;
 use refquorum_types::{NodeId, RepositoryId, RepositoryKey};
 use tokio::time::Instant;
@@ -145,7 +145,7 @@ impl<'a> SeatCopier<'a> {
     }
 
     async fn copy_pages(&mut self) -> RpcResult<()> {
-        self.remove_obsolete_data().await?;
+        self.prepare_copy().await?;
         let mut start_after = None;
         loop {
             let sources = self.require_sources()?;
@@ -161,11 +161,15 @@ impl<'a> SeatCopier<'a> {
         }
     }
 
-    /// Data of an earlier generation remains until the sources can replace it, because another recovery may need it.
-    async fn remove_obsolete_data(&self) -> RpcResult<()> {
+    /// Fails cheaply if the sources are insufficient. Data of an earlier generation then remains, because another
+    /// recovery may need it.
+    async fn prepare_copy(&self) -> RpcResult<()> {
         let (view, group) = (self.driver.context.membership.view.load_full(), self.task.group);
-        if view.state.has_obsolete_data(group) {
-            self.driver.fetch_snapshots(&self.require_sources()?, &[]).await?;
+        let (sources, is_obsolete) = (self.require_sources()?, view.state.has_obsolete_data(group));
+        if is_obsolete || sources.role == SourceRole::Member {
+            self.driver.fetch_snapshots(&sources, &[]).await?;
+        }
+        if is_obsolete {
             self.driver.remove_group(group, view.state.occupancies.get(&group).cloned()).await?;
         }
         Ok(())
@@ -184,10 +188,11 @@ impl<'a> SeatCopier<'a> {
         let known_hash = own_page.compute_hash();
         let build_request = |claim| ListDigests { claim, start_after: start_after.clone(), known_hash };
         let (pages, occupancies) = self.driver.call_sources(sources, build_request).await?;
-        let end = pages.iter().flatten().chain([&own_page]).filter_map(DigestPage::get_end).min().cloned();
+        let end =
+            pages.iter().flatten().chain([&own_page]).filter_map(|page| page.end.as_ref()).min().cloned();
 
-        let own_digests: BTreeMap<_, _> = own_page.0.into_iter().collect();
-        let digests = pages.into_iter().flatten().flat_map(|page| page.0);
+        let own_digests: BTreeMap<_, _> = own_page.digests.into_iter().collect();
+        let digests = pages.into_iter().flatten().flat_map(|page| page.digests);
         let different = digests.filter(|(id, digest)| own_digests.get(id) != Some(digest)).map(|(id, _)| id);
         // The digest of a repository that a node lacks proves nothing.
         let missing = occupancies

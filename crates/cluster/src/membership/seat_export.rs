@@ -40,7 +40,11 @@ pub(crate) struct Export<T> {
 
 /// Consecutive repositories of a group, each with a digest of its registers and votes.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct DigestPage(pub Vec<(RepositoryId, u128)>);
+pub(crate) struct DigestPage {
+    pub digests: Vec<(RepositoryId, u128)>,
+    /// The last repository that the page covers, or `None` if it covers the rest of the group.
+    pub end: Option<RepositoryId>,
+}
 
 impl DigestPage {
     /// Blocks.
@@ -49,18 +53,16 @@ impl DigestPage {
         group: GroupId,
         start_after: Option<&RepositoryId>,
     ) -> io::Result<Self> {
-        let repositories = storage.list_repositories(group, start_after, MAX_DIGEST_COUNT)?.into_iter();
-        let digests = repositories.map(|id| read_seat_digest(storage, &id).map(|digest| (id, digest)));
-        digests.collect::<io::Result<_>>().map(Self)
+        let repositories = storage.list_repositories(group, start_after, MAX_DIGEST_COUNT)?;
+        let mut page = Self { digests: Vec::new(), end: repositories.get(MAX_DIGEST_COUNT - 1).cloned() };
+        for repository in repositories {
+            page.digests.extend(read_seat_digest(storage, &repository)?.map(|digest| (repository, digest)));
+        }
+        Ok(page)
     }
 
     pub fn compute_hash(&self) -> u128 {
         xxh3_128(&encode_value(self))
-    }
-
-    /// Returns the last repository that the page covers, or `None` if it covers the rest of the group.
-    pub fn get_end(&self) -> Option<&RepositoryId> {
-        self.0.get(MAX_DIGEST_COUNT - 1).map(|(repository, _)| repository)
     }
 }
 

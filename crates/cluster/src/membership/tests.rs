@@ -123,3 +123,33 @@ async fn proxies_a_cached_name_without_resolving_it_after_the_loss_of_the_seat()
     let error = node.cluster.repositories.open_repository(&name, 0).await.err();
     assert!(matches!(error, Some(Error::Elsewhere(_))), "{error:?}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn later_mark_of_a_peer_ends_the_voting_before_its_next_frame() {
+    let (node, sender) = (TestNode::start_node().await, NodeId::from_name("b"));
+    let membership = &node.cluster.context.membership;
+    let (mut report, mut mark) =
+        (membership.build_report(sender), membership.marks.get_mark(membership.get_storage_id()));
+    mark.position.0 += 1 << 30;
+    report.receiver_mark = Some(mark);
+    // The lock stands for a slow sync of the new storage id.
+    let _guard = membership.update_lock.lock().await;
+    assert!(membership.get_voting_group(GROUP).is_some());
+    node.cluster.membership.handle_report(sender, report);
+    assert_eq!(membership.get_voting_group(GROUP), None);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn votes_after_a_copy_only_once_its_index_lists_the_repositories() {
+    let nodes = TestNode::start_cluster().await;
+    let (driver, context) = (&nodes[0].cluster.membership, &nodes[0].cluster.context);
+    let storage_id = context.membership.get_storage_id();
+    context.membership.suspend_voting(storage_id);
+    for node in &nodes[1..] {
+        node.store_register(&REPOSITORY, "refs/heads/main", vec![1]).await;
+    }
+    let mut view_changes = context.membership.view_changes.subscribe();
+    driver.update_state(move |state| state.handle_rollback(storage_id, !storage_id)).await;
+    view_changes.wait_for(|()| context.membership.get_voting_group(GROUP).is_some()).await.unwrap();
+    assert!(context.storage.list_repositories(GROUP, None, 10).unwrap().contains(&REPOSITORY));
+}

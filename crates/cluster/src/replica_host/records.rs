@@ -126,13 +126,15 @@ pub(crate) fn read_stored_seat_copy(storage: &Storage, repository: &RepositoryId
     Ok(SeatCopy { registers, votes: state.votes, divergence: state.divergence })
 }
 
-/// Returns a digest of what [`read_stored_seat_copy`] would return, without reading the registers.
-pub(crate) fn read_seat_digest(storage: &Storage, repository: &RepositoryId) -> io::Result<u128> {
+/// Returns a digest of what [`read_stored_seat_copy`] would return, without reading the registers, or
+/// `None` if that is empty.
+pub(crate) fn read_seat_digest(storage: &Storage, repository: &RepositoryId) -> io::Result<Option<u128>> {
     // A commit turns a vote into a register, so in this order the result covers at least one of them.
     let votes = storage.scan_state(repository, &build_key(VOTE_TAG, &[]), None, usize::MAX)?;
     let divergence = storage.get_state(repository, &build_key(DIVERGENCE_TAG, &[]))?;
     let digest = storage.get_digest(repository)?.unwrap_or(0);
-    Ok(xxh3_128(&encode_value(&(votes, divergence, digest))))
+    let state = (votes, divergence, digest);
+    Ok((state != Default::default()).then(|| xxh3_128(&encode_value(&state))))
 }
 
 /// Precedes the batch that records a divergence of `repository`.
