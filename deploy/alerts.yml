@@ -108,6 +108,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found damaged data, which it repairs from its peers. Check its disk."
 
+      - alert: RefquorumUnclonableRefs
+        expr: refquorum_unclonable_repositories > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} repositories with refs that Git cannot clone. Run `refquorum repo verify`."
+
       - alert: RefquorumReplicasDiverged
         expr: refquorum_diverged_repositories > 0
         labels: { severity: critical }

@@ -5,15 +5,15 @@ use std::io::Write;
 use flate2::Compression;
 use flate2::write::GzEncoder;
 use refquorum_git::delta::DeltaEncoder;
-use refquorum_git::object::{FileMode, TreeEntry, encode_tree};
+use refquorum_git::object::FileMode;
 use refquorum_git::{ObjectKind, PackWriter, hash_object};
-use refquorum_types::{ObjectFormat, ObjectId};
+use refquorum_types::ObjectId;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::json;
 
+use crate::harness::pack::*;
 use crate::harness::*;
 
-const FORMAT: ObjectFormat = ObjectFormat::Sha1;
 /// The growth of a node's resident memory that a test allows.
 const MAX_ADDED_MEMORY: u64 = 256_000_000;
 /// The allocator reserves address space in large steps, so the kernel's cap is looser.
@@ -45,35 +45,6 @@ fn run_with_memory_cap(cluster: &TestCluster, action: impl FnOnce()) {
         .collect();
     println!("added peak resident bytes: {added_sizes:?}");
     assert!(added_sizes.iter().all(|(_, size)| *size <= MAX_ADDED_MEMORY), "{added_sizes:?}");
-}
-
-fn add_object(pack: &mut PackWriter, kind: ObjectKind, data: &[u8]) -> ObjectId {
-    pack.add_object(kind, data);
-    hash_object(FORMAT, kind, data).unwrap()
-}
-
-/// Adds a tree whose entries have `mode` and are named by their indexes.
-fn add_tree(pack: &mut PackWriter, mode: FileMode, oids: impl IntoIterator<Item = ObjectId>) -> ObjectId {
-    let named_oids: Vec<_> =
-        oids.into_iter().enumerate().map(|(index, oid)| (format!("{index:06}"), oid)).collect();
-    let mut entries: Vec<_> =
-        named_oids.iter().map(|(name, oid)| TreeEntry { mode, name: name.as_bytes(), oid: *oid }).collect();
-    add_object(pack, ObjectKind::Tree, &encode_tree(&mut entries))
-}
-
-/// Adds a commit of `tree`, pushes it to `main`, and returns its oid and the report.
-fn push_tree(
-    remote: &Remote,
-    mut pack: PackWriter,
-    tree: ObjectId,
-    parent: Option<&str>,
-) -> (String, String) {
-    let parent_line = parent.map(|oid| format!("parent {oid}\n")).unwrap_or_default();
-    let commit = format!("tree {tree}\n{parent_line}author A <a> 1 +0000\ncommitter A <a> 1 +0000\n\n");
-    let oid = add_object(&mut pack, ObjectKind::Commit, commit.as_bytes()).to_string();
-    let report =
-        remote.send_raw_push(EAST_1, "", &[(MAIN, parent, Some(&oid))], &pack.finish_pack().unwrap());
-    (oid, report)
 }
 
 #[test]

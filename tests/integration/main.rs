@@ -3,6 +3,7 @@
 mod administration;
 mod api;
 mod bench;
+mod clonability;
 mod collection;
 mod command_line;
 mod compatibility;

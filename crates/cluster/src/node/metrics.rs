@@ -10,6 +10,7 @@ use prometheus_client::registry::Registry;
 
 use crate::Cluster;
 use crate::replica_host::list_diverged_repositories;
+use crate::repository::audit::count_unclonable_repositories;
 
 struct ClusterCollector(Arc<Cluster>);
 
@@ -110,6 +111,11 @@ impl Collector for ClusterCollector {
                 "diverged_repositories",
                 "Repositories that are refused because their replicas have diverged",
                 diverged_count as u64,
+            ),
+            (
+                "unclonable_repositories",
+                "Repositories with a ref that Git cannot clone or that fails its fsck",
+                count_unclonable_repositories(&cluster.context.storage) as u64,
             ),
             ("loaded_replicas", "Replicas in memory", cluster.replicas.table.count_replicas() as u64),
             ("log_bytes", "Disk space of the log", storage.log_bytes),

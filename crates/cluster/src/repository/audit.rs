@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use refquorum_git::{Auditor, CacheKey, ObjectCache, ObjectReader};
+use refquorum_storage::Storage;
 use refquorum_types::{ObjectId, RefName, RepositoryId, RepositoryKey};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -42,6 +43,10 @@ struct Progress {
 
 fn build_findings_key(repository: &RepositoryId) -> Vec<u8> {
     [FINDINGS_KEY_PREFIX, &encode_value(repository)].concat()
+}
+
+pub(crate) fn count_unclonable_repositories(storage: &Storage) -> usize {
+    storage.scan_metadata(FINDINGS_KEY_PREFIX).map_or(0, |items| items.len())
 }
 
 impl Repository {
