@@ -2,6 +2,7 @@
 //!
 //! The server's `index_pack` cannot do this: it accepts only packs that are closed under links.
 
+use aws_lc_rs::digest::{SHA1_FOR_LEGACY_USE_ONLY, digest};
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use refquorum_git::delta::apply_delta;
@@ -22,15 +23,27 @@ pub struct FetchedPack {
     oids_by_offset: HashMap<u64, ObjectId>,
 }
 
+fn has_valid_trailer(pack: &[u8]) -> bool {
+    pack.split_last_chunk::<OID_LENGTH>()
+        .is_some_and(|(content, trailer)| digest(&SHA1_FOR_LEGACY_USE_ONLY, content).as_ref() == trailer)
+}
+
 impl FetchedPack {
+    /// Checks the trailer and the object count of a pack that is too large to decode during a run.
+    pub fn check_object_count(pack: &[u8], expected: u32) -> Result<(), Failure> {
+        match read_pack_header(&mut &pack[..]) {
+            Ok(actual) if actual != expected => {
+                Err(Failure::Wrong(format!("the fetched pack has {actual} objects, expected {expected}")))
+            }
+            Ok(_) if has_valid_trailer(pack) => Ok(()),
+            _ => Err(Failure::Wrong("the fetched pack is corrupt".into())),
+        }
+    }
+
     /// Decodes every entry of a pack that is not thin, and verifies its trailer.
     pub fn decode_pack(pack: &[u8]) -> Result<Self, Failure> {
         let mut fetched = Self::default();
-        let is_valid = fetched.decode_entries(pack, None).is_some() && {
-            let (content, trailer) = pack.split_at(pack.len() - OID_LENGTH);
-            aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA1_FOR_LEGACY_USE_ONLY, content).as_ref()
-                == trailer
-        };
+        let is_valid = fetched.decode_entries(pack, None).is_some() && has_valid_trailer(pack);
         is_valid
             .then_some(fetched)
             .ok_or_else(|| Failure::Wrong("the fetched pack is corrupt or thin".into()))

@@ -47,6 +47,7 @@ pub struct FetchRequest<'a> {
     pub wants: &'a [ObjectId],
     pub haves: &'a [ObjectId],
     pub depth: Option<u32>,
+    pub filter: Option<&'a str>,
     pub is_thin: bool,
 }
 
@@ -59,6 +60,7 @@ pub fn encode_fetch(request: &FetchRequest<'_>) -> Vec<u8> {
         encode_line(&mut body, argument);
     }
     request.depth.inspect(|depth| encode_line(&mut body, format_args!("deepen {depth}")));
+    request.filter.inspect(|filter| encode_line(&mut body, format_args!("filter {filter}")));
     request.wants.iter().for_each(|oid| encode_line(&mut body, format_args!("want {oid}")));
     request.haves.iter().for_each(|oid| encode_line(&mut body, format_args!("have {oid}")));
     encode_line(&mut body, "done");

@@ -56,6 +56,7 @@ pub enum Operation {
     OneCommitFetch,
     SimultaneousFetch,
     ShallowClone,
+    BloblessClone,
     FullClone,
 }
 

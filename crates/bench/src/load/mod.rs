@@ -141,6 +141,7 @@ impl Workload<'_> {
         };
         let push_queues = pushes::PushQueues::new(self, options, push_thread_count)?;
         let git_clients = git_clients::GitClients::set_up(self, options)?;
+        let clone_rate_per_thread = if options.monorepo.is_large { 0.5 } else { 5.0 };
         let fetch_rate = options.read_rate * options.read_mix.fetch;
         let ref_read_rate = options.read_rate - fetch_rate;
 
@@ -174,8 +175,16 @@ impl Workload<'_> {
             }),
             Box::new(|stop| {
                 self.send_clones(
-                    create_group("clone", count_threads(options.clone_rate, 5.0), 1),
+                    create_group("clone", count_threads(options.clone_rate, clone_rate_per_thread), 1),
                     options.clone_rate,
+                    stop,
+                )
+            }),
+            Box::new(|stop| {
+                let rate = options.blobless_clone_rate;
+                self.send_blobless_clones(
+                    create_group("blobless", count_threads(rate, clone_rate_per_thread), 1),
+                    rate,
                     stop,
                 )
             }),

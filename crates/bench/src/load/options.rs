@@ -14,11 +14,15 @@ pub struct MonorepoOptions {
     /// Agent branches
     #[arg(long = "branches", default_value = "20000", value_parser = parse_count, value_name = "N")]
     pub branch_count: usize,
+    /// Generate the large repository: a deep tree with a directory of 5,000 files, and a history with merges.
+    /// It raises the defaults to 300,000 files, a million commits and a blobless clone every 10 s
+    #[arg(long = "large")]
+    pub is_large: bool,
     /// Approximate number of files
-    #[arg(long = "files", default_value = "5000", value_parser = parse_count, value_name = "N")]
+    #[arg(long = "files", default_value = "5000", default_value_if("is_large", "true", "300000"), value_parser = parse_count, value_name = "N")]
     pub file_count: usize,
     /// Commits on main before the run
-    #[arg(long = "commits", default_value = "500", value_parser = parse_count, value_name = "N")]
+    #[arg(long = "commits", default_value = "500", default_value_if("is_large", "true", "1000000"), value_parser = parse_count, value_name = "N")]
     pub commit_count: usize,
 }
 
@@ -45,6 +49,9 @@ pub struct LoadOptions {
     /// Depth-1 clones per second, in addition to --read-rate
     #[arg(long, default_value = "1", value_parser = parse_rate, value_name = "RATE")]
     pub clone_rate: f64,
+    /// Blobless clones per second, in addition to --read-rate
+    #[arg(long, default_value = "0", default_value_if("is_large", "true", "0.1"), value_parser = parse_rate, value_name = "RATE")]
+    pub blobless_clone_rate: f64,
     /// Upper limit of the pack size distribution, in bytes
     #[arg(long, default_value = "4000000", value_parser = parse_count, value_name = "BYTES")]
     pub max_push_size: usize,

@@ -1,10 +1,11 @@
-//! The reads of the standard load: lookups, listings, fetches and shallow clones.
+//! The reads of the standard load: lookups, listings, fetches and clones.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use anyhow::Result;
 use rand::RngExt;
+use refquorum_types::ObjectId;
 
 use super::options::ReadMix;
 use super::{Branch, RECENT_AGENT_COUNT, Workload};
@@ -147,7 +148,8 @@ impl Workload<'_> {
                 let commit =
                     value.and_then(|oid| branch.find_commit(oid)).unwrap_or_else(|| self.get_main_tip());
                 let (wants, haves) = (&[commit.oid], commit.parent.as_slice());
-                let request = FetchRequest { wants, haves, depth: None, is_thin: !is_fully_checked };
+                let request =
+                    FetchRequest { wants, haves, is_thin: !is_fully_checked, ..FetchRequest::default() };
                 let pack = self.fetch_value(remote, branch, value, &request).await?;
                 let end = Instant::now();
                 match is_fully_checked {
@@ -178,18 +180,52 @@ impl Workload<'_> {
         result
     }
 
+    /// Lists main and fetches it with the options of `request`. Returns its value and the pack.
+    async fn clone_main(
+        &self,
+        remote: Remote<'_>,
+        request: FetchRequest<'_>,
+    ) -> Result<(ObjectId, Vec<u8>), Failure> {
+        let clone = async {
+            let value = self.read_ref(remote, self.get_ref(&self.main)).await?;
+            let tip = value.expect("the history allows main no absence after the setup");
+            let request = FetchRequest { wants: &[tip], ..request };
+            Ok((tip, self.fetch_value(remote, &self.main, value, &request).await?))
+        };
+        limit_duration(BULK_TIMEOUT, clone).await
+    }
+
+    pub(super) fn send_blobless_clones(
+        &self,
+        group: WorkerGroup,
+        rate: f64,
+        is_stopping: &AtomicBool,
+    ) -> Result<()> {
+        group.run_open_loop(self.run, rate, is_stopping, async |worker, scheduled_at| {
+            let attempt = worker.begin_attempt_now().replace_start(scheduled_at);
+            let request = FetchRequest { filter: Some("blob:none"), ..FetchRequest::default() };
+            let result = self.clone_main(self.draw_reader(worker, attempt.node_index), request).await;
+            let end = Instant::now();
+            let result = result.and_then(|(tip, pack)| {
+                let describe_absence =
+                    || Failure::Failed(format!("main has moved too far from {tip} to check its clone"));
+                Ok((pack, self.main.find_commit(tip).ok_or_else(describe_absence)?.commit_and_tree_count))
+            });
+            let check_pack =
+                move || result.and_then(|(pack, count)| FetchedPack::check_object_count(&pack, count));
+            let result =
+                tokio::task::spawn_blocking(check_pack).await.expect("checking a pack does not panic");
+            worker.record_result_at(attempt, Operation::BloblessClone, end, result);
+        })
+    }
+
     pub(super) fn send_clones(&self, group: WorkerGroup, rate: f64, is_stopping: &AtomicBool) -> Result<()> {
         let is_first_clone = AtomicBool::new(true);
         group.run_open_loop(self.run, rate, is_stopping, async |worker, scheduled_at| {
             let attempt = worker.begin_attempt_now().replace_start(scheduled_at);
             let remote = self.draw_reader(worker, attempt.node_index);
-            let clone = async {
-                let value = self.read_ref(remote, self.get_ref(&self.main)).await?;
-                let tip = value.expect("the history allows main no absence after the setup");
-                let request = FetchRequest { wants: &[tip], depth: Some(1), ..FetchRequest::default() };
-                Ok((tip, self.fetch_value(remote, &self.main, value, &request).await?))
-            };
-            let result = limit_duration(BULK_TIMEOUT, clone).await;
+            let result =
+                self.clone_main(remote, FetchRequest { depth: Some(1), ..FetchRequest::default() }).await;
             let end = Instant::now();
             let is_fully_checked =
                 is_first_clone.swap(false, Ordering::Relaxed) || worker.draw_index(FULL_CHECK_INTERVAL) == 0;

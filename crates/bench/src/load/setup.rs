@@ -1,7 +1,7 @@
 //! Creates the monorepo, its branches and the agents' tokens on the target.
 
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, ensure};
 
@@ -10,13 +10,13 @@ use super::{Branch, LoadOptions, MonorepoOptions, RECENT_AGENT_COUNT, Shard, Wor
 use crate::client::retry_step;
 use crate::failure::Failure;
 use crate::history::{Outcome, RefValue};
-use crate::monorepo::{Change, Monorepo, SMALL_CHANGE_SIZE, create_pack_writer, finish_pack};
-use crate::protocol::{RefUpdate, iterate_listed_refs};
+use crate::monorepo::{Change, Commit, Monorepo, SMALL_CHANGE_SIZE, create_pack_writer, finish_pack};
+use crate::protocol::{FetchRequest, RefUpdate, iterate_listed_refs};
 use crate::random::create_random;
 use crate::ref_table::{MAIN_REF, RefTable, TrackedRef};
 use crate::remote::{Remote, Repository};
 use crate::run::Run;
-use crate::worker::{WorkerGroup, run_on_worker};
+use crate::worker::{Worker, WorkerGroup, run_on_worker};
 
 const BRANCHES_PER_PUSH: usize = 500;
 const PUSH_CONCURRENCY: usize = 8;
@@ -69,6 +69,48 @@ pub fn create_empty_repository(run: &Run, repository: &Repository) -> Result<()>
     Ok(())
 }
 
+/// Generates the history. The first shard pushes it, and the others wait for that.
+fn import_main(
+    run: &Run,
+    repository: &Repository,
+    options: &MonorepoOptions,
+    shard: Shard,
+) -> Result<(Monorepo, Arc<Commit>)> {
+    if shard.index == 0 {
+        create_empty_repository(run, repository)?;
+    }
+    let mut pushed_oid = None;
+    let mut push_pack = |oid, pack: &[u8]| {
+        let update = RefUpdate { name: MAIN_REF, old: pushed_oid.replace(oid), new: Some(oid) };
+        if shard.index != 0 {
+            return Ok(());
+        }
+        run_on_worker(run, async |worker| {
+            Ok(worker.get_remote(0, repository).apply_updates(&[update], pack).await?)
+        })
+    };
+    let (monorepo, tip) = if options.is_large {
+        Monorepo::generate_large_repository(run.seed, options.file_count, options.commit_count, push_pack)?
+    } else {
+        let (monorepo, pack, tip) =
+            Monorepo::generate_repository(run.seed, options.file_count, options.commit_count);
+        push_pack(tip.oid, &pack)?;
+        (monorepo, tip)
+    };
+    if shard.index != 0 {
+        let request = FetchRequest { wants: &[tip.oid], haves: &[tip.oid], ..FetchRequest::default() };
+        let fetch_tip = async |worker: &Worker<'_>| {
+            Ok(retry_step(async || {
+                let result = worker.get_remote(0, repository).fetch_pack(&request).await;
+                result.map_err(|_| Failure::Failed("shard 0 has not pushed main with this --seed".into()))
+            })
+            .await?)
+        };
+        run_on_worker(run, fetch_tip)?;
+    }
+    Ok((monorepo, tip))
+}
+
 impl<'a> Workload<'a> {
     pub fn set_up(run: &'a Run, plan: WorkloadPlan<'_>) -> Result<Self> {
         let (options, shard) = (plan.monorepo, plan.shard);
@@ -79,14 +121,14 @@ impl<'a> Workload<'a> {
         );
         // Shards have the same seed, but must not send the same traffic.
         run.next_stream_index.fetch_add((shard.index as u64) << 32, Ordering::Relaxed);
-        let (monorepo, pack, tip) =
-            Monorepo::generate_repository(run.seed, options.file_count, options.commit_count);
+        let repository = run.target.select_repository(format!("bench/monorepo-{}", run.seed));
+        let (monorepo, tip) = import_main(run, &repository, options, shard).context("cannot import main")?;
         let format_agent_ref = |number: usize| format!("refs/heads/agents/{number}/work");
         let describe_ref = |name: String, number: usize| match number % shard.count == shard.index {
             true => TrackedRef::new(name, None),
             false => TrackedRef { name, history: None },
         };
-        let mut refs = vec![TrackedRef::new(MAIN_REF.into(), (shard.index != 0).then_some(tip.oid))];
+        let mut refs = vec![TrackedRef::new(MAIN_REF.into(), Some(tip.oid))];
         refs.extend((0..options.branch_count).map(|number| describe_ref(format_agent_ref(number), number)));
         refs.extend(
             (0..plan.git_client_count * shard.count)
@@ -100,7 +142,7 @@ impl<'a> Workload<'a> {
             (shard.index..options.branch_count).step_by(shard.count).map(create_agent).collect();
         let mut workload = Self {
             run,
-            repository: run.target.select_repository(format!("bench/monorepo-{}", run.seed)),
+            repository,
             monorepo,
             main: Branch::new(table.get_index(MAIN_REF), COMMITS_ON_MAIN),
             recent_agents: (0..RECENT_AGENT_COUNT)
@@ -112,8 +154,10 @@ impl<'a> Workload<'a> {
             push_count: AtomicUsize::new(0),
         };
         run.report_value("repository", &workload.repository.name);
-        workload.main.add_commit(tip.clone());
-        workload.import_main(tip.oid.into(), &pack).context("cannot import main")?;
+        workload.main.add_commit(tip);
+        if shard.index != 0 {
+            workload.predict_main();
+        }
         workload.create_branches().context("cannot create the agent branches")?;
         if run.target.is_cluster() {
             workload.create_tokens(plan.is_unscoped).context("cannot create the tokens")?;
@@ -142,24 +186,6 @@ impl<'a> Workload<'a> {
             .into_iter()
             .try_for_each(|(tracked, ticket)| tracked.finish_update(ticket, &outcome))
             .and(result)
-    }
-
-    /// The first shard pushes the history, and the others wait for it.
-    fn import_main(&self, tip: RefValue, pack: &[u8]) -> Result<()> {
-        if self.shard.index == 0 {
-            create_empty_repository(self.run, &self.repository)?;
-        } else {
-            self.predict_main();
-        }
-        run_on_worker(self.run, async |worker| {
-            let remote = worker.get_remote(0, &self.repository);
-            if self.shard.index == 0 {
-                return Ok(self.set_refs(remote, &[(self.main.ref_index, tip)], pack).await?);
-            }
-            let find_main = async || remote.list_ref(MAIN_REF).await.ok().flatten();
-            let describe_absence = || Failure::Failed("shard 0 has not pushed main with this --seed".into());
-            Ok(retry_step(async || find_main().await.map(drop).ok_or_else(describe_absence)).await?)
-        })
     }
 
     /// Gives each agent a commit of its own.

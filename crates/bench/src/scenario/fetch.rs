@@ -137,7 +137,7 @@ fn measure_fetches(
     benchmark.measure_throughput("one_commit_fetch", options.concurrency, async |worker| {
         let rank = draw_zipf_rank(&mut worker.random.borrow_mut(), benchmark.recent_commits.len());
         let (oid, haves) = &benchmark.recent_commits[rank];
-        let request = FetchRequest { wants: &[*oid], haves, depth: None, is_thin: true };
+        let request = FetchRequest { wants: &[*oid], haves, is_thin: true, ..FetchRequest::default() };
         benchmark.send_fetch(worker, worker.begin_attempt_now(), Operation::OneCommitFetch, &request).await
     })?;
     benchmark.measure_throughput("shallow_clone", options.clone_concurrency, async |worker| {
@@ -327,7 +327,8 @@ impl<'a> FetchBenchmark<'a> {
                 Ok(oid)
             })?;
             value = Some(oid);
-            let request = FetchRequest { wants: &[oid], haves: &[parent], depth: None, is_thin: true };
+            let request =
+                FetchRequest { wants: &[oid], haves: &[parent], is_thin: true, ..FetchRequest::default() };
             let group = WorkerGroup::from_concurrency(run, "fetch", client_count);
             let (barrier, start) = (Barrier::new(group.thread_count), OnceLock::new());
             group.run_threads(run, async |worker| {

@@ -1,5 +1,7 @@
 //! Generates a source tree, its history, and the thin packs of new commits.
 
+mod large;
+
 use std::sync::Arc;
 
 use rand::rngs::SmallRng;
@@ -13,8 +15,8 @@ use crate::random::{TextGenerator, create_random, draw_log_uniform, draw_word};
 
 const OID_LENGTH: usize = 20;
 const FILES_PER_LEAF_DIRECTORY: usize = 10;
-/// Subdirectory counts below the top level.
-const INNER_FANOUTS: [usize; 2] = [8, 3];
+const SMALL_SHAPE: TreeShape =
+    TreeShape { inner_fanouts: &[8, 3], file_sizes: (500, 12_000), wide_file_count: 0 };
 /// The pack size of a commit without its new text: the commit, four tree deltas and the framing.
 const COMMIT_OVERHEAD_SIZE: usize = 550;
 const TEXT_COMPRESSION_RATIO: usize = 3;
@@ -48,15 +50,15 @@ pub fn add_whole_object(writer: &mut PackWriter, kind: ObjectKind, data: &[u8]) 
 /// Serializes a commit with a unique message.
 pub fn encode_commit(
     tree: ObjectId,
-    parent: Option<ObjectId>,
+    parents: impl IntoIterator<Item = ObjectId>,
     unix_seconds: u64,
     random: &mut SmallRng,
 ) -> Vec<u8> {
-    let parent = parent.map(|parent| format!("parent {parent}\n")).unwrap_or_default();
+    let parents: String = parents.into_iter().map(|parent| format!("parent {parent}\n")).collect();
     let identity = format!("Agent <agent@example.com> {unix_seconds} +0000");
     let (subject, object, change_id) = (draw_word(random), draw_word(random), random.random::<u128>());
     let message = format!("Update the {subject} of each {object}\n\nChange-Id: I{change_id:032x}\n");
-    format!("tree {tree}\n{parent}author {identity}\ncommitter {identity}\n\n{message}").into_bytes()
+    format!("tree {tree}\n{parents}author {identity}\ncommitter {identity}\n\n{message}").into_bytes()
 }
 
 /// Draws a pack size: 98% from 1 to 20 KB, 1.9% up to 200 KB, and 0.1% up to 4 MB.
@@ -75,6 +77,15 @@ pub struct Change {
     pub directory_seed: u64,
     /// The approximate size of the pack.
     pub size: usize,
+}
+
+struct TreeShape {
+    /// Subdirectory counts below the top level.
+    inner_fanouts: &'static [usize],
+    /// The minimum and maximum of a log-uniform distribution.
+    file_sizes: (usize, usize),
+    /// The files of one more directory at the second level, or 0.
+    wide_file_count: usize,
 }
 
 /// A text file is its original text with one replaceable section in the middle.
@@ -102,15 +113,98 @@ pub struct Commit {
     /// The commit, and the trees and blobs that its parent lacks.
     pub new_oids: Vec<ObjectId>,
     pub generation: u64,
+    /// The objects of a blobless clone.
+    pub commit_and_tree_count: u32,
     root: Arc<Directory>,
 }
 
 /// An object of a new commit, whole or as a delta against `base`.
 struct NewObject {
     oid: ObjectId,
+    kind: ObjectKind,
+    tree: Option<Arc<Directory>>,
     base: Option<ObjectId>,
     entry: Vec<u8>,
     is_binary: bool,
+}
+
+impl Directory {
+    fn count_trees(&self) -> u32 {
+        1 + self.subdirectories.iter().map(|(_, child)| child.count_trees()).sum::<u32>()
+    }
+}
+
+/// Writes oids at ascending offsets of a tree, and adds the result to `objects`.
+fn replace_oids(
+    mut tree: Directory,
+    replacements: &[(usize, ObjectId)],
+    objects: &mut Vec<NewObject>,
+) -> Arc<Directory> {
+    let (mut delta, mut copied_length) = (DeltaEncoder::new(tree.data.len(), tree.data.len()), 0);
+    for &(oid_offset, oid) in replacements {
+        tree.data[oid_offset..oid_offset + OID_LENGTH].copy_from_slice(oid.as_bytes());
+        delta.copy_range(copied_length, oid_offset - copied_length);
+        delta.insert_bytes(oid.as_bytes());
+        copied_length = oid_offset + OID_LENGTH;
+    }
+    delta.copy_range(copied_length, tree.data.len() - copied_length);
+    let (base, oid) = (Some(tree.oid), compute_oid(ObjectKind::Tree, &tree.data));
+    let tree = Arc::new(Directory { oid, ..tree });
+    objects.push(NewObject {
+        oid,
+        kind: ObjectKind::Tree,
+        tree: Some(tree.clone()),
+        base,
+        entry: delta.into_bytes(),
+        is_binary: false,
+    });
+    tree
+}
+
+/// Adds a commit of `root` to `objects`, which are its new trees and blobs.
+fn create_commit(
+    parents: &[&Commit],
+    root: Arc<Directory>,
+    random: &mut SmallRng,
+    objects: &mut Vec<NewObject>,
+) -> Commit {
+    let generation =
+        1 + parents.iter().map(|parent| parent.generation).max().expect("the commit has a parent");
+    let entry = encode_commit(
+        root.oid,
+        parents.iter().map(|parent| parent.oid),
+        ROOT_UNIX_SECONDS + generation,
+        random,
+    );
+    let oid = compute_oid(ObjectKind::Commit, &entry);
+    objects.push(NewObject {
+        oid,
+        kind: ObjectKind::Commit,
+        tree: None,
+        base: None,
+        entry,
+        is_binary: false,
+    });
+    let new_count = objects.iter().filter(|object| object.kind != ObjectKind::Blob).count() as u32;
+    Commit {
+        oid,
+        parent: Some(parents[0].oid),
+        new_oids: objects.iter().map(|object| object.oid).collect(),
+        generation,
+        commit_and_tree_count: parents[0].commit_and_tree_count + new_count,
+        root,
+    }
+}
+
+fn write_objects<'a>(objects: impl IntoIterator<Item = &'a NewObject>, writer: &mut PackWriter) {
+    for object in objects {
+        // Every level stores binary data uncompressed, and level 0 does not search it first.
+        writer.set_compression_level(if object.is_binary { 0 } else { COMPRESSION_LEVEL });
+        match &object.base {
+            Some(base) => writer.add_ref_delta(base, &object.entry),
+            None => writer.add_object(object.kind, &object.entry),
+        };
+    }
 }
 
 pub struct Monorepo {
@@ -125,18 +219,9 @@ impl Monorepo {
         file_count: usize,
         commit_count: usize,
     ) -> (Self, Vec<u8>, Arc<Commit>) {
-        let mut monorepo = Self { text_generator: TextGenerator::new(seed), original_texts: Vec::new() };
         let (mut random, mut writer) = (create_random(seed, "monorepo", 0), create_pack_writer());
-        let top_fanout =
-            file_count.div_ceil(FILES_PER_LEAF_DIRECTORY * INNER_FANOUTS.iter().product::<usize>());
-        let fanouts = [top_fanout.max(1), INNER_FANOUTS[0], INNER_FANOUTS[1]];
-        let root = monorepo.generate_directory(&fanouts, &mut random, &mut writer);
-        let oid = add_whole_object(
-            &mut writer,
-            ObjectKind::Commit,
-            &encode_commit(root.oid, None, ROOT_UNIX_SECONDS, &mut random),
-        );
-        let mut tip = Arc::new(Commit { oid, parent: None, new_oids: vec![oid], generation: 0, root });
+        let (monorepo, mut tip) =
+            Self::generate_root_commit(seed, file_count, &SMALL_SHAPE, &mut random, &mut writer);
         for _ in 1..commit_count {
             let change =
                 Change { directory_seed: random.random(), size: draw_log_uniform(&mut random, 1000, 5000) };
@@ -145,23 +230,65 @@ impl Monorepo {
         (monorepo, finish_pack(writer), tip)
     }
 
+    fn generate_root_commit(
+        seed: u64,
+        file_count: usize,
+        shape: &TreeShape,
+        random: &mut SmallRng,
+        writer: &mut PackWriter,
+    ) -> (Self, Arc<Commit>) {
+        let mut monorepo = Self { text_generator: TextGenerator::new(seed), original_texts: Vec::new() };
+        let top_fanout =
+            file_count.div_ceil(FILES_PER_LEAF_DIRECTORY * shape.inner_fanouts.iter().product::<usize>());
+        let fanouts = [&[top_fanout.max(1)], shape.inner_fanouts].concat();
+        let root = monorepo.generate_directory(shape, 1, &fanouts, random, writer);
+        let oid = add_whole_object(
+            writer,
+            ObjectKind::Commit,
+            &encode_commit(root.oid, None, ROOT_UNIX_SECONDS, random),
+        );
+        let commit_and_tree_count = 1 + root.count_trees();
+        (
+            monorepo,
+            Arc::new(Commit {
+                oid,
+                parent: None,
+                new_oids: vec![oid],
+                generation: 0,
+                commit_and_tree_count,
+                root,
+            }),
+        )
+    }
+
     fn generate_directory(
         &mut self,
+        shape: &TreeShape,
+        file_count: usize,
         fanouts: &[usize],
         random: &mut SmallRng,
         writer: &mut PackWriter,
     ) -> Arc<Directory> {
         let (mut entries, mut files, mut subdirectories) = (Vec::new(), Vec::new(), Vec::new());
-        for index in 0..if fanouts.is_empty() { FILES_PER_LEAF_DIRECTORY } else { 1 } {
-            let (mut text, length) = (Vec::new(), draw_log_uniform(random, 500, 12_000));
+        for index in 0..file_count {
+            let (mut text, length) =
+                (Vec::new(), draw_log_uniform(random, shape.file_sizes.0, shape.file_sizes.1));
             self.text_generator.append_text(random, length, &mut text);
             let oid = add_whole_object(writer, ObjectKind::Blob, &text);
             entries.push((FileMode::FILE, format!("{}_{index}.rs", draw_word(random)), oid));
             files.push((oid, self.original_texts.len() as u32, text.len() as u32));
             self.original_texts.push(text);
         }
-        for index in 0..fanouts.first().copied().unwrap_or(0) {
-            let subdirectory = self.generate_directory(&fanouts[1..], random, writer);
+        // Only the files of the root and of this directory exist if this is the first one at the top level.
+        let has_wide_child = shape.wide_file_count > 0 && self.original_texts.len() == 2;
+        let fanout = fanouts.first().copied().unwrap_or(0);
+        for index in 0..fanout + usize::from(has_wide_child) {
+            let (file_count, fanouts) = match &fanouts[1..] {
+                _ if index == fanout => (shape.wide_file_count, &[][..]),
+                [] => (FILES_PER_LEAF_DIRECTORY, &[][..]),
+                fanouts => (1, fanouts),
+            };
+            let subdirectory = self.generate_directory(shape, file_count, fanouts, random, writer);
             entries.push((FileMode::TREE, format!("{}-{index}", draw_word(random)), subdirectory.oid));
             subdirectories.push(subdirectory);
         }
@@ -198,19 +325,9 @@ impl Monorepo {
     ) -> Arc<Commit> {
         let mut objects = Vec::with_capacity(8);
         let root = self.edit_directory(&parent.root, change, random, &mut objects);
-        let generation = parent.generation + 1;
-        let commit = encode_commit(root.oid, Some(parent.oid), ROOT_UNIX_SECONDS + generation, random);
-        let oid = add_whole_object(writer, ObjectKind::Commit, &commit);
-        for object in objects.iter().rev() {
-            // Every level stores binary data uncompressed, and level 0 does not search it first.
-            writer.set_compression_level(if object.is_binary { 0 } else { COMPRESSION_LEVEL });
-            match &object.base {
-                Some(base) => writer.add_ref_delta(base, &object.entry),
-                None => writer.add_object(ObjectKind::Blob, &object.entry),
-            };
-        }
-        let new_oids = objects.iter().map(|object| object.oid).chain([oid]).collect();
-        Arc::new(Commit { oid, parent: Some(parent.oid), new_oids, generation, root })
+        let commit = create_commit(&[parent], root, random, &mut objects);
+        write_objects(objects.iter().rev(), writer);
+        Arc::new(commit)
     }
 
     /// Returns a child of `parent` and its thin pack.
@@ -255,22 +372,7 @@ impl Monorepo {
             }
             replacements.sort_unstable();
         }
-        let (mut delta, mut copied_length) = (DeltaEncoder::new(old.data.len(), old.data.len()), 0);
-        for (oid_offset, oid) in replacements {
-            new.data[oid_offset..oid_offset + OID_LENGTH].copy_from_slice(oid.as_bytes());
-            delta.copy_range(copied_length, oid_offset - copied_length);
-            delta.insert_bytes(oid.as_bytes());
-            copied_length = oid_offset + OID_LENGTH;
-        }
-        delta.copy_range(copied_length, old.data.len() - copied_length);
-        new.oid = compute_oid(ObjectKind::Tree, &new.data);
-        objects.push(NewObject {
-            oid: new.oid,
-            base: Some(old.oid),
-            entry: delta.into_bytes(),
-            is_binary: false,
-        });
-        Arc::new(new)
+        replace_oids(new, &replacements, objects)
     }
 
     fn edit_file(
@@ -284,6 +386,8 @@ impl Monorepo {
         let is_binary = compressed_size > MAX_TEXT_CHANGE_SIZE;
         let describe_whole = |data: Vec<u8>| NewObject {
             oid: compute_oid(ObjectKind::Blob, &data),
+            kind: ObjectKind::Blob,
+            tree: None,
             base: None,
             entry: data,
             is_binary,
@@ -311,6 +415,8 @@ impl Monorepo {
         delta.copy_range(old_size - suffix.len(), suffix.len());
         NewObject {
             oid: compute_oid(ObjectKind::Blob, &text),
+            kind: ObjectKind::Blob,
+            tree: None,
             base: Some(old_oid),
             entry: delta.into_bytes(),
             is_binary,
