@@ -26,6 +26,7 @@ mod invalid_push;
 mod keep_alive;
 mod large_transactions;
 mod limits;
+mod load_balancing;
 mod logs;
 mod membership;
 mod moving_refs;

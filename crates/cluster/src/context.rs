@@ -20,6 +20,7 @@ use tokio::time::Instant;
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::{BlockingPool, Environment, Executor, PeerNetwork, TaskHandle};
 use crate::membership::Membership;
+use crate::membership::relays::PeerConnectivity;
 use crate::{Error, Result, StartError};
 
 pub(crate) const BALLOT_CEILING_KEY: &[u8] = b"ballot_ceiling";
@@ -55,6 +56,7 @@ pub struct NodeContext {
     pub(crate) storage: Arc<Storage>,
     pub(crate) transport: Arc<dyn PeerNetwork>,
     pub(crate) membership: Membership,
+    pub(crate) peer_connectivity: PeerConnectivity,
     pub(crate) ballot_clock: BallotClock,
     pub(crate) counters: Counters,
     pub(crate) started_at: Instant,
@@ -89,6 +91,7 @@ impl NodeContext {
             storage,
             transport,
             membership,
+            peer_connectivity: PeerConnectivity::default(),
             counters: Counters::default(),
             started_at: Instant::now(),
             generation,

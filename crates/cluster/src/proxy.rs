@@ -10,7 +10,7 @@ use http::{HeaderName, HeaderValue, Request, Response, StatusCode, Uri};
 use refquorum_transport::body::create_full_body;
 use refquorum_transport::{Body, BoxFuture, ProxiedRequest};
 use refquorum_types::{NodeId, RefName};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::environment::Executor;
 use crate::object_transfer::ObjectTransfer;
@@ -26,6 +26,31 @@ const MAX_HOP_COUNT: u8 = 3;
 
 /// A proxied request holds memory, and possibly a peer connection, until its response. Further ones are refused.
 const MAX_PROXIED_COUNT: usize = 4096;
+
+/// Bounds the requests of one kind that a node proxies at once.
+pub struct ProxyLimit {
+    permits: Semaphore,
+    max_count: usize,
+    description: &'static str,
+}
+
+impl ProxyLimit {
+    /// `description` names the requests, in the plural.
+    pub const fn new(max_count: usize, description: &'static str) -> Self {
+        Self { permits: Semaphore::const_new(max_count), max_count, description }
+    }
+
+    pub fn take_permit(&self) -> Result<SemaphorePermit<'_>> {
+        let Self { permits, max_count, description } = self;
+        let refuse_request =
+            |_| Error::Overloaded(format!("this node is already proxying {max_count} {description}"));
+        permits.try_acquire().map_err(refuse_request)
+    }
+}
+
+/// The extension of a write whose receiver claims no transaction. Without a response, its outcome is unknown.
+#[derive(Clone, Copy)]
+pub struct UnclaimedWrite;
 
 /// Serves the client requests that peers have proxied.
 pub trait ProxyHandler: Send + Sync {
@@ -51,7 +76,7 @@ pub struct Proxy {
     claims: Arc<Claims>,
     transfer: Arc<ObjectTransfer>,
     handler: OnceLock<Box<dyn ProxyHandler>>,
-    permits: Semaphore,
+    limit: ProxyLimit,
 }
 
 impl Proxy {
@@ -61,7 +86,7 @@ impl Proxy {
             claims,
             transfer,
             handler: OnceLock::new(),
-            permits: Semaphore::new(MAX_PROXIED_COUNT),
+            limit: ProxyLimit::new(MAX_PROXIED_COUNT, "requests"),
         }
     }
 
@@ -117,9 +142,8 @@ impl Proxy {
         if is_in_reserve(&node) && !nodes.iter().all(is_in_reserve) {
             return Err(Error::NoQuorum(format!("the replica on node {node} has low disk space")));
         }
-        let _permit = self.permits.try_acquire().map_err(|_| {
-            Error::Overloaded(format!("this node is already proxying {MAX_PROXIED_COUNT} requests"))
-        })?;
+        let _permit = self.limit.take_permit()?;
+        let is_unclaimed = request.extensions().get::<UnclaimedWrite>().is_some();
         self.context.counters.forwarded_requests.inc();
         request.extensions_mut().insert(ProxiedRequest);
         request.headers_mut().insert(HOP_COUNT_HEADER, HeaderValue::from(u16::from(hop_count) + 1));
@@ -131,12 +155,16 @@ impl Proxy {
             biased;
             result = self.context.transport.send_request(node, request) => match result {
                 Ok(response) => return Ok(Forwarded::Response(response)),
+                Err(error) if !error.may_have_been_sent() => return Err(Error::NoQuorum(error.to_string())),
                 Err(error) => error.to_string(),
             },
             false = self.context.probe_after_delay(node), if nodes.len() > 1 => {
                 format!("the replica on node {node} does not answer")
             }
         };
+        if is_unclaimed {
+            return Err(Error::OutcomeUnknown(reason));
+        }
         // A replica claims a transaction only after its previous one has failed, so at most one commits.
         for claim in attempt.map(|attempt| attempt.end_attempt()).unwrap_or_default().iter().rev() {
             if Box::pin(self.claims.settle_claim(claim, node)).await? {

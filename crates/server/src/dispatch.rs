@@ -25,6 +25,8 @@ use crate::route::{API_PREFIX, AdminRoute, PublicRoute, RepositoryRoute, Route};
 use crate::smart_http::{advertisement, fetch, push};
 
 pub(crate) const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-request-id");
+/// Names the node in its response to `/servingz`. `deploy/nginx.conf` routes by it.
+const NODE_HEADER: HeaderName = HeaderName::from_static("refquorum-node");
 /// Bounds the attempts of a request whose repository keeps being renamed or deleted.
 pub(crate) const MAX_ATTEMPT_COUNT: usize = 3;
 /// How long a failed request may take to send the rest of its body before its connection is closed.
@@ -126,6 +128,13 @@ async fn serve_route(
 async fn serve_call(call: &Call<'_>, route: Route<'_>, name: Option<RepositoryName>) -> Result<Response> {
     if let Route::Admin(route) = route {
         call.check_token()?;
+        // The cluster status is the view of the called node.
+        if route != AdminRoute::DescribeCluster
+            && let Err(ClusterError::Elsewhere(relays)) =
+                call.server.cluster.context.check_system_connectivity(call.hop_count)
+        {
+            return Box::pin(forward_route(call, &relays, Route::Admin(route))).await;
+        }
         Box::pin(call.confirm_admin_token(route)).await?;
     }
     let is_read = route.is_read();
@@ -171,6 +180,20 @@ fn check_running(server: &Server) -> Result<()> {
     }
 }
 
+fn check_serving(server: &Server) -> Result<Response> {
+    let context = &server.cluster.context;
+    check_running(server)?;
+    if !context.is_serving() {
+        return Err(
+            ClusterError::NoQuorum("neither this node nor a peer of it reaches a majority".into()).into()
+        );
+    }
+    let mut response = build_ok_response(TEXT_TYPE, "serving\n");
+    let name = HeaderValue::from_str(&context.config.name).ok();
+    response.headers_mut().extend(name.map(|name| (NODE_HEADER, name)));
+    Ok(response)
+}
+
 fn serve_public_route(server: &Server, route: PublicRoute) -> Result<Response> {
     match route {
         PublicRoute::Health => Ok(build_ok_response(TEXT_TYPE, "ok\n")),
@@ -179,6 +202,7 @@ fn serve_public_route(server: &Server, route: PublicRoute) -> Result<Response> {
                 .into())
         }
         PublicRoute::Readiness => check_running(server).map(|()| build_ok_response(TEXT_TYPE, "ready\n")),
+        PublicRoute::Serving => check_serving(server),
         PublicRoute::Metrics => {
             Ok(server.metrics.build_response(&server.budgets, server.connections.count_connections()))
         }

@@ -6,11 +6,13 @@ use http::header::{ACCEPT_ENCODING, AUTHORIZATION, CONNECTION, DATE, TRANSFER_EN
 use http::{HeaderName, HeaderValue, Method, Request, Uri};
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
-use refquorum_cluster::{Error as ClusterError, Forwarded, ProxiedWrite, ProxyHandler};
+use refquorum_cluster::{
+    Error as ClusterError, Forwarded, ProxiedWrite, ProxyHandler, ProxyLimit, UnclaimedWrite,
+};
 use refquorum_transport::body::{box_body, create_full_body};
 use refquorum_transport::{Body, BoxFuture, ShortRequest};
 use refquorum_types::NodeId;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
 
 use crate::api::refs::build_transaction_response;
 use crate::call::{Call, Origin};
@@ -25,11 +27,9 @@ use crate::smart_http::GIT_PROTOCOL_HEADER;
 /// Marks the refusal of a node that is shutting down, which another replica would not repeat.
 const SHUTDOWN_HEADER: HeaderName = HeaderName::from_static("refquorum-shutdown");
 /// Hot repositories leave the rest of the node's limit on proxied requests to the others.
-const MAX_HOT_PROXIED_COUNT: usize = 3584;
-static HOT_PROXY_PERMITS: Semaphore = Semaphore::const_new(MAX_HOT_PROXIED_COUNT);
+static HOT_LIMIT: ProxyLimit = ProxyLimit::new(3584, "requests to hot repositories");
 /// So do long polls, each of which counts for minutes.
-const MAX_PROXIED_LONG_POLL_COUNT: usize = 3072;
-static LONG_POLL_PERMITS: Semaphore = Semaphore::const_new(MAX_PROXIED_LONG_POLL_COUNT);
+static LONG_POLL_LIMIT: ProxyLimit = ProxyLimit::new(3072, "long polls");
 
 pub(crate) struct PeerRequestHandler(pub Arc<Server>);
 
@@ -99,15 +99,13 @@ fn is_ref_read(call: &Call<'_>, route: Route<'_>) -> bool {
 pub(crate) async fn forward_route(call: &Call<'_>, nodes: &[NodeId], route: Route<'_>) -> Result<Response> {
     let is_long_poll =
         matches!(route, Route::Repository(_, RepositoryRoute::ReadRef { .. })) && !is_ref_read(call, route);
-    let _permit = is_long_poll.then(|| LONG_POLL_PERMITS.try_acquire()).transpose().map_err(|_| {
-        ClusterError::Overloaded(format!(
-            "this node is already proxying {MAX_PROXIED_LONG_POLL_COUNT} long polls"
-        ))
-    })?;
+    let _permit = is_long_poll.then(|| LONG_POLL_LIMIT.take_permit()).transpose()?;
     let create_request = || {
         let mut request = Request::new(create_full_body(call.body.clone()));
         if is_ref_read(call, route) {
             request.extensions_mut().insert(ShortRequest);
+        } else if matches!(route, Route::Admin(_)) && route.is_write() && !call.head.method.is_safe() {
+            request.extensions_mut().insert(UnclaimedWrite);
         }
         Ok(request)
     };
@@ -130,12 +128,7 @@ pub(crate) async fn forward_call(
     is_write: bool,
     mut create_request: impl FnMut() -> Result<Request<Body>>,
 ) -> Result<Forwarded> {
-    let _permit =
-        get_executor_kind().is_hot.then(|| HOT_PROXY_PERMITS.try_acquire()).transpose().map_err(|_| {
-            ClusterError::Overloaded(format!(
-                "this node is already proxying {MAX_HOT_PROXIED_COUNT} requests to hot repositories"
-            ))
-        })?;
+    let _permit = get_executor_kind().is_hot.then(|| HOT_LIMIT.take_permit()).transpose()?;
     let mut last_error = ClusterError::Elsewhere(Vec::new());
     for index in 0..nodes.len() {
         let mut request = create_request()?;

@@ -24,6 +24,7 @@ pub(crate) enum Route<'a> {
 pub(crate) enum PublicRoute {
     Health,
     Readiness,
+    Serving,
     Metrics,
     OpenApi,
 }
@@ -139,6 +140,7 @@ impl<'a> Route<'a> {
                 &["limit", "start_after"]
             }
             Self::Admin(AdminRoute::DeleteRepository(_)) => &["deleted_only", "purge"],
+            Self::Admin(AdminRoute::ListUnclonableRefs(_)) => &["audit"],
             Self::Repository(_, ListRefs) => &["prefix"],
             Self::Repository(_, ReadRef { .. }) => &["known_oid", "wait_seconds"],
             Self::Repository(_, ListHistory { .. }) => &["limit", "cursor"],
@@ -173,6 +175,7 @@ fn find_route<'a>(method: &str, path: &'a str, query: Option<&str>) -> Option<Ro
     let api_route = path.strip_prefix(API_PREFIX).and_then(|path| find_api_route(method, path));
     api_route.or_else(|| match (method, path) {
         ("GET", "/healthz") => Some(Route::Public(PublicRoute::Health)),
+        ("GET", "/servingz") => Some(Route::Public(PublicRoute::Serving)),
         ("GET", "/readyz") => Some(Route::Public(PublicRoute::Readiness)),
         ("GET", "/metrics") => Some(Route::Public(PublicRoute::Metrics)),
         _ => find_git_route(method, path.strip_prefix('/')?, query),

@@ -19,6 +19,10 @@ impl NodeProcess {
         self.0.try_wait().unwrap().is_some()
     }
 
+    pub fn get_pid(&self) -> u32 {
+        self.0.id()
+    }
+
     pub fn wait_for_exit(&mut self) -> ExitStatus {
         wait_until("the node has exited", || self.has_exited());
         self.0.wait().unwrap()

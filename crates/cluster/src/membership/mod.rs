@@ -11,6 +11,7 @@ mod reachability;
 mod rebalancer;
 mod recovery;
 mod registration;
+pub(crate) mod relays;
 mod restart;
 mod revocation;
 mod seat_copy;

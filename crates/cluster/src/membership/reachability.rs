@@ -53,10 +53,9 @@ impl NodeContext {
     /// Returns whether the node votes in every seat that it holds, and reaches a majority of each group.
     pub fn is_ready(&self) -> bool {
         let view = self.membership.view.load_full();
-        let has_majority = |group| self.list_responsive_replicas(group).len() + 1 >= QUORUM_SIZE;
         view.can_vote()
             && view.joining_groups.is_empty()
-            && view.voting_groups.iterate_groups().all(has_majority)
+            && view.voting_groups.iterate_groups().all(|group| self.reaches_majority(group))
     }
 
     pub(crate) fn is_node_responsive(&self, node: NodeId) -> bool {
@@ -64,12 +63,24 @@ impl NodeContext {
     }
 
     pub(crate) fn count_unresponsive_peers(&self) -> usize {
-        let Some(map) = self.membership.get_map() else { return 0 };
-        map.nodes.iter().filter(|node| !self.is_node_responsive(node.id)).count()
+        self.list_unresponsive_peers().len()
+    }
+
+    /// The result is sorted.
+    pub(crate) fn list_unresponsive_peers(&self) -> Vec<NodeId> {
+        let Some(map) = self.membership.get_map() else { return Vec::new() };
+        let mut nodes: Vec<_> =
+            map.nodes.iter().map(|node| node.id).filter(|node| !self.is_node_responsive(*node)).collect();
+        nodes.sort_unstable();
+        nodes
+    }
+
+    pub(super) fn reaches_majority(&self, group: GroupId) -> bool {
+        self.list_coordinators(group).count() >= QUORUM_SIZE
     }
 
     /// Returns the other responsive replicas of `group` that vote in it, nearest first, except that one
-    /// which is about to lose its seat comes last.
+    /// which is about to lose its seat or lacks a majority comes last.
     ///
     /// Those of this node's site come in an order that depends on the group and on this node. Their round trips differ
     /// only by noise, which would otherwise send all proxied requests to the same nodes.
@@ -89,7 +100,9 @@ impl NodeContext {
             let hash = FixedState::default().hash_one((group, self.node_id, node));
             (Some(node) == leaving_node, if is_local { Duration::ZERO } else { round_trip }, hash)
         });
-        voters.into_iter().map(|(_, node)| node).collect()
+        let mut nodes: Vec<_> = voters.into_iter().map(|(_, node)| node).collect();
+        self.peer_connectivity.sort_nodes(&mut nodes);
+        nodes
     }
 
     /// Returns whether `node` answers a probe in time.

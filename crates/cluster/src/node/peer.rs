@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::Cluster;
 use crate::encoding::{decode_value, encode_value};
 use crate::membership::Report;
+use crate::membership::relays::Connectivity;
 use crate::proxy::HOP_COUNT_HEADER;
 use crate::rpc::build_response;
 
@@ -21,6 +22,7 @@ struct Heartbeat {
     indexed_position: LogPosition,
     disk_space: DiskSpace,
     membership: Report,
+    connectivity: Connectivity,
 }
 
 pub(crate) struct PeerEndpoint(pub Arc<Cluster>);
@@ -42,6 +44,7 @@ impl PeerHandler for PeerEndpoint {
         let heartbeat = Heartbeat {
             ballot_round: context.ballot_clock.get_round(),
             indexed_position: context.storage.get_indexed_position(),
+            connectivity: context.build_connectivity(),
             disk_space: context.storage.get_disk_space(),
             membership: context.membership.build_report(receiver),
         };
@@ -54,6 +57,7 @@ impl PeerHandler for PeerEndpoint {
                 self.0.membership.handle_report(sender, heartbeat.membership);
                 if !self.0.context.membership.is_foreign_peer(sender) {
                     self.0.context.ballot_clock.observe_round(heartbeat.ballot_round);
+                    self.0.context.record_connectivity(sender, heartbeat.connectivity);
                     self.0.anti_entropy.record_position(sender, heartbeat.indexed_position);
                     self.0.transfer.record_disk_space(sender, heartbeat.disk_space);
                 }

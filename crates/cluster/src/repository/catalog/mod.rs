@@ -109,6 +109,7 @@ impl Repositories {
             }
         }
         let name_group = self.get_catalog_id(name)?.group;
+        self.context.check_connectivity(name_group, hop_count)?;
         if hop_count == 0 && self.context.membership.get_voting_group(name_group).is_none() {
             return Err(self.build_elsewhere_error(name_group));
         }
@@ -118,6 +119,7 @@ impl Repositories {
     }
 
     async fn open_entry(self: &Arc<Self>, entry: Arc<CatalogEntry>, hop_count: u8) -> Result<Repository> {
+        self.context.check_connectivity(entry.repository.group, hop_count)?;
         if self.context.membership.get_voting_seats(&entry.repository).is_none() {
             return Err(self.build_elsewhere_error(entry.repository.group));
         }

@@ -1,0 +1,102 @@
+//! In a partial partition, a node without a majority proxies its requests to a relay: a peer that has one.
+//! Heartbeats tell which peer does. An outdated report costs only a refusal.
+
+use std::collections::BTreeMap;
+
+use arc_swap::ArcSwap;
+use refquorum_types::{GroupId, NodeId, QUORUM_SIZE, RepositoryId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, NodeContext, Result};
+
+/// The number of evenly spaced groups from which a node judges whether it reaches most groups.
+const SAMPLED_GROUP_COUNT: usize = 15;
+
+/// The part of a heartbeat that tells what its sender reaches. The default is that of a healthy cluster.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Connectivity {
+    /// Sorted.
+    unresponsive_nodes: Vec<NodeId>,
+    /// The sender reaches no majority of voters in most groups.
+    lacks_majority: bool,
+}
+
+impl Connectivity {
+    fn reaches_node(&self, node: NodeId) -> bool {
+        self.unresponsive_nodes.binary_search(&node).is_err()
+    }
+}
+
+/// The reports that affect routing: those of peers that lack a majority, or that reach a node which this one does not.
+#[derive(Default)]
+pub(crate) struct PeerConnectivity(ArcSwap<BTreeMap<NodeId, Connectivity>>);
+
+impl PeerConnectivity {
+    /// Moves the peers that lack a majority to the end of `nodes`.
+    pub fn sort_nodes(&self, nodes: &mut [NodeId]) {
+        let reports = self.0.load();
+        nodes.sort_by_key(|node| reports.get(node).is_some_and(|report| report.lacks_majority));
+    }
+}
+
+impl NodeContext {
+    pub(crate) fn build_connectivity(&self) -> Connectivity {
+        let lacks_majority = !self.test_most_groups(|group| self.reaches_majority(group));
+        Connectivity { unresponsive_nodes: self.list_unresponsive_peers(), lacks_majority }
+    }
+
+    pub(crate) fn record_connectivity(&self, peer: NodeId, report: Connectivity) {
+        let is_relevant = report.lacks_majority
+            || self.list_unresponsive_peers().into_iter().any(|node| report.reaches_node(node));
+        let (report, reports) = (is_relevant.then_some(report), &self.peer_connectivity.0);
+        if reports.load().get(&peer) != report.as_ref() {
+            reports.rcu(|reports| {
+                let others =
+                    reports.iter().filter(|(node, _)| **node != peer && self.is_node_responsive(**node));
+                let entries = others.chain(report.iter().map(|report| (&peer, report)));
+                entries.map(|(node, report)| (*node, report.clone())).collect::<BTreeMap<_, _>>()
+            });
+        }
+    }
+
+    /// Returns whether the node can answer requests to most groups, itself or through a relay. A few groups without
+    /// a majority must not take every node out of the load balancers.
+    pub fn is_serving(&self) -> bool {
+        self.test_most_groups(|group| self.reaches_majority(group) || !self.list_relays(group).is_empty())
+    }
+
+    /// Fails with [`Error::Elsewhere`] if only a relay can serve a client's request to `group`.
+    pub(crate) fn check_connectivity(&self, group: GroupId, hop_count: u8) -> Result<()> {
+        let relays = if hop_count == 0 { self.list_relays(group) } else { Vec::new() };
+        if relays.is_empty() { Ok(()) } else { Err(Error::Elsewhere(relays)) }
+    }
+
+    /// Like `check_connectivity`, for an administrative request.
+    pub fn check_system_connectivity(&self, hop_count: u8) -> Result<()> {
+        self.check_connectivity(RepositoryId::SYSTEM.group, hop_count)
+    }
+
+    /// Returns the responsive peers that reach a majority of `group`, nearest first, or none if this node does.
+    fn list_relays(&self, group: GroupId) -> Vec<NodeId> {
+        let reports = self.peer_connectivity.0.load();
+        if reports.values().all(|report| report.lacks_majority) || self.reaches_majority(group) {
+            return Vec::new();
+        }
+        let seats = self.membership.view.load().get_group(group).map(|group| group.seats);
+        let candidates = reports.iter().filter(|(_, report)| {
+            let reached_seats = seats.iter().flatten().filter(|seat| report.reaches_node(seat.node));
+            !report.lacks_majority && reached_seats.count() >= QUORUM_SIZE
+        });
+        let mut relays: Vec<_> =
+            candidates.filter_map(|(node, _)| Some((self.transport.get_round_trip(*node)?, *node))).collect();
+        relays.sort_unstable();
+        relays.into_iter().map(|(_, node)| node).collect()
+    }
+
+    fn test_most_groups(&self, predicate: impl Fn(GroupId) -> bool) -> bool {
+        let group_count = self.membership.get_map().map_or(0, |map| map.groups.len());
+        let sample_size = SAMPLED_GROUP_COUNT.min(group_count);
+        let groups = (0..sample_size).map(|index| GroupId((index * group_count / sample_size) as u32));
+        groups.filter(|group| predicate(*group)).nth(sample_size.saturating_sub(1) / 2).is_some()
+    }
+}

@@ -1,0 +1,171 @@
+//! `/servingz`, requests through a relay, and the load balancer configurations in `deploy/`.
+
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use refquorum_dev::Partition;
+
+use crate::harness::*;
+
+/// The time within which `docs/operations.md` says that a load balancer avoids a failed node.
+const DETECTION_TIME: Duration = Duration::from_secs(4);
+
+fn wait_for_serving_status(cluster: &TestCluster, node_name: &str, expected_status: u16) {
+    wait_until(&format!("/servingz of {node_name} is {expected_status}"), || {
+        let response = cluster.send_request(node_name, "GET", "/servingz", &[], &[]);
+        response.is_ok_and(|response| response.status == expected_status)
+    });
+}
+
+fn connect_only_to_neighbor(cluster: &TestCluster, node_name: &str, neighbor_name: &str) {
+    cluster.set_partition(Partition::new(&[node_name], &[neighbor_name])).unwrap();
+    wait_until("the node has no majority", || {
+        cluster.send_request(node_name, "GET", "/readyz", &[], &[]).unwrap().status == 503
+    });
+    wait_for_serving_status(cluster, node_name, 200);
+}
+
+#[test]
+fn serves_through_a_neighbor_only_while_that_has_a_majority() {
+    let cluster = TestCluster::start_private(&[]);
+    connect_only_to_neighbor(&cluster, EAST_1, EAST_2);
+    let (remote, local) = (cluster.create_remote().issue_token(&[MAIN], 3600), GitRepository::create_empty());
+    for size in [1, 2 << 20] {
+        let oid = local.commit_file("file", generate_random_bytes(size));
+        local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+        remote.assert_refs(&[(MAIN, &oid)]);
+    }
+    local.commit_file("file", "from another site");
+    local.run_git(&["push", &remote.get_url(WEST_1), "main"]);
+    local.assert_mirrored_at(&remote.get_url(EAST_1));
+
+    cluster.partition_nodes(&[EAST_1, EAST_2]).unwrap();
+    let [old_oid, new_oid] = ["main", "main~"].map(|revision| local.resolve_revision(revision));
+    let read_ref = || remote.send_get(EAST_1, &format!("/{MAIN}"));
+    let update_ref = || remote.update_refs(EAST_1, &[(MAIN, Some(&old_oid), Some(&new_oid))]);
+    // The first request arrives before either node has noticed the partition.
+    for send_request in [&read_ref as &dyn Fn() -> Response, &update_ref, &read_ref] {
+        let start_time = Instant::now();
+        assert_eq!(send_request().expect_error(503), "no_quorum");
+        assert!(start_time.elapsed() < Duration::from_secs(2), "{:?}", start_time.elapsed());
+    }
+    for (node_name, expected_status) in [(EAST_1, 503), (EAST_2, 503), (WEST_1, 200)] {
+        wait_for_serving_status(&cluster, node_name, expected_status);
+    }
+    cluster.heal_partition().unwrap();
+    wait_for_serving_status(&cluster, EAST_1, 200);
+}
+
+#[test]
+fn neighbor_without_a_replica_avoids_the_replica_without_a_majority() {
+    let cluster = TestCluster::start_private(&["--sites=east=3,west=2,far=1"]);
+    let (remotes, local) = ([(); 24].map(|()| cluster.create_remote()), GitRepository::create_empty());
+    let oid = local.commit_file("file", "1");
+    connect_only_to_neighbor(&cluster, EAST_1, EAST_2);
+    // The next heartbeat of `EAST_1` tells its neighbor.
+    std::thread::sleep(Duration::from_secs(1));
+    for remote in &remotes {
+        local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+        remote.assert_refs(&[(MAIN, &oid)]);
+    }
+}
+
+/// Runs a configuration of `deploy/` with only its addresses and certificates replaced.
+fn check_load_balancer(template: &str, create_balancer_command: impl Fn(&Path) -> Command) {
+    let (cluster, directory) = (TestCluster::start_private(&[]), create_directory());
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let [key_file, config_file, log_file] =
+        ["key.pem", "config", "log"].map(|name| directory.path().join(name));
+    let key = rcgen::generate_simple_self_signed(["git.example.com".into(), "127.0.0.1".into()]).unwrap();
+    std::fs::write(&key_file, key.cert.pem() + &key.signing_key.serialize_pem()).unwrap();
+    let (address, key_path) =
+        (TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap(), key_file.to_str().unwrap());
+    let mut config = template
+        .replace("/etc/refquorum/balancer.pem", key_path)
+        .replace("/etc/ssl/certs/ca-certificates.crt", key_path)
+        .replace(" *:443", " :443")
+        .replace(" :443", &format!(" {address}"));
+    let nodes = [EAST_1, EAST_2, WEST_1, WEST_2].map(|node_name| {
+        let node = cluster.get_node(node_name);
+        config =
+            config.replace(&format!("{node_name}.example.com:443"), node.url.trim_start_matches("http://"));
+        cluster.kill_nodes(&[node_name]);
+        NodeProcess::spawn_node(cluster.create_https_command(node_name, &key_file, &key_file), &node.log_file)
+    });
+    local.run_git(&["config", "http.sslCAInfo", key_path]);
+    let wait_for_listing = |url: &str| {
+        wait_until("Git lists the refs", || {
+            local.create_command(&["ls-remote", url]).output().unwrap().status.success()
+        });
+    };
+    for node_name in [EAST_1, EAST_2, WEST_1, WEST_2] {
+        wait_for_listing(&remote.get_url(node_name).replace("http:", "https:"));
+    }
+    std::fs::write(&config_file, config).unwrap();
+    std::fs::write(&log_file, "").unwrap();
+    let mut command = create_balancer_command(&config_file);
+    command.stdout(std::process::Stdio::null());
+    let _balancer = NodeProcess::spawn_node(command, &log_file);
+    let url = format!("https://git:{}@{address}/{}.git", remote.token, remote.name);
+    wait_for_listing(&url);
+
+    let push_commits = |count, size| {
+        for _ in 0..count {
+            let oid = local.commit_file("file", generate_random_bytes(size));
+            local.run_git(&["push", &url, "main"]);
+            assert_contains(&local.run_git(&["ls-remote", &url, MAIN]), &oid);
+        }
+    };
+    push_commits(1, 30_000_000);
+    let clone = GitRepository::clone_remote(&[&format!("--config=http.sslCAInfo={key_path}"), &url]);
+    assert_eq!(clone.resolve_revision("main"), local.resolve_revision("main"));
+
+    let check_service = || {
+        std::thread::sleep(DETECTION_TIME);
+        push_commits(20, 16);
+    };
+    for isolated_names in [&[EAST_1][..], &[EAST_1, EAST_2]] {
+        cluster.partition_nodes(isolated_names).unwrap();
+        check_service();
+    }
+    // Only the nodes that have returned can serve.
+    cluster.partition_nodes(&[WEST_1, WEST_2]).unwrap();
+    check_service();
+    cluster.heal_partition().unwrap();
+    send_signal(nodes[0].get_pid(), "STOP");
+    check_service();
+
+    cluster.partition_nodes(&[EAST_2, FAR_1]).unwrap();
+    std::thread::sleep(DETECTION_TIME);
+    assert_contains(&local.run_failing_git(&["ls-remote", &url]), "503");
+}
+
+#[test]
+#[ignore = "needs haproxy; .ci/run runs it"]
+fn haproxy_passes_a_large_push_and_avoids_failed_nodes() {
+    check_load_balancer(include_str!("../../deploy/haproxy.cfg"), |config_file| {
+        let mut command = Command::new("haproxy");
+        command.args(["-db", "-f"]).arg(config_file);
+        command
+    });
+}
+
+#[test]
+#[ignore = "needs nginx; .ci/run runs it"]
+fn nginx_passes_a_large_push_and_avoids_failed_nodes() {
+    check_load_balancer(include_str!("../../deploy/nginx.conf"), |config_file| {
+        let main_file = config_file.with_extension("main");
+        let directories =
+            ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(|name| format!("{name}_temp_path tmp;"));
+        let text = format!(
+            "daemon off; master_process off; pid pid; events {{}} http {{ access_log off; {} include config; }}",
+            directories.concat()
+        );
+        std::fs::write(&main_file, text).unwrap();
+        let mut command = Command::new("nginx");
+        command.args(["-e", "stderr", "-p"]).arg(config_file.parent().unwrap()).arg("-c").arg(main_file);
+        command
+    });
+}
