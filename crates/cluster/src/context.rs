@@ -9,6 +9,7 @@ use prometheus_client::metrics::counter::Counter;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use refquorum_config::NodeConfig;
+use refquorum_git::MemoryBudget;
 use refquorum_replication::{BallotClock, Sequence};
 use refquorum_storage::Storage;
 use refquorum_types::NodeId;
@@ -51,6 +52,7 @@ pub(crate) async fn write_metadata(storage: &Storage, key: &[u8], value: &impl S
 
 pub struct NodeContext {
     pub config: NodeConfig,
+    pub memory_budget: Arc<MemoryBudget>,
     pub(crate) node_id: NodeId,
     pub(crate) environment: Arc<dyn Environment>,
     pub(crate) storage: Arc<Storage>,
@@ -85,6 +87,7 @@ impl NodeContext {
         let ballot_ceiling = read_metadata(&storage, BALLOT_CEILING_KEY)?.unwrap_or(0);
         Ok(Arc::new(Self {
             ballot_clock: BallotClock::new(environment.generate_random(), ballot_ceiling),
+            memory_budget: MemoryBudget::new(config.limits.memory_budget),
             config,
             node_id,
             environment,

@@ -3,6 +3,7 @@
 mod certificates;
 mod error;
 mod file;
+mod memory;
 mod node;
 mod token_keys;
 pub mod units;

@@ -151,6 +151,9 @@ impl Default for CacheConfig {
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
+    /// Memory of all traversals, validations, request bodies and responses together.
+    #[serde(deserialize_with = "deserialize_size")]
+    pub memory_budget: u64,
     /// Size of a pushed pack.
     #[serde(deserialize_with = "deserialize_size")]
     pub max_pack_size: u64,
@@ -181,6 +184,7 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
+            memory_budget: crate::memory::compute_default_budget(),
             max_pack_size: 16 * GIB,
             max_object_size: 512 * MIB,
             max_object_count: 20_000_000,

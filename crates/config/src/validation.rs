@@ -116,6 +116,7 @@ fn check_ranges(config: &NodeConfig) -> Result<(), Violation> {
         ("group_count", config.group_count.into(), 1..=MAX_GROUP_COUNT.into()),
         ("worker_threads", config.worker_threads as u64, 1..=MAX_WORKER_THREADS as u64),
         ("copy_rate", config.copy_rate, 1..=u64::MAX),
+        ("limits.memory_budget", limits.memory_budget, crate::memory::MIN_MEMORY_BUDGET..=u64::MAX),
         ("limits.max_pack_size", limits.max_pack_size, 1..=u64::MAX),
         ("limits.max_object_size", limits.max_object_size, 1..=u64::MAX),
         ("limits.max_object_count", limits.max_object_count.into(), 1..=u64::MAX),

@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use refquorum_cluster::Cluster;
+use refquorum_git::{MemoryBudget, Reservation, ShortagePolicy};
 use refquorum_transport::Body;
 use refquorum_transport::body::{BodyWriter, create_channel_body, create_full_body};
 use refquorum_types::RepositoryId;
@@ -17,6 +18,9 @@ const TASKS_PER_WORKER_THREAD: usize = 4;
 const MIN_TASK_COUNT: usize = 16;
 /// A response up to this size is sent whole, with its length.
 const MAX_BUFFERED_RESPONSE_SIZE: usize = 256 << 10;
+/// The memory of the output buffers of a task, and the additional memory of those of a stream.
+const TASK_BUFFER_SIZE: usize = 2 * MAX_BUFFERED_RESPONSE_SIZE;
+const STREAM_BUFFER_SIZE: usize = 512 << 10;
 /// Input up to this size is parsed on the calling thread.
 const MAX_INLINE_INPUT_SIZE: usize = 32 << 10;
 
@@ -52,10 +56,17 @@ impl BlockingTasks {
     pub async fn run_read_task<T: Send + 'static>(
         &self,
         repository: &RepositoryId,
-        task: impl FnOnce() -> Result<T> + Send + 'static,
+        task: impl FnOnce(&Reservation) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let permits = self.read_quotas.get_quotas(repository).acquire_task_permits().await?;
-        self.cluster.context.run_blocking(move || (task(), permits).0).await
+        let reservation = self.admit_read(&self.read_quotas.get_quotas(repository)).await?;
+        self.cluster.context.run_blocking(move || task(&reservation)).await
+    }
+
+    /// The permits bound the small tasks. The memory budget bounds a task that has become large, until its end.
+    async fn admit_read(&self, quotas: &ReadQuotas) -> Result<Reservation> {
+        let reservation = self.cluster.context.memory_budget.create_reservation(ShortagePolicy::WaitOrFail);
+        reservation.hold_while_small(quotas.acquire_task_permits().await?);
+        Ok(reservation)
     }
 
     /// Runs `task`, whose cost is proportional to `input_size`, on the calling thread if that is small.
@@ -73,21 +84,24 @@ impl BlockingTasks {
         &self,
         repository: &RepositoryId,
         request_id: &str,
-        task: impl FnOnce(&mut dyn Write) -> Result<()> + Send + 'static,
+        task: impl FnOnce(&Reservation, &mut dyn Write) -> Result<()> + Send + 'static,
     ) -> Result<Body> {
         let (sender, receiver) = oneshot::channel();
         let quotas = self.read_quotas.get_quotas(repository);
-        let mut output = ResponseOutput {
-            permits: quotas.acquire_task_permits().await?,
-            quotas,
-            sender: Some(sender),
-            buffer: Vec::new(),
-            writer: None,
-        };
-        let request_id = request_id.to_owned();
+        let reservation = self.admit_read(&quotas).await?;
+        let (request_id, budget) = (request_id.to_owned(), self.cluster.context.memory_budget.clone());
         drop(self.cluster.context.run_blocking(move || {
-            let result = task(&mut output);
-            output.finish_output(result, &request_id);
+            let mut output = ResponseOutput {
+                reservation: &reservation,
+                stream_permits: None,
+                quotas,
+                sender: Some(sender),
+                buffer: Vec::new(),
+                writer: None,
+            };
+            let result = reservation.charge_bytes(TASK_BUFFER_SIZE).map_err(Into::into);
+            let result = result.and_then(|()| task(&reservation, &mut output));
+            output.finish_output(result, &budget, &request_id);
         }));
         receiver.await.expect("the task sends a body or an error")
     }
@@ -95,21 +109,27 @@ impl BlockingTasks {
 
 /// Buffers a small response. A large or slow one exchanges its task permits for stream permits, so that
 /// clones and slow clients cannot delay small fetches.
-struct ResponseOutput {
-    permits: ReadPermits,
+struct ResponseOutput<'a> {
+    reservation: &'a Reservation,
+    stream_permits: Option<ReadPermits>,
     quotas: ReadQuotas,
     sender: Option<oneshot::Sender<Result<Body>>>,
     buffer: Vec<u8>,
     writer: Option<BodyWriter>,
 }
 
-impl ResponseOutput {
+impl ResponseOutput<'_> {
+    fn admit_stream(&mut self) -> Result<()> {
+        self.stream_permits = Some(self.quotas.acquire_stream_permits()?);
+        self.reservation.mark_long_lived()?;
+        Ok(self.reservation.charge_bytes(STREAM_BUFFER_SIZE)?)
+    }
+
     fn start_stream(&mut self) -> io::Result<&mut BodyWriter> {
         if let Some(sender) = self.sender.take() {
-            match self.quotas.acquire_stream_permits() {
-                Ok(permits) => {
+            match self.admit_stream() {
+                Ok(()) => {
                     let (writer, body) = create_channel_body();
-                    self.permits = permits;
                     // If the request was dropped, so is the body, and the next write fails.
                     drop(sender.send(Ok(body)));
                     self.writer.insert(writer).write_all(&std::mem::take(&mut self.buffer))?;
@@ -120,9 +140,12 @@ impl ResponseOutput {
         self.writer.as_mut().ok_or_else(|| io::ErrorKind::BrokenPipe.into())
     }
 
-    fn finish_output(self, result: Result<()>, request_id: &str) {
+    fn finish_output(self, result: Result<()>, budget: &Arc<MemoryBudget>, request_id: &str) {
         match (self.sender, self.writer, result) {
-            (Some(sender), _, result) => drop(sender.send(result.map(|()| create_full_body(self.buffer)))),
+            (Some(sender), _, result) => {
+                let content = result.and_then(|()| Ok(budget.reserve_response(self.buffer.into())?));
+                drop(sender.send(content.map(create_full_body)));
+            }
             (None, Some(writer), Ok(())) => drop(writer.finish()),
             // The flush delivers an error message in the output, and fails if the client has disconnected.
             (None, Some(mut writer), Err(error)) => {
@@ -135,7 +158,7 @@ impl ResponseOutput {
     }
 }
 
-impl Write for ResponseOutput {
+impl Write for ResponseOutput<'_> {
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
         if self.sender.is_some() && self.buffer.len() + data.len() <= MAX_BUFFERED_RESPONSE_SIZE {
             return self.buffer.write(data);

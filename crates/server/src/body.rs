@@ -11,15 +11,17 @@ use http::{HeaderMap, StatusCode};
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use refquorum_config::Limits;
+use refquorum_git::{MemoryBudget, Reservation, ShortagePolicy};
 use refquorum_transport::Body;
 
-use crate::budget::{ByteBudget, Reservation};
 use crate::error::{Error, Result};
 
 /// A decompression step ends once it has this much output, so that other tasks can run.
 const DECODED_CHUNK_SIZE: usize = 32 << 10;
 /// A body up to this size that arrives in one piece stays in the buffer of its connection.
 const MAX_UNBUDGETED_SIZE: usize = 4096;
+/// A body is in memory together with its parsed form.
+const MEMORY_PER_BODY_BYTE: usize = 4;
 
 pub(crate) struct RequestBody {
     body: Body,
@@ -129,7 +131,7 @@ impl RequestBody {
     }
 
     /// Reads the whole body, which may have at most `max_size` bytes after decompression.
-    pub async fn read_to_end(&mut self, budget: &Arc<ByteBudget>, max_size: u64) -> Result<Bytes> {
+    pub async fn read_to_end(&mut self, budget: &Arc<MemoryBudget>, max_size: u64) -> Result<Bytes> {
         if self.is_finished() {
             return Ok(Bytes::new());
         }
@@ -167,21 +169,21 @@ pub(crate) struct Buffer {
 }
 
 impl Buffer {
-    pub fn new(budget: &Arc<ByteBudget>) -> Self {
-        Self { bytes: Vec::new(), reservation: budget.create_reservation() }
+    pub fn new(budget: &Arc<MemoryBudget>) -> Self {
+        Self { bytes: Vec::new(), reservation: budget.create_reservation(ShortagePolicy::Fail) }
     }
 
     pub fn append_bytes(&mut self, bytes: &[u8]) -> Result<()> {
-        self.reservation.set_size(self.bytes.len() + bytes.len())?;
+        self.reservation.charge_transfer_bytes(MEMORY_PER_BODY_BYTE * bytes.len())?;
         self.bytes.extend_from_slice(bytes);
         Ok(())
     }
 
     /// Removes and returns the bytes from `offset` on.
-    pub fn split_off(&mut self, offset: usize) -> Result<Vec<u8>> {
-        let tail = self.bytes.split_off(offset);
-        self.bytes.shrink_to_fit();
-        self.reservation.set_size(offset).map(|()| tail)
+    pub fn split_off(&mut self, budget: &Arc<MemoryBudget>, offset: usize) -> Result<Vec<u8>> {
+        let mut bytes = std::mem::replace(self, Self::new(budget)).bytes;
+        let tail = bytes.split_off(offset);
+        self.append_bytes(&bytes).map(|()| tail)
     }
 }
 
@@ -213,14 +215,18 @@ mod tests {
         encoder.finish().unwrap()
     }
 
-    async fn decode_body(encoded: &[u8], chunk_size: usize, budget_size: u64) -> Result<Bytes, u16> {
+    async fn decode_body(
+        encoded: &[u8],
+        chunk_size: usize,
+        budget: &Arc<MemoryBudget>,
+    ) -> Result<Bytes, u16> {
         let create_frame = |chunk: &[u8]| Ok::<_, Infallible>(Frame::data(Bytes::copy_from_slice(chunk)));
         let frames: Vec<_> = encoded.chunks(chunk_size).map(create_frame).collect();
         let headers = HeaderMap::from_iter([(CONTENT_ENCODING, "gzip".parse().unwrap())]);
         let body = box_body(StreamBody::new(futures_util::stream::iter(frames)));
         let mut body = RequestBody::new(body, &headers, &Limits::default());
         body.select_encoding(&headers).unwrap();
-        let result = body.read_to_end(&ByteBudget::new("buffers", budget_size), MAX_SIZE as u64).await;
+        let result = body.read_to_end(budget, MAX_SIZE as u64).await;
         result.map_err(|error| error.classify_error().0.as_u16())
     }
 
@@ -229,10 +235,18 @@ mod tests {
         let content = vec![b'a'; MAX_SIZE];
         let encoded = compress_bytes(&content);
         for chunk_size in [1, 7, usize::MAX] {
-            assert_eq!(decode_body(&encoded, chunk_size, u64::MAX).await.unwrap(), content);
+            assert_eq!(
+                decode_body(&encoded, chunk_size, &MemoryBudget::new(u64::MAX)).await.unwrap(),
+                content
+            );
         }
-        assert_eq!(decode_body(&compress_bytes(&[b'a'; MAX_SIZE + 1]), 100, u64::MAX).await, Err(413));
-        assert_eq!(decode_body(&encoded, 100, 1000).await, Err(503));
+        assert_eq!(
+            decode_body(&compress_bytes(&[b'a'; MAX_SIZE + 1]), 100, &MemoryBudget::new(u64::MAX)).await,
+            Err(413)
+        );
+        let budget = MemoryBudget::new(4 << 20);
+        let _other_response = budget.reserve_response(vec![0; 3 << 20].into()).unwrap();
+        assert_eq!(decode_body(&encoded, 100, &budget).await, Err(503));
     }
 
     #[tokio::test]
@@ -248,7 +262,7 @@ mod tests {
                 _ => mutant.push(rng.random()),
             }
             // A flipped bit can be in a header field that no checksum covers.
-            match decode_body(&mutant, rng.random_range(1..200), u64::MAX).await {
+            match decode_body(&mutant, rng.random_range(1..200), &MemoryBudget::new(u64::MAX)).await {
                 Ok(actual) => assert!(step % 3 == 1 && actual == content, "step={step}"),
                 Err(status) => assert_eq!(status, 400, "step={step}"),
             }

@@ -1,4 +1,4 @@
-//! Node-wide limits on bytes that many requests or caches hold together.
+//! Node-wide limits on the bytes of uploaded files and of cached responses.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -29,10 +29,6 @@ impl ByteBudget {
 
     pub fn get_reserved_size(&self) -> u64 {
         self.reserved_size.load(Ordering::Relaxed)
-    }
-
-    pub fn is_half_reserved(&self) -> bool {
-        self.get_reserved_size() >= self.capacity / 2
     }
 }
 

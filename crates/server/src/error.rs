@@ -113,7 +113,9 @@ impl Error {
             ClusterError::Elsewhere(_) | ClusterError::NoQuorum(_) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "no_quorum")
             }
-            ClusterError::Moved | ClusterError::Overloaded(_) => {
+            ClusterError::Moved
+            | ClusterError::Overloaded(_)
+            | ClusterError::Git(GitError::MemoryShortage { .. }) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "overloaded")
             }
             ClusterError::RevokedToken => (StatusCode::UNAUTHORIZED, "unauthorized"),

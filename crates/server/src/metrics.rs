@@ -124,9 +124,13 @@ impl Metrics {
 
     pub fn build_response(&self, budgets: &Budgets, connection_count: usize) -> Response {
         self.open_connections.set(connection_count as i64);
-        let budgets = [&budgets.request_memory, &budgets.spool_files, &budgets.response_cache];
-        for (gauge, budget) in self.reserved_sizes.iter().zip(budgets) {
-            gauge.set(budget.get_reserved_size().cast_signed());
+        let sizes = [
+            budgets.request_memory.get_reserved_size(),
+            budgets.spool_files.get_reserved_size(),
+            budgets.response_cache.get_reserved_size(),
+        ];
+        for (gauge, size) in self.reserved_sizes.iter().zip(sizes) {
+            gauge.set(size.cast_signed());
         }
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &self.registry)

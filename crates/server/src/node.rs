@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use refquorum_cluster::Cluster;
-use refquorum_config::units::{GIB, MIB};
+use refquorum_config::units::GIB;
 use refquorum_config::{Limits, NodeConfig, TokenKeys};
+use refquorum_git::MemoryBudget;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
@@ -40,19 +41,16 @@ pub(crate) struct Server {
 }
 
 pub(crate) struct Budgets {
-    pub request_memory: Arc<ByteBudget>,
+    pub request_memory: Arc<MemoryBudget>,
     pub spool_files: Arc<ByteBudget>,
     pub response_cache: Arc<ByteBudget>,
 }
 
 impl Budgets {
-    fn new(config: &NodeConfig) -> Self {
-        let Limits { max_request_size, max_pack_size, .. } = config.limits;
+    fn new(config: &NodeConfig, request_memory: Arc<MemoryBudget>) -> Self {
+        let max_pack_size = config.limits.max_pack_size;
         Self {
-            request_memory: ByteBudget::new(
-                "buffered request bodies",
-                max_request_size.saturating_mul(4).max(512 * MIB),
-            ),
+            request_memory,
             spool_files: ByteBudget::new("uploads in progress", max_pack_size.saturating_mul(4).max(4 * GIB)),
             response_cache: ByteBudget::new("cached advertisements", config.cache.response_size),
         }
@@ -126,7 +124,7 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     let mut hangups = install_handler(SignalKind::hangup())?;
     let tokens = TokenAuthority::new(TokenKeys::load_file(&config.token_key_file)?);
     let tls_acceptor = config.http.tls.as_ref().map(load_acceptor).transpose()?.map(RwLock::new);
-    let (address, budgets) = (config.http.listen_address, Budgets::new(&config));
+    let address = config.http.listen_address;
     let connections = ConnectionTable::new(&config.limits);
     let executors = Executors::start_threads(config.worker_threads).map_err(NodeError::Thread)?;
     let cluster = Cluster::start_node(config).await?;
@@ -142,6 +140,7 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     let listener = bind_listener(address).map_err(|reason| NodeError::Listen { address, reason })?;
     let server = Arc::new(Server {
         metrics: Metrics::new(&cluster),
+        budgets: Budgets::new(&cluster.context.config, cluster.context.memory_budget.clone()),
         blocking_tasks: BlockingTasks::new(cluster.clone()),
         hot_repositories: HotRepositories::new(
             cluster.context.config.worker_threads,
@@ -152,7 +151,6 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
         tls_acceptor,
         connections,
         executors,
-        budgets,
         shutdown: Shutdown::default(),
     });
     server.cluster.proxy.set_handler(Box::new(PeerRequestHandler(server.clone())));

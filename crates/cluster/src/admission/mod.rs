@@ -4,7 +4,6 @@
 //! packs being indexed, stored or replicated.
 
 mod concurrency_limit;
-pub(crate) mod validation;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,12 +15,12 @@ use tokio::sync::{OwnedMutexGuard, Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
 use self::concurrency_limit::{ConcurrencyLimit, LimitPermit};
-use self::validation::ValidationQuota;
 use crate::{Error, Result};
 
 /// Small pushes of one repository that a node coordinates at a time. More would only lengthen the replicas'
 /// queues until attempts time out and are repeated.
 const MAX_ACTIVE_COUNT: usize = 384;
+const MAX_VALIDATION_THREAD_COUNT: usize = 12;
 const MAX_UPDATE_BYTES: usize = 384 << 10;
 const CAPACITY_TIMEOUT: Duration = Duration::from_millis(500);
 /// For this long after a refusal, a push that finds no capacity is refused without waiting.
@@ -45,7 +44,8 @@ pub(crate) struct Admission {
     pub update_bytes: Semaphore,
     /// Held by the one large update that this node coordinates.
     pub large_update: tokio::sync::Mutex<()>,
-    pub validation_quota: ValidationQuota,
+    /// One permit for each blocking thread that may validate a pack of this repository that needs little memory.
+    pub validation_threads: Arc<Semaphore>,
     /// The strong count of each lock is one more than the number of its holders and waiters.
     queues: Mutex<HashMap<RefName, Arc<tokio::sync::Mutex<()>>>>,
     /// The time of the first loss and the number of losses since this node last won or reserved the ref.
@@ -79,7 +79,7 @@ impl Admission {
             workers: Semaphore::new(worker_count.saturating_sub(1).max(2)),
             update_bytes: Semaphore::new(MAX_UPDATE_BYTES),
             large_update: tokio::sync::Mutex::default(),
-            validation_quota: ValidationQuota::default(),
+            validation_threads: Arc::new(Semaphore::new(MAX_VALIDATION_THREAD_COUNT)),
             queues: Mutex::default(),
             losses: Mutex::default(),
         }

@@ -134,6 +134,7 @@ impl Rpc for ExportPacks {
 
     async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Self::Response> {
         let storage = driver.context.storage.clone();
+        let context = driver.context.clone();
         let export = move || {
             // Cold repositories must not displace the objects that clients use.
             let cache = ObjectCache::new(BATCH_CACHE_SIZE);
@@ -142,7 +143,7 @@ impl Rpc for ExportPacks {
                 let mut pack = Vec::new();
                 let is_written = storage.get_object_usage(&request.repository)?.stored_bytes
                     <= MAX_BATCHED_REPOSITORY_SIZE
-                    && request.write_response(&storage, &cache, &mut pack).is_ok();
+                    && request.write_response(&context, &cache, &mut pack).is_ok();
                 batch_size += pack.len();
                 packs.push(is_written.then(|| pack.into()));
                 if batch_size >= MAX_BATCH_SIZE {

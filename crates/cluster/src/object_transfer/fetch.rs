@@ -8,10 +8,10 @@ use foldhash::HashMap;
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use refquorum_git::{
-    CacheKey, IndexedPack, ObjectCache, ObjectReader, list_history, read_peer_pack, write_peer_pack,
-    write_scanned_peer_pack,
+    CacheKey, IndexedPack, ObjectCache, ObjectReader, ShortagePolicy, charge_peer_pack, list_history,
+    read_peer_pack, write_peer_pack, write_scanned_peer_pack,
 };
-use refquorum_storage::{Pin, SpaceUse, Storage};
+use refquorum_storage::{Pin, SpaceUse};
 use refquorum_transport::Body;
 use refquorum_types::{NodeId, ObjectId, RepositoryId};
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,7 @@ use super::attachment::retry_attachments;
 use super::disk_space::FULL_DISK_RETRY_DELAY;
 use super::throttle::MeteredReader;
 use super::{ObjectTransfer, TransferTarget};
+use crate::NodeContext;
 use crate::environment::TaskHandle;
 use crate::rpc::{RpcResult, read_value};
 
@@ -76,18 +77,21 @@ impl PackRequest {
     /// Blocks.
     pub fn write_response(
         self,
-        storage: &Storage,
+        context: &NodeContext,
         cache: &ObjectCache,
         output: &mut dyn Write,
     ) -> RpcResult<()> {
         let Self { repository, mut wants, mut haves, boundary } = self;
+        let reservation = context.memory_budget.create_reservation(ShortagePolicy::WaitOrExceed);
+        let storage = &context.storage;
         let objects = storage.open_objects(&repository);
         let pin = objects.pin_objects(&[&wants[..], &haves].concat())?;
         let absent: foldhash::HashSet<_> = pin.get_missing().iter().collect();
         let is_empty_replica = haves.is_empty();
         wants.retain(|oid| !absent.contains(oid));
         haves.retain(|oid| !absent.contains(oid));
-        let reader = ObjectReader::new(&*objects, cache, CacheKey::from_repository(&repository));
+        let reader = ObjectReader::new(&*objects, cache, CacheKey::from_repository(&repository))
+            .with_reservation(&reservation);
         if let Boundary::Empty { node_count } = boundary
             && (cache.min_inventory_object_count..=node_count as u64 * MAX_SCANNED_OBJECTS_PER_NODE)
                 .contains(&storage.get_object_usage(&repository)?.object_count)
@@ -277,11 +281,15 @@ impl ObjectTransfer {
         purpose: Purpose,
     ) -> RpcResult<()> {
         let (transfer, (sender, pack)) = (self.clone(), TaskHandle::create_channel());
-        self.context.environment.consume_body(
-            body,
-            Box::new(move |reader| _ = sender.send(transfer.receive_pack(reader, purpose))),
-        );
-        let (pack, objects) = (pack.await?, target.objects.clone());
+        let reservation = self.context.memory_budget.create_reservation(ShortagePolicy::WaitOrExceed);
+        let receive_pack = move |reader: &mut dyn BufRead| {
+            let pack = transfer.receive_pack(charge_peer_pack(reader, &reservation)?, purpose)?;
+            RpcResult::Ok((pack, reservation))
+        };
+        self.context
+            .environment
+            .consume_body(body, Box::new(move |reader| _ = sender.send(receive_pack(reader))));
+        let ((pack, _reservation), objects) = (pack.await?, target.objects.clone());
         for mut dependency in dependencies {
             dependency.changed().await.ok();
         }
@@ -316,7 +324,7 @@ impl ObjectTransfer {
         Ok(environment.produce_body(Box::new(move |writer| {
             let result = match self.pushed_packs.find_pack(&request) {
                 Some(pack) => pack.data.write_pack(writer).map_err(Into::into),
-                None => request.write_response(&self.context.storage, &self.object_cache, writer),
+                None => request.write_response(&self.context, &self.object_cache, writer),
             };
             result
                 .inspect_err(|error| tracing::warn!(?repository, %error, "cannot send objects to a peer"))

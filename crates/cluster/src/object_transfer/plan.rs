@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use futures_util::future::try_join_all;
-use refquorum_git::{HistoryNode, list_history};
+use refquorum_git::{HistoryNode, ShortagePolicy, list_history};
 use refquorum_storage::Pin;
 use refquorum_types::{NodeId, ObjectId, RepositoryId};
 use serde::{Deserialize, Serialize};
@@ -39,7 +39,9 @@ impl Rpc for ListHistory {
         let (target, task_transfer) = (transfer.create_target(&self.repository), transfer.clone());
         let list_nodes = move || {
             let _pin = target.objects.pin_objects(&self.tips)?;
-            let reader = task_transfer.build_reader(&target);
+            let reservation =
+                task_transfer.context.memory_budget.create_reservation(ShortagePolicy::WaitOrExceed);
+            let reader = task_transfer.build_reader(&target).with_reservation(&reservation);
             Ok(list_history(&reader, &self.tips, &self.boundary, self.max_depth, MAX_LISTED_NODE_COUNT)?)
         };
         transfer.context.run_blocking(list_nodes).await

@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use refquorum_git::{Auditor, CacheKey, ObjectCache, ObjectReader};
+use refquorum_git::{Auditor, CacheKey, ObjectCache, ObjectReader, Reservation, ShortagePolicy};
 use refquorum_storage::Storage;
 use refquorum_types::{ObjectId, RefName, RepositoryId, RepositoryKey};
 use serde::{Deserialize, Serialize};
@@ -63,10 +63,12 @@ impl Repository {
     }
 }
 
-fn find_unclonable_refs(handle: &ReplicaHandle) -> Result<Vec<UnclonableRef>> {
+fn find_unclonable_refs(handle: &ReplicaHandle, reservation: &Reservation) -> Result<Vec<UnclonableRef>> {
     let cache = ObjectCache::new(OBJECT_CACHE_BYTES);
-    let mut auditor =
-        Auditor::new(ObjectReader::new(&*handle.objects, &cache, CacheKey::from_repository(&handle.id)));
+    let mut auditor = Auditor::new(
+        ObjectReader::new(&*handle.objects, &cache, CacheKey::from_repository(&handle.id))
+            .with_reservation(reservation),
+    );
     let (registers, mut findings) = (handle.get_registers().clone(), Vec::new());
     for (name, register) in registers.iterate_prefix("refs/") {
         let Some(oid) = register.get_oid().filter(|_| findings.len() < MAX_FINDING_COUNT) else { continue };
@@ -85,7 +87,8 @@ fn find_unclonable_refs(handle: &ReplicaHandle) -> Result<Vec<UnclonableRef>> {
 impl Repositories {
     async fn audit_refs(&self, handle: Arc<ReplicaHandle>) -> Result<Vec<UnclonableRef>> {
         let (storage, repository) = (&self.context.storage, handle.id.clone());
-        let findings = self.context.run_blocking(move || find_unclonable_refs(&handle)).await?;
+        let reservation = self.context.memory_budget.create_reservation(ShortagePolicy::WaitOrExceed);
+        let findings = self.context.run_blocking(move || find_unclonable_refs(&handle, &reservation)).await?;
         for UnclonableRef { name, reason, .. } in &findings {
             tracing::warn!(
                 ?repository,

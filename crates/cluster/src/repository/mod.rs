@@ -35,7 +35,6 @@ pub use self::reads::Repository;
 pub use self::receipts::{Receipt, RequestDigest};
 pub use self::snapshot::RefSnapshot;
 use crate::NodeContext;
-use crate::admission::validation::ValidationQueue;
 use crate::object_transfer::ObjectTransfer;
 use crate::replica_host::ReplicaHost;
 use crate::rpc::{Router, Service};
@@ -50,7 +49,6 @@ pub struct Repositories {
     names: NameCache,
     clone_tips: CloneTips,
     large_update_bytes: tokio::sync::Semaphore,
-    validation_queue: ValidationQueue,
     /// Set by the server while one repository has hot writes and another one has requests.
     pub has_contention: Arc<AtomicBool>,
 }
@@ -82,7 +80,6 @@ impl Repositories {
             names: NameCache::default(),
             large_update_bytes: tokio::sync::Semaphore::new(push::MAX_LARGE_SIZE_IN_FLIGHT),
             clone_tips: CloneTips::default(),
-            validation_queue: ValidationQueue::new(replicas.context.config.limits.max_object_count),
             has_contention: Arc::default(),
             replicas,
         }

@@ -12,7 +12,7 @@ use http::StatusCode;
 use refquorum_cluster::{Error as ClusterError, Receipt, RefError, RefUpdate, Repository, RequestDigest};
 use refquorum_git::object::{Commit, FileMode, Signature};
 use refquorum_git::{
-    BuiltCommit, CommitRequest, FileChange, ObjectKind, ObjectReader, PackData, build_commit,
+    BuiltCommit, CommitRequest, FileChange, ObjectKind, ObjectReader, PackData, ShortagePolicy, build_commit,
 };
 use refquorum_types::{ObjectId, RefName};
 use serde::{Deserialize, Serialize};
@@ -191,8 +191,9 @@ async fn apply_request(
     };
 
     let task_repository = repository.clone();
+    let reservation = call.server.budgets.request_memory.create_reservation(ShortagePolicy::WaitOrFail);
     let build_pack = move || {
-        let reader = task_repository.get_reader();
+        let reader = task_repository.get_reader().with_reservation(&reservation);
         let request = request.into_commit_request(reader, parent)?;
         Ok((build_commit(&reader, &request)?, request))
     };
@@ -232,9 +233,15 @@ async fn find_earlier_commit(
     let mut starts = repository.list_local_history(name, SEARCHED_CHANGE_COUNT).await?;
     let (pin, repository) = (repository.pin_objects(starts.clone()).await?, repository.clone());
     starts.retain(|oid| !pin.get_missing().contains(oid));
+    let reservation = call.server.budgets.request_memory.create_reservation(ShortagePolicy::WaitOrFail);
     let search_commits = move || {
         let _pin = pin;
-        search_first_parents(repository.get_reader(), starts.into(), &request, tree)
+        search_first_parents(
+            repository.get_reader().with_reservation(&reservation),
+            starts.into(),
+            &request,
+            tree,
+        )
     };
     call.server.blocking_tasks.run_task(search_commits).await
 }

@@ -13,8 +13,11 @@ use super::confirm_error;
 use super::refs::build_missing_ref_error;
 use crate::call::{Call, decode_component};
 use crate::error::{Error, Result};
-use crate::response::{Response, build_json_response, build_response};
+use crate::response::{JSON_TYPE, Response, build_ok_response, build_response};
 use crate::route::find_parameter;
+
+/// The memory of the fields and the JSON of a commit or tree, per byte of the object.
+const MEMORY_PER_DESCRIBED_BYTE: usize = 12;
 
 /// Pins `oid`, or returns `None` if no replica retains it.
 pub(super) async fn pin_object(repository: &Repository, oid: ObjectId) -> Result<Option<Pin>> {
@@ -71,8 +74,31 @@ async fn read_at_revision<T: Send + 'static>(
     let (id, repository) = (repository.get_id(), repository.clone());
     call.server
         .blocking_tasks
-        .run_read_task(id, move || Ok((read_objects(repository.get_reader(), oid)?, pin)))
+        .run_read_task(id, move |reservation| {
+            Ok((read_objects(repository.get_reader().with_reservation(reservation), oid)?, pin))
+        })
         .await
+}
+
+/// Answers with the JSON of what `describe_object` returns for the oid that `revision` resolves to.
+async fn describe_at_revision<T: Serialize>(
+    call: &Call<'_>,
+    repository: &Repository,
+    revision: &str,
+    describe_object: impl FnOnce(ObjectReader<'_>, ObjectId) -> Result<T> + Send + 'static,
+) -> Result<Response> {
+    let encode_json = move |reader: ObjectReader<'_>, oid| {
+        Ok(serde_json::to_vec(&describe_object(reader, oid)?).expect("a description is serializable"))
+    };
+    let (content, _pin) = read_at_revision(call, repository, revision, encode_json).await?;
+    let content = call.server.budgets.request_memory.reserve_response(content.into())?;
+    Ok(build_ok_response(JSON_TYPE, content))
+}
+
+/// Charges the memory for the description of `oid`.
+fn charge_description(reader: ObjectReader<'_>, oid: &ObjectId) -> Result<()> {
+    let header = reader.find_header(oid)?.filter(|header| header.kind != ObjectKind::Blob);
+    Ok(reader.charge_bytes(MEMORY_PER_DESCRIBED_BYTE * header.map_or(0, |header| header.size as usize))?)
 }
 
 fn get_revision_parameter<'a>(call: &Call<'a>) -> &'a str {
@@ -135,17 +161,17 @@ pub(crate) async fn read_commit(
 ) -> Result<Response> {
     let describe_commit = |reader: ObjectReader<'_>, oid| {
         let oid = reader.peel_object(&oid)?.1.peeled.unwrap_or(oid);
-        let description = load_commit(reader, oid, |commit| CommitDescription {
+        charge_description(reader, &oid)?;
+        load_commit(reader, oid, |commit| CommitDescription {
             oid: oid.to_string(),
             tree: commit.tree.to_string(),
             parents: commit.parents.iter().map(ToString::to_string).collect(),
             author: String::from_utf8_lossy(commit.author).into(),
             committer: String::from_utf8_lossy(commit.committer).into(),
             message: String::from_utf8_lossy(commit.get_message()).into(),
-        });
-        Ok(build_json_response(StatusCode::OK, &description?))
+        })
     };
-    Ok(read_at_revision(call, repository, revision, describe_commit).await?.0)
+    describe_at_revision(call, repository, revision, describe_commit).await
 }
 
 #[derive(Serialize, ToSchema)]
@@ -177,6 +203,7 @@ pub(crate) async fn read_tree(call: &Call<'_>, repository: &Repository, path: &s
     let path = decode_component(path).into_owned();
     let describe_tree = move |reader: ObjectReader<'_>, root| {
         let oid = find_path(reader, &root, &path, ObjectKind::Tree)?;
+        charge_description(reader, &oid)?;
         let mut entries = Vec::new();
         for entry in TreeIterator::new(reader.get_object_format(), &reader.read_object(&oid)?.data) {
             let entry = entry.map_err(|error| error.attach_object(&oid, ObjectKind::Tree))?;
@@ -190,9 +217,9 @@ pub(crate) async fn read_tree(call: &Call<'_>, repository: &Repository, path: &s
                 oid: entry.oid.to_string(),
             });
         }
-        Ok(build_json_response(StatusCode::OK, &TreeDescription { oid: oid.to_string(), entries }))
+        Ok(TreeDescription { oid: oid.to_string(), entries })
     };
-    Ok(read_at_revision(call, repository, get_revision_parameter(call), describe_tree).await?.0)
+    describe_at_revision(call, repository, get_revision_parameter(call), describe_tree).await
 }
 
 /// Read a file of any size, or the target of a symbolic link.
@@ -213,10 +240,11 @@ pub(crate) async fn read_file(call: &Call<'_>, repository: &Repository, path: &s
     let ((oid, size), pin) =
         read_at_revision(call, repository, get_revision_parameter(call), find_blob).await?;
     let (id, repository) = (repository.get_id(), repository.clone());
-    let body = call.server.blocking_tasks.stream_output(id, call.request_id.as_str(), move |output| {
-        let _pin = pin;
-        Ok(repository.get_reader().stream_object(&oid, output)?)
-    });
+    let body =
+        call.server.blocking_tasks.stream_output(id, call.request_id.as_str(), move |reservation, output| {
+            let _pin = pin;
+            Ok(repository.get_reader().with_reservation(reservation).stream_object(&oid, output)?)
+        });
     let mut response =
         build_response(StatusCode::OK, HeaderValue::from_static("application/octet-stream"), body.await?);
     response.headers_mut().extend([

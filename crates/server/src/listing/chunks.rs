@@ -184,8 +184,12 @@ mod tests {
                 {
                     key.format.encode_ref(&mut expected, name.as_str(), target);
                 }
-                let body =
-                    join_segments(encoding, segments).collect().now_or_never().unwrap().unwrap().to_bytes();
+                let body = join_segments(encoding, segments, None)
+                    .collect()
+                    .now_or_never()
+                    .unwrap()
+                    .unwrap()
+                    .to_bytes();
                 let mut actual = Vec::new();
                 match encoding {
                     Encoding::Identity => actual.extend(body),

@@ -13,7 +13,7 @@ pub(crate) use cache::ListingCache;
 use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
 use http::{HeaderMap, HeaderValue, StatusCode};
 use refquorum_cluster::{RefSnapshot, Repository};
-use refquorum_git::{receive_pack, upload_pack};
+use refquorum_git::{Reservation, ShortagePolicy, receive_pack, upload_pack};
 use refquorum_types::RefTarget;
 
 use self::chunks::ListingKey;
@@ -81,6 +81,8 @@ pub(crate) struct ListingWriter<'a> {
     format: LineFormat,
     /// What precedes `buffer`. It is empty unless a prefix came from the cache.
     segments: Vec<Segment>,
+    /// A slow client keeps `segments` in memory after the cache has replaced them.
+    reservation: Reservation,
     /// The caller appends its own lines here.
     pub buffer: Vec<u8>,
 }
@@ -92,7 +94,16 @@ impl<'a> ListingWriter<'a> {
         snapshot: &'a RefSnapshot,
         format: LineFormat,
     ) -> Self {
-        Self { call, repository, snapshot, format, segments: Vec::new(), buffer: Vec::with_capacity(512) }
+        let reservation = call.server.budgets.request_memory.create_reservation(ShortagePolicy::Fail);
+        Self {
+            call,
+            repository,
+            snapshot,
+            format,
+            reservation,
+            segments: Vec::new(),
+            buffer: Vec::with_capacity(512),
+        }
     }
 
     fn get_encoding(&self) -> Encoding {
@@ -130,7 +141,11 @@ impl<'a> ListingWriter<'a> {
         let key = ListingKey { prefix: prefix.into(), format: self.format, encoding: self.get_encoding() };
         self.segments.push(Segment::store_bytes(key.encoding, std::mem::take(&mut self.buffer)));
         let cache = &self.repository.get_cache::<RepositoryCache>().listings;
-        cache.append_segments(self.call.server, key, self.snapshot, &mut self.segments).await
+        let start = self.segments.len();
+        cache.append_segments(self.call.server, key, self.snapshot, &mut self.segments).await?;
+        Ok(self
+            .reservation
+            .charge_transfer_bytes(self.segments[start..].iter().map(|segment| segment.data.len()).sum())?)
     }
 
     pub fn finish_response(mut self, content_type: HeaderValue) -> Response {
@@ -139,8 +154,11 @@ impl<'a> ListingWriter<'a> {
         }
         let encoding = self.get_encoding();
         self.segments.push(Segment::store_bytes(encoding, self.buffer));
-        let mut response =
-            build_response(StatusCode::OK, content_type, join_segments(encoding, self.segments));
+        let mut response = build_response(
+            StatusCode::OK,
+            content_type,
+            join_segments(encoding, self.segments, Some(self.reservation)),
+        );
         if encoding == Encoding::Gzip {
             response.headers_mut().insert(CONTENT_ENCODING, HeaderValue::from_static("gzip"));
         }

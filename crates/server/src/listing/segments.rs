@@ -8,6 +8,7 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use flate2::{Compress, Compression, FlushCompress};
 use hyper::body::{Frame, SizeHint};
+use refquorum_git::Reservation;
 use refquorum_transport::Body;
 use refquorum_transport::body::box_body;
 
@@ -73,7 +74,11 @@ impl Segment {
     }
 }
 
-pub(super) fn join_segments(encoding: Encoding, segments: Vec<Segment>) -> Body {
+pub(super) fn join_segments(
+    encoding: Encoding,
+    segments: Vec<Segment>,
+    reservation: Option<Reservation>,
+) -> Body {
     let (mut checksum, mut decoded_size) = (crc32fast::Hasher::new(), 0);
     let mut parts = VecDeque::with_capacity(segments.len() + 2);
     for segment in segments.into_iter().filter(|segment| !segment.data.is_empty()) {
@@ -86,11 +91,14 @@ pub(super) fn join_segments(encoding: Encoding, segments: Vec<Segment>) -> Body 
         let trailer = [FINAL_BLOCK, &checksum.finalize().to_le_bytes(), &(decoded_size as u32).to_le_bytes()];
         parts.push_back(trailer.concat().into());
     }
-    box_body(PartsBody(parts))
+    box_body(PartsBody { parts, _reservation: reservation })
 }
 
 /// A body of known length, so that the parts are written without chunk framing and without a copy.
-struct PartsBody(VecDeque<Bytes>);
+struct PartsBody {
+    parts: VecDeque<Bytes>,
+    _reservation: Option<Reservation>,
+}
 
 impl hyper::body::Body for PartsBody {
     type Data = Bytes;
@@ -100,14 +108,14 @@ impl hyper::body::Body for PartsBody {
         mut self: Pin<&mut Self>,
         _context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
-        Poll::Ready(self.0.pop_front().map(|part| Ok(Frame::data(part))))
+        Poll::Ready(self.parts.pop_front().map(|part| Ok(Frame::data(part))))
     }
 
     fn is_end_stream(&self) -> bool {
-        self.0.is_empty()
+        self.parts.is_empty()
     }
 
     fn size_hint(&self) -> SizeHint {
-        SizeHint::with_exact(self.0.iter().map(|part| part.len() as u64).sum())
+        SizeHint::with_exact(self.parts.iter().map(|part| part.len() as u64).sum())
     }
 }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use http::{HeaderValue, StatusCode};
 use refquorum_cluster::{Error as ClusterError, ReceivedTip, RefSnapshot, Repository, Selector};
-use refquorum_git::Error as GitError;
 use refquorum_git::pkt_line::{encode_error, encode_flush};
 use refquorum_git::upload_pack::{FetchRequest, ListRefsRequest, RefSelection, Request, parse_request};
+use refquorum_git::{Error as GitError, Reservation, ShortagePolicy};
 use refquorum_transport::Body;
 use refquorum_transport::body::create_full_body;
 use refquorum_types::{RefName, RefTarget};
@@ -127,8 +127,8 @@ async fn generate_body(
     {
         return Ok(create_full_body(response));
     }
-    let write_response = move |output: &mut dyn Write| {
-        let (_pin, reader) = (pin, repository.get_reader());
+    let write_response = move |reservation: &Reservation, output: &mut dyn Write| {
+        let (_pin, reader) = (pin, repository.get_reader().with_reservation(reservation));
         let refs = FetchRefs { repository: &repository, snapshot: &snapshot };
         Ok(request.prepare_response(&reader, &refs)?.write_response(&reader, output)?)
     };
@@ -136,6 +136,9 @@ async fn generate_body(
         return call.server.blocking_tasks.stream_output(id, call.request_id.as_str(), write_response).await;
     }
     let mut output = Vec::with_capacity(256);
-    write_response(&mut output)?;
+    write_response(
+        &call.server.budgets.request_memory.create_reservation(ShortagePolicy::Fail),
+        &mut output,
+    )?;
     Ok(create_full_body(output))
 }

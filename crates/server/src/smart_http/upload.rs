@@ -96,9 +96,9 @@ impl CommandSection {
             true => Err(Error::from_size_limit("max_pack_size", max_size)),
             false => Ok(()),
         };
-        // Stalled uploads can hold half of the memory budget. Beyond that, even small packs wait in files.
+        // Stalled uploads can hold half of the memory for small tasks. Beyond that, even small packs wait in files.
         let fits_memory = |buffer: &Buffer| buffer.as_ref().len() - pack_offset <= MAX_INLINE_PACK_SIZE;
-        while fits_memory(&buffer) && (body.is_finished() || !memory_budget.is_half_reserved()) {
+        while fits_memory(&buffer) && (body.is_finished() || !memory_budget.has_many_small_tasks()) {
             check_size(buffer.as_ref().len() - pack_offset)?;
             let Some(chunk) = body.read_chunk().await? else {
                 let bytes = Bytes::from_owner(buffer);
@@ -111,7 +111,7 @@ impl CommandSection {
         let cluster = server.cluster.clone();
         let mut file =
             server.cluster.context.run_blocking(move || cluster.context.create_spool_file()).await?;
-        let mut next_chunk = Some(Bytes::from(buffer.split_off(pack_offset)?));
+        let mut next_chunk = Some(Bytes::from(buffer.split_off(memory_budget, pack_offset)?));
         while let Some(chunk) = next_chunk {
             size += chunk.len();
             check_size(size)?;

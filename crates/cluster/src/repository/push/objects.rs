@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashSet;
-use refquorum_git::{Error as GitError, Limits, ObjectKind, PackData, index_pack};
+use refquorum_git::{
+    Error as GitError, Limits, ObjectKind, PackData, Reservation, ShortagePolicy, index_pack,
+};
 use refquorum_replication::{Command, Value};
 use refquorum_storage::{InsertError, Pin, SpaceUse, get_stored_size};
 use refquorum_types::{ObjectId, RefTarget};
@@ -50,6 +52,7 @@ impl Repository {
         data: PackData,
         max_inflated_size: u64,
         new_oids: &[ObjectId],
+        reservation: &Reservation,
     ) -> Result<StoredPack, GitError> {
         self.repositories.context.counters.validated_packs.inc();
         let limits = Limits {
@@ -57,7 +60,7 @@ impl Repository {
             allows_unordered_trees: self.allows_unordered_trees,
             ..self.repositories.transfer.pack_limits.clone()
         };
-        let pack = index_pack(data, &self.get_reader(), &limits)?;
+        let pack = index_pack(data, &self.get_reader().with_reservation(reservation), &limits)?;
         if let size @ 1.. = get_stored_size(&pack) {
             let get_use = |growth_bytes| SpaceUse::PushedObjects { growth_bytes };
             let check_space = |space| self.handle.objects.check_growth(space, size, size, get_use);
@@ -95,10 +98,18 @@ impl Push<'_> {
             && bytes.len() <= MAX_INLINE_PACK_SIZE
         {
             let _permit = self.repository.handle.admission.wait_for_worker().await;
+            let reservation =
+                self.repository.repositories.context.memory_budget.create_reservation(ShortagePolicy::Fail);
             let settings = self.repository.get_settings();
-            match self.repository.store_pack(PackData::Memory(bytes.clone()), MAX_INLINE_INFLATED_SIZE, &[]) {
+            match self.repository.store_pack(
+                PackData::Memory(bytes.clone()),
+                MAX_INLINE_INFLATED_SIZE,
+                &[],
+                &reservation,
+            ) {
                 Err(
                     GitError::MissingObject { .. }
+                    | GitError::MemoryShortage { .. }
                     | GitError::LimitExceeded {
                         name: Limits::MAX_INFLATED_SIZE_NAME | MAX_STORED_SIZE_NAME,
                         ..
@@ -118,11 +129,16 @@ impl Push<'_> {
                     self.run_barrier(true).await?;
                 }
                 let repository = self.repository.clone();
-                let quota = &self.repository.handle.admission.validation_quota;
-                let (permit, _quota_permit) =
-                    repository.repositories.validation_queue.acquire_permit(&data, quota).await?;
+                let reservation = repository
+                    .repositories
+                    .context
+                    .memory_budget
+                    .create_reservation(ShortagePolicy::WaitOrFail);
+                reservation.hold_while_small(
+                    repository.handle.admission.validation_threads.clone().acquire_owned().await,
+                );
                 let new_oids = self.list_oids(|command| &command.new);
-                let store_pack = move || (repository.store_pack(data, u64::MAX, &new_oids), permit).0;
+                let store_pack = move || repository.store_pack(data, u64::MAX, &new_oids, &reservation);
                 self.repository.repositories.context.run_blocking(store_pack).await?
             }
         };
