@@ -23,6 +23,7 @@ mod scrub;
 mod space;
 mod spinning_lock;
 mod storage;
+mod summaries;
 
 pub use batch::{MAX_KEY_LENGTH, StateBatch};
 pub use error::{Corruption, InsertError, OpenError};
@@ -35,3 +36,4 @@ pub use scheduler::{BlockingLock, VirtualScheduler, set_virtual_scheduler, sleep
 pub use space::{DiskSpace, SpaceUse};
 pub use spinning_lock::SpinningMutex;
 pub use storage::{Statistics, Storage};
+pub use summaries::RepositorySummary;

@@ -12,7 +12,7 @@ use crate::index::keys::{Key, Table, decode_number, decode_repository};
 use crate::record::decode_value;
 
 /// Keys of one repository that a listing steps over before it seeks to the next repository.
-const MAX_SKIPPED_KEY_COUNT: usize = 32;
+pub(crate) const MAX_SKIPPED_KEY_COUNT: usize = 32;
 
 /// A key and its value.
 pub type KeyValue = (Vec<u8>, Vec<u8>);
@@ -204,6 +204,6 @@ impl Storage {
 
 /// Returns a key between the state keys of `repository` and those of the next repository.
 /// No other table that is listed has several keys per repository.
-fn create_key_after(repository: &RepositoryId) -> Key {
+pub(crate) fn create_key_after(repository: &RepositoryId) -> Key {
     Key::for_repository(Table::State, repository).add_bytes(&[u8::MAX])
 }

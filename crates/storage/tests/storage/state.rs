@@ -208,3 +208,27 @@ fn keeps_the_due_times_that_a_collection_does_not_cover() {
     assert_eq!(list_due_times(SystemTime::now()), []);
     assert_eq!(list_due_times(future), [future]);
 }
+
+#[test]
+fn summarizes_repositories_with_any_number_of_keys() {
+    let fixture = Fixture::new();
+    let storage = fixture.open_storage();
+    let store_repository = |key_count: u8| {
+        let (repository, mut batch) = (create_repository_id(1, key_count), StateBatch::new());
+        let entries = vec![(vec![b'a'], vec![key_count]), (vec![b'c', key_count], Vec::new())];
+        let digest = (!key_count.is_multiple_of(3)).then_some(u128::from(key_count));
+        (0..key_count).for_each(|index| batch.put_key(&[b'b', index], b""));
+        entries.iter().for_each(|(key, value)| batch.put_key(key, value));
+        digest.into_iter().for_each(|digest| batch.set_digest(digest));
+        storage.append_batch(&repository, batch);
+        refquorum_storage::RepositorySummary { repository, entries, digest }
+    };
+    let expected: Vec<_> = (0..50).map(store_repository).collect();
+    put_state(&storage, &create_repository_id(2, 0), b"a", b"");
+    index_all_records(&storage);
+    let summarize = |start_after, limit| {
+        storage.summarize_repositories(GroupId(1), start_after, limit, &[b"a", b"c"]).unwrap()
+    };
+    assert_eq!(summarize(None, 100), expected);
+    assert_eq!(summarize(Some(&expected[19].repository), 20), expected[20..40]);
+}
