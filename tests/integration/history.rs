@@ -155,20 +155,55 @@ fn keeps_the_values_of_a_ref_whose_tombstone_is_purged() {
     values.assert_restorable(EAST_2);
 }
 
+/// A copy of a node's data directory.
+struct Backup {
+    node_name: &'static str,
+    directory: tempfile::TempDir,
+}
+
+impl Backup {
+    fn new(remote: &Remote, node_name: &'static str) -> Self {
+        let (cluster, directory) = (remote.cluster, create_directory());
+        remote.wait_until_converged(EAST_1);
+        // The node's votes for another repository make its last commit durable.
+        cluster.create_remote().wait_until_converged(EAST_1);
+        cluster.kill_nodes(&[node_name]);
+        let paths = [&cluster.get_node(node_name).data_directory, &directory.path().join("data")];
+        expect_success(std::process::Command::new("cp").arg("-a").args(paths));
+        cluster.restart_nodes(&[node_name]);
+        Self { node_name, directory }
+    }
+
+    fn restore_node(self, cluster: &TestCluster) {
+        cluster.erase_nodes(&[self.node_name]);
+        std::fs::rename(self.directory.path().join("data"), &cluster.get_node(self.node_name).data_directory)
+            .unwrap();
+        cluster.restart_nodes(&[self.node_name]);
+    }
+}
+
+#[test]
+fn restored_disk_regains_the_values_that_it_held() {
+    let cluster = TestCluster::start_private(&[]);
+    let remote = cluster.create_remote();
+    let mut values = Values::new(&remote);
+    values.push_values("AB");
+    let backup = Backup::new(&remote, WEST_1);
+    values.push_missed_values(&[EAST_2, WEST_2], "C-DB");
+    backup.restore_node(&cluster);
+    remote.wait_until_converged(EAST_1);
+    cluster.erase_nodes(&[EAST_1, FAR_1]);
+    values.assert_listed(WEST_2);
+    values.assert_restorable(WEST_2);
+}
+
 #[test]
 fn omits_purged_values_that_a_restored_disk_has() {
     let cluster = TestCluster::start_private(&[]);
-    let (remote, directory) = (cluster.create_remote(), create_directory());
-    let (data_directory, backup) =
-        (&cluster.get_node(WEST_1).data_directory, directory.path().join("backup"));
+    let remote = cluster.create_remote();
     let mut values = Values::new(&remote);
     values.push_values("AB");
-    remote.wait_until_converged(EAST_1);
-    // The votes of `WEST_1` for another repository make its last commit durable.
-    cluster.create_remote().wait_until_converged(EAST_1);
-    cluster.kill_nodes(&[WEST_1]);
-    expect_success(std::process::Command::new("cp").arg("-a").args([data_directory, &backup]));
-    cluster.restart_nodes(&[WEST_1]);
+    let backup = Backup::new(&remote, WEST_1);
     values.push_values("C");
     for node_name in NODES {
         remote.wait_until_converged(node_name);
@@ -177,9 +212,7 @@ fn omits_purged_values_that_a_restored_disk_has() {
     values.oids.drain(..3);
     values.push_values("D");
 
-    cluster.erase_nodes(&[WEST_1]);
-    std::fs::rename(&backup, data_directory).unwrap();
-    cluster.restart_nodes(&[WEST_1]);
+    backup.restore_node(&cluster);
     cluster.erase_nodes(&[WEST_2]);
     cluster.restart_nodes(&[WEST_2]);
     NODES.into_iter().for_each(|node_name| values.assert_listed(node_name));
