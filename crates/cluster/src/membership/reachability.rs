@@ -62,10 +62,6 @@ impl NodeContext {
         node == self.node_id || self.transport.get_round_trip(node).is_some()
     }
 
-    pub(crate) fn count_unresponsive_peers(&self) -> usize {
-        self.list_unresponsive_peers().len()
-    }
-
     /// The result is sorted.
     pub(crate) fn list_unresponsive_peers(&self) -> Vec<NodeId> {
         let Some(map) = self.membership.get_map() else { return Vec::new() };

@@ -85,7 +85,7 @@ impl Collector for ClusterCollector {
             (
                 "unresponsive_peers",
                 "Peers that do not answer heartbeats",
-                cluster.context.count_unresponsive_peers() as u64,
+                cluster.context.list_unresponsive_peers().len() as u64,
             ),
             (
                 "joining_seats",

@@ -45,10 +45,6 @@ impl Rpc for FindObjects {
 }
 
 impl Repository {
-    pub(crate) async fn restore_objects(&self, oids: &[ObjectId]) -> Option<Pin> {
-        self.pin_retained_objects(oids).await.ok()
-    }
-
     /// Like [`Self::pin_objects`], but first fetches the absent `oids` from the peers that have them. An object is
     /// missing from the result only if a majority lacks it, so that no current or retained value reaches it.
     pub async fn pin_retained_objects(&self, oids: &[ObjectId]) -> Result<Pin> {

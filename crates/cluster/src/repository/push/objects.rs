@@ -184,8 +184,8 @@ impl Push<'_> {
         if !pin.is_complete() {
             // The push is probably invalid, so the other pushes of its ref must not wait for the peers' answers.
             self.turn = None;
-            self.pins.extend(Box::pin(self.repository.restore_objects(pin.get_missing())).await);
-            self.pins.push(std::mem::replace(&mut pin, self.repository.pin_objects(oids.clone()).await?));
+            let retained_pin = Box::pin(self.repository.pin_retained_objects(&oids)).await?;
+            self.pins.push(std::mem::replace(&mut pin, retained_pin));
         }
         let missing_oids: HashSet<ObjectId> = pin.get_missing().iter().copied().collect();
         self.pins.push(pin);
