@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::MembershipDriver;
 use crate::encoding::encode_value;
 use crate::object_transfer::fetch::PackRequest;
-use crate::replica_host::{read_seat_digest, read_stored_seat_copy};
+use crate::replica_host::{list_seat_digests, read_stored_seat_copy};
 use crate::rpc::{Rpc, RpcResult};
 
 const MAX_DIGEST_COUNT: usize = 4096;
@@ -53,12 +53,12 @@ impl DigestPage {
         group: GroupId,
         start_after: Option<&RepositoryId>,
     ) -> io::Result<Self> {
-        let repositories = storage.list_repositories(group, start_after, MAX_DIGEST_COUNT)?;
-        let mut page = Self { digests: Vec::new(), end: repositories.get(MAX_DIGEST_COUNT - 1).cloned() };
-        for repository in repositories {
-            page.digests.extend(read_seat_digest(storage, &repository)?.map(|digest| (repository, digest)));
-        }
-        Ok(page)
+        let digests = list_seat_digests(storage, group, start_after, MAX_DIGEST_COUNT)?;
+        let end = digests.get(MAX_DIGEST_COUNT - 1).map(|(repository, _)| repository.clone());
+        Ok(Self {
+            digests: digests.into_iter().filter_map(|(id, digest)| Some((id, digest?))).collect(),
+            end,
+        })
     }
 
     pub fn compute_hash(&self) -> u128 {

@@ -4,7 +4,7 @@ use std::io;
 
 use refquorum_replication::{Record, SeatCopy, StoredRegister, StoredState, Value};
 use refquorum_storage::{StateBatch, Storage};
-use refquorum_types::{RefName, RepositoryId};
+use refquorum_types::{GroupId, RefName, RepositoryId};
 use serde::Serialize;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_128;
@@ -126,15 +126,22 @@ pub(crate) fn read_stored_seat_copy(storage: &Storage, repository: &RepositoryId
     Ok(SeatCopy { registers, votes: state.votes, divergence: state.divergence })
 }
 
-/// Returns a digest of what [`read_stored_seat_copy`] would return, without reading the registers, or
-/// `None` if that is empty.
-pub(crate) fn read_seat_digest(storage: &Storage, repository: &RepositoryId) -> io::Result<Option<u128>> {
-    // A commit turns a vote into a register, so in this order the result covers at least one of them.
-    let votes = storage.scan_state(repository, &build_key(VOTE_TAG, &[]), None, usize::MAX)?;
-    let divergence = storage.get_state(repository, &build_key(DIVERGENCE_TAG, &[]))?;
-    let digest = storage.get_digest(repository)?.unwrap_or(0);
-    let state = (votes, divergence, digest);
-    Ok((state != Default::default()).then(|| xxh3_128(&encode_value(&state))))
+/// Lists repositories of `group`, each with a digest of what [`read_stored_seat_copy`] would return, or `None` if
+/// that is empty.
+pub(crate) fn list_seat_digests(
+    storage: &Storage,
+    group: GroupId,
+    start_after: Option<&RepositoryId>,
+    limit: usize,
+) -> io::Result<Vec<(RepositoryId, Option<u128>)>> {
+    let key_prefixes: [&[u8]; 2] = [&[STATE_PREFIX, DIVERGENCE_TAG], &[STATE_PREFIX, VOTE_TAG]];
+    let digests = storage.summarize_repositories(group, start_after, limit, &key_prefixes)?.into_iter().map(
+        |summary| {
+            let state = (summary.entries, summary.digest.unwrap_or(0));
+            (summary.repository, (state != Default::default()).then(|| xxh3_128(&encode_value(&state))))
+        },
+    );
+    Ok(digests.collect())
 }
 
 /// Precedes the batch that records a divergence of `repository`.
