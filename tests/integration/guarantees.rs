@@ -32,3 +32,17 @@ fn keeps_the_guarantees_under_faults() {
     std::fs::write(&history_file, history.replace(r#""Success""#, r#"{"Refused":""}"#)).unwrap();
     assert_contains(&expect_failure(&mut check_file()), "VIOLATED: Outcomes");
 }
+
+#[test]
+fn keeps_retained_values_and_repositories_through_reboots_and_restored_images() {
+    let parent = create_directory();
+    let mut command = create_command(&["check", "--seed=2", "--clients-per-node=1", "--ignore-timing"]);
+    command
+        .args(["--faults=reboot-several,reboot-all,restore-image", "--dir"])
+        .arg(parent.path().join("run"));
+    let report = expect_success(&mut command);
+    assert_contains(&report, "3 recorded faults");
+    for operation in ["git shallow clone", "git fetch", "history", "restore values", "revoke token"] {
+        assert!(parse_success_count(&report, operation) > 0, "no successful {operation} in:\n{report}");
+    }
+}

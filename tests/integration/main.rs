@@ -9,6 +9,7 @@ mod command_line;
 mod compatibility;
 mod connections;
 mod contents;
+mod continuity;
 mod coordinator;
 mod deletion;
 mod deployment;
