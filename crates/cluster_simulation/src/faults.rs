@@ -17,7 +17,7 @@ use crate::simulation::Simulation;
 
 pub const MAX_CLOCK_OFFSET: Duration = Duration::from_secs(2);
 const MAX_PAUSE_TIME: Duration = Duration::from_secs(4);
-const MAX_LOSS_COUNT: usize = SEAT_COUNT - QUORUM_SIZE;
+pub const MAX_LOSS_COUNT: usize = SEAT_COUNT - QUORUM_SIZE;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -53,8 +53,9 @@ pub enum Fault {
     Recover,
     /// Declares an awaited or a random node lost. It may return later.
     DeclareLost,
-    /// Reboots all machines but some that stay down, and requires service once those are declared lost.
     PartialReturn,
+    MajorityShift,
+    BackupRecovery,
     /// Ends all faults, and waits until every seat votes.
     Settle,
 }
@@ -85,6 +86,8 @@ pub const FAULT_WEIGHTS: &[(Fault, u32)] = &[
     (Fault::Recover, 1),
     (Fault::DeclareLost, 3),
     (Fault::PartialReturn, 1),
+    (Fault::MajorityShift, 2),
+    (Fault::BackupRecovery, 1),
     (Fault::Settle, 4),
 ];
 
@@ -207,20 +210,15 @@ impl Simulation {
             Fault::Drain => _ = self.change_node(machine.name, NodeCommand::Drain).await,
             Fault::Replace => _ = self.change_node(machine.name, NodeCommand::Replace).await,
             Fault::Activate => _ = self.change_node(machine.name, NodeCommand::Activate).await,
-            Fault::Retire => self.retire_node(&machines).await,
+            Fault::Retire => self.retire_and_erase(&machines).await,
             Fault::Recover => self.recover_groups().await,
             Fault::DeclareLost => {
                 let awaited_machine = self.find_awaited_machine().await;
                 self.declare_node_lost(awaited_machine.as_ref().unwrap_or(machine)).await;
             }
-            Fault::PartialReturn => {
-                self.end_faults().await?;
-                if self.try_record_losses(minority, true) {
-                    machines.iter().for_each(|machine| machine.cut_power());
-                    self.require_service(&machines[minority.len()..]).await?;
-                }
-                self.resume_faults();
-            }
+            Fault::PartialReturn => self.reboot_without_minority(&machines).await?,
+            Fault::MajorityShift => self.shift_majority(&machines).await,
+            Fault::BackupRecovery => self.recover_from_backup(&machines).await?,
             Fault::Settle => self.settle_cluster().await?,
             Fault::Rollback | Fault::Erasure | Fault::IndexDamage | Fault::ByteDamage => {
                 self.count_event("fault skipped");

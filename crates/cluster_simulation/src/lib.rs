@@ -6,6 +6,7 @@
 
 mod coroutine;
 mod environment;
+mod episodes;
 mod executor;
 mod faults;
 mod frontend;

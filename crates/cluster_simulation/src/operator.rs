@@ -49,8 +49,8 @@ impl Simulation {
         result.inspect(|_| self.count_event(format!("command {command:?}"))).is_ok()
     }
 
-    /// Retires the first of `machines` that can be drained.
-    pub async fn retire_node(&self, machines: &[Rc<Machine>]) {
+    /// Retires the first of `machines` that can be drained, and returns whether it did.
+    pub async fn retire_node(&self, machines: &[Rc<Machine>]) -> bool {
         let deadline = Instant::now() + REMOVAL_TIMEOUT;
         for machine in machines {
             if Instant::now() >= deadline || !self.change_node(machine.name, NodeCommand::Drain).await {
@@ -60,11 +60,13 @@ impl Simulation {
                 if self.change_node(machine.name, NodeCommand::Remove).await {
                     machine.erase_files(Scope::WholeMachine);
                     self.faults.borrow_mut().retired_nodes.insert(machine.name);
-                    return self.record_losses(&[], false);
+                    self.record_losses(&[], false);
+                    return true;
                 }
                 sleep(REMOVAL_INTERVAL).await;
             }
         }
+        false
     }
 
     /// Returns a node that the status names as one for which a group waits.
