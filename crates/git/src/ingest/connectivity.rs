@@ -16,7 +16,7 @@ use super::tree_depth::TreeGraph;
 use crate::content::Content;
 use crate::error::check_kind;
 use crate::object::{Commit, TreeDiff, TreeEntry, visit_links};
-use crate::{BYTES_PER_OID, EntrySource, ObjectKind, ObjectReader, OidMap, Result, StoredEntry};
+use crate::{BYTES_PER_OID, EntrySource, ObjectKind, ObjectReader, OidMap, OidSet, Result, StoredEntry};
 
 /// Up to this many open links to trees and blobs, lookups cost less than reading the parent's trees.
 const MAX_DIRECT_LOOKUP_COUNT: usize = 2;
@@ -133,17 +133,24 @@ fn check_links(
     // A link of the wrong kind stays open, and fails at its lookup.
     open_links.retain(|oid, kind| implied_objects.get(oid) != Some(kind));
     if open_links.len() > MAX_DIRECT_LOOKUP_COUNT {
+        let mut queued_trees = OidSet::default();
         for root_trees in pair_root_trees(&reader, entries, external_trees.clone())? {
             if open_links.is_empty() {
                 break;
             }
-            visit_replaced_trees(&reader, entries, root_trees, |_, (oid, kind), is_replaced| {
-                let is_open = open_links.get(&oid) == Some(&kind) && open_links.remove(&oid).is_some();
-                if is_open || is_replaced && implied_objects.len() < MAX_IMPLIED_OBJECT_COUNT {
-                    implied_objects.insert(oid, kind);
-                }
-                !open_links.is_empty()
-            })?;
+            visit_replaced_trees(
+                &reader,
+                entries,
+                root_trees,
+                &mut queued_trees,
+                |_, (oid, kind), is_replaced| {
+                    let is_open = open_links.get(&oid) == Some(&kind) && open_links.remove(&oid).is_some();
+                    if is_open || is_replaced && implied_objects.len() < MAX_IMPLIED_OBJECT_COUNT {
+                        implied_objects.insert(oid, kind);
+                    }
+                    !open_links.is_empty()
+                },
+            )?;
         }
     }
     for (oid, kind) in open_links.drain() {
@@ -198,15 +205,17 @@ fn pair_root_trees(
 
 /// Visits the links of the stored trees at the paths where the pack has new trees, below `root_trees`, a new
 /// and a stored tree. `visit_link` gets the stored tree and each link, and with `true` again each link that the new
-/// tree replaces. It returns whether to continue after the current tree.
+/// tree replaces. It returns whether to continue after the current tree. The new trees in `queued_trees` are skipped, or
+/// each commit of a long history would visit the changes of all earlier ones.
 fn visit_replaced_trees(
     reader: &ObjectReader<'_>,
     entries: &EntryList,
     root_trees: (ObjectId, ObjectId),
+    queued_trees: &mut OidSet,
     mut visit_link: impl FnMut(ObjectId, (ObjectId, ObjectKind), bool) -> bool,
 ) -> Result<()> {
     let format = reader.get_object_format();
-    let (mut queued_trees, mut continues) = (crate::OidSet::default(), true);
+    let mut continues = true;
     let mut queue_tree =
         |(oid, _): &(ObjectId, _)| entries.find_entry(oid).is_some() && queued_trees.insert(*oid);
     let mut pending = Vec::from_iter(Some(root_trees).filter(&mut queue_tree));
@@ -242,8 +251,9 @@ fn check_tree_depths(
     let mut add_stored_links = |graph: &mut TreeGraph| {
         let Some(external_trees) = external_trees.take() else { return Ok(()) };
         let pairs = pair_root_trees(reader, entries, external_trees)?;
+        let mut queued_trees = OidSet::default();
         pairs.into_iter().take(MAX_PAIRED_ROOT_COUNT).try_for_each(|pair| {
-            visit_replaced_trees(reader, entries, pair, |parent, (oid, kind), _| {
+            visit_replaced_trees(reader, entries, pair, &mut queued_trees, |parent, (oid, kind), _| {
                 if kind == ObjectKind::Tree {
                     graph.add_stored_link(parent, oid);
                 }

@@ -303,3 +303,20 @@ fn stores_large_deltas_whole() {
         entry.oid
     );
 }
+
+#[test]
+fn validates_a_history_with_lookups_in_proportion_to_its_length() {
+    let origin = GitDirectory::init_repository(SHA1);
+    for index in 0..100 {
+        std::fs::create_dir(origin.join_path(&index.to_string())).unwrap();
+        std::fs::write(origin.join_path(&format!("{index}/unchanged")), index.to_string()).unwrap();
+    }
+    origin.commit_file("file", "");
+    let repository = Repository { cache: ObjectCache::new(100), ..Repository::new(SHA1) };
+    repository.store_pack(origin.pipe_git("pack-objects -q --all --stdout", b"")).unwrap();
+    (0..100).for_each(|index| origin.commit_file(&format!("{index}/new"), ""));
+    repository.take_lookup_count();
+    repository.store_pack(origin.pipe_git("pack-objects -q --revs --stdout", b"HEAD\n^HEAD~100\n")).unwrap();
+    let lookup_count = repository.take_lookup_count();
+    assert!(lookup_count < 500, "lookup_count={lookup_count}");
+}
