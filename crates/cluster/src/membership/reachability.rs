@@ -14,12 +14,17 @@ use crate::{Error, Result};
 
 /// The wait before a probe, and for its response. Each is extended by four round trips, and by the write cycles of a read.
 const PROBE_DELAY: Duration = Duration::from_millis(50);
+/// For this long after a start, an unreachable peer may only be not connected yet.
+const CONNECTION_DELAY: Duration = Duration::from_secs(2);
 /// Every refusal names the awaited nodes, and finding them visits every group.
 const AWAITED_NODES_LIFETIME: Duration = Duration::from_millis(200);
 
 impl NodeContext {
     /// Returns the names of the unreachable nodes without which a group cannot regain its majority.
     pub(crate) fn list_awaited_nodes(&self) -> Vec<String> {
+        if self.started_at.elapsed() < CONNECTION_DELAY {
+            return Vec::new();
+        }
         let mut cache = self.membership.awaited_nodes.lock();
         cache.take_if(|(time, _)| time.elapsed() >= AWAITED_NODES_LIFETIME);
         let find_names = || {

@@ -86,7 +86,12 @@ impl MembershipDriver {
                     && is_unregistered
                     && warned_at.elapsed() >= WARNING_INTERVAL
                 {
-                    tracing::warn!(%error, "cannot join the cluster yet; a new cluster needs `refquorum init`");
+                    match membership.get_map() {
+                        Some(_) => tracing::warn!(%error, "cannot register in the cluster map yet"),
+                        None => {
+                            tracing::warn!(%error, "no peer has a map yet; a new cluster needs `refquorum init`")
+                        }
+                    }
                     warned_at = Instant::now();
                 }
             }
