@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use serde_json::{Value, json};
 
 use crate::harness::*;
+use crate::packing::{SMALL_PACKS, list_packs};
 
 /// Random bytes, which zlib stores verbatim.
 struct Secret(Vec<u8>);
@@ -195,4 +196,24 @@ fn erases_a_secret_while_the_repository_receives_pushes() {
         }
     });
     NODES.into_iter().for_each(|node_name| workload.assert_complete(node_name));
+}
+
+#[test]
+fn collection_erases_a_secret_from_the_packed_history() {
+    let cluster = TestCluster::start_private(&SMALL_PACKS);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_with_history(50));
+    let secret = push_secret(&remote, &local);
+    for node_name in NODES {
+        wait_until("a pack has the secret", || {
+            let paths = secret.find_files(&cluster, node_name);
+            let packs = list_packs(&cluster, node_name);
+            packs.len() > 2 && paths.iter().any(|path| packs.last() == Some(path))
+        });
+    }
+    rewind_main(&remote, &local);
+    remote
+        .call_api(EAST_1, "POST", "/gc", &json!({"retention_seconds": 0, "erase": true}))
+        .expect_status(200);
+    secret.assert_erased(&cluster);
+    GitRepository::clone_remote(&[&remote.get_url(WEST_1)]).check_objects();
 }

@@ -33,6 +33,7 @@ mod membership;
 mod moving_refs;
 mod node_process;
 mod other_clients;
+mod packing;
 mod proxy;
 mod push;
 mod recovery;

@@ -112,6 +112,13 @@ pub fn run_check(arguments: &CheckArguments) -> Result<ExitCode> {
             &arguments.sites,
             "--set",
             &format!("retention={}", humantime::format_duration(retention)),
+            // The repositories of a check are too small for packs of the default sizes.
+            "--set",
+            "packing.min_object_count=16",
+            "--set",
+            "packing.max_object_count=512",
+            "--set",
+            "packing.delay=3s",
         ];
         let cluster = ClusterProcess::start_cluster(
             &std::env::current_exe()?,

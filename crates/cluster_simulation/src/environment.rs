@@ -123,7 +123,11 @@ impl Environment for SimulatedEnvironment {
 
 impl VirtualScheduler for SimulatedEnvironment {
     /// Small files make images cheap, and checkpoints, recycled segments and compactions frequent.
-    fn adjust_options(&self, options: StorageOptions) -> StorageOptions {
+    fn adjust_options(&self, mut options: StorageOptions) -> StorageOptions {
+        options.packing.min_size.object_count = choose_item(&[1, 8, 4096]);
+        options.packing.max_size.object_count =
+            options.packing.min_size.object_count * choose_item(&[4, 128]);
+        options.packing.delay = Duration::from_secs(choose_item(&[0, 5]));
         let (process, on_corruption) = (get_current_process(), options.on_corruption.clone());
         StorageOptions {
             segment_bytes: 64 << 10,

@@ -13,7 +13,8 @@ pub use certificates::{CertificateAuthority, KeyAndCertificate};
 pub use error::ConfigError;
 pub use file::{FileAccess, read_text, replace_file};
 pub use node::{
-    CacheConfig, HttpConfig, HttpsConfig, Limits, LogFormat, NodeConfig, PeerConfig, PeerNetworkConfig,
+    CacheConfig, HttpConfig, HttpsConfig, Limits, LogFormat, NodeConfig, PackingConfig, PeerConfig,
+    PeerNetworkConfig,
 };
 pub use token_keys::{TokenKey, TokenKeys};
 pub use validation::validate_name;

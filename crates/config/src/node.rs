@@ -63,6 +63,8 @@ pub struct NodeConfig {
     pub cache: CacheConfig,
     #[serde(default)]
     pub limits: Limits,
+    #[serde(default)]
+    pub packing: PackingConfig,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -144,6 +146,25 @@ impl Default for CacheConfig {
             response_size: 256 * MIB,
             clone_disk_size: 4 * GIB,
         }
+    }
+}
+
+/// When the objects of a repository move into packs.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PackingConfig {
+    /// Fewer objects stay in the node's index.
+    pub min_object_count: u64,
+    /// Packs are merged up to this size.
+    pub max_object_count: u64,
+    /// How long objects outside the default branch wait for more.
+    #[serde(deserialize_with = "deserialize_duration")]
+    pub delay: Duration,
+}
+
+impl Default for PackingConfig {
+    fn default() -> Self {
+        Self { min_object_count: 4096, max_object_count: 1 << 19, delay: Duration::from_mins(10) }
     }
 }
 

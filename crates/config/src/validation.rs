@@ -110,13 +110,16 @@ pub(crate) fn validate_config(config: &NodeConfig) -> Result<(), Violation> {
 }
 
 fn check_ranges(config: &NodeConfig) -> Result<(), Violation> {
-    let limits = &config.limits;
+    let (limits, packing) = (&config.limits, &config.packing);
     let ranges = [
         ("weight", config.weight.into(), 1..=u64::MAX),
         ("group_count", config.group_count.into(), 1..=MAX_GROUP_COUNT.into()),
         ("worker_threads", config.worker_threads as u64, 1..=MAX_WORKER_THREADS as u64),
         ("copy_rate", config.copy_rate, 1..=u64::MAX),
         ("limits.memory_budget", limits.memory_budget, crate::memory::MIN_MEMORY_BUDGET..=u64::MAX),
+        ("packing.min_object_count", packing.min_object_count, 1..=u32::MAX.into()),
+        ("packing.max_object_count", packing.max_object_count, packing.min_object_count..=u32::MAX.into()),
+        ("packing.delay", packing.delay.as_secs(), 0..=u32::MAX.into()),
         ("limits.max_pack_size", limits.max_pack_size, 1..=u64::MAX),
         ("limits.max_object_size", limits.max_object_size, 1..=u64::MAX),
         ("limits.max_object_count", limits.max_object_count.into(), 1..=u64::MAX),

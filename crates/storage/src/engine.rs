@@ -15,6 +15,7 @@ use crate::index::{Applier, Index, IndexQueue};
 use crate::log::{Callback, FrameWriter, Log, Ring, create_log, recover_log};
 use crate::objects::{DataFiles, DataWriter, StoreRegistry};
 use crate::pacing::WriteLoad;
+use crate::packs::PackingQueue;
 use crate::record::{Header, Record};
 use crate::scheduler::{BlockingLock, block_until_callback, generate_random};
 use crate::space::{SpaceMonitor, SpaceUse};
@@ -30,6 +31,7 @@ pub struct Engine {
     pub index_queue: IndexQueue,
     pub data_files: DataFiles,
     pub stores: StoreRegistry,
+    pub packing_queue: PackingQueue,
     pub space: SpaceMonitor,
     pub write_load: WriteLoad,
     pub index_compaction_signal: Signal,
@@ -109,6 +111,7 @@ impl Engine {
             log: Log::new(frame_writer.get_position()),
             index_queue: IndexQueue::new(frame_writer.get_position()),
             stores: StoreRegistry::new(options.entry_cache_bytes),
+            packing_queue: PackingQueue::new(options.packing),
             options,
             directory,
             health,

@@ -51,6 +51,8 @@ impl Storage {
     pub fn erase_dead_bytes(&self, repositories: &[RepositoryId]) -> io::Result<()> {
         let _guard = self.engine.erasure_lock.lock();
         compact_files_of_repositories(&self.engine, repositories)?;
+        repositories.iter().for_each(|repository| self.open_objects(repository).close_retained_files());
+        self.engine.data_files.close_released_files();
         self.erase_log()?;
         self.engine.data_files.sync_directory()
     }

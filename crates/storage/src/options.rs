@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use refquorum_git::packed::PackSize;
+
 use crate::Corruption;
 use crate::space::measure_file_system;
 
@@ -13,6 +15,26 @@ const MIB: u64 = 1 << 20;
 pub type FatalErrorCallback = Arc<dyn Fn(&io::Error) + Send + Sync>;
 pub type CorruptionCallback = Arc<dyn Fn(Corruption) + Send + Sync>;
 type SpaceCallback = Arc<dyn Fn(&Path) -> io::Result<(u64, u64)> + Send + Sync>;
+
+#[derive(Clone, Copy)]
+pub struct PackingOptions {
+    /// Fewer objects and bytes stay in the young tier.
+    pub min_size: PackSize,
+    /// No merge exceeds this size. Objects outside the default branch are packed at once from half of it.
+    pub max_size: PackSize,
+    /// Otherwise they are packed after this time.
+    pub delay: Duration,
+}
+
+impl Default for PackingOptions {
+    fn default() -> Self {
+        Self {
+            min_size: PackSize { object_count: 4096, byte_count: 32 * MIB },
+            max_size: PackSize { object_count: 1 << 19, byte_count: 512 * MIB },
+            delay: Duration::from_mins(10),
+        }
+    }
+}
 
 #[derive(Clone)]
 pub struct StorageOptions {
@@ -34,6 +56,7 @@ pub struct StorageOptions {
     pub unreferenced_object_lifetime: Duration,
     /// Objects per deletion record of a collection.
     pub deletion_batch_length: usize,
+    pub packing: PackingOptions,
     /// Capacity of the cache of index blocks.
     pub index_cache_bytes: u64,
     /// Capacity of the cache of object entries.
@@ -65,6 +88,7 @@ impl StorageOptions {
             data_file_bytes: 64 * MIB,
             unreferenced_object_lifetime: Duration::from_secs(14 * 24 * 3600),
             deletion_batch_length: 2048,
+            packing: PackingOptions::default(),
             index_cache_bytes: 256 * MIB,
             entry_cache_bytes: 64 * MIB,
             scrub_bytes_per_second: 8 * MIB,

@@ -13,6 +13,8 @@ use crate::record::decode_value;
 
 /// Keys of one repository that a listing steps over before it seeks to the next repository.
 pub(crate) const MAX_SKIPPED_KEY_COUNT: usize = 32;
+/// A collection reads no live segment, but its roots include the ref history of the default branch.
+const SEGMENT_COST_DIVISOR: u64 = 16;
 
 /// A key and its value.
 pub type KeyValue = (Vec<u8>, Vec<u8>);
@@ -30,6 +32,7 @@ pub struct Change {
 pub struct DueCollection {
     pub repository: RepositoryId,
     pub due_time: SystemTime,
+    /// What the cost of the collection follows, which includes only a fraction of the segments.
     pub usage: ObjectUsage,
 }
 
@@ -150,14 +153,14 @@ impl Storage {
                 break;
             }
             let repository = decode_repository(&key[1 + size_of::<u64>()..])?;
-            let usage = self.get_object_usage(&repository)?;
+            let usage = self.engine.index.get_object_usage(&repository)?.add_tiers(SEGMENT_COST_DIVISOR);
             collections.push(DueCollection { repository, due_time: from_unix_ms(due_ms), usage });
         }
         Ok(collections)
     }
 
     pub fn get_object_usage(&self, repository: &RepositoryId) -> io::Result<ObjectUsage> {
-        self.engine.index.get_object_usage(repository)
+        Ok(self.engine.index.get_object_usage(repository)?.add_tiers(1))
     }
 
     fn scan_namespace(

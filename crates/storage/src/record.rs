@@ -6,6 +6,8 @@ pub use refquorum_types::encoding::{decode_prefix, decode_value, encode_into, en
 use refquorum_types::{LogPosition, ObjectId, RepositoryId};
 use serde::{Deserialize, Serialize};
 
+use crate::packs::Manifest;
+
 /// The lengths of the header and of the data, as two little-endian `u32` values.
 const PREFIX_BYTES: usize = 8;
 
@@ -63,6 +65,11 @@ pub enum Header {
     /// Restarts the count of the bytes that no collection has examined.
     BeginCollection {
         repository: RepositoryId,
+    },
+    /// The files of `manifest` are durable. Those that only the previous one has are forgotten.
+    ReplacePacks {
+        repository: RepositoryId,
+        manifest: Manifest,
     },
 }
 

@@ -1,9 +1,11 @@
-//! Finds silent damage: verifies the index tables and every live entry, one data file at a time.
+//! Finds silent damage: verifies the index tables and the hash of every live entry, one data file at a time.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
+
+use refquorum_git::{CacheKey, ObjectCache, ObjectReader, StoredEntry};
 
 use crate::background::RateLimiter;
 use crate::engine::Engine;
@@ -16,6 +18,9 @@ use crate::record::Header;
 const START_DELAY: Duration = Duration::from_secs(60);
 /// Each entry counts as this many extra bytes, for its index lookup.
 const LOOKUP_COST_BYTES: u64 = 512;
+/// Hashing this many bytes of content counts as one byte.
+const HASHED_BYTES_PER_BYTE: u64 = 8;
+const OBJECT_CACHE_BYTES: u64 = 32 << 20;
 
 pub fn run_scrub(engine: Arc<Engine>) {
     let bytes_per_second = engine.options.scrub_bytes_per_second;
@@ -53,15 +58,25 @@ pub fn scrub_storage(
     })?;
     let pacer = engine.write_load.create_pacer(Urgency::Background);
     for file in engine.data_files.list_files().split_off(&first_file) {
+        let cache = ObjectCache::new(OBJECT_CACHE_BYTES);
         visit_live_entries(engine, file, &pacer, |store, entries| {
-            for entry in entries {
-                limiter.consume_bytes(LOOKUP_COST_BYTES)?;
-                if !store.verify_stream(entry, |chunk| limiter.consume_bytes(chunk.len() as u64))? {
+            let reader = ObjectReader::new(&**store, &cache, CacheKey::from_repository(&store.repository));
+            let verify_entry = |limiter: &mut RateLimiter<'_>, entry: &StoredEntry| {
+                pacer.pace_task();
+                limiter.consume_bytes(LOOKUP_COST_BYTES + entry.header.size / HASHED_BYTES_PER_BYTE)?;
+                if !store.verify_entry(&reader, entry, |chunk| limiter.consume_bytes(chunk.len() as u64))? {
                     store.report_if_current(entry)?;
                 }
                 count_bytes(entry.header.compressed_size);
+                Ok(())
+            };
+            if entries.is_empty() {
+                return store.scrub_packed_file(file, &mut limiter, verify_entry);
             }
-            Ok(())
+            // A restart empties the queue, and an older release has not packed.
+            let young_size = engine.index.get_object_usage(&store.repository)?.get_young_size();
+            engine.packing_queue.record_change(&store.repository, young_size, false);
+            entries.iter().try_for_each(|entry| verify_entry(&mut limiter, entry))
         })?;
         save_cursor(file + 1);
     }

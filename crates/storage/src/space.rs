@@ -85,9 +85,10 @@ impl DiskSpace {
         Err(io::Error::new(io::ErrorKind::StorageFull, message))
     }
 
-    /// Returns `options` with a log and a backlog that fit into the part of the reserve that is still free.
-    pub(crate) fn limit_log(&self, options: StorageOptions) -> StorageOptions {
+    /// Returns `options` with a log, a backlog and packs that fit into the part of the reserve that is still free.
+    pub(crate) fn limit_log(&self, mut options: StorageOptions) -> StorageOptions {
         let budget = self.reserve_bytes.min(self.available_bytes).max(MIN_LOG_BUDGET_BYTES);
+        options.packing.max_size.byte_count = options.packing.max_size.byte_count.min(budget / 4);
         StorageOptions {
             segment_bytes: options.segment_bytes.min(budget / 64),
             checkpoint_bytes: options.checkpoint_bytes.min(budget / 16),

@@ -242,7 +242,7 @@ impl Storage {
     }
 
     /// Removes the objects that neither the roots nor a pin reach, and returns their count. Blocks.
-    /// A root that is not stored is ignored.
+    /// A root that is not stored is ignored. It is fastest if the default branch is the first root.
     ///
     /// It clears the scheduled collection of `repository`, except for a due time in the future or one that
     /// is scheduled from `get_roots` on. The background compaction then frees the space.

@@ -7,7 +7,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use refquorum_config::NodeConfig;
-use refquorum_storage::StorageOptions;
+use refquorum_git::packed::PackSize;
+use refquorum_storage::{PackingOptions, StorageOptions};
 use refquorum_transport::{Credentials, Transport, TransportOptions};
 
 use self::peer::PeerEndpoint;
@@ -34,10 +35,16 @@ pub struct Cluster {
 }
 
 pub(crate) fn build_storage_options(config: &NodeConfig) -> StorageOptions {
+    let (packing, defaults) = (&config.packing, PackingOptions::default());
     StorageOptions {
         index_cache_bytes: config.cache.index_size,
         unreferenced_object_lifetime: config.retention,
         scrub_interval: config.scrub_interval,
+        packing: PackingOptions {
+            min_size: PackSize { object_count: packing.min_object_count, ..defaults.min_size },
+            max_size: PackSize { object_count: packing.max_object_count, ..defaults.max_size },
+            delay: packing.delay,
+        },
         ..StorageOptions::new(&config.data_directory)
     }
 }

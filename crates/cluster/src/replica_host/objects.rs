@@ -82,10 +82,14 @@ impl ReplicaHost {
     }
 }
 
+impl ReplicaHandle {
+    pub const USUAL_DEFAULT_BRANCHES: [&str; 2] = ["refs/heads/main", "refs/heads/master"];
+}
+
 /// Returns the local tips from which a new branch most likely starts.
 pub(crate) fn list_common_tips(handle: &ReplicaHandle) -> Vec<ObjectId> {
     let registers = handle.get_registers();
-    let usual_names = ["refs/heads/main", "refs/heads/master"].into_iter();
+    let usual_names = ReplicaHandle::USUAL_DEFAULT_BRANCHES.into_iter();
     let names = usual_names.chain(handle.default_branch.get().map(|name| name.as_str()));
     // A request without haves tells the source that the replica is empty.
     let first_oid = registers.iterate_prefix("refs/").find_map(|(_, register)| register.get_oid());

@@ -136,6 +136,11 @@ impl Collector {
                 expiry_time + 2 * now.duration_since(expiry_time).unwrap_or_default(),
             );
         }
+        if let Some((_, tip)) = self.find_default_branch(&handle.id)?
+            && let Some(index) = roots.iter().position(|root| *root == tip)
+        {
+            roots.swap(0, index);
+        }
         roots.extend(history.oids);
         Ok(roots)
     }

@@ -10,6 +10,7 @@ mod erasure;
 pub(crate) mod history;
 mod inspection;
 mod listing;
+mod packing;
 mod push;
 mod reads;
 mod receipts;
@@ -87,6 +88,7 @@ impl Repositories {
 
     pub(crate) fn start_tasks(self: &Arc<Self>) {
         self.context.spawn_task(self.clone().run_audits());
+        self.context.spawn_task(self.collector.clone().run_packing());
         self.context.spawn_task(self.collector.clone().run_collections(self.clone()));
     }
 }

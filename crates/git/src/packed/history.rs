@@ -41,7 +41,7 @@ pub struct Segment {
     pub ranges: PackRanges,
 }
 
-/// A snapshot of the segments. Their ranges and sidecars stay readable until it is dropped, but it pins no object.
+/// A snapshot of the segments. Their ranges stay readable until it is dropped, but it pins no object.
 /// After a forced update, the default branch may not reach the last tips.
 pub trait PackedHistory: Send + Sync {
     /// Returns the segments, oldest first.
@@ -57,7 +57,4 @@ pub trait PackedHistory: Send + Sync {
         kind: ObjectKind,
         consume_chunk: &mut dyn FnMut(&[u8]) -> Result<()>,
     ) -> Result<()>;
-
-    /// Reads and verifies the sidecar that was stored with a segment.
-    fn read_sidecar(&self, segment_index: usize) -> io::Result<Vec<u8>>;
 }

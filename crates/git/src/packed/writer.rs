@@ -16,6 +16,8 @@ use crate::{Delta, EntryHeader, Error, MAX_DELTA_DEPTH, ObjectKind, ObjectReader
 pub const MAX_DELTIFIED_SIZE: u64 = 32 << 20;
 /// A smaller object gains nothing from a delta.
 const MIN_DELTIFIED_SIZE: u64 = 64;
+/// A cold push or path lookup reads the chain of each tree on its path.
+const MAX_TREE_DELTA_DEPTH: u16 = 16;
 /// The bytes that a delta needs to name its base, in the pack and in its index.
 const BASE_REFERENCE_BYTES: u64 = 24;
 
@@ -85,6 +87,10 @@ pub fn write_planned_pack(
     Ok(WrittenPack { ranges, plan: writer.plan })
 }
 
+fn get_max_depth(kind: ObjectKind) -> u16 {
+    if kind == ObjectKind::Tree { MAX_TREE_DELTA_DEPTH } else { MAX_DELTA_DEPTH }
+}
+
 impl Writer<'_> {
     fn find_base(&self, oid: ObjectId) -> Result<Option<Base>> {
         Ok(match self.plan.find_index(&oid).filter(|index| self.starts[*index] != 0) {
@@ -101,7 +107,9 @@ impl Writer<'_> {
         let (stored, similar_oid) = (self.plan.objects[index].entry, self.plan.objects[index].similar_oid);
         let header = stored.header;
         let mut base = header.delta.map_or(Ok(None), |delta| self.find_base(delta.base))?;
-        if base.is_some_and(|base| base.header.get_depth() < MAX_DELTA_DEPTH) && !header.is_short_delta() {
+        if base.is_some_and(|base| base.header.get_depth() < get_max_depth(header.kind))
+            && !header.is_short_delta()
+        {
             return self.copy_entry(index, &stored, base);
         }
         if !(MIN_DELTIFIED_SIZE..=MAX_DELTIFIED_SIZE).contains(&header.size) {
@@ -129,25 +137,26 @@ impl Writer<'_> {
     /// A delta against a member has about the bytes of the deltas that it skips. With `n` depths left, it allows
     /// about `n * n / 2` further versions, because these branch again. `None` stands for a new whole entry.
     fn limit_depth(&self, mut base: Base) -> Result<Option<Base>> {
-        if base.header.get_depth() < MAX_DELTA_DEPTH {
+        let max_depth = get_max_depth(base.header.kind);
+        if base.header.get_depth() < max_depth {
             return Ok(Some(base));
         }
         let compute_cost =
             |byte_count: u64, depth_count: u16| byte_count as f64 / f64::from(depth_count).powi(2);
         let (mut best_base, mut best_cost, mut skipped_bytes) = (None, f64::INFINITY, 0);
-        for _ in 0..MAX_DELTA_DEPTH {
+        for _ in 0..max_depth {
             let Some(delta) = base.header.delta else { break };
             let Some(next_base) = self.find_base(delta.base)? else { break };
             skipped_bytes += base.header.compressed_size;
             base = next_base;
-            let cost = compute_cost(skipped_bytes, MAX_DELTA_DEPTH.saturating_sub(base.header.get_depth()));
+            let cost = compute_cost(skipped_bytes, max_depth.saturating_sub(base.header.get_depth()));
             if cost < best_cost {
                 (best_base, best_cost) = (Some(base), cost);
             }
         }
         let whole_bytes =
             if base.header.delta.is_none() { base.header.compressed_size } else { base.header.size };
-        Ok(best_base.filter(|_| best_cost < compute_cost(whole_bytes, MAX_DELTA_DEPTH + 1)))
+        Ok(best_base.filter(|_| best_cost < compute_cost(whole_bytes, max_depth + 1)))
     }
 
     /// Returns false if the delta would not be smaller than a whole entry.

@@ -7,11 +7,11 @@ use foldhash::HashMap;
 use refquorum_git::StoredEntry;
 use refquorum_types::{LogPosition, ObjectId, RepositoryId};
 
-use super::keys::{Extent, FileUsage, Key, Location, Progress, Schedule, Table};
+use super::keys::{Extent, FileUsage, Key, Location, Progress, RepositoryUsage, Schedule, Table};
 use super::{Index, IndexWriter};
-use crate::ObjectUsage;
 use crate::batch::iterate_operations;
 use crate::objects::{DataFiles, DataWriter};
+use crate::packs::{Manifest, PackRecord};
 use crate::record::{Header, StoreObjects, decode_value};
 
 /// The records of one group share an extent until it has this many oids.
@@ -25,12 +25,14 @@ pub struct Applier<'a> {
     data_writer: &'a mut DataWriter,
     progress: Progress,
     digests: HashMap<RepositoryId, (LogPosition, u128)>,
-    object_usages: HashMap<RepositoryId, ObjectUsage>,
+    object_usages: HashMap<RepositoryId, RepositoryUsage>,
     file_usages: HashMap<u64, FileUsage>,
     /// The unwritten extents by file and repository, each with the position of its first record.
     extents: HashMap<(u64, RepositoryId), (LogPosition, Vec<ObjectId>)>,
     /// The new objects and the state changes of replicas, which excludes the records of maintenance.
     pub new_item_count: u64,
+    /// The repositories with objects whose objects or refs the committed records have changed.
+    pub changed_repositories: Vec<(RepositoryId, RepositoryUsage)>,
 }
 
 impl<'a> Applier<'a> {
@@ -50,6 +52,7 @@ impl<'a> Applier<'a> {
             file_usages: HashMap::default(),
             extents: HashMap::default(),
             new_item_count: 0,
+            changed_repositories: Vec::new(),
         })
     }
 
@@ -116,6 +119,7 @@ impl<'a> Applier<'a> {
             Header::FinishRemoval { repository } => {
                 self.writer.delete_key(Key::for_repository(Table::Removal, &repository));
             }
+            Header::ReplacePacks { repository, manifest } => self.replace_packs(repository, manifest)?,
             Header::AdvanceScrub { next_file } => self.progress.next_scrub_file = next_file,
         }
         self.progress.position = position;
@@ -127,6 +131,11 @@ impl<'a> Applier<'a> {
         self.data_writer.flush_buffer()?;
         for (repository, (position, digest)) in std::mem::take(&mut self.digests) {
             self.delete_change(&repository)?;
+            if !self.object_usages.contains_key(&repository)
+                && let Some(usage) = self.index.get_latest(&Key::for_repository(Table::Usage, &repository))?
+            {
+                self.changed_repositories.push((repository.clone(), usage));
+            }
             self.writer.put_value(Key::for_digest(&repository), &(position, digest));
             self.writer.put_value(Key::new(Table::Change).add_number(position.0), &(repository, digest));
         }
@@ -136,9 +145,10 @@ impl<'a> Applier<'a> {
         for (repository, usage) in self.object_usages.drain() {
             let key = Key::for_repository(Table::Usage, &repository);
             match usage.object_count {
-                0 => self.writer.delete_key(key),
+                0 if !usage.has_packs() => self.writer.delete_key(key),
                 _ => self.writer.put_value(key, &usage),
             }
+            self.changed_repositories.push((repository, usage));
         }
         for (file, usage) in self.file_usages.drain() {
             self.writer.put_value(Key::new(Table::File).add_number(file), &usage);
@@ -212,6 +222,36 @@ impl<'a> Applier<'a> {
         Ok(())
     }
 
+    fn replace_packs(&mut self, repository: RepositoryId, manifest: Manifest) -> io::Result<()> {
+        let key = Key::for_repository(Table::Packs, &repository);
+        let mut old_files = self.writer.get_latest::<Manifest>(&key)?.unwrap_or_default().list_files();
+        let create_extent_key = |file| Key::for_extent(file, LogPosition::default());
+        for (file, length) in manifest.list_files() {
+            if old_files.remove(&file).is_none() {
+                let extent = Extent { repository: repository.clone(), oids: Vec::new() };
+                self.writer.put_value(create_extent_key(file), &extent);
+                self.file_usages
+                    .insert(file, FileUsage { total_bytes: length, live_bytes: length, is_hidden: false });
+            }
+        }
+        for file in old_files.into_keys() {
+            self.file_usages.remove(&file);
+            self.writer.delete_key(create_extent_key(file));
+            self.writer.delete_key(Key::new(Table::File).add_number(file));
+            self.data_files.replace_usage(file, None);
+        }
+        let (segments, branch_packs) = manifest.packs.split_at(manifest.count_segments());
+        let usage = self.get_object_usage(&repository)?;
+        usage.segments = segments.iter().map(PackRecord::get_size).sum();
+        usage.branch_packs = branch_packs.iter().map(PackRecord::get_size).sum();
+        self.progress.next_file = self.progress.next_file.max(manifest.version + 1);
+        match manifest.packs.len() {
+            0 => self.writer.delete_key(key),
+            _ => self.writer.put_value(key, &manifest),
+        }
+        Ok(())
+    }
+
     fn discard_extent(&mut self, file: u64, extent: LogPosition) -> io::Result<()> {
         let key = Key::for_extent(file, extent);
         let Some(Extent { repository, oids }) = self.writer.get_latest(&key)? else { return Ok(()) };
@@ -275,7 +315,7 @@ impl<'a> Applier<'a> {
         Ok(())
     }
 
-    fn get_object_usage(&mut self, repository: &RepositoryId) -> io::Result<&mut ObjectUsage> {
+    fn get_object_usage(&mut self, repository: &RepositoryId) -> io::Result<&mut RepositoryUsage> {
         Ok(match self.object_usages.entry(repository.clone()) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry.insert(self.index.get_object_usage(repository)?),

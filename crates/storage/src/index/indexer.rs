@@ -189,6 +189,9 @@ impl Indexer {
             applier.apply_record(position, header, data)?;
         }
         applier.commit_records()?;
+        for (repository, usage) in &applier.changed_repositories {
+            self.engine.packing_queue.record_change(repository, usage.get_young_size(), usage.has_packs());
+        }
         self.write_rate.count_items(applier.new_item_count);
         Ok(position)
     }

@@ -2,12 +2,14 @@
 
 use std::io;
 
+use refquorum_git::packed::PackSize;
 use refquorum_git::{EntryHeader, StoredEntry};
 use refquorum_types::{
     GroupId, LogPosition, ObjectFormat, ObjectId, RepositoryId, RepositoryKey, RepositoryName,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::ObjectUsage;
 use crate::error::create_corruption_error;
 
 #[derive(Clone, Copy)]
@@ -22,6 +24,8 @@ pub enum Table {
     File = b'f',
     /// Position -> repository and digest.
     Change = b'h',
+    /// Repository -> [`crate::packs::Manifest`], if it has a pack.
+    Packs = b'k',
     /// Key -> value.
     Metadata = b'm',
     /// Repository, oid -> [`Location`].
@@ -34,7 +38,7 @@ pub enum Table {
     Removal = b'r',
     /// Repository, 0 -> position and digest. Repository, 1, key -> value.
     State = b's',
-    /// Repository -> [`crate::ObjectUsage`].
+    /// Repository -> [`RepositoryUsage`].
     Usage = b'u',
     /// File, position -> [`Extent`].
     Extent = b'x',
@@ -182,13 +186,49 @@ impl Location {
 }
 
 /// The objects that consecutive records stored in a file. Some may since have moved or been deleted.
+/// A file of the packed tier has one extent without oids.
 #[derive(Serialize, Deserialize)]
 pub struct Extent {
     pub repository: RepositoryId,
     pub oids: Vec<ObjectId>,
 }
 
-/// Counts the bytes of zlib streams in a data file.
+/// The indexed objects of one repository.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct RepositoryUsage {
+    /// The count and the bytes of the young tier.
+    pub object_count: u64,
+    pub stored_bytes: u64,
+    /// Bytes stored since the start of the last collection.
+    pub added_bytes: u64,
+    /// The bytes of packs exclude their indexes.
+    #[serde(with = "refquorum_types::added_field")]
+    pub segments: PackSize,
+    #[serde(with = "refquorum_types::added_field")]
+    pub branch_packs: PackSize,
+}
+
+impl RepositoryUsage {
+    pub fn get_young_size(&self) -> PackSize {
+        PackSize { object_count: self.object_count, byte_count: self.stored_bytes }
+    }
+
+    pub fn has_packs(&self) -> bool {
+        self.segments.object_count + self.branch_packs.object_count > 0
+    }
+
+    /// Adds both tiers, after a division of the segments by `segment_divisor`.
+    pub fn add_tiers(&self, segment_divisor: u64) -> ObjectUsage {
+        let Self { object_count, stored_bytes, added_bytes, segments, branch_packs } = *self;
+        ObjectUsage {
+            object_count: object_count + branch_packs.object_count + segments.object_count / segment_divisor,
+            stored_bytes: stored_bytes + branch_packs.byte_count + segments.byte_count / segment_divisor,
+            added_bytes,
+        }
+    }
+}
+
+/// Counts the bytes of zlib streams in a data file. A file of the packed tier is live as a whole.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct FileUsage {
     pub total_bytes: u64,

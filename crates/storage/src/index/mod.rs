@@ -38,12 +38,11 @@ use refquorum_types::{ObjectId, RepositoryId};
 use serde::de::DeserializeOwned;
 
 use self::compaction_pacing::CompactionPacing;
-use self::keys::{Key, Location, Table};
+use self::keys::{Key, Location, RepositoryUsage, Table};
 use self::memtable::{BufferedMemtable, is_object_key};
 use self::view::{Tables, View};
 use self::writeback::TableWriteback;
 use self::writer::IndexWriter;
-use crate::ObjectUsage;
 use crate::directory::sync_directory;
 use crate::error::create_corruption_error;
 use crate::health::Health;
@@ -168,7 +167,7 @@ impl Index {
         Ok(entries)
     }
 
-    pub fn get_object_usage(&self, repository: &RepositoryId) -> io::Result<ObjectUsage> {
+    pub fn get_object_usage(&self, repository: &RepositoryId) -> io::Result<RepositoryUsage> {
         Ok(self.get_latest(&Key::for_repository(Table::Usage, repository))?.unwrap_or_default())
     }
 

@@ -14,7 +14,7 @@ use refquorum_types::{ObjectFormat, ObjectId};
 use super::census::{Census, Marks, Rank};
 use super::garbage::Garbage;
 use super::pin::{Roots, SupersededStreams};
-use super::{ObjectStore, OidSet, convert_git_error};
+use super::{ObjectStore, OidSet, convert_git_error, select_base};
 use crate::batch::to_unix_ms;
 use crate::pacing::{Pacer, Urgency};
 use crate::record::Header;
@@ -39,7 +39,7 @@ pub(crate) struct CollectionResult {
     /// The data files that held the removed objects.
     pub files: BTreeSet<u64>,
     /// Whether some objects survived only because of a pin.
-    has_pinned_garbage: bool,
+    pub(super) has_pinned_garbage: bool,
     /// Those objects. A background collection does not list them.
     pub pinned_garbage: OidSet,
 }
@@ -64,14 +64,8 @@ impl IndexedSource<'_> {
         let oids = roots.iter().flat_map(|roots| roots.iter().copied());
         self.old_roots.lock().extend(oids.filter(|oid| !self.census.find_candidates(oid).is_empty()));
     }
-}
 
-impl EntrySource for IndexedSource<'_> {
-    fn get_object_format(&self) -> ObjectFormat {
-        self.store.get_object_format()
-    }
-
-    fn find_entry(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
+    fn find_young_entry(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
         self.pacer.pace_task();
         if self.lookup_count.fetch_add(1, Ordering::Relaxed).is_multiple_of(LOOKUPS_PER_ROOT_SHRINK) {
             self.shrink_untraced_roots();
@@ -82,6 +76,20 @@ impl EntrySource for IndexedSource<'_> {
             return Ok(Some(entry));
         }
         self.store.engine.index.get_entry(&self.store.repository, oid)
+    }
+}
+
+impl EntrySource for IndexedSource<'_> {
+    fn get_object_format(&self) -> ObjectFormat {
+        self.store.get_object_format()
+    }
+
+    fn find_entry(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
+        self.find_young_entry(oid)?.map_or_else(|| self.store.find_packed_entry(oid), |entry| Ok(Some(entry)))
+    }
+
+    fn find_base(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
+        select_base(self.find_young_entry(oid)?, || self.store.find_packed_entry(oid))
     }
 
     fn read_entry(&self, entry: &StoredEntry, start: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -117,15 +125,24 @@ impl ObjectStore {
         get_roots: impl FnOnce() -> io::Result<Vec<ObjectId>>,
     ) -> io::Result<CollectionResult> {
         let _guard = self.maintenance_lock.lock();
+        let has_packs = self.load_packs()?.count_packs() > 0;
         let start_ms = to_unix_ms(get_system_time());
         let start_position =
             self.engine.append_header(&Header::BeginCollection { repository: self.repository.clone() });
         self.is_collection_scheduled.store(false, Ordering::SeqCst);
         let mut table = self.pins.lock();
         table.untraced_roots = Some(table.pins.values().cloned().collect());
+        table.untraced_pack_roots = has_packs.then(|| table.pins.values().cloned().collect());
         drop(table);
-        let result = get_roots().and_then(|roots| self.run_collection(roots, urgency));
+        let result = get_roots().and_then(|roots| Ok((self.run_collection(&roots, urgency)?, roots)));
         self.pins.lock().untraced_roots = None;
+        let result = result.and_then(|(mut result, roots)| {
+            if has_packs {
+                self.collect_packs(&roots, urgency, &mut result)?;
+            }
+            Ok(result)
+        });
+        self.pins.lock().untraced_pack_roots = None;
         let result = result?;
         if result.has_pinned_garbage {
             self.schedule_collection();
@@ -150,7 +167,8 @@ impl ObjectStore {
         }
     }
 
-    fn run_collection(&self, roots: Vec<ObjectId>, urgency: Urgency) -> io::Result<CollectionResult> {
+    /// Collects the young tier. The trace stops at packed objects, which are not in the census.
+    fn run_collection(&self, roots: &[ObjectId], urgency: Urgency) -> io::Result<CollectionResult> {
         self.engine.block_until_all_indexed()?;
         let object_count = self.engine.index.get_object_usage(&self.repository)?.object_count;
         let pacer =
@@ -186,9 +204,9 @@ impl ObjectStore {
 }
 
 impl Collection<'_> {
-    fn mark_roots(&mut self, roots: Vec<ObjectId>) -> io::Result<()> {
+    fn mark_roots(&mut self, roots: &[ObjectId]) -> io::Result<()> {
         self.needs_rewrite = true;
-        self.reachable.add_roots(&self.reader, roots).map_err(convert_git_error)
+        self.reachable.add_roots(&self.reader, roots.iter().copied()).map_err(convert_git_error)
     }
 
     /// Traces the untraced roots that are garbage, and returns whether there were any. Any other root is either
@@ -203,7 +221,7 @@ impl Collection<'_> {
         }
         self.result.has_pinned_garbage = true;
         self.reachable.get_marks_mut().journal = (self.urgency != Urgency::Background).then(Vec::new);
-        self.mark_roots(revived)?;
+        self.mark_roots(&revived)?;
         for rank in self.reachable.get_marks_mut().journal.take().into_iter().flatten() {
             self.result.pinned_garbage.insert(self.source.census.read_oid(rank)?);
         }
@@ -317,7 +335,7 @@ impl ObjectStore {
     fn replace_deltas(&self, reader: &ObjectReader<'_>, oids: &[ObjectId], pacer: &Pacer) -> io::Result<()> {
         for &oid in oids {
             pacer.pace_task();
-            let Some(old) = self.find_entry(&oid)? else { continue };
+            let Some(old) = self.find_young_entry(&oid)? else { continue };
             let (header, stream) = reader.encode_whole_entry(&old).map_err(convert_git_error)?;
             let mut old_stream = vec![0; old.header.compressed_size as usize];
             self.read_entry(&old, 0, &mut old_stream)?;

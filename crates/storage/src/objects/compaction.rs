@@ -41,6 +41,7 @@ const EXTENT_PAGE_LENGTH: usize = 64;
 pub fn run_data_compactor(engine: Arc<Engine>) {
     let signal = &engine.data_files.compaction_signal;
     while signal.wait_for_work() && signal.pause_task(ROUND_DELAY).is_ok() {
+        engine.data_files.close_released_files();
         let result = compact_data_files(&engine, Urgency::Background);
         if let Some(error) = result.err().filter(|_| !signal.is_stopped()) {
             tracing::warn!(%error, "cannot compact a data file");

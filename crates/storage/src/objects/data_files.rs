@@ -1,13 +1,14 @@
 //! The files that hold the bytes of objects. Small packs of all repositories are appended to a shared
-//! file; a large pack is a file of its own. A file is named by a number that is never reused.
+//! file; a large pack is a file of its own, like each of the packed tier.
+//! A file is named by a number that is never reused.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
@@ -40,6 +41,10 @@ pub struct DataFiles {
     directory: PathBuf,
     next_file: AtomicU64,
     descriptors: Cache<u64, Arc<File>>,
+    /// Files that stay readable after their deletion.
+    retained_files: Mutex<HashMap<u64, Weak<File>>>,
+    /// The compactor closes these, because freeing a large file takes milliseconds.
+    released_files: Mutex<Vec<Arc<File>>>,
     usages: Mutex<Usages>,
     pub hidden_files: RwLock<HashMap<u64, HiddenState>>,
     /// A record that allocates from it is appended under this lock.
@@ -64,6 +69,8 @@ impl DataFiles {
             directory: directory.into(),
             next_file: AtomicU64::new(0),
             descriptors: Cache::new(MAX_OPEN_FILE_COUNT),
+            retained_files: Mutex::default(),
+            released_files: Mutex::default(),
             usages: Mutex::default(),
             hidden_files: RwLock::default(),
             shared_file: Mutex::new(SharedFile::new(options)),
@@ -125,7 +132,32 @@ impl DataFiles {
     }
 
     pub fn open_file(&self, file: u64) -> io::Result<Arc<File>> {
-        self.descriptors.get_or_insert_with(&file, || File::open(self.get_path(file)).map(Arc::new))
+        let result =
+            self.descriptors.get_or_insert_with(&file, || File::open(self.get_path(file)).map(Arc::new));
+        result.or_else(|error| self.retained_files.lock().get(&file).and_then(Weak::upgrade).ok_or(error))
+    }
+
+    /// Keeps those of `files` that it can open readable until the result is passed to [`Self::release_files`].
+    pub fn retain_files(&self, files: impl Iterator<Item = u64>) -> Vec<Arc<File>> {
+        let retain_file = |file| {
+            let descriptor = self.open_file(file).ok()?;
+            let mut retained_files = self.retained_files.lock();
+            let descriptor = retained_files.get(&file).and_then(Weak::upgrade).unwrap_or(descriptor);
+            retained_files.insert(file, Arc::downgrade(&descriptor));
+            Some(descriptor)
+        };
+        files.filter_map(retain_file).collect()
+    }
+
+    pub fn release_files(&self, descriptors: impl Iterator<Item = Arc<File>>) {
+        self.released_files.lock().extend(descriptors);
+        self.compaction_signal.notify_work();
+    }
+
+    pub fn close_released_files(&self) {
+        let descriptors = std::mem::take(&mut *self.released_files.lock());
+        drop(descriptors);
+        self.retained_files.lock().retain(|_, descriptor| descriptor.strong_count() > 0);
     }
 
     pub fn read_data(&self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<()> {

@@ -2,6 +2,7 @@
 //!
 //! A duplicate never replaces a stored entry. Every delta is thus stored after its base, which rules out
 //! delta cycles. Maintenance only replaces an entry with a copy of itself or with the whole object.
+//! An insertion ignores the packs, so it can duplicate a packed object: see [`super::select_base`].
 
 use std::io::{self, Write};
 use std::sync::Arc;
@@ -160,7 +161,11 @@ impl ObjectStore {
         let mut selected = Vec::with_capacity(entries.len());
         for (index, (entry, indexed)) in entries.iter().zip(indexed_entries).enumerate() {
             let current = overlay.find_change(&entry.oid).unwrap_or(indexed);
-            if should_store(index, current.as_ref().filter(|current| self.is_visible(current))) {
+            let visible = current.as_ref().filter(|current| self.is_visible(current));
+            if should_store(index, visible) {
+                if let (Some(inserted_oids), None) = (&mut overlay.inserted_oids, visible) {
+                    inserted_oids.push(entry.oid);
+                }
                 if current.is_some() {
                     replaced = Replaced::Unknown;
                 }
@@ -251,12 +256,13 @@ impl ObjectStore {
         position
     }
 
-    /// Replaces the stored entries of the same objects with `entries`, which must be whole objects.
+    /// Replaces the stored entries of the same objects with `entries`, which must be whole objects. A packed
+    /// entry stays, and the new one hides it. The caller holds `maintenance_lock`.
     pub(super) fn replace_entries(&self, entries: &[PackEntry], data: PackData) -> io::Result<LogPosition> {
         if let PackData::Memory(bytes) = &data {
             self.engine.space.check_write(bytes.len() as u64, SpaceUse::Maintenance)?;
         }
-        self.store_entries(entries, self.prepare_payload(data)?, |_, current| current.is_some())
+        self.store_entries(entries, self.prepare_payload(data)?, |_, _| true)
     }
 
     pub(super) fn encode_deletion(&self, oids: &OidSet) -> Record {

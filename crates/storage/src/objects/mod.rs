@@ -1,6 +1,6 @@
-//! The objects of one repository: lookups through the overlay, the entry cache and the index.
+//! The objects of one repository: lookups through the overlay, the entry cache, the index and the packs.
 //!
-//! Locks are taken in this order: `maintenance_lock`, `removal_lock`, `bulk_insert_lock`, `overlay`, others.
+//! Locks are taken in this order: `maintenance_lock`, `removal_lock`, `bulk_insert_lock`, `overlay` or `packs`, others.
 
 mod admission;
 mod census;
@@ -11,6 +11,7 @@ mod entry_list;
 mod garbage;
 mod insert;
 mod overlay;
+mod packed;
 mod pin;
 mod reencoding;
 mod registry;
@@ -18,6 +19,7 @@ mod removal;
 mod repair;
 mod shared_file;
 mod spool_writeback;
+mod spooled_bitmap;
 
 use std::io;
 use std::sync::atomic::AtomicBool;
@@ -31,7 +33,8 @@ pub(crate) use compaction::{
 pub(crate) use data_files::{DataFiles, DataWriter};
 pub use insert::MAX_LOGGED_PACK_BYTES;
 pub use pin::Pin;
-use refquorum_git::{EntryScanner, EntrySource, StoredEntry};
+use refquorum_git::packed::PackedHistory;
+use refquorum_git::{EntryScanner, EntrySource, ObjectReader, STALE_ENTRY_ERROR_KIND, StoredEntry};
 use refquorum_types::{ObjectFormat, ObjectId, RepositoryId};
 pub(crate) use registry::StoreRegistry;
 pub(crate) use shared_file::ExternalDataWriter;
@@ -42,6 +45,7 @@ use self::pin::PinTable;
 use crate::Corruption;
 use crate::engine::Engine;
 use crate::pacing::Urgency;
+use crate::packs::PackSet;
 use crate::scheduler::BlockingLock;
 use crate::spinning_lock::{SpinningLock, SpinningMutex};
 
@@ -52,11 +56,13 @@ type OidSet = foldhash::HashSet<ObjectId>;
 /// The objects of one repository. The set is closed under links and delta bases.
 pub struct ObjectStore {
     engine: Arc<Engine>,
-    repository: RepositoryId,
+    pub(crate) repository: RepositoryId,
     weak_self: Weak<Self>,
     overlay: SpinningLock<Overlay>,
     pins: SpinningMutex<PinTable>,
-    /// Held by a collection, a repair or a removal.
+    /// `None` until the first use.
+    packs: parking_lot::RwLock<Option<Arc<PackSet>>>,
+    /// Held by a collection, a step of packing, a repair or a removal.
     maintenance_lock: BlockingLock,
     /// Shared by insertions and moves, so that no removal comes between their lookups and their record.
     removal_lock: BlockingLock,
@@ -74,6 +80,7 @@ impl ObjectStore {
                 weak_self: weak_self.clone(),
                 overlay: SpinningLock::default(),
                 pins: SpinningMutex::default(),
+                packs: parking_lot::RwLock::default(),
                 maintenance_lock: BlockingLock::default(),
                 removal_lock: BlockingLock::default(),
                 bulk_insert_lock: BlockingLock::default(),
@@ -91,7 +98,16 @@ impl ObjectStore {
         self.engine.data_files.get_hidden_state(entry.file).is_none()
     }
 
-    /// Returns the current entry of `oid`, even a hidden one.
+    fn find_young_entry(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
+        Ok(self.find_any_entry(oid)?.filter(|entry| self.is_visible(entry)))
+    }
+
+    /// Returns the young entry of `oid` and its oldest packed one.
+    fn list_current_entries(&self, oid: &ObjectId) -> io::Result<Vec<StoredEntry>> {
+        Ok(self.find_young_entry(oid)?.into_iter().chain(self.find_packed_entry(oid)?).collect())
+    }
+
+    /// Returns the young entry of `oid`, even a hidden one.
     fn find_any_entry(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
         let indexed_position = self.engine.index_queue.get_indexed_position();
         if let Some(entry) = self.overlay.read().find_change(oid) {
@@ -140,9 +156,23 @@ impl ObjectStore {
         Ok(hasher.finalize() == entry.header.crc32)
     }
 
+    /// Like [`Self::verify_stream`], and also checks the hash of the content. An entry whose base is damaged or
+    /// gone counts as intact, and `reader` reports that base.
+    pub(crate) fn verify_entry(
+        &self,
+        reader: &ObjectReader<'_>,
+        entry: &StoredEntry,
+        consume_chunk: impl FnMut(&[u8]) -> io::Result<()>,
+    ) -> io::Result<bool> {
+        let is_own_damage =
+            |error| matches!(error, refquorum_git::Error::CorruptEntry { oid } if oid == entry.oid);
+        Ok(self.verify_stream(entry, consume_chunk)?
+            && reader.verify_hash(entry).unwrap_or_else(|error| !is_own_damage(error)))
+    }
+
     /// Reports `entry` as damaged unless it has been moved, replaced or deleted.
     pub(crate) fn report_if_current(&self, entry: &StoredEntry) -> io::Result<()> {
-        if self.find_entry(&entry.oid)? == Some(*entry) {
+        if self.list_current_entries(&entry.oid)?.contains(entry) {
             self.report_corruption(entry);
         }
         Ok(())
@@ -154,8 +184,8 @@ impl ObjectStore {
             self.pins.lock().superseded.iter().find_map(|superseded| superseded.streams.get(&key).cloned());
         let stream = stream.ok_or_else(|| {
             io::Error::new(
-                io::ErrorKind::NotFound,
-                format!("object {} was collected while it was read", entry.oid),
+                STALE_ENTRY_ERROR_KIND,
+                format!("object {} was collected or packed while it was read", entry.oid),
             )
         })?;
         io::Read::read_exact(&mut stream.get(start as usize..).unwrap_or_default(), buffer)
@@ -168,7 +198,15 @@ impl EntrySource for ObjectStore {
     }
 
     fn find_entry(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
-        Ok(self.find_any_entry(oid)?.filter(|entry| self.is_visible(entry)))
+        self.find_young_entry(oid)?.map_or_else(|| self.find_packed_entry(oid), |entry| Ok(Some(entry)))
+    }
+
+    fn find_base(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
+        select_base(self.find_young_entry(oid)?, || self.find_packed_entry(oid))
+    }
+
+    fn get_packed_history(&self) -> io::Result<Option<Arc<dyn PackedHistory>>> {
+        self.open_history()
     }
 
     fn read_entry(&self, entry: &StoredEntry, start: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -183,19 +221,25 @@ impl EntrySource for ObjectStore {
                 Err(error) if is_data_loss(&error) => error,
                 result => return result,
             };
-            match self.find_entry(&entry.oid)? {
-                Some(current) if current == entry => {
-                    self.report_corruption(&entry);
-                    return Err(error);
-                }
-                Some(moved) if moved.header == entry.header => entry = moved,
-                _ => return self.read_superseded_stream(&entry, start, buffer),
+            let current_entries = self.list_current_entries(&entry.oid)?;
+            if current_entries.contains(&entry) {
+                self.report_corruption(&entry);
+                return Err(error);
+            }
+            let identify_stream = |StoredEntry { header, .. }: &StoredEntry| {
+                (header.crc32, header.compressed_size, header.delta.map(|delta| delta.base))
+            };
+            match current_entries.into_iter().find(|moved| identify_stream(moved) == identify_stream(&entry))
+            {
+                Some(moved) => entry = moved,
+                None => return self.read_superseded_stream(&entry, start, buffer),
             }
         }
     }
 
     fn report_corruption(&self, entry: &StoredEntry) {
         let corruption = Corruption::Object { repository: self.repository.clone(), oid: entry.oid };
+        self.request_pack_repair(entry);
         self.engine.health.report_corruption(corruption);
     }
 
@@ -228,8 +272,21 @@ impl Drop for ObjectStore {
     }
 }
 
+/// Selects the entry of a delta base. A young delta that duplicates a packed object can be part of a cycle, whereas
+/// the chain of a packed entry stays in its own and older packs. A young whole entry may be a repaired copy.
+fn select_base(
+    young: Option<StoredEntry>,
+    find_packed: impl FnOnce() -> io::Result<Option<StoredEntry>>,
+) -> io::Result<Option<StoredEntry>> {
+    if young.is_some_and(|entry| entry.header.delta.is_none()) {
+        Ok(young)
+    } else {
+        Ok(find_packed()?.or(young))
+    }
+}
+
 /// Returns whether a read failed because the file is deleted, truncated or on an unreadable sector.
-fn is_data_loss(error: &io::Error) -> bool {
+pub(crate) fn is_data_loss(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
         || rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
 }

@@ -26,6 +26,8 @@ pub struct Overlay {
     pub superseding_position: LogPosition,
     /// Whether the repository is being removed, during which it has no objects.
     pub is_removing: bool,
+    /// While this is `Some`, each object that enters the young tier is appended.
+    pub inserted_oids: Option<Vec<ObjectId>>,
 }
 
 /// The entries of one log record.

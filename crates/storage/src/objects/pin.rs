@@ -4,6 +4,7 @@
 //! or has deleted before the lookup.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::sync::Arc;
 use std::{fmt, io};
 
@@ -22,7 +23,11 @@ pub(super) struct PinTable {
     pub next_pin_id: u64,
     /// The roots that a collection in progress has yet to see.
     pub untraced_roots: Option<Vec<Roots>>,
+    /// The same for the collection of the packs, which follows that of the young tier.
+    pub untraced_pack_roots: Option<Vec<Roots>>,
     pub superseded: Vec<SupersededStreams>,
+    /// Descriptors of replaced files, each until no pin has an id below its bound.
+    retained_files: Vec<(u64, Arc<File>)>,
 }
 
 /// The old streams of rewritten entries, by oid and CRC, for readers that still hold those entries.
@@ -33,8 +38,17 @@ pub(super) struct SupersededStreams {
 }
 
 impl PinTable {
+    fn get_oldest_pin_id(&self) -> u64 {
+        self.pins.keys().next().copied().unwrap_or(self.next_pin_id)
+    }
+
+    fn track_roots(&mut self, create_roots: impl Fn() -> Roots) {
+        let lists = [&mut self.untraced_roots, &mut self.untraced_pack_roots];
+        lists.into_iter().flatten().for_each(|list| list.push(create_roots()));
+    }
+
     pub fn drop_unused_streams(&mut self) {
-        let oldest_pin_id = self.pins.keys().next().copied().unwrap_or(self.next_pin_id);
+        let oldest_pin_id = self.get_oldest_pin_id();
         self.superseded.retain(|superseded| oldest_pin_id < superseded.pin_id_bound);
     }
 }
@@ -68,6 +82,14 @@ impl Drop for Pin {
         let mut table = self.store.pins.lock();
         table.pins.remove(&self.id);
         table.drop_unused_streams();
+        if let Some((pin_id_bound, _)) = table.retained_files.first()
+            && let oldest_pin_id = table.get_oldest_pin_id()
+            && *pin_id_bound <= oldest_pin_id
+        {
+            let files =
+                table.retained_files.extract_if(.., |(pin_id_bound, _)| *pin_id_bound <= oldest_pin_id);
+            self.store.engine.data_files.release_files(files.map(|(_, file)| file));
+        }
     }
 }
 
@@ -81,9 +103,7 @@ impl ObjectStore {
 
     /// Returns whether all `oids` are present. A collection in progress treats them as roots.
     pub fn touch_objects(&self, oids: &[ObjectId]) -> io::Result<bool> {
-        if let Some(untraced_roots) = &mut self.pins.lock().untraced_roots {
-            untraced_roots.push(oids.into());
-        }
+        self.pins.lock().track_roots(|| oids.into());
         for oid in oids {
             if self.find_entry(oid)?.is_none() {
                 return Ok(false);
@@ -92,13 +112,27 @@ impl ObjectStore {
         Ok(true)
     }
 
+    /// Keeps `files` readable after their deletion, until the current pins are dropped.
+    pub(super) fn retain_files_for_pins(&self, files: impl Iterator<Item = u64>) {
+        if self.pins.lock().pins.is_empty() {
+            return;
+        }
+        let pin = self.register_pin([].into());
+        let files = self.engine.data_files.retain_files(files);
+        self.pins.lock().retained_files.extend(files.into_iter().map(|file| (pin.id, file)));
+    }
+
+    /// A reader that still needs one of the files fails.
+    pub(crate) fn close_retained_files(&self) {
+        let files = std::mem::take(&mut self.pins.lock().retained_files);
+        drop(files);
+    }
+
     pub(super) fn register_pin(&self, roots: Roots) -> Pin {
         let mut table = self.pins.lock();
         let id = table.next_pin_id;
         table.next_pin_id += 1;
-        if let Some(untraced_roots) = &mut table.untraced_roots {
-            untraced_roots.push(roots.clone());
-        }
+        table.track_roots(|| roots.clone());
         table.pins.insert(id, roots);
         Pin { store: self.clone_store(), id, missing: Vec::new() }
     }

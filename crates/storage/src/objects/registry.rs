@@ -30,6 +30,8 @@ pub struct StoreRegistry {
     stores: Mutex<HashMap<RepositoryId, Weak<ObjectStore>>>,
     /// Changed only under the overlay lock of the entry's store, or while the overlay shadows the entry.
     pub entry_cache: Cache<CacheKey, StoredEntry>,
+    /// The results of lookups in packs, by manifest version and oid.
+    pub packed_entry_cache: Cache<(u64, ObjectId), Option<StoredEntry>>,
     /// The records in the overlays, in log order. Each keeps its store open. `None` after shutdown.
     evictions: Mutex<Option<VecDeque<Eviction>>>,
     /// The oids of all `evictions`. It changes only under their lock.
@@ -74,6 +76,7 @@ impl StoreRegistry {
         Self {
             stores: Mutex::default(),
             entry_cache,
+            packed_entry_cache: Cache::new(capacity.div_ceil(4)),
             reencoding_requests: Mutex::default(),
             evictions: Mutex::new(Some(VecDeque::new())),
             overlay_oid_count: AtomicUsize::new(0),

@@ -8,6 +8,7 @@ use super::{ObjectStore, OidSet};
 use crate::engine::Engine;
 use crate::index::keys::{Key, Table, decode_oid};
 use crate::pacing::Urgency;
+use crate::packs::Manifest;
 use crate::record::Header;
 
 const DELETION_PAGE_LENGTH: usize = 2048;
@@ -45,6 +46,9 @@ impl ObjectStore {
             let position = self.delete_entries(&mut self.overlay.write(), oids, record);
             if page.len() < DELETION_PAGE_LENGTH { Ok(()) } else { self.engine.block_until_indexed(position) }
         })?;
+        if self.load_packs()?.count_packs() > 0 {
+            self.replace_manifest(Manifest::default(), || Ok(true))?;
+        }
         self.engine.append_header(&Header::FinishRemoval { repository: self.repository.clone() });
         Ok(())
     }

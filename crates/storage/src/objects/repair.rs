@@ -26,11 +26,23 @@ impl ObjectStore {
         let source = PackSource { store: self, entries, data: &pack.data };
         let cache = ObjectCache::new(OBJECT_CACHE_BYTES);
         let reader = ObjectReader::new(&source, &cache, CacheKey::from_repository(&self.repository));
+        let stored_cache = ObjectCache::new(OBJECT_CACHE_BYTES);
+        let stored_reader =
+            ObjectReader::new(self, &stored_cache, CacheKey::from_repository(&self.repository));
+        let mut damaged_entries = Vec::new();
         let mut whole_oids = OidSet::default();
         let mut repaired_count = 0;
         for entry in &pack.manifest.entries {
             let Some(stored) = self.find_entry(&entry.oid)? else { continue };
-            if self.verify_stream(&stored, |_| Ok(()))? {
+            // A young delta does not hide a packed entry that is a base.
+            let base = self.find_base(&entry.oid)?.filter(|base| *base != stored);
+            let previous_count = damaged_entries.len();
+            for stored in [stored].into_iter().chain(base) {
+                if !self.verify_entry(&stored_reader, &stored, |_| Ok(()))? {
+                    damaged_entries.push(stored);
+                }
+            }
+            if damaged_entries.len() == previous_count {
                 continue;
             }
             repaired_count += 1;
@@ -54,6 +66,7 @@ impl ObjectStore {
             })?;
             self.engine.block_until_indexed(position)?;
         }
+        damaged_entries.iter().for_each(|entry| self.request_pack_repair(entry));
         Ok(repaired_count)
     }
 }
@@ -79,6 +92,10 @@ impl EntrySource for PackSource<'_> {
             Some(entry) => Ok(Some(locate_in_pack(entry))),
             None => self.store.find_entry(oid),
         }
+    }
+
+    fn find_base(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
+        if self.entries.contains_key(oid) { self.find_entry(oid) } else { self.store.find_base(oid) }
     }
 
     fn read_entry(&self, entry: &StoredEntry, start: u64, buffer: &mut [u8]) -> io::Result<()> {

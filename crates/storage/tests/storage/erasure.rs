@@ -129,3 +129,36 @@ fn erases_while_another_repository_is_written() {
     }
     fixture.assert_healthy();
 }
+
+#[test]
+fn erases_a_packed_object_that_is_the_base_of_packed_and_young_deltas() {
+    let (fixture, secret) = (Fixture::with_small_packs(), generate_secret(0));
+    let storage = fixture.open_storage();
+    let (store, mut roots) = (storage.open_objects(&REPOSITORY), Vec::new());
+    let contents = [3000, 3001].map(|length| generate_bytes(1, length));
+    let base = [&contents[1][..], &secret].concat();
+    let mut pack_with_blobs = |seeds: std::ops::Range<u64>| {
+        roots.extend(seeds.map(|seed| insert_blob(&store, &generate_bytes(seed, 10))));
+        store.pack_objects(None).unwrap();
+    };
+    let insert_delta = |content: &[u8]| {
+        let mut builder = PackBuilder::default();
+        builder.add_blob_delta(&base, content);
+        store.insert_pack(builder.build_pack()).unwrap();
+    };
+    let pin = store.pin_objects(&[insert_blob(&store, &base)]).unwrap();
+    pack_with_blobs(0..40);
+    insert_delta(&contents[0]);
+    pack_with_blobs(40..50);
+    insert_delta(&contents[1]);
+    roots.extend(contents.iter().map(|content| hash_blob(content)));
+
+    let error = storage.collect_all_garbage(&REPOSITORY, || Ok(roots.clone()), Duration::ZERO).unwrap_err();
+    assert!(error.to_string().contains("still use 1 unreachable objects"), "error={error}");
+    drop(pin);
+    erase_garbage(&storage, &roots);
+    assert_eq!(find_files(&fixture, &secret), [] as [PathBuf; 0]);
+    contents.iter().for_each(|content| assert!(read_blob(&store, &hash_blob(content)).unwrap() == *content));
+    storage.scrub_all().unwrap();
+    fixture.assert_healthy();
+}

@@ -59,6 +59,14 @@ impl Fixture {
         fixture
     }
 
+    pub fn with_small_packs() -> Self {
+        let mut fixture = Self::with_checkpoints();
+        fixture.options.packing.min_size.object_count = 8;
+        fixture.options.packing.max_size.object_count = 100;
+        fixture.options.deletion_batch_length = 64;
+        fixture
+    }
+
     /// With `bypasses_log`, every pack goes straight to its data file, and otherwise none does.
     pub fn bypass_log_if(mut self, bypasses_log: bool) -> Self {
         self.options.max_logged_pack_bytes_per_second = if bypasses_log { 0 } else { u64::MAX };

@@ -10,9 +10,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use rustix::io::Errno;
 
 use crate::fixture::*;
+use crate::model::{Revision, check_segments, read_closure};
 use crate::recovery::{advance_head, assert_head};
 
 const VERSION_COUNT: u64 = 10;
@@ -28,6 +31,8 @@ struct FailingDisk {
 }
 
 static DISK: Mutex<Option<FailingDisk>> = Mutex::new(None);
+/// Held by the test that uses `DISK`.
+static TEST_LOCK: Mutex<()> = Mutex::new(());
 
 impl FailingDisk {
     /// A failure discards the unsynced bytes of the file, as the kernel may. Later syncs succeed.
@@ -39,7 +44,7 @@ impl FailingDisk {
             return Ok(());
         }
         if metadata.is_file() {
-            let mut synced_content = self.synced_contents.remove(&metadata.ino()).unwrap_or_default();
+            let mut synced_content = self.synced_contents.get(&metadata.ino()).cloned().unwrap_or_default();
             synced_content.resize(metadata.len() as usize, 0);
             let file = fs::File::options().write(true).open(descriptor_path).unwrap();
             file.write_all_at(&synced_content, 0).unwrap();
@@ -73,15 +78,19 @@ extern "C" fn fdatasync(descriptor: c_int) -> c_int {
     fsync(descriptor)
 }
 
-/// Returns false if the workload has at most `sync_index` syncs in `subdirectory`.
-fn run_with_failure(subdirectory: &str, bypasses_log: bool, sync_index: usize) -> bool {
-    let fixture = Fixture::with_checkpoints().bypass_log_if(bypasses_log);
+fn install_disk(fixture: &Fixture, subdirectory: &str) {
     *DISK.lock() = Some(FailingDisk {
         directory: fixture.options.data_directory.canonicalize().unwrap().join(subdirectory),
         remaining_sync_count: usize::MAX,
         failed_path: None,
         synced_contents: HashMap::new(),
     });
+}
+
+/// Returns false if the workload has at most `sync_index` syncs in `subdirectory`.
+fn run_with_failure(subdirectory: &str, bypasses_log: bool, sync_index: usize) -> bool {
+    let fixture = Fixture::with_checkpoints().bypass_log_if(bypasses_log);
+    install_disk(&fixture, subdirectory);
     let storage = fixture.open_storage();
     DISK.lock().as_mut().unwrap().remaining_sync_count = sync_index;
     let durable_version = Arc::new(AtomicU64::new(0));
@@ -108,6 +117,7 @@ fn run_with_failure(subdirectory: &str, bypasses_log: bool, sync_index: usize) -
 
 #[test]
 fn stops_at_any_failed_sync_and_recovers_everything_acknowledged() {
+    let _guard = TEST_LOCK.lock();
     for (subdirectory, bypasses_log) in
         [("log", false), ("data", false), ("data", true), ("index", false), ("spool", false)]
     {
@@ -115,4 +125,63 @@ fn stops_at_any_failed_sync_and_recovers_everything_acknowledged() {
             (0..).take_while(|index| run_with_failure(subdirectory, bypasses_log, *index)).count();
         assert!(failure_count > 0, "subdirectory={subdirectory}");
     }
+}
+
+/// Fails one sync of packing, merging and collection, and then discards the unsynced bytes of all data files and log
+/// segments, like a power loss. Returns false if there are at most `sync_index` syncs.
+fn run_packing_with_failure(sync_index: usize) -> bool {
+    let mut fixture = Fixture::with_small_packs();
+    (fixture.options.packing.max_size.object_count, fixture.options.deletion_batch_length) = (24, 12);
+    install_disk(&fixture, "");
+    let (storage, random) = (fixture.open_storage(), &mut StdRng::seed_from_u64(1));
+    let store = storage.open_objects(&REPOSITORY);
+    let base = Revision::default().push_commits(&store, 12, random);
+    let [old_main, main, branch, deleted_branch] = [(); 4].map(|()| base.push_commits(&store, 6, random));
+    let roots = vec![main.get_oid(), branch.get_oid()];
+    index_all_records(&storage);
+    let run_maintenance = |storage: &refquorum_storage::Storage| {
+        let store = storage.open_objects(&REPOSITORY);
+        store.pack_objects(old_main.to_default_branch())?;
+        storage.compact_data_files()?;
+        store.pack_objects(main.to_default_branch())?;
+        storage.collect_and_compact_garbage(&REPOSITORY, || Ok(roots.clone()))?;
+        store.pack_objects(main.to_default_branch())
+    };
+    DISK.lock().as_mut().unwrap().remaining_sync_count = sync_index;
+    let result = run_maintenance(&storage);
+    storage.close_storage();
+    let disk = DISK.lock().take().unwrap();
+    let Some(failed_path) = disk.failed_path else {
+        result.unwrap();
+        return false;
+    };
+    println!("sync_index={sync_index}, failed_path={failed_path:?}");
+    assert_eq!(std::mem::take(&mut *fixture.fatal_errors.lock()).len(), 1);
+    fixture.corruptions.lock().clear();
+    for path in [fixture.list_files("data"), fixture.list_files("log")].concat() {
+        let content = disk.synced_contents.get(&path.metadata().unwrap().ino());
+        fs::write(path, content.map_or(&[][..], Vec::as_slice)).unwrap();
+    }
+
+    let recovered = fixture.open_storage();
+    let store = recovered.open_objects(&REPOSITORY);
+    let garbage = [old_main.get_oid(), deleted_branch.get_oid()].into_iter();
+    read_closure(&store, &garbage.filter(|oid| store.touch_objects(&[*oid]).unwrap()).collect::<Vec<_>>());
+    read_closure(&store, &roots);
+    run_maintenance(&recovered).unwrap();
+    recovered.scrub_all().unwrap();
+    read_closure(&store, &roots);
+    assert_eq!(check_segments(&store).last(), main.commit.as_ref());
+    recovered.collect_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap();
+    recovered.compact_data_files().unwrap();
+    assert_eq!(fixture.list_files("data"), [] as [PathBuf; 0]);
+    fixture.assert_healthy();
+    true
+}
+
+#[test]
+fn loses_no_object_at_any_failed_sync_of_the_packed_tier() {
+    let _guard = TEST_LOCK.lock();
+    let failure_count = (0..).take_while(|index| run_packing_with_failure(*index)).count();
+    assert!(failure_count > 50, "failure_count={failure_count}");
 }

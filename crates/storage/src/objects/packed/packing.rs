@@ -1,0 +1,272 @@
+//! Moves objects from the young tier into packs, and merges packs.
+//!
+//! Each step makes its files durable, commits a manifest, and only then deletes the young entries. A crash in between
+//! leaves duplicates, which a later step removes.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::Range;
+
+use refquorum_git::packed::{PackPlan, PackSize, PackedHistory, UnpackedCommits};
+use refquorum_git::{EntrySource, ObjectKind};
+use refquorum_types::{LogPosition, ObjectId, RefName, RepositoryId};
+
+use super::MaintenanceSource;
+use super::writer::{ManifestUpdate, update_locators};
+use crate::batch::to_unix_ms;
+use crate::objects::census::{Census, Marks};
+use crate::objects::garbage::Garbage;
+use crate::objects::{ObjectStore, OidSet, convert_git_error};
+use crate::pacing::Urgency;
+use crate::record::Header;
+use crate::scheduler::get_system_time;
+use crate::{SpaceUse, Storage};
+
+/// The insertion of a smaller pack never postpones packing.
+const MIN_LARGE_PIN_LENGTH: usize = 2048;
+/// The most data files of the young tier that one step keeps open for older readers.
+const MAX_RETAINED_FILE_COUNT: usize = 256;
+/// A collection is due at once if a segment has duplicated 1 in this many bytes of the branch packs.
+const DUPLICATE_SHARE_DIVISOR: u64 = 32;
+
+impl Storage {
+    /// Lists the repositories for which [`ObjectStore::run_due_packing`] has work. It does no I/O.
+    pub fn list_due_packings(&self) -> Vec<RepositoryId> {
+        self.engine.packing_queue.list_due_repositories()
+    }
+}
+
+impl ObjectStore {
+    /// Returns the branch whose history was last packed.
+    pub fn get_packed_branch(&self) -> io::Result<Option<RefName>> {
+        Ok(self.load_packs()?.manifest.branch.clone())
+    }
+
+    /// Packs what is due, in the background. `default_branch` has the name and the current value. Blocks.
+    pub fn run_due_packing(&self, default_branch: Option<(RefName, ObjectId)>) -> io::Result<()> {
+        let (options, young_size) = (&self.engine.options.packing, self.get_young_size()?);
+        // The objects of an import would go into branch packs, because no ref reaches them yet.
+        let min_pin_length = MIN_LARGE_PIN_LENGTH.max(young_size.object_count as usize / 2);
+        if self.pins.lock().pins.values().any(|roots| roots.len() >= min_pin_length)
+            && !self.has_damaged_pack()?
+        {
+            return Ok(());
+        }
+        let urgency =
+            if young_size.reaches_limit(options.max_size) { Urgency::Requested } else { Urgency::Background };
+        self.run_packing(default_branch, self.engine.packing_queue.begin_packing(&self.repository), urgency)
+    }
+
+    /// Packs all objects now and without pauses, except for a remainder below the minimum size. Blocks.
+    pub fn pack_objects(&self, default_branch: Option<(RefName, ObjectId)>) -> io::Result<()> {
+        self.engine.block_until_all_indexed()?;
+        self.run_packing(default_branch, true, Urgency::Immediate)
+    }
+
+    fn get_young_size(&self) -> io::Result<PackSize> {
+        Ok(self.engine.index.get_object_usage(&self.repository)?.get_young_size())
+    }
+
+    fn run_packing(
+        &self,
+        default_branch: Option<(RefName, ObjectId)>,
+        is_complete: bool,
+        urgency: Urgency,
+    ) -> io::Result<()> {
+        let (source, options) = (&MaintenanceSource::new(self, urgency), &self.engine.options.packing);
+        let is_young_tier_due = || {
+            let size = self.get_young_size()?;
+            io::Result::Ok(
+                size.reaches_limit(options.min_size)
+                    && (is_complete || size.get_fraction(options.max_size) >= 0.5),
+            )
+        };
+        if !self.repair_packs(source)? {
+            return Ok(());
+        }
+        let was_due = is_young_tier_due()?;
+        let pack_history = |(branch, tip)| self.pack_history(source, branch, tip, was_due);
+        if default_branch.map_or(Ok(0), pack_history)? > 1 && urgency != Urgency::Immediate {
+            // The default branch may have gained many objects meanwhile, which belong in no branch pack.
+            self.engine.packing_queue.request_complete_packing(&self.repository);
+        } else if was_due && is_young_tier_due()? {
+            self.pack_young_tier(source)?;
+        }
+        while self.merge_packs(source)? {}
+        Ok(())
+    }
+
+    /// Appends segments up to `tip`, and returns their count. Unless `is_forced`, they must reach the
+    /// minimum size.
+    fn pack_history(
+        &self,
+        source: &MaintenanceSource<'_>,
+        branch: RefName,
+        tip: ObjectId,
+        is_forced: bool,
+    ) -> io::Result<usize> {
+        let (reader, options) = (source.get_reader(), &self.engine.options.packing);
+        let (mut listing, mut segment_count) = (None::<(u64, UnpackedCommits)>, 0);
+        let mut deletion_guard = None;
+        loop {
+            // A collection or a removal can run between two segments.
+            let _guard = self.maintenance_lock.lock();
+            if source.find_entry(&tip)?.is_none_or(|entry| entry.header.kind != ObjectKind::Commit) {
+                break;
+            }
+            let mut commits = match listing.take() {
+                Some((version, commits)) if version == self.load_packs()?.manifest.version => commits,
+                _ => self.list_unpacked_commits(source, tip)?,
+            };
+            let packs = self.load_packs()?;
+            let segment =
+                commits.plan_segment(&reader, &*packs, options.max_size).map_err(convert_git_error)?;
+            let Some((segment_tip, plan)) = segment else { break };
+            if !is_forced && segment_count == 0 && !plan.get_size().reaches_limit(options.min_size) {
+                break;
+            }
+            // Compaction would copy the young entries that the next segment takes.
+            deletion_guard.get_or_insert_with(|| self.engine.data_files.deletion_lock.lock_shared());
+            self.add_pack(source, plan, Some((branch.clone(), segment_tip)))?;
+            segment_count += 1;
+            listing = Some((self.load_packs()?.manifest.version, commits));
+        }
+        Ok(segment_count)
+    }
+
+    /// Also demotes the segments whose tips `tip` does not reach.
+    fn list_unpacked_commits(
+        &self,
+        source: &MaintenanceSource<'_>,
+        tip: ObjectId,
+    ) -> io::Result<UnpackedCommits> {
+        let mut update = ManifestUpdate::begin_update(source, SpaceUse::Maintenance)?;
+        let commits = UnpackedCommits::list_commits(&source.get_reader(), &*update.packs, tip)
+            .map_err(convert_git_error)?;
+        if commits.segment_count < update.manifest.count_segments() {
+            update.manifest.demote_segments(commits.segment_count);
+            update.commit_update()?;
+        }
+        Ok(commits)
+    }
+
+    /// Moves the objects that the young tier has at one moment, which are closed under links, into branch packs.
+    fn pack_young_tier(&self, source: &MaintenanceSource<'_>) -> io::Result<()> {
+        let _guard = self.maintenance_lock.lock();
+        let bulk_insert_guard = self.bulk_insert_lock.lock();
+        self.overlay.write().inserted_oids = Some(Vec::new());
+        drop(bulk_insert_guard);
+        let census =
+            self.engine.block_until_all_indexed().and_then(|()| Census::scan_store(self, &source.pacer));
+        let inserted_oids = self.overlay.write().inserted_oids.take().unwrap_or_default();
+        let (census, reader) = (census?, source.get_reader());
+
+        // The scan may have seen a later object without its links.
+        let mut excluded = Marks::new(&census);
+        inserted_oids.into_iter().for_each(|oid| _ = refquorum_git::MarkSet::insert_mark(&mut excluded, oid));
+        let pack_count =
+            self.get_young_size()?.get_fraction(self.engine.options.packing.max_size).ceil().max(1.0);
+        let batch_length = census.count_objects().div_ceil(pack_count as usize);
+        let batches = Garbage::from_marks(&excluded, &source.pacer)?.split_into_batches(
+            &reader,
+            &excluded,
+            batch_length,
+        );
+        census.check_lookups()?;
+        let _deletion_guard = self.engine.data_files.deletion_lock.lock_shared();
+        for mut batch in batches.into_iter().filter(|batch| !batch.is_empty()) {
+            batch.sort_unstable();
+            let read_entry =
+                |rank| source.pace_step().and_then(|()| census.entries.read_entry(rank as usize));
+            let entries = batch.into_iter().map(read_entry).collect::<io::Result<_>>()?;
+            self.add_pack(
+                source,
+                PackPlan::from_unordered_entries(&reader, entries).map_err(convert_git_error)?,
+                None,
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Adds the youngest branch pack, or with a branch and a tip the youngest segment.
+    fn add_pack(
+        &self,
+        source: &MaintenanceSource<'_>,
+        plan: PackPlan,
+        segment: Option<(RefName, ObjectId)>,
+    ) -> io::Result<()> {
+        let mut update = ManifestUpdate::begin_update(source, choose_space_use(&plan))?;
+        let (mut young_oids, mut young_files, mut promoted_bytes) = (Vec::new(), BTreeSet::new(), 0);
+        for entry in plan.iterate_entries() {
+            if update.packs.find_pack_index(entry.file).is_some() {
+                promoted_bytes += entry.header.compressed_size;
+            } else {
+                young_oids.push(entry.oid);
+                young_files.insert(entry.file);
+            }
+        }
+        let (branch, tip) = segment.unzip();
+        let index =
+            if tip.is_some() { update.packs.get_segments().len() } else { update.packs.count_packs() };
+        update.manifest.branch = branch.or(update.manifest.branch.take());
+        update.replace_packs(index..index, plan, tip)?;
+        update.commit_update()?;
+        self.delete_young_entries(source, young_oids)?;
+        self.retain_files_for_pins(young_files.into_iter().take(MAX_RETAINED_FILE_COUNT));
+
+        let branch_pack_bytes = self.engine.index.get_object_usage(&self.repository)?.branch_packs.byte_count;
+        if promoted_bytes > branch_pack_bytes / DUPLICATE_SHARE_DIVISOR {
+            let collection_due_ms = Some(to_unix_ms(get_system_time()));
+            self.engine.append_header(&Header::UpdateState {
+                repository: self.repository.clone(),
+                digest: None,
+                collection_due_ms,
+            });
+        }
+        update_locators(source)
+    }
+
+    fn delete_young_entries(
+        &self,
+        source: &MaintenanceSource<'_>,
+        mut oids: Vec<ObjectId>,
+    ) -> io::Result<()> {
+        // The indexer looks up each entry, which is fastest in key order.
+        oids.sort_unstable();
+        let mut previous_position = LogPosition::default();
+        for batch in oids.chunks(self.engine.options.deletion_batch_length) {
+            source.pace_step()?;
+            let batch: OidSet = batch.iter().copied().collect();
+            let record = self.encode_deletion(&batch);
+            let position = self.delete_entries(&mut self.overlay.write(), batch, record);
+            self.engine.block_until_indexed(std::mem::replace(&mut previous_position, position))?;
+        }
+        self.engine.block_until_indexed(previous_position)
+    }
+
+    /// Runs one merge, and returns false if none is due.
+    fn merge_packs(&self, source: &MaintenanceSource<'_>) -> io::Result<bool> {
+        let _guard = self.maintenance_lock.lock();
+        let packs = self.load_packs()?;
+        let Some(Range { start, end }) = packs.manifest.select_merge(self.engine.options.packing.max_size)
+        else {
+            return Ok(false);
+        };
+        let mut plan = PackPlan::default();
+        for pack_index in start..end {
+            for found in source.list_pack_entries(&packs, pack_index)? {
+                source.pace_step()?;
+                plan.add_entry(found.entry);
+            }
+        }
+        let mut update = ManifestUpdate::begin_update(source, choose_space_use(&plan))?;
+        update.replace_packs(start..end, plan, packs.manifest.packs[end - 1].tip)?;
+        update.commit_update()?;
+        update_locators(source).map(|()| true)
+    }
+}
+
+/// Packing needs the free space of a push of the same size, so that its temporary copy uses none of the reserve.
+fn choose_space_use(plan: &PackPlan) -> SpaceUse {
+    SpaceUse::PushedObjects { growth_bytes: plan.get_size().byte_count }
+}

@@ -1,0 +1,161 @@
+//! Prepares a new manifest: writes its new files durably, and commits it. The caller holds `maintenance_lock`.
+
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::ops::Range;
+use std::sync::Arc;
+
+use refquorum_git::packed::{PackPlan, write_planned_pack};
+use refquorum_git::{EntryHeader, PackData};
+use refquorum_types::ObjectId;
+use tempfile::NamedTempFile;
+
+use super::MaintenanceSource;
+use crate::SpaceUse;
+use crate::background::WRITEBACK_BYTES;
+use crate::objects::convert_git_error;
+use crate::objects::insert::Payload;
+use crate::packs::{
+    ChecksumWriter, FileRecord, LocatorRecord, Manifest, PackRecord, PackSet, PackedEntry,
+    select_located_packs, write_locator, write_pack_index,
+};
+use crate::scheduler::generate_random;
+
+pub(super) struct ManifestUpdate<'a> {
+    source: &'a MaintenanceSource<'a>,
+    space_use: SpaceUse,
+    /// The current packs.
+    pub packs: Arc<PackSet>,
+    pub manifest: Manifest,
+    /// Deleted on drop.
+    uncommitted_files: Vec<u64>,
+}
+
+struct CheckedFile<'a> {
+    update: &'a ManifestUpdate<'a>,
+    file: &'a File,
+}
+
+impl Write for CheckedFile<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let ManifestUpdate { source, space_use, .. } = self.update;
+        source.pace_step()?;
+        source.store.engine.space.check_write(bytes.len() as u64, *space_use)?;
+        self.file.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl<'a> ManifestUpdate<'a> {
+    pub fn begin_update(source: &'a MaintenanceSource<'a>, space_use: SpaceUse) -> io::Result<Self> {
+        let packs = source.store.load_packs()?;
+        let mut manifest = packs.manifest.clone();
+        if manifest.packs.is_empty() {
+            manifest.hash_seed = generate_random();
+        }
+        Ok(Self { source, space_use, packs, manifest, uncommitted_files: Vec::new() })
+    }
+
+    pub fn replace_packs(
+        &mut self,
+        replaced: Range<usize>,
+        plan: PackPlan,
+        tip: Option<ObjectId>,
+    ) -> io::Result<()> {
+        let pack = self.write_pack(plan, tip, replaced.start, |_| Ok(true))?;
+        self.manifest.packs.splice(replaced, pack);
+        Ok(())
+    }
+
+    /// Writes a pack that follows the first `older_count` current packs, and is a segment if it has a `tip`. An entry of
+    /// those can be a delta base if `is_retained` returns true for it. Returns `None` if `plan` is empty.
+    pub fn write_pack(
+        &mut self,
+        plan: PackPlan,
+        tip: Option<ObjectId>,
+        older_count: usize,
+        is_retained: impl Fn(&PackedEntry) -> io::Result<bool>,
+    ) -> io::Result<Option<PackRecord>> {
+        let (source, packs, hash_seed) = (self.source, self.packs.clone(), self.manifest.hash_seed);
+        if plan.get_size().object_count == 0 {
+            return Ok(None);
+        }
+        source
+            .store
+            .engine
+            .space
+            .measure_before_write(0)
+            .check_room(plan.get_size().byte_count, self.space_use)?;
+        let find_older_header = |oid: &ObjectId| -> io::Result<Option<EntryHeader>> {
+            let Some(found) = packs.find_oldest_entry(oid, older_count)? else { return Ok(None) };
+            Ok(is_retained(&found)?.then_some(found.entry.header))
+        };
+        let (data, (written, checksums)) = self.write_file(|output| {
+            let mut output = ChecksumWriter::new(output);
+            let written = write_planned_pack(&source.get_reader(), plan, &find_older_header, &mut output);
+            Ok((written.map_err(convert_git_error)?, output.finish_checksums()))
+        })?;
+        let entries = written.plan.iterate_entries().inspect(|_| source.pacer.pace_task());
+        let (index, layout) =
+            self.write_file(|output| write_pack_index(output, hash_seed, entries, &checksums))?;
+        Ok(Some(PackRecord { data, ranges: written.ranges, index, layout, tip }))
+    }
+
+    fn write_file<T>(
+        &mut self,
+        write_content: impl FnOnce(&mut dyn Write) -> io::Result<T>,
+    ) -> io::Result<(FileRecord, T)> {
+        let store = self.source.store;
+        let spool_file = NamedTempFile::new_in(&store.engine.directory.spool)?;
+        let mut output = BufWriter::with_capacity(
+            WRITEBACK_BYTES as usize,
+            CheckedFile { update: self, file: spool_file.as_file() },
+        );
+        let result = write_content(&mut output)?;
+        output.into_inner()?;
+        let length = spool_file.as_file().metadata()?.len();
+        let Payload::File { file: number, .. } = store.prepare_payload(PackData::File(spool_file))? else {
+            unreachable!("a file is never logged")
+        };
+        self.uncommitted_files.push(number);
+        Ok((FileRecord { number, length }, result))
+    }
+
+    pub fn commit_update(mut self) -> io::Result<()> {
+        self.commit_update_if(|| Ok(true)).map(drop)
+    }
+
+    /// See [`crate::ObjectStore::replace_manifest`].
+    pub fn commit_update_if(&mut self, is_allowed: impl FnOnce() -> io::Result<bool>) -> io::Result<bool> {
+        // Once the record is appended, it may become durable whatever the result.
+        let keep_files = |is_allowed: &bool| self.uncommitted_files.retain(|_| !is_allowed);
+        self.source.store.replace_manifest(self.manifest.clone(), || is_allowed().inspect(keep_files))
+    }
+}
+
+impl Drop for ManifestUpdate<'_> {
+    fn drop(&mut self) {
+        let data_files = &self.source.store.engine.data_files;
+        self.uncommitted_files.iter().for_each(|file| _ = data_files.delete_file(*file));
+    }
+}
+
+/// Writes a locator if a lookup would probe too many packs, unless the disk is full.
+pub(super) fn update_locators(source: &MaintenanceSource<'_>) -> io::Result<()> {
+    let mut update = ManifestUpdate::begin_update(source, SpaceUse::Maintenance)?;
+    let Some(pack_indexes) = select_located_packs(&mut update.manifest) else { return Ok(()) };
+    let packs = update.packs.clone();
+    let records = pack_indexes.iter().map(|index| &packs.manifest.packs[*index]);
+    let object_count = records.clone().map(|pack| pack.ranges.count_objects()).sum();
+    let (file, table) =
+        match update.write_file(|output| write_locator(output, &packs, &pack_indexes, object_count)) {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => return Ok(()),
+            result => result?,
+        };
+    let packs = records.map(|pack| pack.data.number).collect();
+    update.manifest.locators.push(LocatorRecord { file, table, packs, object_count });
+    update.commit_update()
+}

@@ -1,0 +1,101 @@
+//! The list of a repository's packs, which one log record replaces atomically.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use refquorum_git::packed::{PackRanges, PackSize};
+use refquorum_types::{ObjectId, RefName};
+use serde::{Deserialize, Serialize};
+
+use super::block_table::BlockTable;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// An otherwise unused file number, so that no two manifests of a storage share it.
+    pub version: u64,
+    /// Keeps clients from choosing the blocks of their oids.
+    pub hash_seed: u64,
+    /// The branch whose history the segments are.
+    pub branch: Option<RefName>,
+    /// The generations, oldest first, starting with the segments. The links and the delta base of an object are in its
+    /// own or an older pack. Of duplicates, the oldest counts.
+    pub packs: Vec<PackRecord>,
+    pub locators: Vec<LocatorRecord>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FileRecord {
+    pub number: u64,
+    pub length: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PackRecord {
+    pub data: FileRecord,
+    pub ranges: PackRanges,
+    pub index: FileRecord,
+    pub layout: IndexLayout,
+    /// `None` unless the pack is a segment.
+    pub tip: Option<ObjectId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct IndexLayout {
+    pub table: BlockTable,
+    /// The CRC-32 of the remainder of the file, which has the checksums of the pack.
+    pub checksums_crc32: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LocatorRecord {
+    pub file: FileRecord,
+    pub table: BlockTable,
+    /// The data files of the packs that it covers. Some may have been replaced since.
+    pub packs: Vec<u64>,
+    pub object_count: u64,
+}
+
+impl PackRecord {
+    pub fn get_size(&self) -> PackSize {
+        PackSize { object_count: self.ranges.count_objects(), byte_count: self.data.length }
+    }
+}
+
+impl Manifest {
+    pub fn count_segments(&self) -> usize {
+        self.packs.partition_point(|pack| pack.tip.is_some())
+    }
+
+    /// Turns the segments from `first_index` on into the oldest branch packs.
+    pub fn demote_segments(&mut self, first_index: usize) {
+        self.packs[first_index..].iter_mut().for_each(|pack| pack.tip = None);
+    }
+
+    /// Returns the length of each file by its number.
+    pub fn list_files(&self) -> BTreeMap<u64, u64> {
+        let files = self.packs.iter().flat_map(|pack| [pack.data, pack.index]);
+        let files = files.chain(self.locators.iter().map(|locator| locator.file));
+        files.map(|file| (file.number, file.length)).collect()
+    }
+
+    /// Returns the index of each pack by the number of its data file.
+    pub fn map_pack_indexes(&self) -> BTreeMap<u64, usize> {
+        self.packs.iter().enumerate().map(|(index, pack)| (pack.data.number, index)).collect()
+    }
+
+    /// Returns adjacent packs of one kind that fit into `max_size`, and of which the first is at most half.
+    pub fn select_merge(&self, max_size: PackSize) -> Option<Range<usize>> {
+        self.packs.iter().enumerate().find_map(|(start, first)| {
+            let (mut end, mut total_size) = (start + 1, first.get_size());
+            while let Some(next) =
+                self.packs.get(end).filter(|next| next.tip.is_some() == first.tip.is_some())
+                && let size = [total_size, next.get_size()].into_iter().sum::<PackSize>()
+                && size.get_fraction(max_size) <= 1.0
+            {
+                (end, total_size) = (end + 1, size);
+            }
+            (2.0 * first.get_size().get_fraction(max_size) <= total_size.get_fraction(max_size))
+                .then_some(start..end)
+        })
+    }
+}

@@ -1,0 +1,98 @@
+//! The repositories that await packing or the repair of a pack. Writes and the scrub refill it after a restart.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parking_lot::Mutex;
+use refquorum_git::packed::PackSize;
+use refquorum_types::RepositoryId;
+use tokio::time::Instant;
+
+use crate::PackingOptions;
+
+/// A growing repository is examined at most this often per [`PackingOptions::delay`].
+const EXAMINATIONS_PER_DELAY: u32 = 60;
+
+pub struct PackingQueue {
+    options: PackingOptions,
+    requests: Mutex<BTreeMap<RepositoryId, Request>>,
+    /// The data files of the damaged packs.
+    damaged_packs: Mutex<BTreeMap<RepositoryId, BTreeSet<u64>>>,
+}
+
+struct Request {
+    /// The time of the next complete packing.
+    deadline: Instant,
+    next_examination_time: Instant,
+    /// The size of the young tier now and after the last examination, in multiples of the minimum pack size.
+    young_size: f64,
+    examined_size: f64,
+}
+
+impl PackingQueue {
+    pub fn new(options: PackingOptions) -> Self {
+        Self { options, requests: Mutex::default(), damaged_packs: Mutex::default() }
+    }
+
+    fn update_request(&self, repository: &RepositoryId, update: impl FnOnce(&mut Request, Instant)) {
+        let now = Instant::now();
+        let deadline = now + self.options.delay;
+        let request = Request { deadline, next_examination_time: now, young_size: 0.0, examined_size: 0.0 };
+        update(self.requests.lock().entry(repository.clone()).or_insert(request), now);
+    }
+
+    /// Ignores a small repository.
+    pub fn record_change(&self, repository: &RepositoryId, young_size: PackSize, has_packs: bool) {
+        if has_packs || young_size.reaches_limit(self.options.min_size) {
+            self.update_request(repository, |request, _| {
+                request.young_size = young_size.get_fraction(self.options.min_size);
+                request.examined_size = request.examined_size.min(request.young_size);
+            });
+        }
+    }
+
+    pub fn list_due_repositories(&self) -> Vec<RepositoryId> {
+        let now = Instant::now();
+        let is_due = |request: &Request| {
+            now >= request.deadline
+                || now >= request.next_examination_time && request.young_size >= request.examined_size + 1.0
+        };
+        self.requests.lock().iter().filter(|(_, request)| is_due(request)).map(|(id, _)| id.clone()).collect()
+    }
+
+    /// Returns whether the packing that starts now must be complete.
+    pub fn begin_packing(&self, repository: &RepositoryId) -> bool {
+        let (now, mut requests) = (Instant::now(), self.requests.lock());
+        match requests.get_mut(repository) {
+            Some(request) if now < request.deadline => {
+                request.examined_size = request.young_size;
+                request.next_examination_time = now + self.options.delay / EXAMINATIONS_PER_DELAY;
+                false
+            }
+            _ => requests.remove(repository).is_some(),
+        }
+    }
+
+    pub fn request_complete_packing(&self, repository: &RepositoryId) {
+        self.update_request(repository, |request, now| request.deadline = now);
+    }
+
+    pub fn request_repair(&self, repository: &RepositoryId, data_file: u64) {
+        self.damaged_packs.lock().entry(repository.clone()).or_default().insert(data_file);
+        self.request_complete_packing(repository);
+    }
+
+    /// Forgets the damaged packs of `repository` that are not current, and returns the others.
+    pub fn list_damaged_packs(
+        &self,
+        repository: &RepositoryId,
+        is_current: impl Fn(&u64) -> bool,
+    ) -> BTreeSet<u64> {
+        let mut damaged_packs = self.damaged_packs.lock();
+        let mut files = damaged_packs.remove(repository).unwrap_or_default();
+        files.retain(is_current);
+        if !files.is_empty() {
+            damaged_packs.insert(repository.clone(), files.clone());
+        }
+        files
+    }
+}

@@ -1,0 +1,363 @@
+//! Packing, merging, collection and repair of the packed tier.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use refquorum_git::object::{FileMode, Signature, TreeEntry, encode_commit, encode_tree};
+use refquorum_git::{EntrySource, ObjectKind};
+use refquorum_storage::{Corruption, ObjectStore, OpenError, Storage};
+use refquorum_types::{GroupId, ObjectFormat, ObjectId, RefName, RepositoryId, RepositoryKey};
+
+use crate::fixture::*;
+use crate::model::*;
+
+fn list_pack_files(fixture: &Fixture) -> Vec<PathBuf> {
+    let is_pack = |path: &PathBuf| fs::read(path).is_ok_and(|bytes| bytes.starts_with(b"PACK"));
+    fixture.list_files("data").into_iter().filter(is_pack).collect()
+}
+
+fn count_objects(storage: &Storage) -> usize {
+    storage.get_object_usage(&REPOSITORY).unwrap().object_count as usize
+}
+
+/// Stores one commit per content, all for one path and without deltas, and packs them as history.
+fn pack_versions(store: &ObjectStore, contents: impl Iterator<Item = Vec<u8>>) -> ObjectId {
+    let author =
+        Signature { name: "a".into(), email: "a@example.com".into(), unix_seconds: 1, utc_offset_minutes: 0 };
+    let tip = contents.fold(None, |parent: Option<ObjectId>, content| {
+        let mut builder = PackBuilder::default();
+        let entry = TreeEntry { mode: FileMode::FILE, name: b"file", oid: builder.add_blob(&content) };
+        let tree = builder.add_object(ObjectKind::Tree, &encode_tree(&mut [entry]));
+        let commit = builder
+            .add_object(ObjectKind::Commit, &encode_commit(&tree, parent.as_slice(), &author, &author, b""));
+        store.insert_pack(builder.build_pack()).unwrap();
+        Some(commit)
+    });
+    store.pack_objects(Some((RefName::from_trusted("refs/heads/main"), tip.unwrap()))).unwrap();
+    tip.unwrap()
+}
+
+#[test]
+fn writes_segments_that_stock_git_accepts_and_frees_the_young_tier() {
+    for object_format in [ObjectFormat::Sha1, ObjectFormat::Sha256] {
+        let (fixture, random) = (Fixture::with_small_packs(), &mut StdRng::seed_from_u64(1));
+        let id =
+            RepositoryId { group: GroupId(1), key: RepositoryKey::Git { object_format, serial: [1; 12] } };
+        let storage = fixture.open_storage();
+        let store = storage.open_objects(&id);
+        let main = Revision::default().push_commits(&store, 300, random);
+        store.pack_objects(main.to_default_branch()).unwrap();
+        storage.compact_data_files().unwrap();
+        let tips = check_segments(&store);
+        assert!(tips.len() > 6 && tips.last() == main.commit.as_ref(), "tips={tips:?}");
+        assert_eq!(list_pack_files(&fixture).len(), tips.len());
+        assert_eq!(storage.get_statistics().data_bytes, fixture.get_size("data"));
+        let object_count = read_closure(&store, &[main.get_oid()]).len();
+        assert_eq!(storage.get_object_usage(&id).unwrap().object_count, object_count as u64);
+
+        let (history, directory) =
+            (store.get_packed_history().unwrap().unwrap(), tempfile::tempdir().unwrap());
+        run_git(directory.path(), &["init", "--bare", "--object-format", object_format.as_str()], b"");
+        for (index, segment) in history.get_segments().iter().enumerate() {
+            let pack = fs::read(fixture.get_path(&format!("data/{}", segment.id))).unwrap();
+            run_git(directory.path(), &["index-pack", "--stdin", "--fix-thin", "--strict"], &pack);
+            let mut entries = Vec::new();
+            for kind in [ObjectKind::Commit, ObjectKind::Tree, ObjectKind::Blob] {
+                let mut append_chunk = |chunk: &[u8]| Ok(std::io::Write::write_all(&mut entries, chunk)?);
+                history.copy_range(index, kind, &mut append_chunk).unwrap();
+            }
+            assert!(entries == pack[12..pack.len() - segment.tip.as_bytes().len()]);
+        }
+        let listing = run_git(directory.path(), &["rev-list", "--objects", &main.get_oid().to_string()], b"");
+        assert_eq!(listing.lines().count(), object_count);
+
+        storage.remove_group(id.group).unwrap();
+        storage.compact_data_files().unwrap();
+        assert_eq!((fixture.get_size("data"), store.find_entry(&main.get_oid()).unwrap()), (0, None));
+        assert_eq!(storage.get_object_usage(&id).unwrap(), Default::default());
+        history.copy_range(0, ObjectKind::Blob, &mut |_| Ok(())).expect("a snapshot outlives its files");
+        fixture.assert_healthy();
+    }
+}
+
+#[test]
+fn leaves_a_small_repository_in_the_young_tier() {
+    let mut fixture = Fixture::new();
+    fixture.options.packing.delay = Duration::ZERO;
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let main = Revision::default().push_commits(&store, 100, &mut StdRng::seed_from_u64(1));
+    store.pack_objects(main.to_default_branch()).unwrap();
+    assert_eq!((storage.list_due_packings(), fixture.list_files("data").len()), (vec![], 1));
+}
+
+/// Branch 0 is the default branch. It gets merges in both parent orders, and forced updates.
+#[test]
+fn keeps_exactly_the_reachable_objects_through_random_operations() {
+    for seed in 0..4 {
+        println!("seed={seed}");
+        let (fixture, random) = (Fixture::with_small_packs(), &mut StdRng::seed_from_u64(seed));
+        let (mut storage, mut branches) = (fixture.open_storage(), vec![Revision::default(); 4]);
+        let mut old_revisions = vec![Revision::default()];
+        for _ in 0..120 {
+            let (store, index) = (storage.open_objects(&REPOSITORY), random.random_range(0..branches.len()));
+            let roots: Vec<_> =
+                branches[index..].iter().chain(&branches).filter_map(|branch| branch.commit).collect();
+            match random.random_range(0..20) {
+                0..8 => {
+                    branches[index] = branches[index].push_commits(&store, random.random_range(1..20), random)
+                }
+                8..13 => {
+                    let other = old_revisions.choose(random).unwrap();
+                    let mut parents: Vec<_> =
+                        other.commit.into_iter().chain(branches[index].commit).collect();
+                    parents.dedup();
+                    parents.truncate(random.random_range(1..=4));
+                    parents.sort();
+                    if let Some((revision, _)) = other.push_commit(&store, &parents, random) {
+                        branches[index] = revision;
+                    }
+                }
+                13..17 => {
+                    store.pack_objects(branches[0].to_default_branch()).unwrap();
+                    let reachable = read_closure(&store, branches[0].commit.as_slice());
+                    assert!(check_segments(&store).iter().all(|tip| reachable.contains_key(tip)));
+                    storage.compact_data_files().unwrap();
+                    read_closure(&store, &roots);
+                }
+                17..19 => {
+                    storage.collect_and_compact_garbage(&REPOSITORY, || Ok(roots.clone())).unwrap();
+                    let reachable = read_closure(&store, &roots);
+                    for commit in old_revisions.iter().filter_map(|revision| revision.commit) {
+                        assert_eq!(
+                            store.find_entry(&commit).unwrap().is_some(),
+                            reachable.contains_key(&commit)
+                        );
+                    }
+                    check_segments(&store);
+                }
+                _ => {
+                    drop((store, storage));
+                    storage = fixture.open_storage();
+                }
+            }
+            old_revisions.push(branches[index].clone());
+        }
+        let store = storage.open_objects(&REPOSITORY);
+        branches[1] = branches[1].push_commits(&store, 10, random);
+        store.pack_objects(None).unwrap();
+        let roots: Vec<_> = branches.iter().filter_map(|branch| branch.commit).collect();
+        storage.collect_garbage(&REPOSITORY, || Ok(roots.clone())).unwrap();
+        assert_eq!(count_objects(&storage), read_closure(&store, &roots).len());
+        storage.scrub_all().unwrap();
+        let object_count = count_objects(&storage) as u64;
+        assert_eq!(storage.collect_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap(), object_count);
+        storage.compact_data_files().unwrap();
+        assert_eq!(fixture.list_files("data"), [] as [PathBuf; 0]);
+        fixture.assert_healthy();
+    }
+}
+
+/// Each pusher often continues from, or returns to, a commit that is garbage.
+#[test]
+fn loses_nothing_reachable_under_concurrent_pushes_packing_and_collection() {
+    const PUSHER_COUNT: usize = 4;
+    const STEPS_PER_COLLECTION: usize = 15;
+    let fixture = Fixture::with_small_packs();
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let collection_count = AtomicUsize::new(0);
+    let heads = Mutex::new(vec![Revision::default(); PUSHER_COUNT]);
+    let get_roots = || Ok(heads.lock().iter().filter_map(|head| head.commit).collect::<Vec<_>>());
+    let (is_running, rejection_count) = (AtomicBool::new(true), AtomicUsize::new(0));
+    let run_pusher = |pusher_index: usize| {
+        let (random, mut revisions) =
+            (&mut StdRng::seed_from_u64(pusher_index as u64), vec![Revision::default()]);
+        while is_running.load(Ordering::Relaxed) {
+            std::thread::sleep(Duration::from_millis(random.random_range(0..20)));
+            // Otherwise each collection on a slow disk would find more packs than the last.
+            if revisions.len() > STEPS_PER_COLLECTION * collection_count.load(Ordering::Relaxed) {
+                continue;
+            }
+            let base = match random.random_range(0..10) {
+                0 => Revision::default(),
+                1..5 => revisions[revisions.len().saturating_sub(100)..].choose(random).unwrap().clone(),
+                _ => heads.lock()[pusher_index].clone(),
+            };
+            let result = if random.random_bool(0.3) {
+                Some((base.clone(), store.pin_objects(base.commit.as_slice()).unwrap()))
+                    .filter(|(_, pin)| pin.is_complete())
+            } else {
+                base.push_commit(&store, base.commit.as_slice(), random)
+            };
+            let Some((revision, pin)) = result else {
+                rejection_count.fetch_add(1, Ordering::Relaxed);
+                continue;
+            };
+            read_closure(&store, revisions.last().unwrap().commit.as_slice());
+            heads.lock()[pusher_index] = revision.clone();
+            drop(pin);
+            revisions.push(revision);
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..PUSHER_COUNT).for_each(|pusher_index| _ = scope.spawn(move || run_pusher(pusher_index)));
+        scope.spawn(|| {
+            while is_running.load(Ordering::Relaxed) {
+                let default_branch = heads.lock()[0].to_default_branch();
+                store.pack_objects(default_branch).unwrap();
+                storage.compact_data_files().unwrap();
+            }
+        });
+        let collect_repeatedly = || {
+            (0..20).try_for_each(|_| {
+                collection_count.fetch_add(1, Ordering::Relaxed);
+                std::thread::sleep(Duration::from_millis(100));
+                storage.collect_garbage(&REPOSITORY, get_roots).and_then(|_| storage.scrub_all())
+            })
+        };
+        let result = scope.spawn(collect_repeatedly).join();
+        is_running.store(false, Ordering::Relaxed);
+        result.unwrap().unwrap();
+    });
+    assert!(rejection_count.into_inner() > 0 && store.get_packed_branch().unwrap().is_some());
+    read_closure(&store, &get_roots().unwrap());
+    check_segments(&store);
+    fixture.assert_healthy();
+}
+
+#[test]
+fn deltifies_the_versions_of_a_path() {
+    // The bytes of a version, the version count, and the limit of the stored bytes per version.
+    for (size, version_count, max_version_bytes) in [(20_000, 600, 600), (18 << 20, 3, 4000)] {
+        let mut fixture = Fixture::with_small_packs();
+        fixture.options.packing.max_size.object_count = 10_000;
+        let storage = fixture.open_storage();
+        let (store, mut content) = (storage.open_objects(&REPOSITORY), generate_bytes(1, size));
+        let edit_content = |version: usize| {
+            content[version * 7919 % size] ^= 1;
+            content.clone()
+        };
+        let tip = pack_versions(&store, (0..version_count).map(edit_content));
+        let stored_bytes = storage.get_object_usage(&REPOSITORY).unwrap().stored_bytes as usize;
+        assert!(
+            stored_bytes < size + version_count * max_version_bytes,
+            "size={size}, stored_bytes={stored_bytes}"
+        );
+        assert_eq!(check_segments(&store), [tip]);
+    }
+}
+
+#[test]
+fn keeps_a_young_entry_readable_for_a_pin_after_its_object_is_reencoded() {
+    let fixture = Fixture::with_small_packs();
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let contents = (1..5).map(|version| generate_bytes(1, 1000 + version));
+    let oid = insert_blob(&store, &contents.clone().next_back().unwrap());
+    let (_pin, entry) = (store.pin_objects(&[oid]).unwrap(), store.find_entry(&oid).unwrap().unwrap());
+    pack_versions(&store, contents);
+    storage.compact_data_files().unwrap();
+    assert!(store.find_entry(&oid).unwrap().unwrap().header.delta.is_some());
+    assert!(!fixture.get_path(&format!("data/{}", entry.file)).exists());
+    let mut stream = vec![0; entry.header.compressed_size as usize];
+    store.read_entry(&entry, 0, &mut stream).unwrap();
+    assert_eq!(crc32fast::hash(&stream), entry.header.crc32);
+}
+
+#[test]
+fn rewrites_a_damaged_pack_from_repaired_objects() {
+    let fixture = Fixture::with_small_packs();
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let contents: Vec<_> = (1..9).map(|version| generate_bytes(1, 1000 + 50 * version)).collect();
+    let tip = pack_versions(&store, contents.iter().cloned());
+    let damage_entry = |content: &[u8], distance: i64| {
+        let entry =
+            store.get_packed_history().unwrap().unwrap().find_entry(&hash_blob(content)).unwrap().unwrap().1;
+        flip_byte(
+            &fixture.get_path(&format!("data/{}", entry.file)),
+            entry.offset.strict_add_signed(distance),
+        );
+    };
+
+    // The index has a copy of each entry header.
+    damage_entry(&contents[2], -1);
+    let history = store.get_packed_history().unwrap().unwrap();
+    history.copy_range(0, ObjectKind::Blob, &mut |_| panic!("the chunk is damaged")).unwrap_err();
+    assert_eq!(storage.list_due_packings(), [REPOSITORY]);
+    store.run_due_packing(None).unwrap();
+    storage.scrub_all().unwrap();
+    assert_eq!(check_segments(&store), [tip]);
+    fixture.assert_healthy();
+
+    let damaged_contents = [&contents[0], &contents[4]];
+    damaged_contents.iter().for_each(|content| damage_entry(content, 5));
+    storage.scrub_all().unwrap();
+    for content in damaged_contents {
+        store.run_due_packing(None).unwrap();
+        assert!(store.get_packed_history().unwrap().is_none());
+        let corruption = Corruption::Object { repository: REPOSITORY, oid: hash_blob(content) };
+        assert!(std::mem::take(&mut *fixture.corruptions.lock()).contains(&corruption));
+        let mut builder = PackBuilder::default();
+        builder.add_blob(content);
+        assert_eq!(store.repair_pack(builder.build_pack()).unwrap(), 1);
+    }
+    fixture.corruptions.lock().clear();
+    read_closure(&store, &[tip]);
+    store.run_due_packing(None).unwrap();
+    storage.collect_garbage(&REPOSITORY, || Ok(vec![tip])).unwrap();
+    storage.scrub_all().unwrap();
+    assert_eq!((check_segments(&store), count_objects(&storage)), (vec![tip], 3 * contents.len()));
+    fixture.assert_healthy();
+}
+
+#[test]
+fn reports_a_damaged_pack_index_instead_of_an_absent_object() {
+    let fixture = Fixture::with_small_packs();
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let tip = pack_versions(&store, (1..9).map(|seed| generate_bytes(seed, 100)));
+    let index_file = store.get_packed_history().unwrap().unwrap().get_segments()[0].id + 1;
+    flip_byte(&fixture.get_path(&format!("data/{index_file}")), 20);
+    store.find_entry(&tip).unwrap_err();
+    assert!(matches!(fixture.corruptions.lock()[..], [Corruption::Index { .. }]));
+    drop((store, storage));
+    assert!(matches!(fixture.try_open_storage(), Err(OpenError::Corrupt(_))));
+}
+
+#[test]
+fn scrub_finds_wrong_content_that_has_a_valid_crc() {
+    for is_packed in [false, true] {
+        let fixture = Fixture::with_small_packs();
+        let storage = fixture.open_storage();
+        let (store, oid) = (storage.open_objects(&REPOSITORY), hash_blob(b"expected"));
+        let [mut wrong_pack, repair_pack] = [&b"actual"[..], b"expected"].map(|content| {
+            let mut builder = PackBuilder::default();
+            builder.add_blob(content);
+            builder.build_pack()
+        });
+        wrong_pack.manifest.entries[0].oid = oid;
+        store.insert_pack(wrong_pack).unwrap();
+        if is_packed {
+            (0..10).for_each(|seed| _ = insert_blob(&store, &generate_bytes(seed, 10)));
+            store.pack_objects(None).unwrap();
+        }
+        storage.scrub_all().unwrap();
+        assert_eq!(
+            std::mem::take(&mut *fixture.corruptions.lock()),
+            [Corruption::Object { repository: REPOSITORY, oid }]
+        );
+        assert_eq!(store.repair_pack(repair_pack).unwrap(), 1);
+        store.run_due_packing(None).unwrap();
+        storage.scrub_all().unwrap();
+        assert_eq!(read_blob(&store, &oid).unwrap(), b"expected");
+        fixture.assert_healthy();
+    }
+}
