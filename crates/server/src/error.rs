@@ -126,6 +126,7 @@ impl Error {
             ClusterError::Git(GitError::LimitExceeded { .. }) => {
                 (StatusCode::UNPROCESSABLE_ENTITY, "limit_exceeded")
             }
+            _ if self.is_lack_of_space() => (StatusCode::SERVICE_UNAVAILABLE, "overloaded"),
             // The request had no effect, and another node can serve it.
             _ if self.is_internal() => (StatusCode::SERVICE_UNAVAILABLE, "internal_error"),
             _ => (StatusCode::UNPROCESSABLE_ENTITY, "invalid_request"),
@@ -142,8 +143,17 @@ impl Error {
         }
     }
 
+    fn is_lack_of_space(&self) -> bool {
+        matches!(
+            self,
+            Self::Cluster(ClusterError::Io(error) | ClusterError::Git(GitError::Io(error)))
+                if error.kind() == io::ErrorKind::StorageFull
+        )
+    }
+
     fn is_internal(&self) -> bool {
         match self {
+            _ if self.is_lack_of_space() => false,
             Self::Cluster(ClusterError::Git(error)) => !error.is_client_error(),
             error => matches!(error, Self::Cluster(ClusterError::Io(_))),
         }
@@ -181,7 +191,9 @@ mod tests {
         let format_reason = |error| Error::Cluster(error).format_report_reason();
         let create_error = || io::Error::from(io::ErrorKind::StorageFull);
         for error in [ClusterError::Io(create_error()), GitError::Io(create_error()).into()] {
-            assert!(format_reason(error).starts_with("overloaded: "));
+            let error = Error::Cluster(error);
+            assert!(error.format_report_reason().starts_with("overloaded: "));
+            assert!(error.classify_error().1 == "overloaded" && !error.is_internal());
         }
         assert_eq!(format_reason(ClusterError::NoQuorum("cause".into())), "no quorum: cause");
         assert_eq!(format_reason(ClusterError::InvalidRequest("cause".into())), "cause");
