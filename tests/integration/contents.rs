@@ -172,8 +172,11 @@ fn rejects_a_keyed_commit_in_a_repository_at_its_size_limit() {
     // Ever smaller transactions fill the repository, until less than one short ref fits.
     for (ref_count, suffix_length) in [(500, 1000), (20, 1000), (1, 1000), (1, 1)] {
         let response = loop {
-            let names: Vec<_> =
-                names.by_ref().take(ref_count).map(|name| name + &"x".repeat(suffix_length)).collect();
+            let names: Vec<_> = names
+                .by_ref()
+                .take(ref_count)
+                .map(|name| name + &"xxxxxxxx/x".repeat(100)[..suffix_length])
+                .collect();
             let updates: Vec<_> = names.iter().map(|name| (&**name, None, Some(&*oid))).collect();
             let response = remote.update_refs(EAST_1, &updates);
             if response.status != 200 {

@@ -1,5 +1,7 @@
 //! Input past a limit is refused with the limit's name, and input below it needs little memory.
 
+mod memory_budget;
+
 use std::io::Write;
 
 use flate2::Compression;
@@ -8,44 +10,14 @@ use refquorum_git::delta::DeltaEncoder;
 use refquorum_git::object::FileMode;
 use refquorum_git::{ObjectKind, PackWriter, hash_object};
 use refquorum_types::ObjectId;
-use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::json;
 
+use crate::harness::memory::run_with_memory_cap;
 use crate::harness::pack::*;
 use crate::harness::*;
 
 /// The growth of a node's resident memory that a test allows.
 const MAX_ADDED_MEMORY: u64 = 256_000_000;
-/// The allocator reserves address space in large steps, so the kernel's cap is looser.
-const MAX_ADDED_DATA_SEGMENT_SIZE: u64 = 2 << 30;
-
-/// Returns a size from `/proc/PID/status` in bytes.
-fn read_memory_size(cluster: &TestCluster, node_name: &str, field: &str) -> u64 {
-    let path = format!("/proc/{}/status", cluster.get_node(node_name).pid.unwrap());
-    let status = std::fs::read_to_string(path).expect("the node is running");
-    let value = status.lines().find_map(|line| line.strip_prefix(field)?.strip_suffix("kB"));
-    value.expect("the node is running").trim().parse::<u64>().unwrap() << 10
-}
-
-/// Runs `action` while the memory of every node is capped, and checks the peak afterwards.
-fn run_with_memory_cap(cluster: &TestCluster, action: impl FnOnce()) {
-    let initial_sizes = NODES.map(|name| {
-        let limit = Some(read_memory_size(cluster, name, "VmData:") + MAX_ADDED_DATA_SEGMENT_SIZE);
-        let pid = Pid::from_raw(cluster.get_node(name).pid.unwrap() as i32);
-        prlimit(pid, Resource::Data, Rlimit { current: limit, maximum: limit }).unwrap();
-        read_memory_size(cluster, name, "VmRSS:")
-    });
-    action();
-    let added_sizes: Vec<_> = NODES
-        .into_iter()
-        .zip(initial_sizes)
-        .map(|(name, initial_size)| {
-            (name, read_memory_size(cluster, name, "VmHWM:").saturating_sub(initial_size))
-        })
-        .collect();
-    println!("added peak resident bytes: {added_sizes:?}");
-    assert!(added_sizes.iter().all(|(_, size)| *size <= MAX_ADDED_MEMORY), "{added_sizes:?}");
-}
 
 #[test]
 fn git_shows_which_limit_a_request_exceeds() {
@@ -100,7 +72,7 @@ fn refuses_bombs_in_bounded_memory() {
         (0..delta_count).for_each(|_| _ = pack.add_ref_delta(&base, &delta));
         pack
     };
-    run_with_memory_cap(&cluster, || {
+    run_with_memory_cap(&cluster, MAX_ADDED_MEMORY, || {
         assert_refused(create_delta_bomb(1, 100 << 30), "max_object_size");
         assert_refused(create_delta_bomb(200, 16 << 20), "max_expanded_size");
         for (kind, expected) in
@@ -141,7 +113,7 @@ fn refuses_bombs_in_bounded_memory() {
 fn serves_tree_bombs_built_over_several_pushes() {
     let cluster = TestCluster::start_private(&[]);
     let remote = cluster.create_remote();
-    run_with_memory_cap(&cluster, || {
+    run_with_memory_cap(&cluster, MAX_ADDED_MEMORY, || {
         let mut parent = None;
         for content in [b"old", b"new"] {
             let mut pack = PackWriter::new(FORMAT);
@@ -218,7 +190,7 @@ fn pushes_and_clones_one_gigabyte_in_bounded_memory() {
     local.run_git_with_input(&["-c", "core.compression=0", "fast-import", "--depth=0"], &stream);
     let cluster = TestCluster::start_private(&[]);
     let remote = cluster.create_remote();
-    run_with_memory_cap(&cluster, || {
+    run_with_memory_cap(&cluster, MAX_ADDED_MEMORY, || {
         local.run_git(&["-c", "pack.window=0", "push", &remote.get_url(EAST_1), "main"]);
         remote.wait_until_converged(EAST_1);
         let clone = GitRepository::clone_remote(&["--bare", &remote.get_url(WEST_1)]);

@@ -79,7 +79,7 @@ impl BlockingTasks {
     }
 
     /// Returns a body with the output of `task`. If `task` fails before it has flushed or filled the buffer,
-    /// its error is returned. A later failure aborts the response.
+    /// its error is returned. A later failure truncates the response.
     pub async fn stream_output(
         &self,
         repository: &RepositoryId,
@@ -147,9 +147,10 @@ impl ResponseOutput<'_> {
                 drop(sender.send(content.map(create_full_body)));
             }
             (None, Some(writer), Ok(())) => drop(writer.finish()),
-            // The flush delivers an error message in the output, and fails if the client has disconnected.
-            (None, Some(mut writer), Err(error)) => {
-                if writer.flush().is_ok() && !error.is_disconnection() {
+            // A failed body would discard the error message in the output. The client detects a truncated pack by
+            // its trailer, and a truncated file by its `Content-Length`.
+            (None, Some(writer), Err(error)) => {
+                if writer.finish().is_ok() && !error.is_disconnection() {
                     error.log_error(request_id);
                 }
             }

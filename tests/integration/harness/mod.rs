@@ -5,6 +5,7 @@ mod deployment;
 mod git;
 mod http;
 mod load;
+pub mod memory;
 pub mod pack;
 mod preload;
 mod process;
