@@ -175,7 +175,7 @@ fn rejects_a_keyed_commit_in_a_repository_at_its_size_limit() {
             let names: Vec<_> = names
                 .by_ref()
                 .take(ref_count)
-                .map(|name| name + &"xxxxxxxx/x".repeat(100)[..suffix_length])
+                .map(|name| name + &("x".repeat(198) + "/x").repeat(5)[..suffix_length])
                 .collect();
             let updates: Vec<_> = names.iter().map(|name| (&**name, None, Some(&*oid))).collect();
             let response = remote.update_refs(EAST_1, &updates);
