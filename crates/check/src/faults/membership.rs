@@ -5,7 +5,7 @@ use rand::RngExt;
 use refquorum_dev::NodeDescription;
 use serde_json::Value;
 
-use super::Injector;
+use super::{FaultKind, Injector, STEP_TIME};
 use crate::client::parse_json;
 use crate::final_state::{RECOVERY_TIMEOUT, wait_until};
 use crate::history::Response;
@@ -14,7 +14,8 @@ use crate::http::{HttpRequest, create_agent};
 impl Injector<'_> {
     /// Adds a node to the site of a random node, and removes that node. In half of the cases, rapid faults
     /// run while the seats move.
-    pub(super) fn exchange_node(&mut self, kills_node: bool) -> Result<()> {
+    pub(super) fn exchange_node(&mut self, kind: FaultKind) -> Result<()> {
+        let kills_node = kind == FaultKind::Replace;
         let old_name = self.fault.nodes[0].clone();
         let new_node = self.cluster.add_node(&self.cluster.read_description()?.get_node(&old_name)?.site)?;
         let (new_name, has_rapid_faults) = (new_node.name.clone(), self.random.random());
@@ -32,6 +33,10 @@ impl Injector<'_> {
         let command = if kills_node { "replace" } else { "drain" };
         self.wait_for_answer(&admin_node, "POST", &format!("/nodes/{old_name}/{command}"), Result::is_ok)?;
         self.fault.nodes.push(new_name.clone());
+        if kind == FaultKind::RebootDrain {
+            self.sleep_randomly(STEP_TIME);
+            self.interrupt_merges()?;
+        }
         if has_rapid_faults {
             self.inject_rapid_faults()?;
         }
@@ -52,7 +57,7 @@ impl Injector<'_> {
     }
 
     /// Repeats a request below `/api/v1/cluster` until its answer is as expected.
-    fn wait_for_answer(
+    pub(super) fn wait_for_answer(
         &self,
         node: &NodeDescription,
         method: &str,

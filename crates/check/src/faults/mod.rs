@@ -13,7 +13,7 @@ use clap::ValueEnum;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
-use refquorum_dev::DevCluster;
+use refquorum_dev::{DevCluster, Partition};
 
 use crate::final_state::wait_until_ready;
 use crate::history::{Fault, Record};
@@ -34,6 +34,8 @@ pub enum FaultKind {
     IsolateOne,
     IsolateTwo,
     IsolateSite,
+    /// Cuts one node off from all others but one, through which it proxies.
+    IsolatePartly,
     /// Kills or pauses three nodes.
     StopThree,
     KillAll,
@@ -45,6 +47,10 @@ pub enum FaultKind {
     RebootAll,
     /// Reboots all nodes, and interrupts their merges with more reboots and restarts.
     RebootRapid,
+    /// Drains a node as `drain` does, during `reboot-rapid`.
+    RebootDrain,
+    /// Reboots all nodes but one, which stays down until it has been declared lost.
+    DeclareLost,
     EraseOne,
     EraseTwo,
     /// Restores a disk from a copy that is a few seconds old.
@@ -159,6 +165,7 @@ impl Injector<'_> {
                     |name: &&String| description.get_node(name).is_ok_and(|node| node.site == *site);
                 self.isolate_nodes(self.fault.nodes.iter().filter(is_in_site).cloned().collect())
             }
+            FaultKind::IsolatePartly => self.isolate_node_partly(),
             FaultKind::Rapid => self.inject_rapid_faults(),
             FaultKind::RebootOne => self.reboot_nodes(1),
             FaultKind::RebootSeveral => {
@@ -175,8 +182,8 @@ impl Injector<'_> {
             FaultKind::EraseTwo => self.damage_disks(2, Damage::Erase),
             FaultKind::Restore => self.damage_disks(1, Damage::Restore),
             FaultKind::FlipBytes => self.damage_disks(1, Damage::FlipBytes),
-            FaultKind::Drain => self.exchange_node(false),
-            FaultKind::Replace => self.exchange_node(true),
+            FaultKind::Drain | FaultKind::RebootDrain | FaultKind::Replace => self.exchange_node(kind),
+            FaultKind::DeclareLost => self.declare_node_lost(),
         }
     }
 
@@ -213,6 +220,15 @@ impl Injector<'_> {
         self.fault.description += &format!(" {nodes:?}");
         self.cluster.partition_nodes(&nodes)?;
         self.fault.isolated_nodes = nodes;
+        self.hold_fault();
+        self.cluster.heal_partition()
+    }
+
+    fn isolate_node_partly(&mut self) -> Result<()> {
+        let nodes = self.select_nodes(2);
+        self.fault.description += &format!(" {} except={}", nodes[0], nodes[1]);
+        self.fault.unstable_nodes = self.select_nodes(1);
+        self.cluster.set_partition(Partition::new(&nodes[..1], &nodes[1..]))?;
         self.hold_fault();
         self.cluster.heal_partition()
     }

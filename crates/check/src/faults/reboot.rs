@@ -6,6 +6,7 @@ use rand::seq::SliceRandom;
 use refquorum_dev::DevCluster;
 
 use super::{HOLD_TIME, Injector, STEP_COUNT, disk};
+use crate::final_state::RECOVERY_TIMEOUT;
 
 /// In milliseconds. The range covers a node's start and its merge.
 const REBOOT_INTERVAL: std::ops::Range<u64> = 20..1500;
@@ -37,6 +38,31 @@ impl Injector<'_> {
             self.sleep_randomly(REBOOT_INTERVAL);
         }
         Ok(())
+    }
+
+    /// Two other nodes are cut off first, so that the lost node is one of only three with the latest updates.
+    pub(super) fn declare_node_lost(&mut self) -> Result<()> {
+        let all_nodes = self.fault.nodes.clone();
+        let (lost_node, other_nodes) = (&all_nodes[0], &all_nodes[1..]);
+        let keeps_witness: bool = self.random.random();
+        self.fault.description += &format!(" {lost_node} keeps_witness={keeps_witness}");
+        self.fault.unstable_nodes = all_nodes.clone();
+        self.cluster.partition_nodes(&other_nodes[..2])?;
+        self.sleep_randomly(HOLD_TIME);
+        self.apply_to_nodes(&all_nodes, DevCluster::kill_node)?;
+        self.cluster.heal_partition()?;
+        self.apply_to_nodes(other_nodes, DevCluster::reboot_node)?;
+        self.sleep_randomly(REBOOT_INTERVAL);
+        let admin_node = self.cluster.read_description()?.get_node(&other_nodes[0])?.clone();
+        self.wait_for_answer(
+            &admin_node,
+            "POST",
+            &format!("/nodes/{lost_node}/declare-lost"),
+            Result::is_ok,
+        )?;
+        other_nodes.iter().try_for_each(|node| self.cluster.wait_until_ready(node, RECOVERY_TIMEOUT))?;
+        self.sleep_randomly(HOLD_TIME);
+        if keeps_witness { self.cluster.start_node(lost_node) } else { self.cluster.reboot_node(lost_node) }
     }
 
     /// Two nodes are cut off before the images are taken, so they know no later mark. The restored machines
