@@ -1,19 +1,22 @@
 //! Runs and replays simulated schedules, and tests the simulation with mutations.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::num::NonZeroUsize;
 use std::ops::AddAssign;
 use std::process::ExitCode;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
+use std::sync::{Mutex, mpsc};
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use clap::Parser;
 
 use crate::mutation::{Mutation, run_mutations};
 use crate::{Script, Violation};
+
+const SCHEDULE_TIMEOUT: Duration = Duration::from_mins(2);
 
 /// A simulation whose schedules each return the counters `S`.
 pub struct Simulator<S> {
@@ -104,7 +107,7 @@ impl<S: AddAssign + Debug + Default + Send> Simulator<S> {
         Ok(if is_success { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 
-    /// Prints the violations by seed, then a summary, and returns whether there was no violation.
+    /// Prints each violation, then a summary, and returns whether there was no violation.
     fn run_seeds(
         &self,
         first_seed: u64,
@@ -113,37 +116,57 @@ impl<S: AddAssign + Debug + Default + Send> Simulator<S> {
         max_violations: usize,
         safety_only: bool,
     ) -> bool {
-        let started_at = Instant::now();
-        let next_index = AtomicU64::new(0);
-        let results = Mutex::new((0_u64, S::default(), Vec::<(u64, Violation)>::new()));
-        let run_worker = || {
+        let (started_at, next_index) = (Instant::now(), AtomicU64::new(0));
+        let results = Mutex::new((0_u64, 0, S::default()));
+        let start_times = Mutex::new(BTreeMap::new());
+        let run_worker = |_sender: mpsc::Sender<()>| {
             while let index = next_index.fetch_add(1, Ordering::Relaxed)
                 && index < count
             {
                 let seed = first_seed.wrapping_add(index);
                 CURRENT_SEED.set(Some(seed));
+                start_times.lock().expect("no worker panicked").insert(seed, Instant::now());
                 let result = std::panic::catch_unwind(|| (self.run_schedule)(seed, false));
-                let result = result.unwrap_or_else(|_| Err(Violation("panic".into())));
-                let (schedule_count, total, violations) = &mut *results.lock().expect("no worker panicked");
+                start_times.lock().expect("no worker panicked").remove(&seed);
+                let (schedule_count, violation_count, total) =
+                    &mut *results.lock().expect("no worker panicked");
                 *schedule_count += 1;
                 match result {
-                    Ok(statistics) => *total += statistics,
-                    Err(violation) if safety_only && violation.is_liveness() => {}
-                    Err(violation) => violations.push((seed, violation)),
+                    Ok(Ok(statistics)) => *total += statistics,
+                    Ok(Err(violation)) if safety_only && violation.is_liveness() => {}
+                    Ok(Err(violation)) => {
+                        println!("seed {seed}: {violation}");
+                        *violation_count += 1;
+                    }
+                    // The panic hook has printed the seed.
+                    Err(_) => *violation_count += 1,
                 }
-                if violations.len() >= max_violations {
+                if *violation_count >= max_violations {
                     break;
                 }
             }
         };
-        std::thread::scope(|scope| (0..thread_count.get()).for_each(|_| drop(scope.spawn(run_worker))));
-        let (schedule_count, total, mut violations) = results.into_inner().expect("no worker panicked");
-        violations.sort_by_key(|(seed, _)| *seed);
-        for (seed, violation) in &violations {
-            println!("seed {seed}: {violation}");
-        }
-        let (violation_count, elapsed) = (violations.len(), started_at.elapsed());
-        println!("{schedule_count} schedules, {violation_count} violations, {elapsed:.1?}\n{total:?}");
-        violations.is_empty()
+        std::thread::scope(|scope| {
+            // The channel closes when the last worker ends.
+            let (sender, receiver) = mpsc::channel();
+            vec![sender; thread_count.get()]
+                .into_iter()
+                .for_each(|sender| drop(scope.spawn(|| run_worker(sender))));
+            while receiver.recv_timeout(SCHEDULE_TIMEOUT / 10) == Err(mpsc::RecvTimeoutError::Timeout) {
+                let start_times = start_times.lock().expect("no worker panicked");
+                if let Some((seed, _)) =
+                    start_times.iter().find(|(_, time)| time.elapsed() > SCHEDULE_TIMEOUT)
+                {
+                    println!("seed {seed}: deadlock: no result within {SCHEDULE_TIMEOUT:?} of real time");
+                    std::process::exit(1);
+                }
+            }
+        });
+        let (schedule_count, violation_count, total) = results.into_inner().expect("no worker panicked");
+        println!(
+            "{schedule_count} schedules, {violation_count} violations, {:.1?}\n{total:?}",
+            started_at.elapsed()
+        );
+        violation_count == 0
     }
 }
