@@ -55,11 +55,15 @@ fn serves_copies_and_frees_a_packed_repository() {
     local.run_git(&["reset", "--hard", "main~60"]);
     local.commit_file(path, "forced");
     local.run_git(&["push", &remote.get_url(EAST_1), "+main"]);
+    // A seat copy sends a smaller repository as one peer pack.
+    local.commit_file("large", generate_random_bytes(200_000));
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
     cluster.kill_nodes(&[EAST_2]);
     cluster.restart_nodes(&[EAST_2]);
     cluster.kill_nodes(&[WEST_1]);
     cluster.erase_nodes(&[WEST_1]);
     cluster.restart_nodes(&[WEST_1]);
+    wait_until("the packs are copied", || cluster.read_log(WEST_1).contains(" packs"));
     wait_until_packed(&cluster, &[WEST_1]);
     for node_name in [EAST_2, WEST_1] {
         remote.wait_until_converged(node_name);

@@ -28,7 +28,9 @@ mod summaries;
 
 pub use batch::{MAX_KEY_LENGTH, StateBatch};
 pub use error::{Corruption, InsertError, OpenError};
-pub use objects::{MAX_LOGGED_PACK_BYTES, ObjectStore, Pin, get_stored_size};
+pub use objects::{
+    InstalledPacks, MAX_LOGGED_PACK_BYTES, ObjectStore, OfferedPack, Pin, ReceivedPack, get_stored_size,
+};
 pub use options::{CorruptionCallback, FatalErrorCallback, PackingOptions, StorageOptions};
 pub use pacing::Pacer;
 pub use priority::{ThreadPriority, set_thread_priority};

@@ -94,6 +94,9 @@ impl Importer<'_> {
                 self.driver.fetch_snapshots(self.sources, std::slice::from_ref(repository)).await?;
             let copies = snapshots.pop().flatten().ok_or("too many sources lack the repository")?;
             let mut import = self.plan_import(repository, copies).await?;
+            if previous_wants.is_none() && !import.pin.is_complete() {
+                pins.extend(self.copy_packs(&mut import).await?);
+            }
             let haves = previous_wants.unwrap_or_else(|| list_haves(&import.handle, &import.copies));
             let mut result = Ok(());
             for &(source, _) in &self.sources.claims {
@@ -134,6 +137,18 @@ impl Importer<'_> {
             Ok(import)
         };
         self.driver.context.run_blocking(move || imports.into_iter().map(store_pack).collect()).await
+    }
+
+    /// A failure only leaves more objects to fetch.
+    async fn copy_packs(&self, import: &mut Import) -> RpcResult<Option<Pin>> {
+        let (transfer, target) = (&self.driver.transfer, &import.handle.transfer);
+        let purpose = Purpose::Copy { is_throttled: self.is_throttled };
+        let pin = transfer.copy_packs(target, self.sources.claims[0].0, purpose).await.unwrap_or_else(|error| {
+            tracing::info!(repository = ?import.handle.id, %error, "cannot copy all packs; fetching their objects");
+            None
+        });
+        import.pin = transfer.pin_objects(target, import.wants.clone()).await?;
+        Ok(pin)
     }
 
     /// Fetches the absent objects that `source` has. `haves` are likely ancestors.

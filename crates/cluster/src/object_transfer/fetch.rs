@@ -95,6 +95,8 @@ impl PackRequest {
         if let Boundary::Empty { node_count } = boundary
             && (cache.min_inventory_object_count..=node_count as u64 * MAX_SCANNED_OBJECTS_PER_NODE)
                 .contains(&storage.get_object_usage(&repository)?.object_count)
+            // A scan sees only the young tier.
+            && objects.offer_packs()?.is_empty()
         {
             return Ok(write_scanned_peer_pack(&reader, &wants, output)?);
         }
@@ -296,10 +298,10 @@ impl ObjectTransfer {
         Ok(self.context.run_blocking(move || objects.insert_pack(pack).map(drop)).await?)
     }
 
-    /// Reads a peer pack. Blocks.
-    pub(crate) fn receive_pack(&self, reader: impl BufRead, purpose: Purpose) -> RpcResult<IndexedPack> {
+    /// Applies `copy_rate` and the disk reserve to the bytes of `reader`.
+    pub(super) fn meter_reader(&self, reader: impl BufRead, purpose: Purpose) -> impl BufRead {
         let received_bytes = Cell::new(0);
-        let record_bytes = |byte_count| {
+        let record_bytes = move |byte_count| {
             if let Purpose::Copy { is_throttled } = purpose {
                 self.context.counters.copied_bytes.inc_by(byte_count as u64);
                 self.wait_for_copy_capacity(if is_throttled { byte_count } else { 0 });
@@ -308,7 +310,12 @@ impl ObjectTransfer {
             let space_use = SpaceUse::ReplicatedObjects { growth_bytes: received_bytes.get() };
             self.context.storage.check_write(byte_count as u64, space_use)
         };
-        let reader = MeteredReader::new(reader, record_bytes);
+        MeteredReader::new(reader, record_bytes)
+    }
+
+    /// Reads a peer pack. Blocks.
+    pub(crate) fn receive_pack(&self, reader: impl BufRead, purpose: Purpose) -> RpcResult<IndexedPack> {
+        let reader = self.meter_reader(reader, purpose);
         let pack = read_peer_pack(reader, MAX_LOGGED_PACK_SIZE, &self.pack_limits.temporary_directory)?;
         self.context.counters.fetched_packs.inc();
         self.context

@@ -4,6 +4,7 @@ pub(crate) mod attachment;
 mod disk_space;
 pub(crate) mod division;
 pub(crate) mod fetch;
+mod pack_copy;
 mod plan;
 pub(crate) mod pushed_pack;
 pub(crate) mod repair;
@@ -61,6 +62,10 @@ impl Service for ObjectTransfer {
 
     fn add_routes(self: &Arc<Self>, router: &mut Router) {
         router.add_route(PACK_PATH, self, |transfer, _caller, body| transfer.serve_pack(body));
+        router.add_route(pack_copy::PACK_FILES_PATH, self, |transfer, _caller, body| {
+            transfer.serve_pack_files(body)
+        });
+        router.add_rpc::<pack_copy::OfferPacks>(self);
         router.add_rpc::<plan::ListHistory>(self);
         router.add_rpc::<repair::ReadEntry>(self);
     }

@@ -32,6 +32,7 @@ pub(crate) use compaction::{
 };
 pub(crate) use data_files::{DataFiles, DataWriter};
 pub use insert::MAX_LOGGED_PACK_BYTES;
+pub use packed::{InstalledPacks, OfferedPack, ReceivedPack};
 pub use pin::Pin;
 use refquorum_git::packed::PackedHistory;
 use refquorum_git::{EntryScanner, EntrySource, ObjectReader, STALE_ENTRY_ERROR_KIND, StoredEntry};

@@ -3,7 +3,7 @@
 //! Records are sorted by hash. Each is in its home block, which is proportional to its hash, or in a later one if
 //! that is full. A block has a CRC-32, the hash of the first record in any later block, and records with a length byte.
 
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,20 @@ impl BlockTable {
     ) -> io::Result<()> {
         (0..self.block_count).try_for_each(|block_index| {
             read_block(files, file, block_index).and_then(|block| limiter.consume_bytes(block.len() as u64))
+        })
+    }
+
+    /// Fails at the first block of `input` that fails its checksum.
+    pub fn copy_blocks(&self, input: &mut dyn Read, output: &mut dyn Write) -> io::Result<()> {
+        let mut block = [0; BLOCK_BYTES];
+        (0..self.block_count).try_for_each(|block_index| {
+            input.read_exact(&mut block)?;
+            if block[..CHECKSUM_BYTES] != compute_checksum(block_index, &block) {
+                return Err(io::Error::other(format!(
+                    "block {block_index} of a copied index failed its checksum"
+                )));
+            }
+            output.write_all(&block)
         })
     }
 

@@ -2,7 +2,7 @@
 //!
 //! A record of the table is an oid, and the encoded header and offset of its zlib stream.
 
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::ops::Range;
 
 use refquorum_git::StoredEntry;
@@ -148,6 +148,17 @@ impl PackRecord {
             )));
         }
         Ok(content)
+    }
+
+    /// Verifies and copies the index file, which is the remainder of `input`.
+    pub fn copy_index(&self, input: &mut dyn Read, output: &mut dyn Write) -> io::Result<()> {
+        self.layout.table.copy_blocks(input, output)?;
+        let mut checksums = Vec::new();
+        input.read_to_end(&mut checksums)?;
+        if crc32fast::hash(&checksums) != self.layout.checksums_crc32 {
+            return Err(io::Error::other("the checksums in a copied index are damaged"));
+        }
+        output.write_all(&checksums)
     }
 
     /// Passes `bytes` of the pack to `consume_chunk`, and returns false instead at the first damaged chunk.

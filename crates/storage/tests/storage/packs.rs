@@ -361,3 +361,36 @@ fn scrub_finds_wrong_content_that_has_a_valid_crc() {
         fixture.assert_healthy();
     }
 }
+
+#[test]
+fn copies_packs_to_another_storage_and_rejects_damaged_or_outdated_ones() {
+    let (fixtures, random) = ([(); 2].map(|()| Fixture::with_small_packs()), &mut StdRng::seed_from_u64(1));
+    let storages = fixtures.each_ref().map(Fixture::open_storage);
+    let [source, target] = storages.each_ref().map(|storage| storage.open_objects(&REPOSITORY));
+    let main = Revision::default().push_commits(&source, 200, random);
+    let branch = main.push_commits(&source, 50, random);
+    source.pack_objects(main.to_default_branch()).unwrap();
+    let offers = source.offer_packs().unwrap();
+    let download_pack = |index: usize, damage_bytes: &dyn Fn(&mut Vec<u8>)| {
+        let mut bytes = Vec::new();
+        source.send_pack_files(&offers[index], &mut bytes)?;
+        damage_bytes(&mut bytes);
+        target.receive_pack_files(offers[index].clone(), &mut &bytes[..])
+    };
+    assert!(download_pack(0, &|bytes| bytes[100] ^= 1).is_err());
+    assert!(download_pack(0, &|bytes| *bytes.iter_mut().nth_back(100).unwrap() ^= 1).is_err());
+    assert!(download_pack(0, &|bytes| _ = bytes.pop()).is_err());
+
+    let copy_pack = |installed, index| target.install_pack(download_pack(index, &|_| ())?, installed);
+    let installed = copy_pack(Default::default(), 0).unwrap();
+    storages[1].collect_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap();
+    assert!(copy_pack(installed, 1).is_err());
+
+    (0..offers.len()).try_fold(Default::default(), copy_pack).unwrap();
+    assert_eq!(check_segments(&target), check_segments(&source));
+    assert_eq!(read_closure(&target, &[branch.get_oid()]).len(), count_objects(&storages[1]));
+    storages[1].scrub_all().unwrap();
+    storages[0].collect_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap();
+    assert!(download_pack(0, &|_| ()).is_err());
+    fixtures.iter().for_each(Fixture::assert_healthy);
+}

@@ -1,6 +1,7 @@
 //! The packs of one repository: lookups, and the atomic replacement of their manifest.
 
 mod collector;
+mod copy;
 mod marks;
 mod packing;
 mod repair;
@@ -11,6 +12,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+pub use copy::{InstalledPacks, OfferedPack, ReceivedPack};
 use refquorum_git::packed::{PackedHistory, Segment};
 use refquorum_git::{ObjectKind, StoredEntry};
 use refquorum_types::ObjectId;

@@ -116,12 +116,17 @@ impl<'a> ManifestUpdate<'a> {
         );
         let result = write_content(&mut output)?;
         output.into_inner()?;
+        Ok((self.adopt_file(spool_file)?, result))
+    }
+
+    pub fn adopt_file(&mut self, spool_file: NamedTempFile) -> io::Result<FileRecord> {
+        let store = self.source.store;
         let length = spool_file.as_file().metadata()?.len();
         let Payload::File { file: number, .. } = store.prepare_payload(PackData::File(spool_file))? else {
             unreachable!("a file is never logged")
         };
         self.uncommitted_files.push(number);
-        Ok((FileRecord { number, length }, result))
+        Ok(FileRecord { number, length })
     }
 
     pub fn commit_update(mut self) -> io::Result<()> {

@@ -1,0 +1,98 @@
+//! Starts the seat copy of a large repository with the files of its packs. An ordinary fetch gets the remainder.
+
+use std::io::BufRead;
+use std::sync::Arc;
+
+use futures_util::{StreamExt, stream};
+use refquorum_storage::{InstalledPacks, OfferedPack, Pin, ReceivedPack};
+use refquorum_transport::Body;
+use refquorum_types::{NodeId, RepositoryId};
+use serde::{Deserialize, Serialize};
+
+use super::fetch::Purpose;
+use super::{ObjectTransfer, TransferTarget};
+use crate::environment::TaskHandle;
+use crate::rpc::{Rpc, RpcResult, Service, read_value};
+
+pub(super) const PACK_FILES_PATH: &str = "/pack-files";
+const MAX_PARALLEL_PACK_COUNT: usize = 4;
+/// A replica that has more than 1 in this many of the offered objects fetches only what it lacks.
+const LOCAL_SHARE_DIVISOR: u64 = 4;
+
+/// A change of the files' format needs a new path.
+#[derive(Serialize, Deserialize)]
+pub(super) struct OfferPacks(RepositoryId);
+
+impl Rpc for OfferPacks {
+    const PATH: &'static str = "/offer-packs";
+    type Service = ObjectTransfer;
+    type Response = Vec<OfferedPack>;
+
+    async fn execute(self, transfer: &Arc<ObjectTransfer>, _caller: NodeId) -> RpcResult<Self::Response> {
+        let objects = transfer.context.storage.open_objects(&self.0);
+        Ok(transfer.context.run_blocking(move || objects.offer_packs()).await?)
+    }
+}
+
+impl ObjectTransfer {
+    /// Returns a pin of the offered segments. A failure keeps the installed packs.
+    pub(crate) async fn copy_packs(
+        self: &Arc<Self>,
+        target: &Arc<TransferTarget>,
+        source: NodeId,
+        purpose: Purpose,
+    ) -> RpcResult<Option<Pin>> {
+        let (storage, local) = (self.context.storage.clone(), target.clone());
+        let count_unpacked_objects = move || {
+            let object_count = storage.get_object_usage(&local.id)?.object_count;
+            local.objects.offer_packs().map(|packs| packs.is_empty().then_some(object_count))
+        };
+        let Some(local_count) = self.context.run_blocking(count_unpacked_objects).await? else {
+            return Ok(None);
+        };
+        let offers = self.call_node(source, OfferPacks(target.id.clone())).await?;
+        if local_count * LOCAL_SHARE_DIVISOR >= offers.iter().map(OfferedPack::count_objects).sum() {
+            return Ok(None);
+        }
+        let tips: Vec<_> = offers.iter().filter_map(OfferedPack::get_tip).collect();
+        let pin = self.pin_objects(target, tips).await?;
+        let downloads = stream::iter(offers).map(|offer| self.download_pack(target, source, offer, purpose));
+        let (mut packs, mut installed) =
+            (downloads.buffered(MAX_PARALLEL_PACK_COUNT), InstalledPacks::default());
+        while let Some(pack) = packs.next().await {
+            let (pack, objects) = (pack?, target.objects.clone());
+            installed = self.context.run_blocking(move || objects.install_pack(pack, installed)).await?;
+            self.context.counters.fetched_packs.inc();
+        }
+        tracing::info!(repository = ?target.id, %source, "copied the packs of a repository");
+        Ok(Some(pin))
+    }
+
+    async fn download_pack(
+        self: &Arc<Self>,
+        target: &TransferTarget,
+        source: NodeId,
+        offer: OfferedPack,
+        purpose: Purpose,
+    ) -> RpcResult<ReceivedPack> {
+        let body = self.context.post_value(source, PACK_FILES_PATH, &(&target.id, &offer)).await?;
+        let (transfer, objects, (sender, pack)) =
+            (self.clone(), target.objects.clone(), TaskHandle::create_channel());
+        let receive_pack = move |reader: &mut dyn BufRead| {
+            _ = sender.send(objects.receive_pack_files(offer, &mut transfer.meter_reader(reader, purpose)));
+        };
+        self.context.environment.consume_body(body, Box::new(receive_pack));
+        Ok(pack.await?)
+    }
+
+    pub(super) async fn serve_pack_files(self: Arc<Self>, body: Body) -> RpcResult<Body> {
+        let (repository, offer): (RepositoryId, OfferedPack) = read_value(body).await?;
+        let objects = self.context.storage.open_objects(&repository);
+        Ok(self.context.environment.produce_body(Box::new(move |writer| {
+            let result = objects.send_pack_files(&offer, writer);
+            result
+                .inspect_err(|error| tracing::info!(?repository, %error, "cannot send a pack to a peer"))
+                .is_ok()
+        })))
+    }
+}

@@ -1,0 +1,127 @@
+//! Copies the files of packs to a replica that has none. Each prefix of one manifest's packs is closed under links and
+//! delta bases, so a copy can end after any pack.
+
+use std::io::{self, Read, Write};
+
+use refquorum_types::{ObjectId, RefName};
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+use super::MaintenanceSource;
+use super::writer::{ManifestUpdate, update_locators};
+use crate::SpaceUse;
+use crate::objects::{COPY_CHUNK_BYTES, ObjectStore};
+use crate::pacing::Urgency;
+use crate::packs::PackRecord;
+
+/// One pack of another replica.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct OfferedPack {
+    hash_seed: u64,
+    branch: Option<RefName>,
+    record: PackRecord,
+}
+
+impl OfferedPack {
+    pub fn get_tip(&self) -> Option<ObjectId> {
+        self.record.tip
+    }
+
+    pub fn count_objects(&self) -> u64 {
+        self.record.ranges.count_objects()
+    }
+}
+
+/// The verified files of an [`OfferedPack`].
+pub struct ReceivedPack {
+    offer: OfferedPack,
+    data: NamedTempFile,
+    index: NamedTempFile,
+}
+
+/// The data files of the packs that one copy has installed.
+#[derive(Default)]
+pub struct InstalledPacks(Vec<u64>);
+
+impl ObjectStore {
+    /// Returns the packs, oldest first.
+    pub fn offer_packs(&self) -> io::Result<Vec<OfferedPack>> {
+        let manifest = &self.load_packs()?.manifest;
+        let create_offer =
+            |record| OfferedPack { hash_seed: manifest.hash_seed, branch: manifest.branch.clone(), record };
+        Ok(manifest.packs.iter().cloned().map(create_offer).collect())
+    }
+
+    /// Writes a pack and then its index. Fails if the pack has been replaced since the offer. Blocks.
+    pub fn send_pack_files(&self, offer: &OfferedPack, output: &mut dyn Write) -> io::Result<()> {
+        let (_pin, packs, PackRecord { data, index, .. }) =
+            (self.register_pin([].into()), self.load_packs()?, &offer.record);
+        let is_offered =
+            |pack: &PackRecord| PackRecord { tip: offer.record.tip, ..pack.clone() } == offer.record;
+        let pack_index = packs.manifest.packs.iter().position(is_offered);
+        let pack_index =
+            pack_index.ok_or_else(|| io::Error::other(format!("pack {} has been replaced", data.number)))?;
+        if !packs.copy_bytes(pack_index, 0..data.length, |chunk| output.write_all(chunk))? {
+            return Err(io::Error::other(format!("pack {} is damaged", data.number)));
+        }
+        let mut buffer = vec![0; COPY_CHUNK_BYTES as usize];
+        (0..index.length).step_by(buffer.len()).try_for_each(|offset| {
+            let chunk = &mut buffer[..(index.length - offset).min(COPY_CHUNK_BYTES) as usize];
+            self.engine
+                .data_files
+                .read_data(index.number, offset, chunk)
+                .and_then(|()| output.write_all(chunk))
+        })
+    }
+
+    /// Reads the output of [`Self::send_pack_files`], and verifies the hash of the pack and the checksums of its index.
+    pub fn receive_pack_files(&self, offer: OfferedPack, input: &mut dyn Read) -> io::Result<ReceivedPack> {
+        let (spool, hash_kind) =
+            (&self.engine.directory.spool, self.repository.get_object_format().to_hash_kind());
+        let (mut data, mut index) = (NamedTempFile::new_in(spool)?, NamedTempFile::new_in(spool)?);
+        let (mut hasher, mut trailer) = (gix_hash::hasher(hash_kind), hash_kind.null());
+        let content_length = offer.record.data.length.saturating_sub(hash_kind.len_in_bytes() as u64);
+        let mut buffer = vec![0; COPY_CHUNK_BYTES as usize];
+        for offset in (0..content_length).step_by(buffer.len()) {
+            let chunk = &mut buffer[..(content_length - offset).min(COPY_CHUNK_BYTES) as usize];
+            input.read_exact(chunk)?;
+            hasher.update(chunk);
+            data.write_all(chunk)?;
+        }
+        input.read_exact(trailer.as_mut_slice())?;
+        data.write_all(trailer.as_bytes())?;
+        if hasher.try_finalize().ok() != Some(trailer) {
+            return Err(io::Error::other(format!(
+                "the copy of pack {} does not have the hash {trailer}",
+                offer.record.data.number
+            )));
+        }
+        let mut output = io::BufWriter::with_capacity(buffer.len(), &mut index);
+        offer.record.copy_index(input, &mut output)?;
+        output.into_inner()?;
+        Ok(ReceivedPack { offer, data, index })
+    }
+
+    /// Appends `pack`, which must follow the `installed` ones in their offer. Fails unless the repository has exactly
+    /// those packs. Blocks.
+    pub fn install_pack(
+        &self,
+        pack: ReceivedPack,
+        mut installed: InstalledPacks,
+    ) -> io::Result<InstalledPacks> {
+        let (_guard, source) =
+            (self.maintenance_lock.lock(), MaintenanceSource::new(self, Urgency::Requested));
+        let mut update = ManifestUpdate::begin_update(&source, SpaceUse::Maintenance)?;
+        if !update.manifest.packs.iter().map(|pack| &pack.data.number).eq(&installed.0) {
+            return Err(io::Error::other("the local packs have changed during the copy"));
+        }
+        let OfferedPack { hash_seed, branch, record } = pack.offer;
+        let (data, index) = (update.adopt_file(pack.data)?, update.adopt_file(pack.index)?);
+        (update.manifest.hash_seed, update.manifest.branch) = (hash_seed, branch);
+        update.manifest.packs.push(PackRecord { data, index, ..record });
+        self.schedule_collection();
+        update.commit_update()?;
+        installed.0.push(data.number);
+        update_locators(&source).map(|()| installed)
+    }
+}
