@@ -127,7 +127,9 @@ fn accepts_only_what_git_can_clone() {
         mirror.run_git(&["fetch", &remote.get_url(node_name), "refs/heads/*:refs/remotes/origin/*"]);
         mirror.check_objects();
         assert_eq!(mirror.list_refs().len(), 3);
-        assert_eq!(measure_clone_depth(&chain_remote, node_name), 50, "node_name={node_name}");
+        // A replica may send objects whole that it has just received.
+        let depth = measure_clone_depth(&chain_remote, node_name);
+        assert!(depth <= 50, "node_name={node_name}, depth={depth}");
     }
 }
 
