@@ -41,6 +41,10 @@ single runs on a busy 32-core machine.
 Messages and copies follow what changed. The scan still follows the number of repositories, and after a reboot of all machines each node runs
 it five times: for itself and for each peer. Caching the hashes of a node that does not vote would remove four of these.
 
+At first every request started its own scan. With 150,000 repositories, a node then had 125 to 186 threads and a peak of 740 to 1,010 MiB. With at most
+`worker_threads` scans at once (two), it had 35 to 40 threads and 370 to 400 MiB. In these two single runs all nodes were ready after 10.9 and 12.3 s, and
+had used 8 to 9 and 11 to 12 CPU seconds each.
+
 ## Wrong guesses
 
 - **Equal data gives equal pages.** A read of an empty repository stores a cursor on one node only. The first merge copied 4,203 repositories

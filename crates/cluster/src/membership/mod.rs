@@ -155,6 +155,8 @@ pub struct MembershipDriver {
     transfer: Arc<ObjectTransfer>,
     replicas: Arc<ReplicaHost>,
     registrations: RegistrationQueue,
+    /// After a power loss, all peers ask for the digests of many groups at once.
+    digest_scan_permits: tokio::sync::Semaphore,
 }
 
 impl Service for MembershipDriver {
@@ -182,6 +184,7 @@ impl MembershipDriver {
     pub(crate) fn new(replicas: Arc<ReplicaHost>) -> Self {
         Self {
             context: replicas.context.clone(),
+            digest_scan_permits: tokio::sync::Semaphore::new(replicas.context.config.worker_threads),
             transfer: replicas.transfer.clone(),
             replicas,
             registrations: RegistrationQueue::default(),

@@ -184,7 +184,9 @@ impl<'a> SeatCopier<'a> {
         let (storage, group, start) =
             (self.driver.context.storage.clone(), self.task.group, start_after.clone());
         let read_page = move || DigestPage::read_page(&storage, group, start.as_ref());
+        let permit = self.driver.digest_scan_permits.acquire().await?;
         let own_page = self.driver.context.run_blocking(read_page).await?;
+        drop(permit);
         let known_hash = own_page.compute_hash();
         let build_request = |claim| ListDigests { claim, start_after: start_after.clone(), known_hash };
         let (pages, occupancies) = self.driver.call_sources(sources, build_request).await?;

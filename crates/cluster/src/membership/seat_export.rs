@@ -86,6 +86,7 @@ impl Rpc for ListDigests {
             let page = DigestPage::read_page(&driver.context.storage, claim.group, start_after.as_ref())?;
             Ok((page.compute_hash() != known_hash).then_some(page))
         };
+        let _permit = driver.digest_scan_permits.acquire().await?;
         driver.export_data(claim, caller, read_page).await
     }
 }
