@@ -77,13 +77,18 @@ fn assert_refused(output: Option<String>) {
 }
 
 #[test]
-fn refuses_deltas_of_a_large_blob_before_the_disks_are_full() {
+fn refuses_large_blobs_and_their_deltas_before_the_disks_are_full() {
     let cluster = start_on_small_disks();
     let ((remote, local), (other_remote, other_local)) =
         (create_repository(&cluster), create_repository(&cluster));
     let mut content = generate_random_bytes(17 << 20);
-    assert_refused((0..DISK_BYTES / (16 * MIB)).find_map(|_| {
-        content.push(0);
+    assert_refused((0..DISK_BYTES / (16 * MIB)).find_map(|index| {
+        // Packing stores similar versions as deltas again, so only unrelated ones are sure to fill the disks.
+        if index < 3 {
+            content.push(0)
+        } else {
+            content = generate_random_bytes(17 << 20)
+        }
         push_file(&remote, &local, EAST_1, &content)
     }));
     // Small packs go through the log, whose failure stops a node.

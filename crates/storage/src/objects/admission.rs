@@ -83,7 +83,9 @@ impl ObjectStore {
         if space.has_room(unwritten_bytes, SpaceUse::Cache) {
             return Ok(());
         }
-        let added_bytes = self.engine.index.get_object_usage(&self.repository)?.added_bytes;
+        let usage = self.engine.index.get_object_usage(&self.repository)?;
+        // Packing may have shrunk what was added.
+        let added_bytes = usage.added_bytes.min(usage.stored_bytes);
         space.check_room(unwritten_bytes, get_use(added_bytes + pack_bytes))
     }
 }
