@@ -2,7 +2,7 @@
 
 use refquorum_types::{NodeId, ObjectId, RefName, SEAT_COUNT};
 
-use crate::message::{BarrierReply, BarrierRequest};
+use crate::message::{BarrierReply, BarrierRequest, References};
 use crate::pending::Pending;
 use crate::replica::lower_deadline;
 use crate::transaction::Status;
@@ -249,7 +249,17 @@ impl<H: Host> Replica<H> {
         let votes =
             self.pending.collect_votes_after(if is_incremental { start } else { Sequence::default() });
         let has_near_majority = self.has_near_majority();
-        let reply = BarrierReply { id, is_incremental, has_near_majority, start, end, registers, votes };
+        let reply = BarrierReply {
+            id,
+            is_incremental,
+            has_near_majority,
+            start,
+            end,
+            registers,
+            votes,
+            references: References::default(),
+        };
+        let reply = self.insert_references(reply);
         self.send_message(&[self.group.seats[seat].node], Message::BarrierReply(reply));
     }
 
@@ -259,8 +269,11 @@ impl<H: Host> Replica<H> {
         if reply.id < self.catch_up.first_barrier_id {
             return;
         }
+        let is_resolved = self.resolve_references(&mut reply);
+        let peer = &mut self.catch_up.peers[seat];
+        peer.has_complete_report &= is_resolved;
         if reply.start > peer.received_sequence || (reply.is_incremental && !peer.has_complete_report) {
-            // A reply was lost, so this one is not a whole snapshot.
+            // A reply was lost or a reference is unknown, so this one is not a whole snapshot.
             peer.has_complete_report = false;
             let interval = self.settings.lag_timeout * 2;
             if peer.complete_request_at.is_none_or(|at| self.now >= at + interval) {

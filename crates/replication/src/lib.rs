@@ -28,6 +28,7 @@ mod proposal;
 mod proposer;
 mod reader;
 mod recovery;
+mod references;
 mod registers;
 mod replaced_values;
 mod replica;

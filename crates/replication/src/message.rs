@@ -47,6 +47,15 @@ pub struct BarrierReply {
     pub end: Sequence,
     pub registers: Vec<(RefName, Register)>,
     pub votes: Vec<(Sequence, Arc<Transaction>)>,
+    pub references: References,
+}
+
+/// The large transactions that an incremental [`BarrierReply`] omits.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct References {
+    pub votes: Vec<(Sequence, TransactionId)>,
+    /// Committed transactions whose registers are omitted.
+    pub commits: Vec<TransactionId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,26 +10,39 @@ use crate::name_index::NameMap;
 use crate::proposal::{Goal, Phase, ProposalId};
 use crate::proposer::HostProposal;
 use crate::transaction::Resolution;
-use crate::{Host, Message, Replica, Timestamp, Transaction, TransactionId};
+use crate::{Host, Message, Replica, Sequence, Timestamp, Transaction, TransactionId};
 
-/// Committed transactions by the time at which they are forgotten.
+/// Committed transactions whose effects the local registers include.
 #[derive(Debug, Default)]
-pub(crate) struct RecentCommits(BTreeMap<(Timestamp, TransactionId), Arc<Transaction>>);
+pub(crate) struct RecentCommits {
+    by_expiry: BTreeMap<(Timestamp, TransactionId), Arc<Transaction>>,
+    /// Those above `max_inline_weight`, each with a sequence that is not below those of its changes.
+    large_by_id: BTreeMap<TransactionId, (Sequence, Arc<Transaction>)>,
+}
 
 impl RecentCommits {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.by_expiry.is_empty()
     }
 
     pub fn remove_expired(&mut self, now: Timestamp) {
-        while let Some(entry) = self.0.first_entry().filter(|entry| entry.key().0 <= now) {
-            entry.remove();
+        while let Some(entry) = self.by_expiry.first_entry().filter(|entry| entry.key().0 <= now) {
+            self.large_by_id.remove(&entry.remove().id);
         }
+    }
+
+    pub fn contains_large(&self, id: TransactionId) -> bool {
+        self.large_by_id.contains_key(&id)
+    }
+
+    pub fn iterate_large_after(&self, cursor: Sequence) -> impl Iterator<Item = &Transaction> {
+        let later = self.large_by_id.values().filter(move |(sequence, _)| *sequence > cursor);
+        later.map(|(_, transaction)| &**transaction)
     }
 
     fn find_resolution(&self, transaction: &Transaction) -> Resolution {
         let names: NameMap<()> = transaction.iterate_names().map(|name| (name.clone(), ())).collect();
-        for other in self.0.values().rev() {
+        for other in self.by_expiry.values().rev() {
             if other.id == transaction.id {
                 return Resolution::Applied;
             }
@@ -52,10 +65,15 @@ impl RecentCommits {
 
 impl<H: Host> Replica<H> {
     pub(crate) fn remember_commit(&mut self, transaction: Arc<Transaction>) {
-        let retention =
-            self.settings.commit_retention + self.get_size_allowance(transaction.compute_weight());
+        let weight = transaction.compute_weight();
+        let retention = self.settings.commit_retention + self.get_size_allowance(weight);
         self.recent_commits.remove_expired(self.now);
-        self.recent_commits.0.insert((self.now + retention, transaction.id), transaction);
+        if weight > self.settings.max_inline_weight {
+            self.recent_commits
+                .large_by_id
+                .insert(transaction.id, (self.latest_sequence, transaction.clone()));
+        }
+        self.recent_commits.by_expiry.insert((self.now + retention, transaction.id), transaction);
     }
 
     /// Returns the superseded transaction whose outcome the caller of `proposal` awaits, if that is still unknown.

@@ -36,6 +36,8 @@ pub struct Settings {
     pub ballot_lifetime: Duration,
     /// A replica remembers a committed transaction for this long, for peers that ask for an outcome.
     pub commit_retention: Duration,
+    /// An incremental barrier reply names a transaction of a greater weight by its id.
+    pub max_inline_weight: usize,
     /// Interval of the maintenance pass, while the replica has transient state.
     pub maintenance_interval: Duration,
     /// Tombstones are purged when they outnumber both this count and the live refs, in the repository or in a
@@ -64,6 +66,7 @@ impl Default for Settings {
             near_round_trip: Duration::from_millis(5),
             ballot_lifetime: Duration::from_secs(15),
             commit_retention: Duration::from_secs(5),
+            max_inline_weight: crate::weight::MAX_SMALL_WEIGHT,
             maintenance_interval: Duration::from_secs(1),
             min_purge_count: 2048,
             max_registers_size: 192 << 20,

@@ -111,6 +111,11 @@ fn generate_settings(random: &mut Random, is_arbitrary: bool) -> Settings {
         commit_retention: scale(defaults.commit_retention / 4),
         near_round_trip: Duration::from_millis(choose_value(random, &[0, 5, 5, 1000])),
         min_purge_count: choose_value(random, &[1, 1, 2, 4096]),
+        max_inline_weight: match divisor {
+            4 => 0,
+            64 => 3,
+            _ => defaults.max_inline_weight,
+        },
         max_registers_size: defaults.max_registers_size,
     }
 }

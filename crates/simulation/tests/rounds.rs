@@ -384,3 +384,28 @@ fn keeps_a_quarter_of_the_size_limit_for_refs() {
     }
     measure_push(simulation, 0, "refs/e");
 }
+
+#[test]
+fn omits_a_large_transaction_from_the_barrier_replies_to_its_acceptors() {
+    let simulation = &mut start_cluster(0, 0);
+    let read_on_all_nodes = |simulation: &mut Simulation| {
+        for _ in 0..100 {
+            for node in 0..SEAT_COUNT {
+                simulation.start_read(node, Selector::Name(RefName::from_trusted("refs/a/c")), true);
+            }
+            simulation.advance_time(2 * NEAR_ROUND_TRIP).unwrap();
+        }
+    };
+    read_on_all_nodes(simulation);
+    let (sender, receiver) = std::sync::mpsc::channel();
+    simulation.set_message_filter(move |envelope| {
+        sender.send(envelope.message.compute_weight()).unwrap();
+        Delivery::Deliver
+    });
+    let new = Some(Value::Data(vec![0; 256 << 10].into()));
+    let commands = vec![Command { name: RefName::from_trusted("refs/d"), expected: None, new }];
+    let id = simulation.start_update(0, UpdateRequest { commands, ..UpdateRequest::default() }, false);
+    read_on_all_nodes(simulation);
+    measure_operation(simulation, id, COMMITTED);
+    assert_eq!(receiver.try_iter().filter(|weight| *weight > 2048).count(), SEAT_COUNT - 1);
+}

@@ -57,6 +57,26 @@ pub(super) const MUTATIONS: &[Mutation] = &[
         expectation: Stuck,
         substitutions: &[["replication/learner", "self.remember_commit(transaction);", ""]],
     },
+    // A barrier reply names large transactions by id.
+    Mutation {
+        name: "unknown-vote-reference-is-ignored",
+        expectation: Unsafe,
+        substitutions: &[["replication/references", "None => return false,", "None => {}"]],
+    },
+    Mutation {
+        name: "unknown-commit-reference-is-ignored",
+        expectation: Unsafe,
+        substitutions: &[["replication/references", "self.recent_commits.contains_large(*id)", "true"]],
+    },
+    Mutation {
+        name: "commit-reference-omits-later-versions",
+        expectation: Unsafe,
+        substitutions: &[[
+            "replication/references",
+            "register.version == self.version",
+            "register.version >= self.version",
+        ]],
+    },
     // A divergence stops the repository until it is resolved.
     Mutation {
         name: "reply-is-not-compared",
