@@ -33,6 +33,8 @@ pub enum ShortagePolicy {
     WaitOrFail,
     /// For replication, which must be able to copy whatever has been accepted.
     WaitOrExceed,
+    /// For protocol messages. A wait would stop their repository, and nodes would wait for each other.
+    Exceed,
 }
 
 pub struct MemoryBudget {
@@ -186,8 +188,10 @@ impl Reservation {
     fn grow_share(&self, size: u64, is_long_lived: bool) -> Result<()> {
         let (budget, mut own_state) = (&*self.budget, self.state.lock());
         let (capacity, large_limit) = (budget.capacity, budget.get_large_limit());
-        let (old_size, may_exceed) =
-            (self.granted_size.load(Relaxed), self.policy == ShortagePolicy::WaitOrExceed);
+        let (old_size, may_exceed) = (
+            self.granted_size.load(Relaxed),
+            matches!(self.policy, ShortagePolicy::WaitOrExceed | ShortagePolicy::Exceed),
+        );
         if size > large_limit && !may_exceed {
             return Err(Error::LimitExceeded {
                 name: "memory_budget",
@@ -202,7 +206,8 @@ impl Reservation {
 
         let mut state = budget.state.lock();
         let needs_admission =
-            self.policy != ShortagePolicy::Fail && (old_size..new_size).contains(&max_small_size);
+            matches!(self.policy, ShortagePolicy::WaitOrFail | ShortagePolicy::WaitOrExceed)
+                && (old_size..new_size).contains(&max_small_size);
         let is_admitted = !needs_admission || budget.wait_for_admission(&mut state, new_size);
         let limit = if is_large {
             large_limit.min(capacity.saturating_sub(state.small_size))

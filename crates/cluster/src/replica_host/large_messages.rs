@@ -12,6 +12,7 @@ use bytes::Bytes;
 use http::Request;
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
+use refquorum_git::{Reservation, ShortagePolicy};
 use refquorum_replication::Message;
 use refquorum_transport::body::create_full_body;
 use refquorum_transport::{Body, Frame};
@@ -19,6 +20,7 @@ use refquorum_types::{Epoch, NodeId};
 
 use super::frames::Envelope;
 use super::{ReplicaHandle, ReplicaHost};
+use crate::NodeContext;
 use crate::encoding::decode_value;
 use crate::environment::BlockingPool;
 use crate::rpc::RpcResult;
@@ -32,6 +34,36 @@ const MAX_QUEUE_LENGTH: usize = 4096;
 const MAX_QUEUED_LARGE_COUNT: usize = 4;
 
 type LazyHeader = Arc<LazyLock<Bytes, Box<dyn FnOnce() -> Bytes + Send>>>;
+
+/// An encoded message. It charges the memory budget for itself and for the decoded message.
+struct ChargedBytes {
+    bytes: Vec<u8>,
+    reservation: Reservation,
+}
+
+impl ChargedBytes {
+    fn new(context: &NodeContext, bytes: Vec<u8>) -> Self {
+        let charged =
+            Self { bytes, reservation: context.memory_budget.create_reservation(ShortagePolicy::Exceed) };
+        charged.charge_length(charged.bytes.len());
+        charged
+    }
+
+    fn append_chunk(&mut self, chunk: &[u8]) {
+        self.charge_length(chunk.len());
+        self.bytes.extend_from_slice(chunk);
+    }
+
+    fn charge_length(&self, length: usize) {
+        self.reservation.charge_bytes(2 * length).expect("the reservation may exceed the budget");
+    }
+}
+
+impl AsRef<[u8]> for ChargedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
 
 #[derive(Clone)]
 enum QueuedMessage {
@@ -59,10 +91,14 @@ impl ReplicaHost {
     pub(super) async fn receive_large_message(
         self: Arc<Self>,
         sender: NodeId,
-        body: Body,
+        mut body: Body,
     ) -> RpcResult<Body> {
-        let chunks = body.collect().await?;
-        let decode_header = move || decode_value::<Envelope>(&chunks.to_bytes());
+        let mut header = ChargedBytes::new(&self.context, Vec::new());
+        while let Some(frame) = body.frame().await {
+            header.append_chunk(&frame?.into_data().unwrap_or_default());
+        }
+        let ChargedBytes { bytes, reservation: _reservation } = header;
+        let decode_header = move || decode_value::<Envelope>(&bytes);
         let envelope = self.context.run_in_pool(BlockingPool::NormalPriority, decode_header).await?;
         let handle = self.open_voting_replica(&envelope.repository).await?;
         self.receive_envelope(sender, envelope, Bytes::new())?;
@@ -87,7 +123,10 @@ impl ReplicaHost {
             })
         } else {
             let (replicas, repository) = (self.clone(), handle.id.clone());
-            let encode_header = move || replicas.encode_envelope(&repository, epoch, message);
+            let encode_header = move || {
+                let bytes = replicas.encode_envelope(&repository, epoch, message).into();
+                Bytes::from_owner(ChargedBytes::new(&replicas.context, bytes))
+            };
             QueuedMessage::Large(Arc::new(LazyLock::new(Box::new(encode_header))))
         };
         let is_large = |message: &&QueuedMessage| matches!(message, QueuedMessage::Large(_));
