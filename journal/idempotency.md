@@ -20,7 +20,21 @@ The sizes are computed, not measured.
 The register is written in the ref's transaction, so the ordinary protocol serializes duplicates, and the first attempt needs
 no further round trip. It is under `refs/`, so that the repository's root register guards and deletes it.
 
-A register outlives its ref, because a deletion is one way to return to `old_oid`. Register names are hashes, so the eight
-that follow a new one are a random sample, and its transaction deletes those that have expired.
+A register outlives its ref, because a deletion is one way to return to `old_oid`. The transaction that creates a register
+deletes the expired ones among eight others, which a cursor per replica selects in round-robin order.
+
+## One scope's share
+
+Receipts count against `max_scope_percent` of their ref, so a register is named after its ref. Version 0.1.0 named it by a hash, which no scope
+could be charged for: an agent that created and deleted refs with keyed commits could make the keyed commits of all others fail for 24 hours.
+
+| option | why not, or cost |
+| --- | --- |
+| Evict the oldest receipts at the limit | Breaks the promise of 24 hours, for other agents too. |
+| Keep the hash, and store the ref's name in the value | Measuring one scope reads all receipts of the repository. |
+| Chosen: `refs/.receipts/REF:` | A scope is a prefix scan. The followers of a name are no longer a random sample, hence the cursor. A full scope deletes its own expired receipts. |
+
+Hashed registers cannot be renamed, because their refs may be deleted. They are read until they expire. A lagging replica may lack one when a
+request starts, so it is compared again in the snapshot from which the transaction is built.
 
 The search of the branch stays for busy refs, where 32 keyed commits take seconds.

@@ -37,10 +37,33 @@ The causes were these:
 | Large pushes | Split one into several transactions | A proxied write could end half committed. Not built: 16 MiB holds 100,000 names of 100 bytes. |
 | A scope's tombstones | Count them against its limit | An agent that has deleted everything stays blocked, because a small or a large directory is not purged. They may add half of the limit instead, and the next creation then purges them. |
 
-## What remains
+## Concurrent small updates
 
-Every replica still reports a large vote, and then its registers, to each peer that asks, so a transaction is sent about 35 times. The rename of a
-repository with 182 MiB of refs sent 6.7 GiB and raised a node's peak memory from 1.0 to 2.8 GiB; none of 7,293 other reads failed. Reads of the
+With the lock alone, 100 concurrent updates of 10 refs took a repository to 8,444 refs where 7,884 fit in 8 MiB.
+
+| Option | Result |
+| --- | --- |
+| Every update takes the lock near the limit | Serializes creations, and an update that was checked earlier can still commit later. Not built. |
+| Each node may use a fifth of the remaining room | A delayed update keeps its old, larger share while the others use the rest. Not built. |
+| A fixed allowance per node, reserved below the limit and renewed by a read (chosen) | Costs 2% of the limit, and at the default one background read per 192 KiB of growth. |
+
+## Copies of a transaction
+
+Every replica reported a large vote, and then its registers, to each peer that asked: up to 20 copies each, beside 4 Prepares and 4 Accepts.
+The rename of a repository with 182 MiB of refs sent 6.7 GiB and raised a node's peak memory from 1.0 to 2.8 GiB.
+
+Incremental replies now name such a transaction by id. Listing the known ids in the request was not built: a request often leaves before its sender
+has processed the Accept. Single runs of dev builds on a busy machine, with a reader of the repository on each node:
+
+| Sent between nodes | Before | With ids |
+| --- | --- | --- |
+| Three transactions of 15 MB of names | 1,633 MB | 365 MB, or 8 copies |
+| The rename of that repository | 1,453 MB | 543 MB, or 12 copies |
+
+A replica that lacks the Accept still gets a complete reply from each peer. Large messages are charged to the memory budget without waiting: a sender holds its
+charge until the receiver has processed the message, so two nodes would wait for each other.
+
+Reads of the
 repository itself wait for its large steps, and a few are refused.
 
 Wrong guess: a `git push --mirror` of 20,000 new refs seemed to hang in the server. `git send-pack` had not sent its POST after 200 s.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 use rustix::thread::{CpuSet, sched_getaffinity};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::harness::*;
 
@@ -159,12 +159,7 @@ fn takes_the_lock_of_a_paused_coordinator_and_fails_its_update() {
     let (remote, oid) = create_remote(&cluster);
     let [first_names, second_names] =
         ["first", "second"].map(|directory| build_names(directory, (5 << 20) / REF_SIZE));
-    let read_sent_bytes = || -> usize {
-        let text = cluster.send_request(EAST_1, "GET", "/metrics", &[], &[]).unwrap().text;
-        text.lines()
-            .find_map(|line| line.strip_prefix("refquorum_peer_sent_bytes_total ")?.parse().ok())
-            .unwrap()
-    };
+    let read_sent_bytes = || read_node_metric(&cluster, EAST_1, "refquorum_peer_sent_bytes_total");
     std::thread::scope(|scope| {
         let first = scope.spawn(|| update_names(&remote, EAST_1, &first_names, None, Some(&oid)));
         wait_until("east-1 has the lock and sends the large Prepare", || read_sent_bytes() > 4 << 20);
@@ -177,4 +172,87 @@ fn takes_the_lock_of_a_paused_coordinator_and_fails_its_update() {
     remote.wait_until_converged(WEST_1);
     assert_eq!(remote.read_ref(EAST_1, &first_names[0]), None);
     update_names(&remote, EAST_1, &second_names, Some(&oid), None).expect_status(200);
+}
+
+/// With these round trips, all requests are checked before any node knows of another node's.
+#[test]
+fn keeps_concurrent_small_updates_within_max_refs_size() {
+    let cluster = TestCluster::start_private(&[
+        "--set=limits.max_refs_size=8MiB",
+        "--near-rtt=100ms",
+        "--far-rtt=100ms",
+    ]);
+    let (remote, oid) = &create_remote(&cluster);
+    let max_count = (8 << 20) / REF_SIZE;
+    let base_count = max_count - 200;
+    update_names(remote, EAST_1, &build_names("base", base_count), None, Some(oid)).expect_status(200);
+    remote.wait_until_converged(EAST_1);
+    std::thread::scope(|scope| {
+        for index in 0..100 {
+            let names = build_names(&format!("small/{index}"), 10);
+            scope.spawn(move || update_names(remote, NODES[index % 5], &names, None, Some(oid)));
+        }
+    });
+    remote.wait_until_converged(EAST_1);
+    let ref_count = remote.list_refs(EAST_1).len() - 1;
+    assert!((base_count + 10..=max_count).contains(&ref_count), "{ref_count} refs, max_count={max_count}");
+}
+
+#[test]
+fn counts_receipts_against_the_scope_of_their_refs() {
+    let cluster =
+        TestCluster::start_private(&["--set=limits.max_refs_size=8MiB", "--set=limits.max_scope_percent=1"]);
+    let (remote, oid) = create_remote(&cluster);
+    let [agent, other_agent] = ["refs/heads/agents/1/*", "refs/heads/agents/2/*"]
+        .map(|pattern| remote.issue_token(&[pattern], 3600));
+    let create_commit = |remote: &Remote, name: &str| {
+        let request = json!({
+            "ref": name, "old_oid": null, "parent_oid": oid, "message": "Change", "changes": [],
+            "author": {"name": "Agent", "email": "agent@example.com"}, "idempotency_key": "key",
+        });
+        remote.call_api(EAST_1, "POST", "/commits", &request)
+    };
+    // These refs leave under 4 KiB of the scope's limit, and 40 receipts exceed that.
+    let names = build_names("agents/1/base", (8 << 20) / 100 / REF_SIZE - 2);
+    update_names(&agent, EAST_1, &names, None, Some(&oid)).expect_status(200);
+    let rejection = (0..40).find_map(|index| {
+        let name = format!("refs/heads/agents/1/{index}");
+        let response = create_commit(&agent, &name);
+        if response.status != 201 {
+            return Some(response);
+        }
+        let commit = response.expect_json(201);
+        update_names(&agent, EAST_1, &[name], commit["oid"].as_str(), None).expect_status(200);
+        None
+    });
+    let rejection = rejection.expect("the receipts of deleted refs count against the scope");
+    assert_contains(&rejection.expect_json(422).to_string(), "max_scope_percent");
+    create_commit(&agent, "refs/heads/agents/1/0").expect_status(200);
+    let long_name = &build_names("agents/2", 1)[0];
+    create_commit(&other_agent, long_name).expect_status(201);
+    create_commit(&other_agent, long_name).expect_status(200);
+}
+
+fn read_node_metric(cluster: &TestCluster, node_name: &str, name: &str) -> usize {
+    let text = cluster.send_request(node_name, "GET", "/metrics", &[], &[]).unwrap().text;
+    text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok()).unwrap()
+}
+
+#[test]
+fn charges_large_messages_to_the_memory_budget() {
+    let cluster = TestCluster::start_private(&[]);
+    let (remote, oid) = create_remote(&cluster);
+    let read_reserved_size =
+        || read_node_metric(&cluster, EAST_2, r#"refquorum_http_reserved_bytes{budget="request_memory"}"#);
+    let mut peak_size = 0;
+    std::thread::scope(|scope| {
+        let update =
+            scope.spawn(|| update_names(&remote, EAST_1, &build_names("a", 15_000), None, Some(&oid)));
+        while !update.is_finished() {
+            peak_size = read_reserved_size().max(peak_size);
+        }
+        update.join().unwrap().expect_status(200);
+    });
+    assert!(peak_size > 15_000_000, "peak_size={peak_size}");
+    wait_until("east-2 has released the messages", || read_reserved_size() < 1 << 20);
 }

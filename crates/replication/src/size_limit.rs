@@ -11,14 +11,17 @@ pub fn estimate_size(name: &RefName, value: Option<&Value>) -> usize {
 }
 
 impl Command {
-    /// Returns the size that the command adds. The deletion of an absent name adds a tombstone.
-    pub fn compute_growth(&self, registers: &Registers) -> usize {
-        let old_size = match (&self.expected, &self.new) {
-            (None, None) if registers.get_register(self.name.as_str()).is_some() => return 0,
-            (None, _) => 0,
-            (expected, _) => estimate_size(&self.name, expected.as_ref()),
-        };
+    /// Returns the most that the command adds to the size. The deletion of an absent name may add a tombstone.
+    pub fn compute_max_growth(&self) -> usize {
+        let old_size = self.expected.as_ref().map_or(0, |value| estimate_size(&self.name, Some(value)));
         estimate_size(&self.name, self.new.as_ref()).saturating_sub(old_size)
+    }
+
+    fn compute_growth(&self, registers: &Registers) -> usize {
+        match (&self.expected, &self.new) {
+            (None, None) if registers.get_register(self.name.as_str()).is_some() => 0,
+            _ => self.compute_max_growth(),
+        }
     }
 }
 

@@ -4,6 +4,7 @@
 //! packs being indexed, stored or replicated.
 
 mod concurrency_limit;
+pub(crate) mod growth;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use tokio::sync::{OwnedMutexGuard, Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
 use self::concurrency_limit::{ConcurrencyLimit, LimitPermit};
+use self::growth::GrowthCounter;
 use crate::{Error, Result};
 
 /// Small pushes of one repository that a node coordinates at a time. More would only lengthen the replicas'
@@ -42,6 +44,9 @@ pub(crate) struct Admission {
     workers: Semaphore,
     /// The bytes of the small updates in flight.
     pub update_bytes: Semaphore,
+    pub growth: GrowthCounter,
+    /// The last register of receipts that an update has checked for expiry.
+    pub sweep_cursor: Mutex<Option<RefName>>,
     /// Held by the one large update that this node coordinates.
     pub large_update: tokio::sync::Mutex<()>,
     /// One permit for each blocking thread that may validate a pack of this repository that needs little memory.
@@ -78,6 +83,8 @@ impl Admission {
             shared_limit: ConcurrencyLimit::new(MAX_ACTIVE_COUNT, worker_count),
             workers: Semaphore::new(worker_count.saturating_sub(1).max(2)),
             update_bytes: Semaphore::new(MAX_UPDATE_BYTES),
+            growth: GrowthCounter::default(),
+            sweep_cursor: Mutex::default(),
             large_update: tokio::sync::Mutex::default(),
             validation_threads: Arc::new(Semaphore::new(MAX_VALIDATION_THREAD_COUNT)),
             queues: Mutex::default(),

@@ -28,6 +28,7 @@ use self::revocation::RevocationTracker;
 pub(crate) use self::table::{ReplicaHandle, ReplicaTable};
 use self::timers::Timers;
 use crate::NodeContext;
+use crate::admission::growth::compute_size_threshold;
 use crate::object_transfer::ObjectTransfer;
 use crate::rpc::{Router, Service};
 
@@ -57,7 +58,7 @@ impl Service for ReplicaHost {
 
 impl ReplicaHost {
     pub fn new(transfer: Arc<ObjectTransfer>) -> Self {
-        let max_registers_size = transfer.context.config.limits.max_refs_size as usize;
+        let max_registers_size = compute_size_threshold(transfer.context.config.limits.max_refs_size);
         Self {
             context: transfer.context.clone(),
             transfer,

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use refquorum_git::{ObjectKind, PackData, hash_object};
-use refquorum_replication::{Command, Registers, Value};
+use refquorum_replication::{Command, Guard, Registers, Value};
 use refquorum_types::{ObjectFormat, ObjectId, RefName};
 use serde::{Deserialize, Serialize};
 
@@ -18,8 +18,8 @@ use crate::{RefError, RefUpdate, Repository, Result};
 const RECEIPT_PREFIX: &str = "refs/.receipts/";
 const MAX_RECEIPTS_PER_REF: usize = 32;
 const RECEIPT_RETENTION: Duration = Duration::from_hours(24);
-/// The creation of a register deletes the expired ones among this many that follow it, which bounds the
-/// number of registers without a background task.
+/// The creation of a register deletes the expired ones among this many others, in round-robin order, which
+/// bounds the number of registers without a background task.
 const SWEPT_REGISTER_COUNT: usize = 8;
 
 /// Identifies a request.
@@ -42,7 +42,24 @@ pub struct Receipt {
     pub time: SystemTime,
 }
 
+impl Receipt {
+    fn is_expired(&self, now: SystemTime) -> bool {
+        self.time + RECEIPT_RETENTION <= now
+    }
+}
+
+/// Returns the common prefix of the registers of the refs that start with `ref_prefix`.
+pub(super) fn build_register_prefix(ref_prefix: &str) -> String {
+    format!("{RECEIPT_PREFIX}{ref_prefix}")
+}
+
+/// No ref name contains a colon, so no register is in the directory of another.
 fn build_register_name(ref_name: &RefName) -> RefName {
+    RefName::from_trusted(&(build_register_prefix(ref_name.as_str()) + ":"))
+}
+
+/// Returns the name under which version 0.1.0 stored the receipts. That register is only read and deleted.
+fn build_hashed_name(ref_name: &RefName) -> RefName {
     let digest = u128::from_be_bytes(RequestDigest::from_bytes(ref_name.as_str().as_bytes()).0);
     RefName::from_trusted(&format!("{RECEIPT_PREFIX}{digest:032x}"))
 }
@@ -52,49 +69,59 @@ fn decode_receipts(value: Option<&Value>) -> Result<Vec<Receipt>> {
     Ok(value.and_then(Value::get_data).map(|data| decode_value(data)).transpose()?.unwrap_or_default())
 }
 
-/// Iterates over the live registers of receipts, from `name` on.
-fn iterate_registers<'a>(
-    registers: &'a Registers,
-    name: &RefName,
-) -> impl Iterator<Item = (&'a RefName, &'a Value)> + use<'a> {
-    let following = registers.iterate_from(name.as_str());
-    let following = following.take_while(|(name, _)| name.as_str().starts_with(RECEIPT_PREFIX));
-    following.filter_map(|(name, register)| Some((name, register.value.as_ref()?)))
+fn find_receipt(registers: &Registers, ref_name: &RefName, digest: RequestDigest) -> Result<Option<Receipt>> {
+    let decode_register = |name: RefName| decode_receipts(registers.get_value(name.as_str()));
+    let receipts =
+        [decode_register(build_register_name(ref_name))?, decode_register(build_hashed_name(ref_name))?];
+    Ok(receipts.into_iter().flatten().find(|receipt| receipt.digest == digest))
 }
 
-/// Returns the commands that add `receipt` to the register `name`, or `None` if its request already has one.
-/// `registers` is the result of [`iterate_registers`].
+/// Returns the deletion of the register `name`, if it holds receipts that have all expired at `now`.
+pub(super) fn build_expiry_command(
+    name: &RefName,
+    value: &Value,
+    now: SystemTime,
+) -> Result<Option<Command>> {
+    let is_expired = name.as_str().starts_with(RECEIPT_PREFIX)
+        && decode_receipts(Some(value))?.iter().all(|receipt| receipt.is_expired(now));
+    Ok(is_expired.then(|| Command { name: name.clone(), expected: Some(value.clone()), new: None }))
+}
+
+/// Iterates once over the live registers of receipts, from the first after `cursor` and with wraparound.
+fn iterate_registers<'a>(
+    registers: &'a Registers,
+    cursor: &'a RefName,
+) -> impl Iterator<Item = (&'a RefName, &'a Value)> {
+    let following = registers.iterate_from(cursor.as_str()).skip_while(move |(name, _)| *name == cursor);
+    let following = following.take_while(|(name, _)| name.as_str().starts_with(RECEIPT_PREFIX));
+    let preceding = registers.iterate_prefix(RECEIPT_PREFIX).take_while(move |(name, _)| *name <= cursor);
+    following.chain(preceding).filter_map(|(name, register)| Some((name, register.value.as_ref()?)))
+}
+
+/// Returns the commands that add `receipt` to the register `name`, whose value is `expected`. A creation also
+/// deletes the expired ones among the first of `other_registers`.
 fn build_commands<'a>(
     name: &RefName,
-    registers: impl Iterator<Item = (&'a RefName, &'a Value)>,
+    expected: Option<&Value>,
+    other_registers: impl Iterator<Item = (&'a RefName, &'a Value)>,
     receipt: Receipt,
-) -> Result<Option<Vec<Command>>> {
-    let is_retained = |other: &Receipt| other.time + RECEIPT_RETENTION > receipt.time;
-    let mut registers = registers.peekable();
-    let expected = registers.next_if(|(other, _)| *other == name).map(|(_, value)| value.clone());
-    let earlier = decode_receipts(expected.as_ref())?;
-    if earlier.iter().any(|other| other.digest == receipt.digest) {
-        return Ok(None);
-    }
-    if let Some(data) = expected.as_ref().and_then(Value::get_data) {
-        decode_for_update::<Vec<Receipt>>(data)?;
-    }
-    let mut commands = Vec::new();
-    if expected.is_none() {
-        for (name, value) in registers.take(SWEPT_REGISTER_COUNT) {
-            if !decode_receipts(Some(value))?.iter().any(is_retained) {
-                commands.push(Command { name: name.clone(), expected: Some(value.clone()), new: None });
-            }
+) -> Result<Vec<Command>> {
+    let (mut commands, mut receipts) = (Vec::new(), vec![receipt]);
+    if let Some(data) = expected.and_then(Value::get_data) {
+        receipts.extend(decode_for_update::<Vec<Receipt>>(data)?);
+    } else {
+        for (name, value) in other_registers.take(SWEPT_REGISTER_COUNT) {
+            commands.extend(build_expiry_command(name, value, receipt.time)?);
         }
     }
-    let receipts: Vec<_> =
-        [receipt].into_iter().chain(earlier).filter(is_retained).take(MAX_RECEIPTS_PER_REF).collect();
+    receipts.retain(|other| !other.is_expired(receipt.time));
+    receipts.truncate(MAX_RECEIPTS_PER_REF);
     commands.push(Command {
         name: name.clone(),
-        expected,
+        expected: expected.cloned(),
         new: Some(Value::Data(encode_value(&receipts).into())),
     });
-    Ok(Some(commands))
+    Ok(commands)
 }
 
 /// Returns the result of an update, given that of its ref and then those of the registers of receipts. `None`
@@ -112,9 +139,7 @@ impl Repository {
     /// Looks for a receipt without a barrier. A receipt that is found is committed. An absence is current
     /// after [`Self::update_ref_once`] has failed, or after [`Self::read_all_refs`].
     pub fn find_local_receipt(&self, name: &RefName, digest: RequestDigest) -> Result<Option<Receipt>> {
-        let registers = self.handle.get_registers();
-        let receipts = decode_receipts(registers.get_value(build_register_name(name).as_str()))?;
-        Ok(receipts.into_iter().find(|receipt| receipt.digest == digest))
+        find_receipt(&self.handle.get_registers(), name, digest)
     }
 
     /// Applies `update` and stores `receipt` atomically. Fails with [`RefError::Duplicate`] if the ref has
@@ -127,13 +152,23 @@ impl Repository {
     ) -> Result<Result<(), RefError>> {
         let name = build_register_name(&update.name);
         loop {
-            let commands =
-                build_commands(&name, iterate_registers(&self.handle.get_registers(), &name), receipt)?;
-            let Some(commands) = commands else {
+            let registers = self.handle.get_registers();
+            if find_receipt(&registers, &update.name, receipt.digest)?.is_some() {
                 return Ok(Err(RefError::Duplicate));
+            }
+            let commands = {
+                let mut cursor = self.handle.admission.sweep_cursor.lock();
+                let start = cursor.clone().unwrap_or_else(|| name.clone());
+                let others = iterate_registers(&registers, &start)
+                    .inspect(|(name, _)| *cursor = Some((*name).clone()));
+                build_commands(&name, registers.get_value(name.as_str()), others, receipt)?
             };
+            // A lagging replica may receive the hashed register only when the update makes it catch up.
+            let hashed_name = build_hashed_name(&update.name);
+            let guard =
+                Guard { expected: registers.get_value(hashed_name.as_str()).cloned(), name: hashed_name };
             let (updates, pack) = (std::slice::from_ref(update), Some(PackData::Memory(pack.clone())));
-            let results = self.update_refs_and_registers(updates, commands, true, pack).await?;
+            let results = self.update_refs_and_registers(updates, commands, Some(guard), true, pack).await?;
             if let Some(result) = find_final_result(results) {
                 return Ok(result);
             }
@@ -145,17 +180,23 @@ impl Repository {
 mod tests {
     use std::collections::BTreeMap;
 
+    use refquorum_types::RepositoryName;
+
     use super::*;
+    use crate::RepositorySettings;
+    use crate::test_node::TestNode;
 
     /// Returns false for a duplicate.
     fn add_receipt(registers: &mut BTreeMap<RefName, Value>, name: &str, request: usize, hours: u64) -> bool {
-        let (name, oid) = (RefName::from_trusted(name), ObjectFormat::Sha1.to_hash_kind().null());
+        let (name, oid) =
+            (build_register_name(&RefName::from_trusted(name)), ObjectFormat::Sha1.to_hash_kind().null());
         let digest = RequestDigest::from_bytes(&request.to_le_bytes());
         let receipt =
             Receipt { digest, oid, tree: oid, time: SystemTime::UNIX_EPOCH + Duration::from_hours(hours) };
-        let Some(commands) = build_commands(&name, registers.range(name.clone()..), receipt).unwrap() else {
+        if decode_receipts(registers.get(&name)).unwrap().iter().any(|other| other.digest == digest) {
             return false;
-        };
+        }
+        let commands = build_commands(&name, registers.get(&name), registers.iter(), receipt).unwrap();
         for Command { name, expected, new } in commands {
             assert_eq!(registers.remove(&name), expected);
             registers.extend(new.map(|value| (name, value)));
@@ -184,6 +225,81 @@ mod tests {
         assert!(add_receipt(registers, "b", 0, 23));
         assert!(!add_receipt(registers, "c", 0, 23));
         assert!(add_receipt(registers, "a", 0, 24));
-        assert_eq!(registers.keys().map(RefName::as_str).collect::<Vec<_>>(), ["a", "b"]);
+        assert_eq!(
+            registers.keys().map(RefName::as_str).collect::<Vec<_>>(),
+            ["refs/.receipts/a:", "refs/.receipts/b:"]
+        );
+    }
+
+    #[test]
+    fn keeps_the_registers_of_nested_refs_apart() {
+        let [outer, inner] =
+            ["refs/a", "refs/a/b"].map(|name| build_register_name(&RefName::from_trusted(name)));
+        assert!(!outer.overlaps_name(&inner));
+    }
+
+    async fn create_repository(node: &TestNode) -> Repository {
+        let name = RepositoryName::parse_str("owner/name").unwrap();
+        let default_branch = RefName::from_trusted("refs/heads/main");
+        let settings = RepositorySettings { default_branch, object_format: ObjectFormat::Sha1 };
+        node.cluster.repositories.create_repository(&name, settings).await.unwrap();
+        node.cluster.repositories.open_repository(&name, 0).await.unwrap()
+    }
+
+    /// Returns the creation of a register of about `size` bytes.
+    fn build_creation(name: RefName, size: usize, time: SystemTime) -> Command {
+        let oid = ObjectFormat::Sha1.to_hash_kind().null();
+        let receipt = Receipt { digest: RequestDigest([0; 16]), oid, tree: oid, time };
+        let receipts = vec![receipt; size.div_ceil(encode_value(&receipt).len())];
+        Command { name, expected: None, new: Some(Value::Data(encode_value(&receipts).into())) }
+    }
+
+    async fn run_command(
+        repository: &Repository,
+        command: Command,
+        guard: Option<Guard>,
+    ) -> Result<(), RefError> {
+        repository.update_refs_and_registers(&[], vec![command], guard, true, None).await.unwrap().remove(0)
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn deletes_only_expired_receipts_of_a_full_scope() {
+        let nodes = TestNode::start_cluster_with(async |mut config| {
+            (config.limits.max_refs_size, config.limits.max_scope_percent) = (8 << 20, 1);
+            crate::Cluster::start_node(config).await.unwrap()
+        })
+        .await;
+        let mut repository = create_repository(&nodes[0]).await;
+        repository.set_write_prefixes(["refs/heads/a/".into()].iter());
+        let (now, full) = (SystemTime::now(), Err(RefError::ScopeFull { max_size: (8 << 20) / 100 }));
+        for (index, time, expected) in
+            [(0, now - RECEIPT_RETENTION, Ok(())), (1, now, Ok(())), (2, now, full)]
+        {
+            let name = build_register_name(&RefName::from_trusted(&format!("refs/heads/a/{index}")));
+            assert_eq!(
+                run_command(&repository, build_creation(name, 50_000, time), None).await,
+                expected,
+                "index={index}"
+            );
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn repeats_an_update_that_has_missed_a_hashed_register() {
+        let nodes = TestNode::start_cluster().await;
+        let (repository, name) = (create_repository(&nodes[0]).await, RefName::from_trusted("refs/heads/a"));
+        let guard = Guard { name: build_hashed_name(&name), expected: None };
+        run_command(&repository, build_creation(guard.name.clone(), 1, SystemTime::now()), None)
+            .await
+            .unwrap();
+        let command = build_creation(build_register_name(&name), 1, SystemTime::now());
+        let result = run_command(&repository, command, Some(guard)).await;
+        assert_eq!(find_final_result(vec![Err(RefError::AtomicFailure), result]), None);
+        assert!(repository.find_local_receipt(&name, RequestDigest([0; 16])).unwrap().is_some());
+        // The sweep reaches it by wraparound.
+        assert_eq!(
+            iterate_registers(&repository.handle.get_registers(), &build_register_name(&name)).count(),
+            1
+        );
     }
 }

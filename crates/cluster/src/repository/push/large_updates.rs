@@ -3,13 +3,14 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use bytes::Bytes;
-use refquorum_replication::{Command, UpdateOutcome, UpdateRequest, Value};
+use refquorum_replication::{Command, ReadError, Registers, Selector, UpdateOutcome, UpdateRequest, Value};
 use refquorum_types::RefName;
 use tokio::sync::{MutexGuard, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
 
 use super::build_guarded_request;
+use crate::admission::growth::{GrowthPermit, compute_allowance, compute_size_threshold};
+use crate::replica_host::ReadOptions;
 use crate::{Error, Repository, Result};
 
 /// Sizes count 64 bytes and the name for each ref, as `max_refs_size` does.
@@ -33,9 +34,10 @@ static LOCK_NAME: LazyLock<RefName> = LazyLock::new(|| RefName::from_trusted("re
 pub(super) struct UpdatePermit<'a> {
     lock: Option<Lock<'a>>,
     _size_permit: Option<SemaphorePermit<'a>>,
+    _growth_permit: Option<GrowthPermit<'a>>,
 }
 
-/// A nonce that this node has proposed for [`LOCK_NAME`].
+/// A nonce that this node has proposed for [`LOCK_NAME`]. Its last 8 bytes are the growth of the update.
 struct Lock<'a> {
     repository: &'a Repository,
     nonce: Value,
@@ -43,6 +45,10 @@ struct Lock<'a> {
 }
 
 impl UpdatePermit<'_> {
+    pub fn has_lost_lock(&self, registers: &Registers) -> bool {
+        self.lock.as_ref().is_some_and(|lock| registers.get_value(LOCK_NAME.as_str()) != Some(&lock.nonce))
+    }
+
     /// Returns the command that the update must include. It fails the update if another node has taken the lock.
     pub fn build_release_command(&self) -> Option<Command> {
         self.lock.as_ref().map(Lock::build_release_command)
@@ -100,32 +106,89 @@ async fn acquire_size(semaphore: &Semaphore, size: usize) -> SemaphorePermit<'_>
 }
 
 impl Repository {
-    /// Waits until an update of `size` may be proposed.
-    pub(super) async fn admit_update(&self, size: usize) -> Result<UpdatePermit<'_>> {
+    /// Reads all refs, which makes the local size current and renews this node's allowance for growth.
+    fn confirm_size(&self) -> impl Future<Output = Result<(), ReadError>> + use<> {
+        let (replicas, handle) = (self.repositories.replicas.clone(), self.handle.clone());
+        Box::pin(async move {
+            let selectors = [Selector::Prefix("".into())].into_iter().collect();
+            let read = replicas.read_registers(&handle, selectors, ReadOptions::WAITING, Vec::new());
+            handle.admission.growth.confirm_growth(read).await
+        })
+    }
+
+    /// Repeats [`Self::confirm_size`] while a large transaction or merge delays it.
+    async fn wait_for_current_size(&self) -> Result<()> {
+        loop {
+            match self.confirm_size().await {
+                Err(ReadError::Lagging | ReadError::Undecided) => {}
+                result => {
+                    return result.map_err(|error| self.repositories.context.build_no_quorum_error(error));
+                }
+            }
+        }
+    }
+
+    /// Returns whether `growth` needs room that the holder of the lock may use.
+    fn conflicts_with_lock(&self, growth: usize) -> bool {
+        let registers = self.handle.get_registers();
+        let nonce = registers.get_value(LOCK_NAME.as_str()).and_then(Value::get_data);
+        nonce.and_then(|nonce| nonce.last_chunk()).is_some_and(|locked_growth| {
+            self.handle.get_registers_size() + u64::from_le_bytes(*locked_growth) as usize + growth
+                > compute_size_threshold(self.repositories.context.config.limits.max_refs_size)
+        })
+    }
+
+    async fn admit_small_update(
+        &self,
+        size: usize,
+        growth: usize,
+        allowance: usize,
+    ) -> Result<UpdatePermit<'_>> {
+        let admission = &self.handle.admission;
+        let _size_permit = match size {
+            ..=MAX_UNCOUNTED_SIZE => None,
+            _ => Some(acquire_size(&admission.update_bytes, size).await),
+        };
+        loop {
+            if let Some(permit) = admission.growth.try_acquire_permit(growth, allowance) {
+                if permit.should_confirm {
+                    self.repositories.context.spawn_task(self.confirm_size());
+                }
+                return Ok(UpdatePermit { lock: None, _size_permit, _growth_permit: Some(permit) });
+            }
+            self.wait_for_current_size().await?;
+        }
+    }
+
+    /// Waits until an update of `size`, which adds at most `growth` to the registers, may be proposed.
+    pub(super) async fn admit_update(&self, size: usize, growth: usize) -> Result<UpdatePermit<'_>> {
         let build_error = |wait_time: Duration| {
             Error::Overloaded(format!(
                 "an update of {size} bytes of refs waited {wait_time:?} for earlier ones"
             ))
         };
         let admission = &self.handle.admission;
-        if size <= MAX_UNCOUNTED_SIZE {
-            return Ok(UpdatePermit::default());
-        } else if size <= MAX_SMALL_SIZE {
-            let permit = timeout(SMALL_WAIT_TIMEOUT, acquire_size(&admission.update_bytes, size)).await;
-            return Ok(UpdatePermit {
-                lock: None,
-                _size_permit: Some(permit.map_err(|_| build_error(SMALL_WAIT_TIMEOUT))?),
-            });
+        let allowance = compute_allowance(self.repositories.context.config.limits.max_refs_size);
+        if size <= MAX_SMALL_SIZE && growth <= allowance / 2 {
+            let permit = timeout(SMALL_WAIT_TIMEOUT, self.admit_small_update(size, growth, allowance)).await;
+            let permit = permit.map_err(|_| build_error(SMALL_WAIT_TIMEOUT))??;
+            if growth == 0 || !self.conflicts_with_lock(growth) {
+                return Ok(permit);
+            }
         }
         let acquire_lock = async {
             let _local_guard = admission.large_update.lock().await;
             let permit =
                 acquire_size(&self.repositories.large_update_bytes, size.min(MAX_LARGE_SIZE_IN_FLIGHT)).await;
-            let nonce = self.repositories.context.environment.generate_random().to_le_bytes();
-            let lock =
-                Lock { repository: self, nonce: Value::Data(Bytes::copy_from_slice(&nonce)), _local_guard };
+            let nonce = [self.repositories.context.environment.generate_random(), growth as u64];
+            let nonce = Value::Data(nonce.map(u64::to_le_bytes).concat().into());
+            let lock = Lock { repository: self, nonce, _local_guard };
             lock.write_nonce().await?;
-            Ok(UpdatePermit { lock: Some(lock), _size_permit: Some(permit) })
+            if growth > 0 {
+                // The lock orders this update after the large ones only.
+                self.wait_for_current_size().await?;
+            }
+            Ok(UpdatePermit { lock: Some(lock), _size_permit: Some(permit), _growth_permit: None })
         };
         Box::pin(timeout(LARGE_WAIT_TIMEOUT, acquire_lock))
             .await

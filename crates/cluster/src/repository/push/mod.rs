@@ -66,7 +66,8 @@ pub enum RefError {
     #[error("the repository's refs exceed the limit of {max_size} bytes; delete some before creating more")]
     TooManyRefs { max_size: usize },
     #[error(
-        "the refs in the token's scope exceed {max_size} bytes (max_scope_percent); delete some before creating more"
+        "the refs in the token's scope and their idempotency receipts of 24 hours exceed {max_size} bytes \
+         (max_scope_percent); delete some refs or let receipts expire"
     )]
     ScopeFull { max_size: usize },
     #[error("the request updates this ref more than once")]
@@ -119,6 +120,8 @@ struct Push<'a> {
     results: Vec<Result<(), RefError>>,
     /// The updates that have not failed, with their indexes in `results`.
     commands: Vec<(usize, Command)>,
+    /// See [`Repository::update_refs_and_registers`].
+    local_guard: Option<Guard>,
     /// The result of [`measure_updates`].
     size: usize,
     /// Set once a read has covered the names, which makes a failed check against the local refs final.
@@ -141,14 +144,18 @@ impl Repository {
         is_atomic: bool,
         pack: Option<PackData>,
     ) -> Result<Vec<Result<(), RefError>>> {
-        self.update_refs_and_registers(updates, Vec::new(), is_atomic, pack).await
+        self.update_refs_and_registers(updates, Vec::new(), None, is_atomic, pack).await
     }
 
     /// Like [`Self::update_refs`], with `commands` on internal registers. Their results follow the others.
+    ///
+    /// The last command is stale unless `local_guard` holds in the snapshot from which the transaction is built.
+    /// That snapshot includes every transaction that has written one of the refs.
     pub(crate) async fn update_refs_and_registers(
         &self,
         updates: &[RefUpdate],
         commands: Vec<Command>,
+        local_guard: Option<Guard>,
         is_atomic: bool,
         pack: Option<PackData>,
     ) -> Result<Vec<Result<(), RefError>>> {
@@ -157,6 +164,7 @@ impl Repository {
         let mut push = Push::new(self, updates, is_atomic)?;
         push.results.resize(updates.len() + commands.len(), Ok(()));
         push.size += commands.iter().map(|command| estimate_size(&command.name, None)).sum::<usize>();
+        push.local_guard = local_guard;
         push.commands.extend((updates.len()..).zip(commands));
         match push.run_steps(pack).await {
             Err(Error::NoQuorum(_)) if self.has_left_seat() => return Err(Error::Moved),
@@ -217,6 +225,7 @@ impl<'a> Push<'a> {
             is_atomic,
             results: vec![Ok(()); updates.len()],
             commands: updates.iter().map(to_command).enumerate().collect(),
+            local_guard: None,
             size: measure_updates(updates, &repository.handle.get_registers())?,
             has_barrier: repository.has_full_barrier,
             has_full_barrier: repository.has_full_barrier,
@@ -389,8 +398,11 @@ impl<'a> Push<'a> {
         if self.commands.is_empty() {
             return Ok(());
         }
-        let permit = self.repository.admit_update(self.size).await?;
+        let growth = self.commands.iter().map(|(_, command)| command.compute_max_growth()).sum();
+        let permit = self.repository.admit_update(self.size, growth).await?;
         self.check_scope_limit().await?;
+        let build_lock_error =
+            || Error::Overloaded("another large update of the repository has taken the lock".into());
         while !self.commands.is_empty() {
             let registers = handle.get_registers();
             self.repository.check_root(&registers)?;
@@ -400,6 +412,15 @@ impl<'a> Push<'a> {
                 .is_some_and(|assumed| *assumed != self.repository.get_settings())
             {
                 return Err(Error::Moved);
+            }
+            if permit.has_lost_lock(&registers) {
+                return Err(build_lock_error());
+            }
+            if let Some(Guard { name, expected }) = &self.local_guard
+                && registers.get_value(name.as_str()) != expected.as_ref()
+            {
+                self.reject_commands(vec![(self.commands.len() - 1, Rejection::Stale { actual: None })]);
+                continue;
             }
             let mut request =
                 UpdateRequest { attachment: attachment.clone(), ..self.build_request(&registers) };
@@ -424,9 +445,7 @@ impl<'a> Push<'a> {
                 UpdateOutcome::Committed => break,
                 UpdateOutcome::Rejected(rejections) if matches!(rejections.last(), Some((index, Rejection::Stale { .. })) if *index == self.commands.len()) =>
                 {
-                    return Err(Error::Overloaded(
-                        "another large update of the repository has taken the lock".into(),
-                    ));
+                    return Err(build_lock_error());
                 }
                 UpdateOutcome::Rejected(rejections) => self.reject_commands(rejections),
                 UpdateOutcome::Refused => return Err(self.repository.build_refusal()),
