@@ -138,6 +138,8 @@ impl ObjectStore {
         self.pins.lock().untraced_roots = None;
         let result = result.and_then(|(mut result, roots)| {
             if has_packs {
+                // A reader may use the young duplicate of a live packed object.
+                self.retain_files_for_pins(result.files.iter().copied());
                 self.collect_packs(&roots, urgency, &mut result)?;
             }
             Ok(result)

@@ -2,7 +2,7 @@
 //!
 //! A duplicate never replaces a stored entry. Every delta is thus stored after its base, which rules out
 //! delta cycles. Maintenance only replaces an entry with a copy of itself or with the whole object.
-//! An insertion ignores the packs, so it can duplicate a packed object: see [`super::select_base`].
+//! A small insertion ignores the packs, so it can duplicate a packed object: see [`super::select_base`].
 
 use std::io::{self, Write};
 use std::sync::Arc;
@@ -77,7 +77,7 @@ impl ObjectStore {
             Payload::File { file, .. } if manifest.entries.len() > MAX_RECORD_ENTRY_COUNT => self
                 .insert_bulk(file, manifest.entries)
                 .inspect_err(|_| self.engine.data_files.abandon_file(file))?,
-            payload => _ = self.store_entries(&manifest.entries, payload, |_, current| current.is_none())?,
+            payload => _ = self.store_new_entries(&manifest.entries, payload)?,
         }
         if has_deep_chain {
             self.report_deep_chain();
@@ -130,12 +130,23 @@ impl ObjectStore {
                 self.engine.block_until_indexed(positions[index])?;
             }
             let payload = Payload::File { file, is_hidden: true };
-            positions.push(self.store_entries(chunk, payload, |_, current| current.is_none())?);
+            positions.push(self.store_new_entries(chunk, payload)?);
         }
         let _overlay = self.overlay.write();
         self.engine.append_header(&Header::PublishFile { file });
         hidden_files.write().remove(&file);
         Ok(())
+    }
+
+    /// Stores those of the pinned `entries` that are absent. Only a file, whose insertion blocks anyway, is compared
+    /// with the packs.
+    fn store_new_entries(&self, entries: &[PackEntry], payload: Payload) -> io::Result<LogPosition> {
+        let compared_entries = if matches!(payload, Payload::File { .. }) { entries } else { &[] };
+        let is_packed = |entry: &PackEntry| Ok(self.find_packed_entry(&entry.oid)?.is_some());
+        let are_packed: Vec<_> = compared_entries.iter().map(is_packed).collect::<io::Result<_>>()?;
+        self.store_entries(entries, payload, |index, current| {
+            current.is_none() && are_packed.get(index) != Some(&true)
+        })
     }
 
     /// Atomically stores each entry for which `should_store`, given its index and the current visible entry

@@ -15,6 +15,9 @@ use refquorum_types::ObjectId;
 
 use super::ObjectStore;
 
+/// The most data files that one step of maintenance keeps open for older readers.
+const MAX_RETAINED_FILE_COUNT: usize = 256;
+
 pub(super) type Roots = Arc<[ObjectId]>;
 
 #[derive(Default)]
@@ -118,7 +121,7 @@ impl ObjectStore {
             return;
         }
         let pin = self.register_pin([].into());
-        let files = self.engine.data_files.retain_files(files);
+        let files = self.engine.data_files.retain_files(files.take(MAX_RETAINED_FILE_COUNT));
         self.pins.lock().retained_files.extend(files.into_iter().map(|file| (pin.id, file)));
     }
 

@@ -394,3 +394,24 @@ fn copies_packs_to_another_storage_and_rejects_damaged_or_outdated_ones() {
     assert!(download_pack(0, &|_| ()).is_err());
     fixtures.iter().for_each(Fixture::assert_healthy);
 }
+
+#[test]
+fn frees_an_upload_of_objects_that_are_already_packed() {
+    let fixture = Fixture::with_small_packs();
+    let storage = fixture.open_storage();
+    let (store, mut builder) = (storage.open_objects(&REPOSITORY), PackBuilder::default());
+    (0..90).for_each(|seed| _ = builder.add_blob(&generate_bytes(seed, 1000)));
+    let measure_bytes = || {
+        storage.compact_data_files().unwrap();
+        (storage.get_object_usage(&REPOSITORY).unwrap().stored_bytes, fixture.get_size("data"))
+    };
+    let insert_and_pack = || {
+        store.insert_pack(builder.build_pack()).unwrap();
+        store.pack_objects(None).unwrap();
+        measure_bytes()
+    };
+    let expected = insert_and_pack();
+    store.insert_pack(builder.build_file_pack(&storage)).unwrap();
+    assert_eq!(measure_bytes(), expected);
+    assert_eq!(insert_and_pack(), expected);
+}

@@ -24,8 +24,8 @@ use crate::{SpaceUse, Storage};
 
 /// The insertion of a smaller pack never postpones packing.
 const MIN_LARGE_PIN_LENGTH: usize = 2048;
-/// The most data files of the young tier that one step keeps open for older readers.
-const MAX_RETAINED_FILE_COUNT: usize = 256;
+/// A smaller entry enters a branch pack without a lookup in the older packs. A collection removes the duplicates.
+const MIN_DEDUPLICATED_BYTES: u64 = 512;
 /// A collection is due at once if a segment has duplicated 1 in this many bytes of the branch packs.
 const DUPLICATE_SHARE_DIVISOR: u64 = 32;
 
@@ -178,7 +178,15 @@ impl ObjectStore {
             batch.sort_unstable();
             let read_entry =
                 |rank| source.pace_step().and_then(|()| census.entries.read_entry(rank as usize));
-            let entries = batch.into_iter().map(read_entry).collect::<io::Result<_>>()?;
+            let (packs, mut entries, mut duplicates) =
+                (self.load_packs()?, Vec::with_capacity(batch.len()), Vec::new());
+            for entry in batch.into_iter().map(read_entry) {
+                let entry = entry?;
+                let is_duplicate = entry.header.compressed_size >= MIN_DEDUPLICATED_BYTES
+                    && packs.find_oldest_entry(&entry.oid, usize::MAX)?.is_some();
+                if is_duplicate { duplicates.push((entry.oid, entry.file)) } else { entries.push(entry) }
+            }
+            self.delete_young_entries(source, duplicates)?;
             self.add_pack(
                 source,
                 PackPlan::from_unordered_entries(&reader, entries).map_err(convert_git_error)?,
@@ -196,13 +204,12 @@ impl ObjectStore {
         segment: Option<(RefName, ObjectId)>,
     ) -> io::Result<()> {
         let mut update = ManifestUpdate::begin_update(source, choose_space_use(&plan))?;
-        let (mut young_oids, mut young_files, mut promoted_bytes) = (Vec::new(), BTreeSet::new(), 0);
+        let (mut young_entries, mut promoted_bytes) = (Vec::new(), 0);
         for entry in plan.iterate_entries() {
             if update.packs.find_pack_index(entry.file).is_some() {
                 promoted_bytes += entry.header.compressed_size;
             } else {
-                young_oids.push(entry.oid);
-                young_files.insert(entry.file);
+                young_entries.push((entry.oid, entry.file));
             }
         }
         let (branch, tip) = segment.unzip();
@@ -211,8 +218,7 @@ impl ObjectStore {
         update.manifest.branch = branch.or(update.manifest.branch.take());
         update.replace_packs(index..index, plan, tip)?;
         update.commit_update()?;
-        self.delete_young_entries(source, young_oids)?;
-        self.retain_files_for_pins(young_files.into_iter().take(MAX_RETAINED_FILE_COUNT));
+        self.delete_young_entries(source, young_entries)?;
 
         let branch_pack_bytes = self.engine.index.get_object_usage(&self.repository)?.branch_packs.byte_count;
         if promoted_bytes > branch_pack_bytes / DUPLICATE_SHARE_DIVISOR {
@@ -226,21 +232,25 @@ impl ObjectStore {
         update_locators(source)
     }
 
+    /// Deletes `entries`, each an oid and its data file, from the young tier. The packs must have them.
     fn delete_young_entries(
         &self,
         source: &MaintenanceSource<'_>,
-        mut oids: Vec<ObjectId>,
+        mut entries: Vec<(ObjectId, u64)>,
     ) -> io::Result<()> {
         // The indexer looks up each entry, which is fastest in key order.
-        oids.sort_unstable();
+        entries.sort_unstable();
         let mut previous_position = LogPosition::default();
-        for batch in oids.chunks(self.engine.options.deletion_batch_length) {
+        for batch in entries.chunks(self.engine.options.deletion_batch_length) {
             source.pace_step()?;
-            let batch: OidSet = batch.iter().copied().collect();
+            let batch: OidSet = batch.iter().map(|(oid, _)| *oid).collect();
             let record = self.encode_deletion(&batch);
             let position = self.delete_entries(&mut self.overlay.write(), batch, record);
             self.engine.block_until_indexed(std::mem::replace(&mut previous_position, position))?;
         }
+        self.retain_files_for_pins(
+            BTreeSet::from_iter(entries.into_iter().map(|(_, file)| file)).into_iter(),
+        );
         self.engine.block_until_indexed(previous_position)
     }
 
