@@ -40,14 +40,16 @@ fn list_pids(cluster: &TestCluster) -> Vec<u32> {
 
 /// Returns a path on the disk of a node, through the namespace of any running node.
 fn get_filler_path(cluster: &TestCluster, node_name: &str) -> PathBuf {
-    let data_directory = cluster.get_node(node_name).data_directory.display();
-    format!("/proc/{}/root{data_directory}/filler", list_pids(cluster)[0]).into()
+    // An absolute symbolic link would lead out of the namespace.
+    let data_directory = cluster.get_node(node_name).data_directory.canonicalize().unwrap();
+    format!("/proc/{}/root{}/filler", list_pids(cluster)[0], data_directory.display()).into()
 }
 
 /// Uses the space of a node as another program would, and waits until its peers can know.
 fn set_free_space(cluster: &TestCluster, node_name: &str, free_bytes: u64) {
     let mut file = File::create(get_filler_path(cluster, node_name)).unwrap();
     let statistics = rustix::fs::fstatvfs(&file).unwrap();
+    assert_eq!(statistics.f_blocks * statistics.f_frsize, DISK_BYTES, "the filler is not on the node's disk");
     io::copy(&mut io::repeat(0).take(statistics.f_bavail * statistics.f_frsize - free_bytes), &mut file)
         .unwrap();
     std::thread::sleep(std::time::Duration::from_millis(500));
