@@ -231,3 +231,98 @@ operations on five nodes, and in 65,271 on eight nodes with `--retention 20s`.
 At ed580d4, a peer pack can come from a scan of the store, and its receiver does not traverse it. To test that on real histories, redis and curl were
 stored, and all five replicas were erased and rebuilt in three steps. Mirror clones through three nodes passed `git fsck --connectivity-only`,
 and had exactly the 94,856 and 288,034 objects of their sources.
+
+## Version 0.2.0
+
+The check had passed on 0.1.0, which failed shallow clones, lost history entries and accepted revoked tokens. Its search was right, but it lacked
+those clients and faults. With them it finds all of these defects, and it found one in the new code. A model that wrote none of the
+node's code made the additions and the runs.
+
+### Promises and their checks
+
+| Promise | Checked by |
+| --- | --- |
+| The five guarantees of the README | `Durability`, `Linearizability`, `Closure`, `Atomicity`, `Refusal` |
+| Git with default settings works while refs move, also through two nodes, and sees whole atomic pushes | `StockGit`; the refs that Git stores are a read in all other checks |
+| Every acknowledged value is listed, fetchable and restorable for `retention` | `History` |
+| Undeletion and purges | `Catalog`, with a stack of deleted repositories per name |
+| No unknown outcome without a fault | `KnownOutcome`; the exemption for tombstone purges and renames is gone |
+| A revocation ends access on absent nodes too | `Revocation` |
+| Recovery from reboots without an operator, or with one declaration; no vote of a restored image | `Recovery` and the checks above, under seven new faults |
+| `init` is safe at any time; a recovery is final; a removal waits for the successor; damaged files are kept | `tests/integration/continuity.rs`. On separate machines, `init` ran before every start. |
+| The data of a crashed 0.1.0 cluster opens whole | Seed 15 below |
+
+Only their authors' tests cover the erasure of bytes, revocation during an open request, the expiry of deleted repositories, the memory budget and the disk reserve.
+
+### What the additions find in the old code
+
+| Run | Result |
+| --- | --- |
+| 177bcd3, 25 s, no fault, 20,372 operations | `StockGit` 20 (of 95 shallow clones and fetches), `Atomicity` 44, `History` 54 |
+| 94c153b, which has no `ref-in-want`; 21 faults, 68,800 operations | After `restore-image`: `Linearizability` 25, `NameConflicts` 26, `Catalog` 1. Also `History` 294 and `Revocation` 16. |
+| 177bcd3, Git beside the main job | 30 of 73 depth-1 clones failed |
+| `continuity.rs` | 8 of 10 tests fail. The reboot of all machines, and `init` on intact members, were already right. |
+
+The second run also reported 40 `StockGit` violations that were the check's own. Git 2.47 prints "Authentication failed" if the connection after
+its first 401 fails, as it does when the load balancer picks a stopped node. A server that answers once and then closes every connection reproduces it. A real
+401 has a `remote:` line, so only the message without that line now counts as a connection error. Outside a fault, that is still a violation.
+
+### Runs on one machine
+
+Development builds on a 32-core VM that other builds shared, at load averages of 34 to 142, with the timing checks on. Seeds 3 to 6 had no history client.
+
+| Commit | Seeds | Nodes | Faults | Operations | Result |
+| --- | --- | --- | --- | --- | --- |
+| cfc6a5c, 677bf8f | 3 to 6 | 5, 10 | 43, no reboot | 141,606 | pass |
+| 327b1e2 | 7 to 9 | 5, 10 | 42, no reboot | 74,231 | pass |
+| 529b285 | 10 | 5 | all 21 | 55,104 | pass |
+| 529b285 | 11 | 8 | 10 of reboots, images and membership | 81,630 | finding 6 |
+| 47fc1cc | 11 to 13 | 5, 8, 10 | 25 of the same, declarations and erasures | 103,343 | pass |
+| 0e0de84 | 14 | 5 | 16 partitions, also partial, and stops | 18,607 | pass |
+| 0e0de84 | 15 | 5 | external: 177bcd3 killed after 30 s, and reopened by this commit | 32,397 | pass |
+| 9494a70 | 16, 17 | 5, 7 | all 24, twice; once with retention 0 | 126,334 | pass |
+| b99faf5 | 18, 19 | 5 | all 24; and 200 s without a fault, with retention 30 s | 153,044 | pass |
+
+6. **`Recovery`, fixed in 54a9a03.** Reboots alone left a repository refused permanently, with every disk intact. A source rebooted during a merge, so
+   one member recorded the repository as missing. The next merge from all members then failed for that repository on each of the others, until all five
+   lacked it. The simulation of whole nodes found the same defect.
+
+### Runs on separate machines
+
+Five 4-core nodes and one 8-core client, with 25 ms to the far site and otherwise about 3 ms; release builds without link-time optimization. The mark file
+was on the volume that loses power. A power loss keeps tmpfs, so the start script deleted the witness for a reboot.
+
+| Commit | Seed | Faults | Operations | Violations |
+| --- | --- | --- | --- | --- |
+| cf51c13 | 501 | Power loss on all five (5 times: witness kept, deleted, or kept on two; during a partition; 5 s after two machines were reinstalled), on one and on two; a one-way partition; a pause | 83,086 | 0 |
+| cf51c13 | 502 | Beside the main job: power loss on two, and 3 times on all five, once with a node that stayed down for 40 s | 57,811 | 0 |
+| cf51c13 | 503 | Power loss on all five, 7 times: before and after `declare-lost`, at 100 IOPS with 5% packet loss, and thrice within 6 s | 61,421 | 0 |
+| 9494a70 | 504 | Power loss on all five, 11 times, with packs of at most 512 objects | 101,208 | 0 |
+
+Without the disk limit, pushes resumed 1 to 2 s after the start command if the witness was kept, and 2 to 3 s after it without. While one rebooted node was missing, all
+requests were refused with the name of the command. They resumed 1.3 s after `declare-lost`.
+
+The main job ran with 400 pushes/s on 20,000 branches, and three to `main`. Seven Git clients used the same repository: three pushed pairs of branches
+atomically, and four cloned, fetched and pulled, and compared the pairs. No run had a wrong answer, half of a pair, or a stale pair.
+
+| Commit | Machines | Reads/s | Faults | Git commands | Failed |
+| --- | --- | --- | --- | --- | --- |
+| 327b1e2 | one | 4,000 | none in 40 s | 747 | 0 |
+| cf51c13 | separate | 10,000 | none in 50 s | 1,640 | 0 |
+| cf51c13 | separate | 10,000 | those of seed 502 | 2,829 | 662 |
+| 9494a70 | separate | 10,000 | power loss on all five, 3 times in 200 s, once with an erased disk | 5,052 | 66, all refusals or lost connections |
+
+### Changed tests
+
+Each change to a test of 0.1.0 was read for weakened limits, timing, workloads and assertions.
+
+| Change | Judgment |
+| --- | --- |
+| `replaces_the_held_ballots_that_a_restarted_replica_refuses` | Equal again to its text before eda877b. |
+| `move_resumes_after_a_crash...` creates 14 names during the first pass | Needed, because the second pass now copies only changes. It still requires 16 copies, and reads more repositories. |
+| `peers_detect_a_restored_disk...` reboots the node | Needed, or the witness would detect the restoration first. It still requires the peer's mark in the log. |
+| Two tests of `init` expect exit status 0 | The specified behavior changed. |
+| `partitioned_node_never_answers...` uses three tokens | Stricter. |
+| `collection_and_purge_free_the_space` purges instead of deleting | Needed. `deletion.rs` tests that an expiry frees the space. |
+| `serves_tree_bombs...` has 1,960 levels instead of 4,000 | A smaller workload, because deeper trees are now rejected. Its memory limit is the same. |
+| The cases with `want-ref` use `want` | The capability is gone. |
