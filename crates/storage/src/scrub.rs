@@ -9,10 +9,10 @@ use refquorum_git::{CacheKey, ObjectCache, ObjectReader, StoredEntry};
 
 use crate::background::RateLimiter;
 use crate::engine::Engine;
-use crate::index::keys::{Key, Progress, Table};
+use crate::index::keys::{Key, Progress, RepositoryUsage, Table, decode_repository};
 use crate::objects::visit_live_entries;
 use crate::pacing::Urgency;
-use crate::record::Header;
+use crate::record::{Header, decode_value};
 
 /// The longest pause between a start and the first pass.
 const START_DELAY: Duration = Duration::from_secs(60);
@@ -20,6 +20,7 @@ const START_DELAY: Duration = Duration::from_secs(60);
 const LOOKUP_COST_BYTES: u64 = 512;
 /// Hashing this many bytes of content counts as one byte.
 const HASHED_BYTES_PER_BYTE: u64 = 8;
+const USAGE_PAGE_LENGTH: usize = 1024;
 const OBJECT_CACHE_BYTES: u64 = 32 << 20;
 
 pub fn run_scrub(engine: Arc<Engine>) {
@@ -35,7 +36,20 @@ pub fn run_scrub(engine: Arc<Engine>) {
     }
 }
 
+/// Requests the packing that a restart, a failure or an older release has left undone.
+fn request_packing(engine: &Engine) -> io::Result<()> {
+    let (prefix, pacer) = (Key::new(Table::Usage), engine.write_load.create_pacer(Urgency::Background));
+    engine.index.visit_pages(&prefix, USAGE_PAGE_LENGTH, &pacer, |page| {
+        for (key, value) in page {
+            let young_size = decode_value::<RepositoryUsage>(value)?.get_young_size();
+            engine.packing_queue.record_change(&decode_repository(&key[prefix.len()..])?, young_size, false);
+        }
+        engine.scrub_signal.pause_task(Duration::ZERO)
+    })
+}
+
 fn resume_pass(engine: &Arc<Engine>, bytes_per_second: u64) -> io::Result<()> {
+    request_packing(engine)?;
     let progress: Progress = engine.index.get_latest(&Key::new(Table::Progress))?.unwrap_or_default();
     let save_cursor = |next_file| _ = engine.append_header(&Header::AdvanceScrub { next_file });
     scrub_storage(engine, progress.next_scrub_file, bytes_per_second, save_cursor)?;
@@ -73,9 +87,6 @@ pub fn scrub_storage(
             if entries.is_empty() {
                 return store.scrub_packed_file(file, &mut limiter, verify_entry);
             }
-            // A restart empties the queue, and an older release has not packed.
-            let young_size = engine.index.get_object_usage(&store.repository)?.get_young_size();
-            engine.packing_queue.record_change(&store.repository, young_size, false);
             entries.iter().try_for_each(|entry| verify_entry(&mut limiter, entry))
         })?;
         save_cursor(file + 1);

@@ -97,6 +97,19 @@ fn leaves_a_small_repository_in_the_young_tier() {
     assert_eq!((storage.list_due_packings(), fixture.list_files("data").len()), (vec![], 1));
 }
 
+#[test]
+fn requests_packing_again_after_a_restart() {
+    let mut fixture = Fixture::with_small_packs();
+    Revision::default().push_commits(
+        &fixture.open_storage().open_objects(&REPOSITORY),
+        10,
+        &mut StdRng::seed_from_u64(1),
+    );
+    fixture.options.scrub_interval = Duration::from_millis(100);
+    let storage = fixture.open_storage();
+    wait_until("packing is due", || storage.list_due_packings() == [REPOSITORY]);
+}
+
 /// Branch 0 is the default branch. It gets merges in both parent orders, and forced updates.
 #[test]
 fn keeps_exactly_the_reachable_objects_through_random_operations() {
