@@ -79,7 +79,7 @@ fn collection_through_one_url_erases_a_secret_from_data_files_logs_and_base_pack
     let secret = push_secret(&remote, &local);
     // A replica that is behind would proxy the clone.
     remote.wait_until_converged(EAST_1);
-    GitRepository::clone_remote(&["--no-checkout", &remote.get_url(WEST_1)]);
+    GitRepository::clone_remote(&["--no-checkout", "--depth=1", &remote.get_url(WEST_1)]);
     let is_base_pack = |path: &PathBuf| {
         path.read_link().is_ok_and(|target| target.parent().is_some_and(|parent| parent.ends_with("spool")))
     };

@@ -33,6 +33,7 @@ mod membership;
 mod moving_refs;
 mod node_process;
 mod other_clients;
+mod packed_clones;
 mod packing;
 mod proxy;
 mod push;

@@ -136,7 +136,6 @@ fn sends_only_the_requested_kinds_of_deltas() {
     let cluster = TestCluster::get_shared();
     let (remote, local) = (cluster.create_remote(), GitRepository::create_with_history(3000));
     local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
-    // The first clone leaves a base pack with offset deltas.
     for (capability, expected) in [(" ofs-delta", true), ("", false)] {
         let body = encode_packets(&format!("want {}{capability}|0000|done", local.resolve_revision("main")));
         let (mut socket, mut response) = (cluster.connect_socket(WEST_1), Vec::new());

@@ -1,7 +1,7 @@
-//! Keeps base packs, so that a clone copies one and generates only the rest. See `journal/clone-base-packs.md`.
+//! Keeps base packs, so that a depth-1 clone copies one and generates only the rest. See `journal/clone-prefixes.md`.
 //!
-//! A request uses a base pack only if its first want reaches the pack's tip. It then reaches every object of
-//! the pack, so an object of a deleted or force-pushed branch is never sent.
+//! A request uses a base pack only if its commit reaches the pack's tip. It may then receive earlier versions of
+//! its files, but never an object of a deleted or force-pushed branch.
 
 use std::cmp::Reverse;
 use std::io::Write;
@@ -13,19 +13,15 @@ use parking_lot::{Condvar, Mutex};
 use quick_cache::sync::Cache;
 use refquorum_types::ObjectId;
 
-use super::base_pack::BasePack;
-use super::inventory::{Inventory, WorkBudget};
+use super::base_pack::{BasePack, GROWTH_DIVISOR};
 use super::writer::{EntryFormat, PackOutput, WAITING_KEEPALIVE_INTERVAL, write_entries};
-use super::{PackOptions, PackPrefix, PackSpecification, TypedOid, list_objects, peel_to_commits};
-use crate::memory::PeakSize;
-use crate::{BYTES_PER_OID, CacheKey, ObjectKind, ObjectReader, OidSet, Result, SpaceCheck};
+use super::{CommitGraph, Filter, PackOptions, PackSpecification, list_objects};
+use crate::{CacheKey, ObjectKind, ObjectReader, Result, SpaceCheck};
 
 const MAX_PACK_COUNT: usize = 128;
 const MAX_PACKS_PER_REPOSITORY: usize = 4;
 /// Further repositories are cloned without a base pack meanwhile.
 const MAX_BUILD_COUNT: usize = 2;
-/// A pack is replaced once its branch has gained this fraction of its objects.
-const GROWTH_DIVISOR: usize = 16;
 const UNSUITABLE_TIP_COUNT: usize = 4096;
 
 #[derive(Clone, Debug)]
@@ -34,7 +30,7 @@ pub struct BasePackOptions {
     pub space_check: SpaceCheck,
     /// Total size of the cached files, and the largest size of each of the two that may be under construction.
     pub capacity_bytes: u64,
-    /// A smaller history is generated for every clone.
+    /// A smaller tree is generated for every clone.
     pub min_object_count: usize,
 }
 
@@ -54,7 +50,7 @@ pub(crate) struct BasePackCache {
     options: BasePackOptions,
     state: Mutex<State>,
     build_end: Condvar,
-    /// Tips whose history is too small or too large for a base pack.
+    /// Tips whose tree is too small or too large for a base pack.
     unsuitable_tips: Cache<(CacheKey, ObjectId), ()>,
 }
 
@@ -118,25 +114,21 @@ impl BasePackCache {
         packs
     }
 
-    /// Returns the largest of `packs` that `tip` reaches, and whether it is due for replacement.
+    /// Returns the largest of `packs` that `tip` reaches.
     fn select_pack(
         &self,
         reader: &ObjectReader<'_>,
         packs: &[Arc<BasePack>],
         tip: ObjectId,
         output: &mut PackOutput<'_>,
-    ) -> Result<Option<(Arc<BasePack>, bool)>> {
+    ) -> Result<Option<Arc<BasePack>>> {
         for pack in packs {
-            let specification =
-                subtract_base(reader, &describe_closure(tip), pack, &mut || output.keep_alive())?;
-            if specification.haves.iter().any(|(oid, _)| *oid == pack.tip) {
-                let added_count =
-                    list_objects(reader, &specification, None, &mut || output.keep_alive())?.objects.len();
+            if is_near_ancestor(reader, pack.tip, tip, pack.object_count / GROWTH_DIVISOR, output)? {
                 let packs = &mut self.state.lock().packs;
                 if let Some(cached) = packs.iter_mut().find(|cached| Arc::ptr_eq(&cached.pack, pack)) {
                     cached.used_at = Instant::now();
                 }
-                return Ok(Some((pack.clone(), added_count > pack.object_count / GROWTH_DIVISOR)));
+                return Ok(Some(pack.clone()));
             }
         }
         Ok(None)
@@ -147,21 +139,20 @@ impl BasePackCache {
         &self,
         reader: &ObjectReader<'_>,
         specification: &PackSpecification,
-        budget: WorkBudget,
         client: &mut dyn Write,
     ) -> Result<Option<Arc<BasePack>>> {
-        let PackSpecification { wants, options, .. } = specification;
-        // Git lists the default branch first.
-        let tip = wants.iter().find(|(_, kind)| *kind == ObjectKind::Commit).map(|(oid, _)| *oid);
-        let Some(tip) = tip.filter(|_| specification.is_full_clone() && options.use_offset_deltas) else {
-            return Ok(None);
+        let PackSpecification { wants, haves, shallow_commits, options, .. } = specification;
+        let is_whole = haves.is_empty() && options.filter == Filter::NONE && options.use_offset_deltas;
+        let tip = match shallow_commits[..] {
+            [tip] if is_whole && wants.contains(&(tip, ObjectKind::Commit)) => tip,
+            _ => return Ok(None),
         };
         let key = reader.cache_key;
         loop {
             let packs = Self::list_packs(&self.state.lock(), key);
             let outdated = match self.select_pack(reader, &packs, tip, &mut PackOutput::new(None, client))? {
-                Some((pack, false)) => return Ok(Some(pack)),
-                selection => selection.map(|(pack, _)| pack),
+                Some(pack) if !pack.is_outdated() => return Ok(Some(pack)),
+                selection => selection,
             };
             let mut state = self.state.lock();
             if self.unsuitable_tips.get(&(key, tip)).is_some() {
@@ -183,7 +174,7 @@ impl BasePackCache {
                 state.building_keys.push(key);
                 drop(state);
                 let _guard = BuildGuard(self, key);
-                let Some(pack) = self.build_pack(reader, tip, budget, client)?.map(Arc::new) else {
+                let Some(pack) = self.build_pack(reader, tip, client)?.map(Arc::new) else {
                     self.unsuitable_tips.insert((key, tip), ());
                     return Ok(outdated);
                 };
@@ -197,30 +188,16 @@ impl BasePackCache {
         &self,
         reader: &ObjectReader<'_>,
         tip: ObjectId,
-        budget: WorkBudget,
         client: &mut dyn Write,
     ) -> Result<Option<BasePack>> {
-        let (closure, mut output) = (describe_closure(tip), PackOutput::new(None, client));
-        let list =
-            budget.run_limited(&mut output, |count_work| list_objects(reader, &closure, None, count_work))?;
-        if let Some(list) = &list {
-            let options = PackOptions { use_offset_deltas: true, ..PackOptions::default() };
-            let oids = list.objects.iter().map(|object| &object.oid).collect();
-            let write_content =
-                |output: &mut PackOutput<'_>| write_entries(reader, list, &options, EntryFormat::Git, output);
-            return self.write_pack(tip, oids, write_content, client);
-        }
-        let inventory = Inventory::scan_store(reader, &closure.wants, true, &mut output)?;
-        self.write_pack(tip, inventory.list_oids(), |output| inventory.copy_entries(output), client)
-    }
-
-    fn write_pack(
-        &self,
-        tip: ObjectId,
-        oids: Vec<&ObjectId>,
-        write_content: impl FnOnce(&mut PackOutput<'_>) -> Result<()>,
-        client: &mut dyn Write,
-    ) -> Result<Option<BasePack>> {
+        let wants = vec![(reader.load_commit(&tip, |commit| commit.tree)?, ObjectKind::Tree)];
+        let (specification, mut output) =
+            (PackSpecification { wants, ..Default::default() }, PackOutput::new(None, client));
+        let list = list_objects(reader, &specification, None, &mut || output.keep_alive())?;
+        let options = PackOptions { use_offset_deltas: true, ..PackOptions::default() };
+        let oids: Vec<_> = list.objects.iter().map(|object| &object.oid).collect();
+        let write_content =
+            |output: &mut PackOutput<'_>| write_entries(reader, &list, &options, EntryFormat::Git, output);
         if oids.len() < self.options.min_object_count {
             return Ok(None);
         }
@@ -228,34 +205,25 @@ impl BasePackCache {
     }
 }
 
-/// Returns the work that listing an increment to `base` can take until `base` is replaced.
-pub(super) fn get_increment_allowance(base: &BasePack) -> usize {
-    2 * base.object_count / GROWTH_DIVISOR
-}
-
-fn describe_closure(tip: ObjectId) -> PackSpecification {
-    PackSpecification { wants: vec![(tip, ObjectKind::Commit)], ..PackSpecification::default() }
-}
-
-/// Returns the full clone `specification` as a fetch by a receiver that has `base`.
-pub(super) fn subtract_base(
+/// Returns whether a breadth-first walk from `tip` finds `ancestor` within `max_count` further commits.
+fn is_near_ancestor(
     reader: &ObjectReader<'_>,
-    specification: &PackSpecification,
-    base: &BasePack,
-    keep_alive: &mut dyn FnMut() -> Result<()>,
-) -> Result<PackSpecification> {
-    let (mut haves, peak_pending_size) = (Vec::<TypedOid>::new(), PeakSize::default());
-    let (mut pending, mut seen_oids) = (peel_to_commits(reader, &specification.wants)?, OidSet::default());
-    while let Some(oid) = pending.pop() {
-        if !seen_oids.insert(oid) {
-            continue;
-        } else if base.has_object(&oid)? {
-            haves.push((oid, ObjectKind::Commit));
-        } else {
-            pending.extend(reader.load_commit(&oid, |commit| commit.parents)?);
+    ancestor: ObjectId,
+    tip: ObjectId,
+    max_count: usize,
+    output: &mut PackOutput<'_>,
+) -> Result<bool> {
+    let mut graph = CommitGraph::new(reader, &[]);
+    // The graph numbers the commits in the order of their discovery.
+    let (mut index, mut last_index) = (0, graph.add_nodes(&[tip])[0]);
+    while index <= last_index.min(max_count as u32) {
+        let node = graph.load_node(index)?;
+        if node.oid == ancestor {
+            return Ok(true);
         }
-        reader.charge_bytes(BYTES_PER_OID + peak_pending_size.record_size(2 * size_of_val(&pending[..])))?;
-        keep_alive()?;
+        last_index = node.parents.iter().copied().fold(last_index, u32::max);
+        index += 1;
+        output.keep_alive()?;
     }
-    Ok(PackSpecification { haves, has_exact_boundary: true, ..specification.clone() })
+    Ok(false)
 }

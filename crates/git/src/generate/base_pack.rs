@@ -1,4 +1,4 @@
-//! The pack entries of everything that one commit reaches, in an unlinked temporary file.
+//! The pack entries of the tree of one commit, in an unlinked temporary file.
 //!
 //! The file holds the entries and then their sorted oids. Memory holds one checksum per block.
 
@@ -17,6 +17,8 @@ use crate::Result;
 
 const ENTRY_BLOCK_SIZE: usize = 256 << 10;
 const OIDS_PER_BLOCK: usize = 128;
+/// A pack is replaced once a clone needs this fraction of its object count in addition.
+pub(super) const GROWTH_DIVISOR: usize = 16;
 
 struct Block {
     offset: u64,
@@ -33,6 +35,7 @@ pub(super) struct BasePack {
     /// Each block with its first oid.
     oid_blocks: Vec<(ObjectId, Block)>,
     is_damaged: AtomicBool,
+    is_outdated: AtomicBool,
 }
 
 /// Divides its input into the blocks of a file.
@@ -101,7 +104,7 @@ impl Write for BlockWriter<'_> {
 }
 
 impl BasePack {
-    /// Writes `oids`, the closure of `tip`. Returns `None` if it exceeds `capacity_bytes` or cannot be written.
+    /// Writes `oids`, the closure of the tree of `tip`. Returns `None` if it exceeds `capacity_bytes` or cannot be written.
     pub(super) fn build_pack(
         tip: ObjectId,
         oids: Vec<&ObjectId>,
@@ -120,7 +123,25 @@ impl BasePack {
         };
         let BlockWriter { file, file_size, entry_blocks, .. } = writer;
         let is_damaged = AtomicBool::new(false);
-        Ok(Some(Self { tip, object_count, file_size, file, entry_blocks, oid_blocks, is_damaged }))
+        Ok(Some(Self {
+            tip,
+            object_count,
+            file_size,
+            file,
+            entry_blocks,
+            oid_blocks,
+            is_damaged,
+            is_outdated: AtomicBool::new(false),
+        }))
+    }
+
+    /// Records the number of objects that the latest clone needed beside this pack.
+    pub(super) fn record_increment(&self, object_count: usize) {
+        self.is_outdated.store(object_count > self.object_count / GROWTH_DIVISOR, Ordering::Relaxed);
+    }
+
+    pub(super) fn is_outdated(&self) -> bool {
+        self.is_outdated.load(Ordering::Relaxed)
     }
 
     /// Returns whether a read has failed. That request fails, and later ones build a new pack.

@@ -62,6 +62,17 @@ impl Filter {
         self.depth_limit.is_none_or(|limit| u64::from(depth) < limit)
     }
 
+    /// Returns the kinds of a commit's closure that this filter keeps, if it keeps commits, and each kind wholly or not at all.
+    pub(super) fn list_whole_kinds(&self) -> Option<Vec<ObjectKind>> {
+        let (kept, others): (Vec<_>, Vec<_>) = [ObjectKind::Commit, ObjectKind::Tree, ObjectKind::Blob]
+            .into_iter()
+            .partition(|kind| self.includes_all(*kind));
+        let is_omitted = |kind: &ObjectKind| {
+            *kind != ObjectKind::Commit && !(self.includes_kind(*kind) && self.includes_depth(0))
+        };
+        others.iter().all(is_omitted).then_some(kept)
+    }
+
     /// Returns whether a receiver that uses this filter has every object of `kind` that its commits reach.
     pub(super) fn includes_all(&self, kind: ObjectKind) -> bool {
         self.includes_kind(kind)

@@ -4,7 +4,8 @@
 //! 2. `objects` lists their new trees and blobs, from the cached tree diffs of `changes`.
 //! 3. `writer` copies stored entries, and encodes an entry only if its base cannot be used.
 //!
-//! A full clone starts with a cached `base_pack` or an `inventory`, and these steps produce only the rest.
+//! A clone starts with a `history_prefix`, or without history packs with an `inventory`, and a depth-1 clone with a
+//! cached `base_pack`. These steps then produce only the rest.
 
 mod base_cache;
 mod base_pack;
@@ -12,6 +13,7 @@ mod changes;
 mod commits;
 mod entries;
 mod filter;
+mod history_prefix;
 mod inventory;
 mod objects;
 mod peer;
@@ -26,6 +28,7 @@ pub(crate) use changes::CommitChanges;
 pub(crate) use commits::CommitGraph;
 pub(crate) use entries::{EntryVariant, LoadedEntry, cache_stored_entry};
 pub use filter::Filter;
+use history_prefix::HistoryPrefix;
 use inventory::{Inventory, WorkBudget};
 use objects::{ObjectList, list_objects};
 pub use peer::{
@@ -74,7 +77,7 @@ impl PackSpecification {
     }
 }
 
-/// Entries that start a pack. Their objects are closed under links and delta bases.
+/// Entries that start a pack. Their objects are closed under delta bases, and under the links that the filter keeps.
 trait PackPrefix {
     fn count_objects(&self) -> usize;
 
@@ -107,24 +110,26 @@ fn generate_pack(
     output: &mut dyn Write,
 ) -> Result<()> {
     let reader = &ObjectReader { caches_entries: true, ..*reader };
+    let base_pack =
+        reader.cache.base_packs.as_ref().map(|cache| cache.load_pack(reader, specification, output));
+    let (options, mut output) =
+        (&specification.options, PackOutput::new(Some(reader.get_object_format()), output));
+    if let Some(base_pack) = base_pack.transpose()?.flatten() {
+        let list = list_objects(reader, specification, Some(&*base_pack), &mut || output.keep_alive())?;
+        base_pack.record_increment(list.objects.len());
+        return write_listed_pack(reader, &list, options, output);
+    }
+    if let Some((prefix, rest)) = HistoryPrefix::select_prefix(reader, specification, &mut output)? {
+        let list = list_objects(reader, &rest, Some(&prefix), &mut || output.keep_alive())?;
+        return write_listed_pack(reader, &list, options, output);
+    }
     let budget =
         if specification.is_full_clone() { WorkBudget::from_store(reader)? } else { WorkBudget::UNLIMITED };
-    let has_few_wants = budget.covers_count(specification.wants.len());
-    let base = match reader.cache.base_packs.as_ref().filter(|_| has_few_wants) {
-        Some(base_packs) => base_packs.load_pack(reader, specification, budget, output)?,
-        None => None,
-    };
-    let mut output = PackOutput::new(Some(reader.get_object_format()), output);
-    let list_increment = |count_work: &mut dyn FnMut() -> Result<()>| match base.as_deref() {
-        Some(base) => {
-            let increment = base_cache::subtract_base(reader, specification, base, count_work)?;
-            list_objects(reader, &increment, Some(base), count_work)
-        }
-        None => list_objects(reader, specification, None, count_work),
-    };
-    let budget = budget.add_count(base.as_deref().map_or(0, base_cache::get_increment_allowance));
-    let options = &specification.options;
-    if has_few_wants && let Some(list) = budget.run_limited(&mut output, list_increment)? {
+    let list_all =
+        |count_work: &mut dyn FnMut() -> Result<()>| list_objects(reader, specification, None, count_work);
+    if budget.covers_count(specification.wants.len())
+        && let Some(list) = budget.run_limited(&mut output, list_all)?
+    {
         return write_listed_pack(reader, &list, options, output);
     }
     let inventory =

@@ -50,19 +50,6 @@ impl ObjectList<'_> {
         self.base.map_or(Ok(false), |base| base.has_object(oid))
     }
 
-    /// Removes the objects that a commit has restored from `base`, because Git rejects duplicates.
-    fn remove_base_objects(&mut self) -> Result<()> {
-        if self.base.is_some() {
-            self.indexes.clear();
-            for PackObject { oid, previous } in std::mem::take(&mut self.objects) {
-                if !self.is_in_base(&oid)? {
-                    self.add_object(oid, previous);
-                }
-            }
-        }
-        Ok(())
-    }
-
     /// Records an object of a parent commit. Parents are listed first, so it is in the pack or at the receiver.
     /// Returns whether it is newly known to be at the receiver.
     fn add_receiver_object(&mut self, oid: ObjectId) -> bool {
@@ -145,7 +132,6 @@ pub(super) fn list_objects<'b>(
             }
         }
     }
-    lister.list.remove_base_objects()?;
     lister.add_optional_tags(&specification.optional_tags)?;
     Ok(lister.list)
 }
@@ -157,7 +143,7 @@ impl Lister<'_, '_> {
             return Ok(());
         }
         let (oid, kind) = self.reader.peel_tags(oid, kind, |tag| self.list.add_object(tag, None))?;
-        if kind != ObjectKind::Commit {
+        if kind != ObjectKind::Commit && !self.list.is_in_base(&oid)? {
             self.list.add_object(oid, None);
         }
         if kind == ObjectKind::Tree {
@@ -216,7 +202,10 @@ impl Lister<'_, '_> {
     fn add_change(&mut self, change: &Change) -> Result<()> {
         (self.keep_alive)()?;
         let Change { oid, kind, depth, previous } = *change;
-        if !self.filter.includes_depth(depth) || self.list.receiver_oids.contains(&oid) {
+        if !self.filter.includes_depth(depth)
+            || self.list.receiver_oids.contains(&oid)
+            || self.list.is_in_base(&oid)?
+        {
             return Ok(());
         }
         let is_too_large = match self.filter.blob_size_limit {

@@ -195,9 +195,9 @@ impl EntryWriter<'_, '_> {
             Some(WriteState::Written { offset, depth }) => Some(UsableBase { offset: Some(offset), depth }),
             Some(_) => None,
             None => {
-                // With a base pack, the receiver's objects are those of that pack.
-                let allows_receiver_bases = self.list.base.is_some()
-                    || self.options.use_thin_pack && self.options.filter.includes_all(kind);
+                // With a prefix, the receiver's objects are those of that prefix.
+                let allows_receiver_bases = (self.list.base.is_some() || self.options.use_thin_pack)
+                    && self.options.filter.includes_all(kind);
                 (allows_receiver_bases && self.list.receiver_oids.contains(oid)
                     || self.list.is_in_base(oid)?)
                 .then_some(UsableBase { offset: None, depth: 0 })

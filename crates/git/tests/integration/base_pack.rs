@@ -1,10 +1,11 @@
-//! Full clones that start with a cached base pack.
+//! Depth-1 clones that start with a cached base pack.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use refquorum_git::*;
-use refquorum_types::ObjectId;
 
+use crate::server::answer_upload_pack;
 use crate::support::*;
 
 fn import_history(origin: &GitDirectory, capacity_bytes: u64) -> Repository {
@@ -23,31 +24,55 @@ fn import_history(origin: &GitDirectory, capacity_bytes: u64) -> Repository {
     repository
 }
 
-/// Checks that the pack for `names` has exactly what they reach, once each. Returns the lookup count.
-fn check_clone(origin: &GitDirectory, repository: &Repository, names: &str) -> usize {
-    let wants: Vec<ObjectId> = names.split(' ').map(|name| origin.resolve_name(name)).collect();
+/// Creates 400 files, and then changes one in each of 20 commits. The last commit restores a file.
+fn create_origin() -> GitDirectory {
+    let (origin, text) = (GitDirectory::init_repository(SHA1), format!("{:?}", Vec::from_iter(0..200)));
+    let format_path = |index| format!("{}/{index}", index % 20);
+    for index in 0..400 {
+        std::fs::create_dir_all(origin.join_path(&(index % 20).to_string())).unwrap();
+        std::fs::write(origin.join_path(&format_path(index)), format!("{text}{index}")).unwrap();
+    }
+    origin.commit_file("file", "");
+    (0..19).for_each(|index| origin.commit_file(&format_path(index), &format!("{index}{text}")));
+    origin.commit_file(&format_path(18), &format!("{text}18"));
+    origin
+}
+
+/// Checks that the pack has the tree of `name`, no object twice, and nothing outside its history. Returns the lookup count.
+fn check_clone(origin: &GitDirectory, repository: &Repository, name: &str) -> usize {
+    let oid = origin.resolve_name(name);
+    let request = format!("003cwant {oid} ofs-delta\n000ddeepen 1\n00000009done\n");
     repository.take_lookup_count();
-    origin.check_full_pack(names, &repository.generate_pack(&wants, &[]));
+    let response = answer_upload_pack(repository, upload_pack::ProtocolVersion::V0, request.as_bytes());
+    let pack = &response[response.windows(4).position(|bytes| bytes == b"PACK").unwrap()..];
+    let clone = GitDirectory::init_repository(SHA1);
+    std::fs::write(clone.join_path(".git/shallow"), format!("{oid}\n")).unwrap();
+    clone.pipe_git("index-pack --stdin --strict", pack);
+    clone.run_git(&format!("rev-list --objects {oid}"));
+    let history: BTreeSet<_> = origin
+        .run_git(&format!("rev-list --objects --no-object-names {oid}"))
+        .lines()
+        .map(String::from)
+        .collect();
+    assert!(clone.list_objects().is_subset(&history), "name={name}");
+    assert_eq!(count_pack_objects(pack) as usize, clone.list_objects().len(), "name={name}");
     repository.take_lookup_count()
 }
 
 #[test]
-fn sends_exactly_the_reachable_objects() {
-    let origin = GitDirectory::generate_history(SHA1, 4, 64);
-    // The last commit restores objects of the base pack.
-    origin.run_git("checkout -q main~10 -- d0/e0");
-    origin.run_git("commit -q -m restore");
+fn sends_the_whole_tree_and_nothing_outside_the_history() {
+    let origin = create_origin();
     let repository = import_history(&origin, 1 << 30);
-    let first_lookup_count = check_clone(&origin, &repository, "main~1");
+    let first_lookup_count = check_clone(&origin, &repository, "HEAD~3");
     let size = repository.cache.get_base_pack_bytes();
-    assert!(check_clone(&origin, &repository, "main~1") < 5);
-    assert!(check_clone(&origin, &repository, "main") < first_lookup_count / 5);
-    check_clone(&origin, &repository, "main side nested tree-tag blob-tag main~7");
+    for name in ["HEAD~3", "HEAD~1", "HEAD"] {
+        assert!(check_clone(&origin, &repository, name) < first_lookup_count / 5, "name={name}");
+    }
     assert_eq!(repository.cache.get_base_pack_bytes(), size);
     // As after forced updates: these tips do not reach the cached ones.
-    for names in ["main~2", "side", "main~20 main", "main~25", "main~30", "main~3", "tree-tag"] {
-        check_clone(&origin, &repository, names);
-        assert!(repository.cache.get_base_pack_bytes() <= 4 * size);
+    for distance in 4..12 {
+        check_clone(&origin, &repository, &format!("HEAD~{distance}"));
+        assert!(repository.cache.get_base_pack_bytes() < 5 * size);
     }
     repository.cache.remove_idle_base_packs(Duration::from_hours(1));
     assert!(repository.cache.get_base_pack_bytes() > 0);
@@ -57,17 +82,19 @@ fn sends_exactly_the_reachable_objects() {
 
 #[test]
 fn replaces_an_outdated_pack_within_the_capacity() {
-    let origin = GitDirectory::generate_history(SHA1, 5, 40);
+    let origin = create_origin();
     let repository = import_history(&origin, 1 << 30);
-    check_clone(&origin, &repository, "main~20");
+    check_clone(&origin, &repository, "HEAD~20");
     let old_size = repository.cache.get_base_pack_bytes();
+    let outdated_lookup_count = check_clone(&origin, &repository, "HEAD");
     std::thread::scope(|scope| {
-        (0..4).for_each(|_| _ = scope.spawn(|| check_clone(&origin, &repository, "main")))
+        (0..4).for_each(|_| _ = scope.spawn(|| check_clone(&origin, &repository, "HEAD")))
     });
-    assert!(check_clone(&origin, &repository, "main") < 5);
+    assert!(check_clone(&origin, &repository, "HEAD") < outdated_lookup_count / 3);
+    assert!(repository.cache.get_base_pack_bytes() < old_size * 3 / 2);
 
     let repository = import_history(&origin, old_size);
-    for name in ["main", "main~20", "main~21", "main"] {
+    for name in ["HEAD", "HEAD~19", "HEAD~20", "HEAD"] {
         check_clone(&origin, &repository, name);
         assert!(repository.cache.get_base_pack_bytes() <= old_size);
     }

@@ -49,10 +49,6 @@ impl WorkBudget {
         work_count as u64 <= self.0
     }
 
-    pub(super) fn add_count(self, work_count: usize) -> Self {
-        Self(self.0.saturating_add(work_count as u64))
-    }
-
     /// Runs `visit_objects`, which calls its argument once per unit of work. Returns `None` if that
     /// exceeds the budget.
     pub(super) fn run_limited<T>(
@@ -95,11 +91,6 @@ impl<'a> Inventory<'a> {
         let roots = wants.iter().map(|(oid, _)| table.load_row(&reader, oid)).collect::<Result<Vec<_>>>()?;
         let reachability = Marker::new(reader, &mut table, output).mark_closure(&roots)?;
         Ok(Self { reader, table, reachability, first_row: roots.first().copied(), use_offset_deltas })
-    }
-
-    pub(super) fn list_oids(&self) -> Vec<&ObjectId> {
-        let marked_rows = self.table.rows.iter().zip(&self.reachability.is_marked);
-        marked_rows.filter(|(_, is_marked)| **is_marked).map(|(row, _)| &row.oid).collect()
     }
 }
 
