@@ -46,3 +46,29 @@ In `scoped_push_far_behind_main_sends_only_new_objects`, all nine pushes from fu
 84 ms, because of its two round trips of 25 ms. With `dev up --far-rtt 200ms`, a `git push` there took 2.2 round trips for a
 new or an existing branch, after a push through another node, and after a 2 s `pre-push` hook, 2.3 with an unscoped token, 3.3
 with `push.negotiate`, 6.3 with a pack of 200 KB and 7.1 with one of 2 MB.
+
+## The whole history
+
+Each segment stores a sample of its commits in the manifest, so the lines for old commits cost no walk, also after a restart or a
+copy of the packs. Before, a full clone that was more than 4,096 commits behind uploaded its whole history.
+
+| Option | Result |
+| --- | --- |
+| A background walk per node | Not built: it repeats after each restart and idle period, and the push that triggers it gains nothing. |
+| Only the segments' tips | Not built: up to 524,288 extra objects. |
+| A constant gap | Not built: the manifest and the advertisement grow linearly. |
+| Gaps of 128 commits or 1/512 of the distance | Chosen: under 2,800 commits for a million. |
+
+Measured with Git 2.47 on `refquorum bench --large --commits 110000 --files 30000 --seed 1` (877,283 objects), through a restarted
+node. Each push adds one file to a full clone that is 100,248 to 100,384 commits behind.
+
+| Token | Advertisement | Extra objects |
+| --- | --- | --- |
+| Scope without a ref, ten bases | 241,209 bytes | 42 to 898 |
+| Scope with only a ref that the clone lacks | 5.3 KB | 73,034 |
+| The same with `base_oid` | 5.3 KB | 0 |
+
+The second row misses the target of 2,500. No list of 5 KB can meet it at every distance.
+
+The test found that packing could examine a large push before its transaction, and then leave the history unpacked for
+`packing.delay`. The examination now repeats with a backoff.

@@ -30,6 +30,58 @@ fn undoes_a_forced_push_through_a_node_that_missed_it() {
     local.assert_mirrored_at(&remote.get_url(WEST_2));
 }
 
+#[test]
+fn accepts_packs_that_build_on_missed_values() {
+    let cluster = TestCluster::start_private(&[]);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let base_oid = local.commit_file("base", "base");
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    remote.wait_until_converged(EAST_1);
+    cluster.kill_nodes(&[WEST_1, WEST_2]);
+    // A pack with 300,000 added bytes is spooled. Without a parent, only its deltas depend on the missed value.
+    let cases = [(1, 10, true), (1, 300_000, true), (1, 10, false), (1, 300_000, false), (12, 10, true)];
+    let pushes = cases.map(|case @ (value_count, added_size, has_parent)| {
+        let (mut bases, mut objects, mut new_oids) = (String::new(), String::new(), Vec::new());
+        for index in 0..value_count {
+            local.run_git(&["reset", "--hard", &base_oid]);
+            let content =
+                [format!("{case:?} {index}").into_bytes(), generate_random_bytes(2 * added_size + 4000)]
+                    .concat();
+            let missed_oid = local.commit_file("file", &content);
+            local.run_git(&["push", "--force", &remote.get_url(EAST_1), "main"]);
+            let addition = generate_random_bytes(added_size);
+            let mut new_oid = local.commit_file("file", [content, addition].concat());
+            if !has_parent {
+                new_oid = local.run_git(&["commit-tree", "-m", "Root", "HEAD^{tree}"]).trim().into();
+            }
+            let [tree, blob] = ["HEAD^{tree}", "HEAD:file"].map(|revision| local.resolve_revision(revision));
+            bases += &format!("-{missed_oid}\n");
+            objects += &format!("{new_oid}\n{tree} \n{blob} file\n");
+            new_oids.push(new_oid);
+        }
+        let pack = local
+            .run_git_with_input(&["pack-objects", "--stdout", "--window=100"], (bases + &objects).as_bytes());
+        assert!(
+            (added_size..added_size * 11 / 10 + 1000 * value_count).contains(&pack.len()),
+            "case={case:?}, size={}",
+            pack.len()
+        );
+        (new_oids, pack)
+    });
+    local.run_git(&["push", "--force", &remote.get_url(EAST_1), &format!("{base_oid}:{MAIN}")]);
+    cluster.restart_nodes(&[WEST_1, WEST_2]);
+    remote.wait_until_converged(EAST_1);
+    // Each majority now includes both nodes that missed the values.
+    cluster.kill_nodes(&[EAST_1, EAST_2]);
+
+    for (case, (new_oids, pack)) in cases.iter().zip(pushes) {
+        let name = format!("refs/heads/new-{}", new_oids[0]);
+        let report = remote.send_raw_push(WEST_1, "", &[(&name, None, Some(&new_oids[0]))], &pack);
+        assert!(report.contains(&format!("ok {name}")), "case={case:?}: {report}");
+    }
+    GitRepository::clone_remote(&["--mirror", &remote.get_url(WEST_2)]).check_objects();
+}
+
 const TOPIC: &str = "refs/heads/topics/a";
 
 /// The values of `TOPIC`, oldest first.

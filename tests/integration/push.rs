@@ -202,3 +202,113 @@ fn scoped_push_after_an_incremental_fetch_sends_only_new_objects() {
         assert!(size < 1000, "the push of {scope}/second has {size} bytes");
     }
 }
+
+#[test]
+fn remembers_a_fetched_value_that_main_has_replaced_since_the_listing() {
+    let cluster = TestCluster::get_shared();
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_with_history(600));
+    local.run_git(&["push", &remote.get_url(EAST_1), "main~500:refs/heads/main"]);
+    let agent = remote.issue_token(&["refs/heads/agent/*"], 3600);
+    let clone = GitRepository::clone_remote(&[&agent.get_url(WEST_1)]);
+    measure_push(&agent, &clone, EAST_2, "refs/heads/agent/first");
+    let listed_oid = local.resolve_revision("main~400");
+    let other_oid = local.run_git(&["commit-tree", "-m", "Other", "-p", "main~500", "main~500^{tree}"]);
+    local.run_git(&[
+        "push",
+        &remote.get_url(EAST_1),
+        "main",
+        &format!("{}:refs/heads/other", other_oid.trim()),
+    ]);
+    assert!(!agent.read_push_advertisement(EAST_2).contains(&listed_oid));
+
+    // This sends the same request as a fetch whose listing had `listed_oid` as the value of `main`.
+    clone.run_git(&["fetch", "origin", "other", &listed_oid]);
+    clone.run_git(&["reset", "--hard", &listed_oid]);
+    wait_until("the fetched commit is advertised", || {
+        agent.read_push_advertisement(EAST_2).contains(&listed_oid)
+    });
+    let size = measure_push(&agent, &clone, EAST_2, "refs/heads/agent/second");
+    assert!(size < 1000, "the push has {size} bytes");
+}
+
+/// Returns a linear history in which each commit adds three objects.
+fn create_linear_history(commit_count: usize) -> GitRepository {
+    let format_commit = |index| {
+        let header = format!("commit {MAIN}\ncommitter T <t> {} +0000\ndata 0\n", 1_700_000_000 + index);
+        format!("{header}M 100644 inline file-{}\ndata <<END\n{index}\nEND\n\n", index % 20)
+    };
+    let (local, stream) =
+        (GitRepository::create_empty(), (0..commit_count).map(format_commit).collect::<String>());
+    local.run_git_with_input(&["fast-import", "--quiet"], stream.as_bytes());
+    local
+}
+
+/// Pushes a new one-file commit on `origin/main` of `clone`, and returns the number of other objects in the pack.
+fn count_extra_objects(remote: &Remote, clone: &GitRepository, node_name: &str, ref_name: &str) -> usize {
+    clone.run_git(&["reset", "--hard", "origin/main"]);
+    clone.commit_file("new-file", ref_name);
+    let arguments = ["push", "--progress", &remote.get_url(node_name), &format!("HEAD:{ref_name}")];
+    let output = clone.create_command(&arguments).output().unwrap();
+    let errors = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{errors}");
+    let total = errors.split_once("Total ").and_then(|(_, text)| text.split_once(' '));
+    total.unwrap_or_else(|| panic!("no object count in {errors}")).0.parse::<usize>().unwrap() - 3
+}
+
+#[test]
+fn push_from_an_old_full_clone_sends_few_extra_objects_after_a_restart() {
+    let cluster = TestCluster::start_private(&[]);
+    let (remote, local) = (cluster.create_remote(), create_linear_history(9000));
+    // The nodes examine the objects for packing before the default branch reaches them.
+    local.run_git(&["push", &remote.get_url(EAST_1), "main:refs/heads/staging"]);
+    remote.wait_until_converged(EAST_1);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    let (agent, root_oid) =
+        (remote.issue_token(&["refs/heads/agent/*"], 3600), local.resolve_revision("main~8999"));
+    wait_until("the history is packed", || agent.read_push_advertisement(WEST_1).contains(&root_oid));
+    local.run_git(&["reset", "--hard", "main~6000"]);
+    let [first_clone, second_clone] =
+        [(); 2].map(|()| GitRepository::clone_remote(&["--no-local", local.get_path().to_str().unwrap()]));
+    cluster.kill_nodes(&[WEST_1]);
+    cluster.restart_nodes(&[WEST_1]);
+
+    let extra_count = count_extra_objects(&agent, &first_clone, WEST_1, "refs/heads/agent/first");
+    assert!(extra_count < 3 * 128, "extra_count={extra_count}");
+    // The scope now has a ref, which `second_clone` lacks.
+    let extra_count = count_extra_objects(&agent, &second_clone, WEST_1, "refs/heads/agent/second");
+    assert!(extra_count < 3 * 6000 / 4, "extra_count={extra_count}");
+    let size = agent.read_push_advertisement(WEST_1).len();
+    assert!(size < 5500, "the advertisement has {size} bytes");
+}
+
+#[test]
+fn advertises_the_base_oid_of_a_token_if_it_is_a_stored_commit() {
+    let cluster = TestCluster::get_shared();
+    let (remote, local) = (cluster.create_remote(), create_linear_history(4300));
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    local.run_git(&["reset", "--hard", "main~4200"]);
+    let clone = GitRepository::clone_remote(&["--no-local", "--depth=1", local.get_path().to_str().unwrap()]);
+    let issue_token = |base_oid: &str| {
+        let line = format!("token issue {} --write refs/heads/agent/* --base-oid {base_oid}", remote.name);
+        Remote { token: cluster.run_admin(&line).trim().into(), cluster: &cluster, name: remote.name.clone() }
+    };
+    let agent = issue_token(&clone.resolve_revision("HEAD"));
+    assert_eq!(count_extra_objects(&agent, &clone, WEST_1, "refs/heads/agent/first"), 0);
+    assert_contains(
+        &agent.read_push_advertisement(FAR_1),
+        &format!("{} .have", clone.resolve_revision("origin/main")),
+    );
+
+    for base_oid in ["1".repeat(40), local.resolve_revision("main^{tree}")] {
+        assert!(
+            !issue_token(&base_oid).read_push_advertisement(WEST_1).contains(&base_oid),
+            "base_oid={base_oid}"
+        );
+    }
+    for base_oid in ["main".into(), "1".repeat(64)] {
+        let request = serde_json::json!({"repository": remote.name, "base_oid": base_oid});
+        let response = cluster.call_api(EAST_1, "POST", "tokens", &request).expect_json(422);
+        assert_contains(response["error"]["message"].as_str().unwrap(), "base_oid");
+    }
+}

@@ -23,6 +23,9 @@ pub enum TokenCommand {
         /// How long the token is valid
         #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = humantime::parse_duration)]
         ttl: Duration,
+        /// The full oid of a commit that the client has. Pushes then omit all that it reaches
+        #[arg(long, value_name = "OID")]
+        base_oid: Option<String>,
     },
     /// Revoke the token on standard input, or the token with the given id
     Revoke {
@@ -42,9 +45,13 @@ struct IssuedToken {
 
 pub(crate) fn run_token_command(client: &Client, output: Output, command: TokenCommand) -> Result<()> {
     match command {
-        TokenCommand::Issue { repository, write_patterns, ttl } => {
-            let request =
-                json!({"repository": repository, "write": write_patterns, "ttl_seconds": ttl.as_secs()});
+        TokenCommand::Issue { repository, write_patterns, ttl, base_oid } => {
+            let request = json!({
+                "repository": repository,
+                "write": write_patterns,
+                "ttl_seconds": ttl.as_secs(),
+                "base_oid": base_oid,
+            });
             let issued: IssuedToken = client.call_api(Method::POST, "tokens", &request)?;
             if !output.is_json {
                 let expiry = UNIX_EPOCH + Duration::from_secs(issued.expires_at.into());

@@ -79,7 +79,7 @@ impl EntrySource for PackOverlay<'_> {
     }
 }
 
-/// Returns the sorted prerequisites of the pack.
+/// Returns the sorted prerequisites of the pack. After an error, the unchecked links remain in `table.open_links`.
 pub(super) fn check_connectivity(
     pack: &Content,
     table: &mut PackTable,
@@ -119,7 +119,7 @@ fn check_links(
 
     let mut prerequisites = Vec::new();
     let mut external_trees = OidMap::default();
-    for (oid, kind) in open_links.extract_if(|_, kind| *kind == ObjectKind::Commit) {
+    for (&oid, &kind) in open_links.iter().filter(|(_, kind)| **kind == ObjectKind::Commit) {
         let entry = store_reader.get_entry(&oid)?;
         check_kind(&oid, kind, entry.header.kind)?;
         let data = store_reader.resolve_entry(&entry)?.object.data;
@@ -131,7 +131,7 @@ fn check_links(
         prerequisites.push(oid);
     }
     // A link of the wrong kind stays open, and fails at its lookup.
-    open_links.retain(|oid, kind| implied_objects.get(oid) != Some(kind));
+    open_links.retain(|oid, kind| *kind != ObjectKind::Commit && implied_objects.get(oid) != Some(kind));
     if open_links.len() > MAX_DIRECT_LOOKUP_COUNT {
         let mut queued_trees = OidSet::default();
         for root_trees in pair_root_trees(&reader, entries, external_trees.clone())? {
@@ -153,7 +153,7 @@ fn check_links(
             )?;
         }
     }
-    for (oid, kind) in open_links.drain() {
+    for (oid, kind) in open_links.extract_if(|_, _| true) {
         check_kind(&oid, kind, store_reader.get_entry(&oid)?.header.kind)?;
         external_bases.remove(&oid);
         prerequisites.push(oid);

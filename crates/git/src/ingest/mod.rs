@@ -18,12 +18,15 @@ use std::path::PathBuf;
 
 pub(crate) use entry_name::{SpecialFile, check_entry_name};
 pub(crate) use fsck::{check_object, check_special_file};
+use refquorum_types::ObjectId;
 pub(crate) use scan::BYTES_PER_ENTRY;
 pub(crate) use tree_depth::TreeGraph;
 
 use crate::content::{Content, append_to_pack};
 use crate::error::check_limit;
-use crate::{Error, IndexedPack, MAX_DELTA_DEPTH, ObjectReader, PackData, PackManifest, Result, SpaceCheck};
+use crate::{
+    Error, IndexedPack, MAX_DELTA_DEPTH, ObjectKind, ObjectReader, PackData, PackManifest, Result, SpaceCheck,
+};
 
 pub(crate) const MAX_TREE_DEPTH: u32 = 2048;
 
@@ -86,17 +89,51 @@ impl Default for Limits {
     }
 }
 
+/// A pack that depends on an object that the store lacks. It can be validated again.
+pub struct IncompletePack {
+    pub data: PackData,
+    pub missing_oid: ObjectId,
+    /// The unchecked links to commits. These and `other_oids` may be stored, or be unresolved deltas of the pack.
+    pub commit_oids: Vec<ObjectId>,
+    /// The other unchecked links, and the unresolved delta bases.
+    pub other_oids: Vec<ObjectId>,
+}
+
+impl IncompletePack {
+    fn new(data: PackData, missing_oid: ObjectId, table: table::PackTable) -> Self {
+        let (mut commit_oids, mut other_oids) = (Vec::new(), table.unresolved_bases);
+        for (oid, kind) in table.open_links {
+            if kind == ObjectKind::Commit { commit_oids.push(oid) } else { other_oids.push(oid) }
+        }
+        for oids in [&mut commit_oids, &mut other_oids] {
+            oids.sort_unstable();
+            oids.dedup();
+        }
+        Self { data, missing_oid, commit_oids, other_oids }
+    }
+}
+
 /// Validates a pack against the store. The returned data may have whole entries appended after the trailer.
 ///
 /// Every object of an accepted pack has all its links in the pack, or in the store as long as the
 /// manifest's prerequisites are. The caller must pin the prerequisites and check them again when it stores.
 pub fn index_pack(data: PackData, reader: &ObjectReader<'_>, limits: &Limits) -> Result<IndexedPack> {
+    try_index_pack(data, reader, limits)?.map_err(|pack| Error::MissingObject { oid: pack.missing_oid })
+}
+
+/// Like [`index_pack`], but returns an [`IncompletePack`] instead of the error for a missing link or delta base.
+pub fn try_index_pack(
+    data: PackData,
+    reader: &ObjectReader<'_>,
+    limits: &Limits,
+) -> Result<Result<IndexedPack, IncompletePack>> {
     // The pack supersedes its bases, so another push is unlikely to need them.
     let reader = &ObjectReader { caches_delta_results: false, ..*reader };
     if let PackData::Memory(bytes) = &data {
         // A base that is cached but not stored fails the final check, although the pack may contain it.
         match validate_pack(PackData::Memory(bytes.clone()), reader, limits, true) {
-            Err(Error::MissingObject { oid }) if reader.find_cached_object(&oid).is_some() => {}
+            Err(Error::MissingObject { oid }) | Ok(Err(IncompletePack { missing_oid: oid, .. }))
+                if reader.find_cached_object(&oid).is_some() => {}
             result => return result,
         }
     }
@@ -109,14 +146,29 @@ fn validate_pack(
     reader: &ObjectReader<'_>,
     limits: &Limits,
     uses_cached_bases: bool,
-) -> Result<IndexedPack> {
+) -> Result<Result<IndexedPack, IncompletePack>> {
     let pack = Content::open_pack(&data)?;
     check_limit("max_pack_size", limits.max_pack_size, pack.get_size())?;
     let (table, scanned) = scan::scan_pack(&pack, reader, limits)?;
     let (mut table, appendix) =
         resolve::resolve_pack(&pack, scanned, table, reader, limits, uses_cached_bases)?;
-    let data = append_to_pack(data, appendix, limits)?;
-    let prerequisites =
-        connectivity::check_connectivity(&Content::open_pack(&data)?, &mut table, reader, limits)?;
-    Ok(IndexedPack { manifest: PackManifest { entries: table.entries.into_entries(), prerequisites }, data })
+    if let Some(&oid) = table.unresolved_bases.first() {
+        return Ok(Err(IncompletePack::new(data, oid, table)));
+    }
+    let mut data = append_to_pack(data, appendix, limits)?;
+    match connectivity::check_connectivity(&Content::open_pack(&data)?, &mut table, reader, limits) {
+        Ok(prerequisites) => {
+            let manifest = PackManifest { entries: table.entries.into_entries(), prerequisites };
+            Ok(Ok(IndexedPack { manifest, data }))
+        }
+        Err(Error::MissingObject { oid }) => {
+            // The next validation expects the trailer at the end, so the appendix is removed.
+            match &mut data {
+                PackData::Memory(bytes) => bytes.truncate(pack.get_size() as usize),
+                PackData::File(file) => file.as_file().set_len(pack.get_size())?,
+            }
+            Ok(Err(IncompletePack::new(data, oid, table)))
+        }
+        Err(error) => Err(error),
+    }
 }

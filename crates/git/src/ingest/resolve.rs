@@ -64,7 +64,7 @@ struct Resolver<'a> {
     max_expanded_size: AtomicU64,
 }
 
-/// Returns the completed table and the bytes to append to the pack.
+/// Returns the table, which is complete unless it has `unresolved_bases`, and the bytes to append to the pack.
 pub(super) fn resolve_pack(
     pack: &Content,
     scanned: ScannedPack,
@@ -168,8 +168,11 @@ impl Resolver<'_> {
                 self.resolve_descendants(base)?;
             }
         }
-        if let Some((oid, _)) = ref_deltas.into_iter().find(is_unresolved) {
-            return Err(Error::MissingObject { oid: *oid });
+        let unresolved_bases: Vec<_> =
+            ref_deltas.into_iter().filter(is_unresolved).map(|(oid, _)| *oid).collect();
+        if !unresolved_bases.is_empty() {
+            self.table.lock().unresolved_bases = unresolved_bases;
+            return Ok(());
         }
         match deltas.iter().find(|delta| !delta.is_claimed.load(Relaxed)) {
             Some(delta) => Err(Error::InvalidPack(format!(

@@ -67,6 +67,8 @@ pub(super) struct PackTable {
     pub(super) open_links: OidMap<ObjectKind>,
     /// Delta bases outside the pack, and whether the store has confirmed each.
     pub(super) external_bases: OidMap<bool>,
+    /// The bases of the deltas that could not be resolved, in pack order.
+    pub(super) unresolved_bases: Vec<ObjectId>,
     /// Objects that an external base or the target of an open link reaches.
     pub(super) implied_objects: OidMap<ObjectKind>,
     pub(super) special_files: foldhash::HashSet<(ObjectId, SpecialFile)>,

@@ -6,6 +6,7 @@ use std::ops::Range;
 use refquorum_types::ObjectId;
 use serde::{Deserialize, Serialize};
 
+use super::SampledCommit;
 use crate::{ObjectKind, Result, StoredEntry};
 
 /// The entries of one kind in a pack file.
@@ -39,6 +40,8 @@ pub struct Segment {
     pub id: u64,
     pub tip: ObjectId,
     pub ranges: PackRanges,
+    /// Oldest first, and ending with `tip`.
+    pub commit_sample: Vec<SampledCommit>,
 }
 
 /// A snapshot of the segments. Their ranges stay readable until it is dropped, but it pins no object.

@@ -8,7 +8,7 @@ use hashbrown::HashTable;
 use refquorum_types::ObjectId;
 use serde::{Deserialize, Serialize};
 
-use super::PackedHistory;
+use super::{PackedHistory, SampleSpacing, SampledCommit};
 use crate::object::{TreeDiff, TreeEntry};
 use crate::{ObjectKind, ObjectReader, OidSet, Result, StoredEntry};
 
@@ -56,6 +56,8 @@ pub struct PackPlan {
     indexes: HashTable<usize>,
     hasher: RandomState,
     stored_bytes: u64,
+    /// For a new segment, the commits from which its sample is selected.
+    pub sample_candidates: Vec<SampledCommit>,
 }
 
 impl PackPlan {
@@ -232,8 +234,17 @@ impl UnpackedCommits {
         limit: PackSize,
     ) -> Result<Option<(ObjectId, PackPlan)>> {
         let mut plan = PackPlan::default();
+        let segments = history.get_segments().iter();
+        let mut position =
+            segments.map(|segment| segment.ranges.get_range(ObjectKind::Commit).object_count).sum();
         while let Some((commit, can_end_segment)) = self.commits.pop_front() {
             plan.add_commit(reader, history, &commit)?;
+            // A commit of a merged branch does not reach all earlier ones, so it only fills a gap.
+            let ends_gap = |last: &SampledCommit| position >= last.position + SampleSpacing::STORED.min_gap;
+            if can_end_segment || plan.sample_candidates.last().is_none_or(ends_gap) {
+                plan.sample_candidates.push(SampledCommit { position, oid: commit });
+            }
+            position += 1;
             if can_end_segment && (self.commits.is_empty() || plan.get_size().reaches_limit(limit)) {
                 return Ok(Some((commit, plan)));
             }

@@ -4,25 +4,31 @@
 //! every ancestor of its base, so a sample of the history suffices. A depth-1 clone has just its base.
 
 use std::collections::BinaryHeap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use refquorum_types::ObjectId;
 
 use crate::advertisement::encode_ref_line;
 use crate::error::check_kind;
+use crate::packed::SampleSpacing;
 use crate::{ObjectKind, ObjectReader, OidSet, Result};
 
 /// Number of recent commits that the dense lines list.
 const DENSE_COMMIT_COUNT: usize = 4096;
 /// The sparse lines skip at most one commit per this many commits of distance from the tip.
 const SPARSE_GAP_DIVISOR: usize = 12;
+/// The sparse lines of the commits that are older than the dense ones.
+const PACKED_SPARSE_SPACING: SampleSpacing =
+    SampleSpacing { min_gap: DENSE_COMMIT_COUNT as u64 / 4, gap_divisor: 4 };
 /// A tip that adds more commits than this gets a new list instead of an extended one.
 const MAX_EXTENSION_COMMIT_COUNT: usize = 128;
 
 /// Encoded `.have` lines for the history of one tip.
 pub struct HaveList {
     tip: ObjectId,
-    /// One line per commit, newest first. All lines have the same length.
+    line_length: usize,
+    /// One line per commit, newest first.
     dense_lines: Bytes,
     sparse_lines: Bytes,
 }
@@ -49,7 +55,7 @@ impl HaveList {
         for index in std::iter::successors(Some(0), get_next_index) {
             sparse_lines.extend_from_slice(&lines[index * line_length..][..line_length]);
         }
-        Ok(Self { tip: *tip, dense_lines: lines.into(), sparse_lines: sparse_lines.into() })
+        Ok(Self { tip: *tip, line_length, dense_lines: lines.into(), sparse_lines: sparse_lines.into() })
     }
 
     /// Prepends the commits that `tip` adds. Returns `None` if they are many, or do not reach `self.tip`.
@@ -82,6 +88,23 @@ impl HaveList {
         self.sparse_lines.clone()
     }
 
+    /// Returns whether the history may have commits that the dense lines omit.
+    pub fn is_truncated(&self) -> bool {
+        self.dense_lines.len() == DENSE_COMMIT_COUNT * self.line_length
+    }
+
+    /// Returns the one of `oids` that is the most recent commit in the dense lines.
+    pub fn find_newest_commit(&self, oids: &[ObjectId]) -> Option<ObjectId> {
+        let mut oids = oids.to_vec();
+        oids.sort_unstable();
+        let hex_length = self.tip.kind().len_in_hex();
+        let parse_line = |line: &[u8]| ObjectId::from_hex(&line[4..][..hex_length]).ok();
+        self.dense_lines
+            .chunks(self.line_length)
+            .filter_map(parse_line)
+            .find(|oid| oids.binary_search(oid).is_ok())
+    }
+
     /// Appends the line of `oid` if it is one of the recent commits.
     pub fn append_recent_line(&self, output: &mut Vec<u8>, oid: &ObjectId) {
         let line = encode_have_line(oid);
@@ -96,7 +119,46 @@ impl HaveList {
     }
 }
 
-fn encode_have_line(oid: &ObjectId) -> Vec<u8> {
+/// Encoded `.have` lines for the commit samples of the packed history. Building them reads no object.
+pub struct PackedHaveList {
+    last_segment_id: u64,
+    /// Accompanies [`HaveList::get_dense_lines`].
+    pub dense_lines: Vec<u8>,
+    /// Accompanies [`HaveList::get_sparse_lines`].
+    pub sparse_lines: Vec<u8>,
+    /// Replaces both kinds of sparse lines while no [`HaveList`] is available.
+    pub fallback_lines: Vec<u8>,
+}
+
+impl PackedHaveList {
+    /// Returns `previous` if it is current, and `None` if the repository has no segment.
+    pub fn update_list(reader: &ObjectReader<'_>, previous: Option<Arc<Self>>) -> Result<Option<Arc<Self>>> {
+        let history = reader.source.get_packed_history()?;
+        let Some(segments @ [.., last_segment]) = history.as_ref().map(|history| history.get_segments())
+        else {
+            return Ok(None);
+        };
+        if previous.as_ref().is_some_and(|list| list.last_segment_id == last_segment.id) {
+            return Ok(previous);
+        }
+        let sample: Vec<_> = segments.iter().flat_map(|segment| &segment.commit_sample).copied().collect();
+        let encode_lines = |spacing: SampleSpacing| {
+            let commits = spacing.select_commits(&sample, sample.last().map_or(0, |commit| commit.position));
+            commits.iter().rev().flat_map(|commit| encode_have_line(&commit.oid)).collect()
+        };
+        Ok(Some(Arc::new(Self {
+            last_segment_id: last_segment.id,
+            dense_lines: encode_lines(SampleSpacing::STORED),
+            sparse_lines: encode_lines(PACKED_SPARSE_SPACING),
+            fallback_lines: encode_lines(SampleSpacing {
+                min_gap: 1,
+                gap_divisor: SPARSE_GAP_DIVISOR as u64,
+            }),
+        })))
+    }
+}
+
+pub fn encode_have_line(oid: &ObjectId) -> Vec<u8> {
     let mut line = Vec::with_capacity(80);
     encode_ref_line(&mut line, ".have", oid);
     line

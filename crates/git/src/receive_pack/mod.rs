@@ -3,7 +3,7 @@
 mod haves;
 mod request;
 
-pub use haves::HaveList;
+pub use haves::{HaveList, PackedHaveList, encode_have_line};
 use refquorum_types::{ObjectFormat, ObjectId};
 pub use request::{Capabilities, Command, MAX_COMMAND_SECTION_SIZE, PushParser, PushRequest};
 

@@ -57,7 +57,8 @@ fn is_full_name(name: &str) -> bool {
 }
 
 impl FetchRequest {
-    fn can_send_pack(&self) -> bool {
+    /// Returns whether this round of the negotiation can end with a pack.
+    pub fn can_send_pack(&self) -> bool {
         !self.wants.is_empty() && self.has_negotiation && (self.is_done || self.allows_pack_without_done)
     }
 

@@ -7,6 +7,7 @@ use refquorum_types::RepositoryName;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::parse_oid_field;
 use crate::call::Call;
 use crate::error::{Error, Result};
 use crate::response::{Response, build_empty_response, build_json_response};
@@ -28,6 +29,8 @@ struct TokenRequest {
     write: Vec<String>,
     /// The default is 3600.
     ttl_seconds: Option<u64>,
+    /// A commit that the client has. If the repository has it too, a push omits all that it reaches.
+    base_oid: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -65,7 +68,9 @@ pub(crate) async fn issue_token(call: &Call<'_>) -> Result<Response> {
     repository.read_refs([]).await?;
     let key = Some(repository.get_token_key());
     let grant = Grant::Repository { name, key, write_scope: WriteScope::new(patterns) };
-    let claims = Claims::new(grant, Duration::from_secs(ttl_seconds));
+    let mut claims = Claims::new(grant, Duration::from_secs(ttl_seconds));
+    claims.base_oid =
+        parse_oid_field(repository.get_object_format(), "base_oid", request.base_oid.as_deref())?;
     let token = IssuedToken {
         token: call.server.tokens.sign_claims(&claims),
         id: format!("{:032x}", claims.get_id()),

@@ -7,7 +7,8 @@ use refquorum_git::receive_pack::encode_advertisement_start;
 use refquorum_git::upload_pack::{ProtocolVersion, encode_v0_advertisement_start, encode_v2_advertisement};
 use refquorum_types::RefTarget;
 
-use super::{FetchRefs, RepositoryCache, get_protocol_version};
+use super::haves::{append_base_line, append_history_lines};
+use super::{FetchRefs, get_protocol_version};
 use crate::call::Call;
 use crate::error::Result;
 use crate::listing::{LineFormat, ListingWriter};
@@ -80,15 +81,10 @@ pub(crate) async fn advertise_push(call: &Call<'_>, repository: &Repository) -> 
         encode_advertisement_start(&mut writer.buffer, format, None);
     }
     if let Some(tip) = snapshot.get_ref(default_branch.as_str()) {
-        let cache = &repository.get_cache::<RepositoryCache>().haves;
-        if let Some(haves) = cache.get_list(call.server, repository, tip.oid).await? {
-            let lines = if has_writable_ref { haves.get_sparse_lines() } else { haves.get_dense_lines() };
-            if has_writable_ref && let Some(tips) = repository.find_clone_tips(write_scope.compute_hash()) {
-                tips.iter().for_each(|tip| haves.append_recent_line(&mut writer.buffer, &tip.get_oid()));
-            }
-            writer.buffer.reserve(lines.len() + 4);
-            writer.buffer.extend_from_slice(&lines);
-        }
+        append_history_lines(&mut writer.buffer, call, repository, tip.oid, has_writable_ref).await?;
+    }
+    if let Some(base_oid) = call.claims.base_oid {
+        append_base_line(&mut writer.buffer, repository, base_oid).await?;
     }
     encode_flush(&mut writer.buffer);
     Ok(writer.finish_response(PUSH_TYPE))

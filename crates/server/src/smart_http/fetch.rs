@@ -4,7 +4,7 @@ use std::io::Write;
 use std::sync::Arc;
 
 use http::{HeaderValue, StatusCode};
-use refquorum_cluster::{Error as ClusterError, ReceivedTip, RefSnapshot, Repository, Selector};
+use refquorum_cluster::{Error as ClusterError, RefSnapshot, Repository, Selector};
 use refquorum_git::pkt_line::{encode_error, encode_flush};
 use refquorum_git::upload_pack::{FetchRequest, ListRefsRequest, RefSelection, Request, parse_request};
 use refquorum_git::{Error as GitError, Reservation, ShortagePolicy};
@@ -13,6 +13,7 @@ use refquorum_transport::body::create_full_body;
 use refquorum_types::{RefName, RefTarget};
 use smallvec::SmallVec;
 
+use super::haves::record_received_tip;
 use super::{FetchRefs, get_protocol_version};
 use crate::call::Call;
 use crate::error::{Error, Result};
@@ -109,12 +110,7 @@ async fn generate_body(
 ) -> Result<Body> {
     let (pin_oids, is_cheap) = {
         let refs = FetchRefs { repository, snapshot: &snapshot };
-        let write_scope = call.claims.get_write_scope();
-        let clone_tip = request.find_clone_tip().map(ReceivedTip::Clone);
-        let tip = clone_tip.or_else(|| request.find_fetched_head(&refs).map(ReceivedTip::Fetch));
-        if let Some(tip) = tip.filter(|_| !write_scope.get_patterns().is_empty()) {
-            repository.record_clone_tip(write_scope.compute_hash(), tip);
-        }
+        record_received_tip(call, &request, &refs);
         (request.list_pin_oids(&refs), request.is_cheap())
     };
     let (pin, id, repository) =

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
-use refquorum_types::{RefName, RepositoryKey, RepositoryName};
+use refquorum_types::{ObjectId, RefName, RepositoryKey, RepositoryName};
 use serde::{Deserialize, Serialize};
 
 use super::{RefPattern, WriteScope, build_unauthorized_error};
@@ -18,6 +18,9 @@ pub(crate) struct Claims {
     pub id: [u8; 16],
     pub expiry_unix_milliseconds: u64,
     grant: Grant,
+    /// A commit that the client has. If present, it follows the other claims in the token.
+    #[serde(skip)]
+    pub base_oid: Option<ObjectId>,
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,7 +44,7 @@ impl Claims {
     pub fn new(grant: Grant, ttl: Duration) -> Self {
         let ttl_milliseconds = u64::try_from(ttl.as_millis()).unwrap_or(u64::MAX);
         let expiry_unix_milliseconds = get_unix_milliseconds().saturating_add(ttl_milliseconds);
-        Self { id: rand::random(), expiry_unix_milliseconds, grant }
+        Self { id: rand::random(), expiry_unix_milliseconds, grant, base_oid: None }
     }
 
     pub fn get_id(&self) -> u128 {

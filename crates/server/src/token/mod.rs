@@ -36,6 +36,9 @@ fn create_mac_key(key: &TokenKey) -> hmac::Key {
 fn sign_claims(keys: &TokenKeys, claims: &Claims) -> String {
     let mut payload = Vec::new();
     postcard::to_extend(claims, &mut payload).expect("encoding into a vector cannot fail");
+    if let Some(base_oid) = &claims.base_oid {
+        postcard::to_extend(base_oid, &mut payload).expect("encoding into a vector cannot fail");
+    }
     let key = keys.get_signing_key();
     let message = format!("{TOKEN_PREFIX}{}.{}", key.id, URL_SAFE_NO_PAD.encode(payload));
     format!("{message}.{}", URL_SAFE_NO_PAD.encode(hmac::sign(&create_mac_key(key), message.as_bytes())))
@@ -47,7 +50,12 @@ fn verify_token(keys: &TokenKeys, token: &str) -> Option<Claims> {
     let (key_id, payload) = message.strip_prefix(TOKEN_PREFIX)?.split_once('.')?;
     let mac_key = create_mac_key(keys.find_key(key_id)?);
     hmac::verify(&mac_key, message.as_bytes(), &URL_SAFE_NO_PAD.decode(mac).ok()?).ok()?;
-    postcard::from_bytes_exact(&URL_SAFE_NO_PAD.decode(payload).ok()?).ok()
+    let payload = URL_SAFE_NO_PAD.decode(payload).ok()?;
+    postcard::from_bytes_exact(&payload).ok().or_else(|| {
+        let (mut claims, base_oid): (Claims, _) = postcard::from_bytes_exact(&payload).ok()?;
+        claims.base_oid = Some(base_oid);
+        Some(claims)
+    })
 }
 
 /// Returns `text` without the tokens in it, for a message that quotes a client's input.

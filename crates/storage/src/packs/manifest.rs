@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use refquorum_git::packed::{PackRanges, PackSize};
+use refquorum_git::packed::{PackRanges, PackSize, SampleSpacing, SampledCommit};
 use refquorum_types::{ObjectId, RefName};
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,8 @@ pub struct PackRecord {
     pub layout: IndexLayout,
     /// `None` unless the pack is a segment.
     pub tip: Option<ObjectId>,
+    /// Empty unless the pack is a segment.
+    pub commit_sample: Vec<SampledCommit>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -68,7 +70,18 @@ impl Manifest {
 
     /// Turns the segments from `first_index` on into the oldest branch packs.
     pub fn demote_segments(&mut self, first_index: usize) {
-        self.packs[first_index..].iter_mut().for_each(|pack| pack.tip = None);
+        self.packs[first_index..]
+            .iter_mut()
+            .for_each(|pack| (pack.tip, pack.commit_sample) = (None, Vec::new()));
+    }
+
+    /// Reduces the sample of each segment to the spacing for its distance from the last tip.
+    pub fn reduce_commit_samples(&mut self) {
+        let last_commit = self.packs.iter().rev().find_map(|pack| pack.commit_sample.last());
+        let tip_position = last_commit.map_or(0, |commit| commit.position);
+        for pack in &mut self.packs {
+            pack.commit_sample = SampleSpacing::STORED.select_commits(&pack.commit_sample, tip_position);
+        }
     }
 
     /// Returns the length of each file by its number.

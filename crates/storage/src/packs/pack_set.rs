@@ -51,7 +51,12 @@ impl PackSet {
         probes.sort_unstable();
         let segments = (manifest.packs.iter())
             .map_while(|pack| {
-                Some(Segment { id: pack.data.number, tip: pack.tip?, ranges: pack.ranges.clone() })
+                Some(Segment {
+                    id: pack.data.number,
+                    tip: pack.tip?,
+                    ranges: pack.ranges.clone(),
+                    commit_sample: pack.commit_sample.clone(),
+                })
             })
             .collect();
         Self { engine, repository, manifest, is_replaced: false.into(), segments, pack_indexes, probes }

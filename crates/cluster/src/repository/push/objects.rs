@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::HashSet;
 use refquorum_git::{
-    Error as GitError, Limits, ObjectKind, PackData, Reservation, ShortagePolicy, index_pack,
+    Error as GitError, IncompletePack, Limits, ObjectKind, PackData, Reservation, ShortagePolicy,
+    try_index_pack,
 };
 use refquorum_replication::{Command, Value};
 use refquorum_storage::{InsertError, Pin, SpaceUse, get_stored_size};
@@ -28,6 +29,10 @@ const MAX_INLINE_INFLATED_SIZE: u64 = 4 << 20;
 const MAX_STORED_SIZE_NAME: &str = "max_stored_size";
 /// With a slower disk, `stored_bytes` omits the newest packs.
 const INDEX_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds the validations of one pack that follow a fetch of its missing objects.
+const MAX_REVALIDATION_COUNT: usize = 4;
+/// Bounds the oids of one request to the peers.
+const MAX_REQUESTED_OID_COUNT: usize = 1 << 16;
 
 struct StoredPack {
     pin: Pin,
@@ -53,14 +58,17 @@ impl Repository {
         max_inflated_size: u64,
         new_oids: &[ObjectId],
         reservation: &Reservation,
-    ) -> Result<StoredPack, GitError> {
+    ) -> Result<Result<StoredPack, IncompletePack>, GitError> {
         self.repositories.context.counters.validated_packs.inc();
         let limits = Limits {
             max_inflated_size,
             allows_unordered_trees: self.allows_unordered_trees,
             ..self.repositories.transfer.pack_limits.clone()
         };
-        let pack = index_pack(data, &self.get_reader().with_reservation(reservation), &limits)?;
+        let pack = match try_index_pack(data, &self.get_reader().with_reservation(reservation), &limits)? {
+            Ok(pack) => pack,
+            Err(incomplete_pack) => return Ok(Err(incomplete_pack)),
+        };
         if let size @ 1.. = get_stored_size(&pack) {
             let get_use = |growth_bytes| SpaceUse::PushedObjects { growth_bytes };
             let check_space = |space| self.handle.objects.check_growth(space, size, size, get_use);
@@ -71,7 +79,7 @@ impl Repository {
         let pushed_pack =
             self.repositories.transfer.pushed_packs.register_pack(&self.handle.id, &pack, new_oids)?;
         match self.handle.objects.insert_pushed_pack(pack, self.get_settings().max_stored_size) {
-            Ok(pin) => Ok(StoredPack { pin, attachment, pushed_pack }),
+            Ok(pin) => Ok(Ok(StoredPack { pin, attachment, pushed_pack })),
             Err(InsertError::MissingPrerequisites(oids)) => Err(GitError::MissingObject { oid: oids[0] }),
             Err(InsertError::SizeLimit { size, limit }) => {
                 Err(GitError::LimitExceeded { name: MAX_STORED_SIZE_NAME, limit, actual: size })
@@ -107,7 +115,8 @@ impl Push<'_> {
                 &[],
                 &reservation,
             ) {
-                Err(
+                Ok(Err(_))
+                | Err(
                     GitError::MissingObject { .. }
                     | GitError::MemoryShortage { .. }
                     | GitError::LimitExceeded {
@@ -118,33 +127,61 @@ impl Push<'_> {
                 Err(GitError::Io(error)) if error.kind() == io::ErrorKind::StorageFull => {
                     return Err(self.refuse_or_forward(error));
                 }
-                result => (inline_result, self.assumed_settings) = (Some(result?), Some(settings)),
+                result => (inline_result, self.assumed_settings) = (result?.ok(), Some(settings)),
             }
         }
         let StoredPack { pin, attachment, pushed_pack } = match inline_result {
             Some(stored) => stored,
-            // This validation is the last, so the barrier for a missing object comes first.
-            None => {
-                if !self.has_full_barrier {
-                    self.run_barrier(true).await?;
-                }
-                let repository = self.repository.clone();
-                let reservation = repository
-                    .repositories
-                    .context
-                    .memory_budget
-                    .create_reservation(ShortagePolicy::WaitOrFail);
-                reservation.hold_while_small(
-                    repository.handle.admission.validation_threads.clone().acquire_owned().await,
-                );
-                let new_oids = self.list_oids(|command| &command.new);
-                let store_pack = move || repository.store_pack(data, u64::MAX, &new_oids, &reservation);
-                self.repository.repositories.context.run_blocking(store_pack).await?
-            }
+            None => Box::pin(self.complete_and_store_pack(data)).await?,
         };
         self.pins.push(pin);
         self.pushed_pack = pushed_pack;
         Ok(attachment)
+    }
+
+    /// Stores a pack on the blocking pool. It may depend on any value that a peer retains.
+    async fn complete_and_store_pack(&mut self, mut data: PackData) -> Result<StoredPack> {
+        if !self.has_full_barrier {
+            self.run_barrier(true).await?;
+        }
+        let Repository { repositories, handle, .. } = self.repository;
+        for _ in 0..=MAX_REVALIDATION_COUNT {
+            let reservation =
+                repositories.context.memory_budget.create_reservation(ShortagePolicy::WaitOrFail);
+            reservation.hold_while_small(handle.admission.validation_threads.clone().acquire_owned().await);
+            let (repository, new_oids) = (self.repository.clone(), self.list_oids(|command| &command.new));
+            let store_pack = move || repository.store_pack(data, u64::MAX, &new_oids, &reservation);
+            data = match repositories.context.run_blocking(store_pack).await? {
+                Ok(stored_pack) => return Ok(stored_pack),
+                Err(incomplete_pack) => self.fetch_prerequisites(incomplete_pack).await?,
+            };
+        }
+        Err(Error::Overloaded(format!(
+            "this replica lacks objects for the pack after max_revalidation_count={MAX_REVALIDATION_COUNT}"
+        )))
+    }
+
+    /// Copies and pins what `pack` depends on. Fails if no replica retains any of its missing objects.
+    async fn fetch_prerequisites(&mut self, pack: IncompletePack) -> Result<PackData> {
+        // The push is probably invalid, so the other pushes of its ref must not wait for the peers' answers.
+        self.turn = None;
+        // The commits usually reach all other objects, and their transfer omits what this replica has.
+        let (missing_oids, mut has_new_objects) = ([pack.missing_oid], false);
+        let groups = [&pack.commit_oids[..], &pack.other_oids, &missing_oids];
+        for oids in
+            groups.into_iter().flat_map(|oids| oids.chunks(MAX_REQUESTED_OID_COUNT)).collect::<Vec<_>>()
+        {
+            let local_pin = self.repository.pin_objects(oids.to_vec()).await?;
+            let pin = self.repository.pin_retained_objects(local_pin.get_missing()).await?;
+            has_new_objects |= pin.get_missing().len() < local_pin.get_missing().len()
+                || (oids == missing_oids && pin.is_complete());
+            self.pins.extend([local_pin, pin]);
+        }
+        if has_new_objects {
+            Ok(pack.data)
+        } else {
+            Err(GitError::MissingObject { oid: pack.missing_oid }.into())
+        }
     }
 
     /// Returns the result of a push in memory that lacks disk space. If this node is into its reserve, a replica

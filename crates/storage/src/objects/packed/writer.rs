@@ -62,11 +62,16 @@ impl<'a> ManifestUpdate<'a> {
     pub fn replace_packs(
         &mut self,
         replaced: Range<usize>,
-        plan: PackPlan,
+        mut plan: PackPlan,
         tip: Option<ObjectId>,
     ) -> io::Result<()> {
+        let replaced_samples =
+            self.manifest.packs[replaced.clone()].iter().flat_map(|pack| &pack.commit_sample);
+        let commit_sample =
+            replaced_samples.copied().chain(std::mem::take(&mut plan.sample_candidates)).collect();
         let pack = self.write_pack(plan, tip, replaced.start, |_| Ok(true))?;
-        self.manifest.packs.splice(replaced, pack);
+        self.manifest.packs.splice(replaced, pack.map(|pack| PackRecord { commit_sample, ..pack }));
+        self.manifest.reduce_commit_samples();
         Ok(())
     }
 
@@ -101,7 +106,7 @@ impl<'a> ManifestUpdate<'a> {
         let entries = written.plan.iterate_entries().inspect(|_| source.pacer.pace_task());
         let (index, layout) =
             self.write_file(|output| write_pack_index(output, hash_seed, entries, &checksums))?;
-        Ok(Some(PackRecord { data, ranges: written.ranges, index, layout, tip }))
+        Ok(Some(PackRecord { data, ranges: written.ranges, index, layout, tip, commit_sample: Vec::new() }))
     }
 
     fn write_file<T>(
