@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -427,4 +428,50 @@ fn frees_an_upload_of_objects_that_are_already_packed() {
     store.insert_pack(builder.build_file_pack(&storage)).unwrap();
     assert_eq!(measure_bytes(), expected);
     assert_eq!(insert_and_pack(), expected);
+}
+
+#[test]
+fn keeps_garbage_that_is_pinned_while_its_pack_is_rewritten() {
+    type Callback = Box<dyn FnOnce() + Send>;
+    let (mut fixture, on_write) = (Fixture::with_small_packs(), Arc::new(Mutex::new(None::<Callback>)));
+    let callback = on_write.clone();
+    fixture.options.measure_space = Arc::new(move |_| {
+        callback.lock().take().into_iter().for_each(|callback| callback());
+        Ok((1 << 40, 1 << 40))
+    });
+    let storage = fixture.open_storage();
+    let (store, mut builder) = (storage.open_objects(&REPOSITORY), PackBuilder::default());
+    let root = builder.add_blob(&generate_bytes(100, 3 << 20));
+    let blobs: Vec<_> = (0..10).map(|seed| builder.add_blob(&generate_bytes(seed, 10))).collect();
+    let tree = builder.add_tree(&blobs[..3], &[]);
+    store.insert_pack(builder.build_pack()).unwrap();
+    store.pack_objects(None).unwrap();
+    let pinning_store = store.clone();
+    *on_write.lock() = Some(Box::new(move || assert!(pinning_store.touch_objects(&[tree]).unwrap())));
+    assert_eq!(storage.collect_garbage(&REPOSITORY, || Ok(vec![root])).unwrap(), 7);
+    assert_eq!((read_closure(&store, &[root, tree]).len(), store.offer_packs().unwrap().len()), (5, 2));
+}
+
+#[test]
+fn packs_no_object_without_its_links_while_others_arrive() {
+    let mut fixture = Fixture::new();
+    (fixture.options.segment_bytes, fixture.options.data_file_bytes) = (4 << 20, u64::MAX);
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let insert_tree = |seed: u64| {
+        let mut builder = PackBuilder::default();
+        let blob = builder.add_blob(&seed.to_le_bytes());
+        let tree = builder.add_tree(&[blob], &[]);
+        store.insert_pack(builder.build_pack()).unwrap();
+        [tree, blob]
+    };
+    let packed_oid = (0..4000).map(insert_tree).collect::<Vec<_>>()[0][0];
+    let pairs: Vec<_> = std::thread::scope(|scope| {
+        let packer = scope.spawn(|| store.pack_objects(None).unwrap());
+        (4000..30_000).take_while(|_| !packer.is_finished()).map(insert_tree).collect()
+    });
+    let find_file = |oid| store.find_entry(&oid).unwrap().unwrap().file;
+    for pair in pairs {
+        assert_ne!(pair.map(|oid| find_file(oid) == find_file(packed_oid)), [true, false]);
+    }
 }
