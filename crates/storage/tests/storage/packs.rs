@@ -454,7 +454,7 @@ fn keeps_garbage_that_is_pinned_while_its_pack_is_rewritten() {
 
 #[test]
 fn packs_no_object_without_its_links_while_others_arrive() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::with_checkpoints();
     (fixture.options.segment_bytes, fixture.options.data_file_bytes) = (4 << 20, u64::MAX);
     let storage = fixture.open_storage();
     let store = storage.open_objects(&REPOSITORY);
@@ -465,10 +465,12 @@ fn packs_no_object_without_its_links_while_others_arrive() {
         store.insert_pack(builder.build_pack()).unwrap();
         [tree, blob]
     };
-    let packed_oid = (0..4000).map(insert_tree).collect::<Vec<_>>()[0][0];
+    let packed_oid = (0..20_000).map(insert_tree).collect::<Vec<_>>()[0][0];
+    index_all_records(&storage);
     let pairs: Vec<_> = std::thread::scope(|scope| {
         let packer = scope.spawn(|| store.pack_objects(None).unwrap());
-        (4000..30_000).take_while(|_| !packer.is_finished()).map(insert_tree).collect()
+        let seeds = (20_000..50_000).inspect(|_| std::thread::sleep(Duration::from_micros(20)));
+        seeds.take_while(|_| !packer.is_finished()).map(insert_tree).collect()
     });
     let find_file = |oid| store.find_entry(&oid).unwrap().unwrap().file;
     for pair in pairs {
