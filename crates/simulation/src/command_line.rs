@@ -16,7 +16,8 @@ use clap::Parser;
 use crate::mutation::{Mutation, run_mutations};
 use crate::{Script, Violation};
 
-const SCHEDULE_TIMEOUT: Duration = Duration::from_mins(2);
+/// The seconds that one schedule may take. A pause of the whole process counts as one.
+const MAX_TICK_COUNT: u32 = 180;
 
 /// A simulation whose schedules each return the counters `S`.
 pub struct Simulator<S> {
@@ -118,16 +119,16 @@ impl<S: AddAssign + Debug + Default + Send> Simulator<S> {
     ) -> bool {
         let (started_at, next_index) = (Instant::now(), AtomicU64::new(0));
         let results = Mutex::new((0_u64, 0, S::default()));
-        let start_times = Mutex::new(BTreeMap::new());
+        let tick_counts = Mutex::new(BTreeMap::new());
         let run_worker = |_sender: mpsc::Sender<()>| {
             while let index = next_index.fetch_add(1, Ordering::Relaxed)
                 && index < count
             {
                 let seed = first_seed.wrapping_add(index);
                 CURRENT_SEED.set(Some(seed));
-                start_times.lock().expect("no worker panicked").insert(seed, Instant::now());
+                tick_counts.lock().expect("no worker panicked").insert(seed, 0);
                 let result = std::panic::catch_unwind(|| (self.run_schedule)(seed, false));
-                start_times.lock().expect("no worker panicked").remove(&seed);
+                tick_counts.lock().expect("no worker panicked").remove(&seed);
                 let (schedule_count, violation_count, total) =
                     &mut *results.lock().expect("no worker panicked");
                 *schedule_count += 1;
@@ -152,12 +153,11 @@ impl<S: AddAssign + Debug + Default + Send> Simulator<S> {
             vec![sender; thread_count.get()]
                 .into_iter()
                 .for_each(|sender| drop(scope.spawn(|| run_worker(sender))));
-            while receiver.recv_timeout(SCHEDULE_TIMEOUT / 10) == Err(mpsc::RecvTimeoutError::Timeout) {
-                let start_times = start_times.lock().expect("no worker panicked");
-                if let Some((seed, _)) =
-                    start_times.iter().find(|(_, time)| time.elapsed() > SCHEDULE_TIMEOUT)
-                {
-                    println!("seed {seed}: deadlock: no result within {SCHEDULE_TIMEOUT:?} of real time");
+            while receiver.recv_timeout(Duration::from_secs(1)) == Err(mpsc::RecvTimeoutError::Timeout) {
+                let mut tick_counts = tick_counts.lock().expect("no worker panicked");
+                tick_counts.values_mut().for_each(|count| *count += 1);
+                if let Some((seed, _)) = tick_counts.iter().find(|(_, count)| **count > MAX_TICK_COUNT) {
+                    println!("seed {seed}: deadlock: no result within {MAX_TICK_COUNT} s of real time");
                     std::process::exit(1);
                 }
             }
