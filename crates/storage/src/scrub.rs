@@ -41,8 +41,14 @@ fn request_packing(engine: &Engine) -> io::Result<()> {
     let (prefix, pacer) = (Key::new(Table::Usage), engine.write_load.create_pacer(Urgency::Background));
     engine.index.visit_pages(&prefix, USAGE_PAGE_LENGTH, &pacer, |page| {
         for (key, value) in page {
-            let young_size = decode_value::<RepositoryUsage>(value)?.get_young_size();
-            engine.packing_queue.record_change(&decode_repository(&key[prefix.len()..])?, young_size, false);
+            let usage: RepositoryUsage = decode_value(value)?;
+            // The default branch may reach objects of a branch pack.
+            let (young_size, has_packs) = (usage.get_young_size(), usage.branch_packs.object_count > 0);
+            engine.packing_queue.record_change(
+                &decode_repository(&key[prefix.len()..])?,
+                young_size,
+                has_packs,
+            );
         }
         engine.scrub_signal.pause_task(Duration::ZERO)
     })
