@@ -95,6 +95,12 @@ groups:
         annotations:
           summary: "Groups without a majority wait for {{ $value }} unreachable nodes, which `refquorum cluster status` names. Start them, or run `refquorum cluster declare-lost NODE`."
 
+      - alert: RefquorumForeignPeer
+        expr: refquorum_foreign_peers > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} refuses {{ $value }} peers of another cluster or of an independent recovery. Either side may hold the only copy of a repository. See \"Foreign peers\" in docs/membership.md."
+
       - alert: RefquorumRepositoriesMissing
         expr: refquorum_missing_repositories > 0
         for: 10m

@@ -57,4 +57,10 @@ had used 8 to 9 and 11 to 12 CPU seconds each.
 - **A map that bypasses its register ends the old lineage.** A proposer that has missed the bypass can still swap the unchanged register.
   The voter now reports such a write as unknown, so that nobody adopts it. This was found by reading.
 - **A random increment of 1,000 to 16,000 puts a recovered map above all others.** A newer backup can be further ahead than that, and restarts
-  now consume 1,000 versions each. A recovery of group 0 therefore also raises the version to the time in microseconds.
+  now consume 1,000 versions each.
+- **The time in microseconds does.** Only with a correct clock: with one at 0, a backup that was 250 restarts ahead replaced the recovered map. The map now
+  lists its recoveries of group 0, and each has its own range of 2^40 versions. The range alone would not do: two recoveries of one backup share a range, and no
+  stored state orders them. Their nodes refuse each other, and an operator selects a side. This also applies to two concurrent recoveries, of which one used to win.
+- **Losing all founders exceeds the fault model.** In a grown cluster they may hold two seats of each group, or none. Their state after `init` equals that of a
+  first deployment, so they cannot know. A delay before the founding would only help while a survivor is reachable, and was not built. The survivor kept its
+  data, but the conflict was silent: the new cluster does not list it, so no heartbeat is exchanged, and its offers were ignored. A refused offer now raises an alert on both sides.

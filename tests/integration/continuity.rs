@@ -222,6 +222,44 @@ fn init_on_three_reinstalled_machines_creates_no_second_cluster() {
 }
 
 #[test]
+fn survivor_of_all_reinstalled_founders_keeps_its_data_and_reports_the_conflict() {
+    const SURVIVOR: &str = "far-2";
+    let mut cluster = TestCluster::start_private(&ARGUMENTS);
+    let node = cluster.add_node("far").unwrap();
+    cluster.wait_until_ready(&node.name, TIMEOUT).unwrap();
+    cluster.description.nodes.push(node);
+    cluster.call_api(WEST_1, "POST", "cluster/nodes/far-1/drain", &Value::Null).expect_status(200);
+    let cluster_id = cluster.wait_until_settled(WEST_1)["cluster_id"].take();
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let oid = advance_main(&local, &remote, SURVIVOR);
+    remote.wait_until_converged(SURVIVOR);
+    cluster.kill_nodes(&[SURVIVOR]);
+    reinstall_machines(&cluster, &NODES);
+    NODES.iter().for_each(|node_name| cluster.wait_until_ready(node_name, TIMEOUT).unwrap());
+
+    start_nodes(&cluster, &[SURVIVOR]);
+    for (node_name, expected_count) in [(SURVIVOR, 5), (EAST_1, 1)] {
+        let expected_line = format!("\nrefquorum_foreign_peers {expected_count}\n");
+        wait_until(&format!("{node_name} reports {expected_count} foreign peers"), || {
+            let response = cluster.send_request(node_name, "GET", "/metrics", &[], &[]);
+            response.is_ok_and(|response| response.text.contains(&expected_line))
+        });
+        let log_file = get_machine_directory(&cluster, node_name).join("node.log");
+        wait_until(&format!("{node_name} logs the conflict"), || {
+            fs::read_to_string(&log_file).unwrap().contains("belongs to another cluster")
+        });
+    }
+    assert!(remote.send_get(SURVIVOR, "/refs").is_refused());
+
+    NODES.iter().for_each(|node_name| erase_machine(&cluster, node_name));
+    start_nodes(&cluster, &NODES);
+    repeat_assertion(|| assert_main_or_refusal(&remote, &NODES, &oid));
+    recover_groups(&cluster);
+    assert_main(&remote, &NODES, &oid);
+    assert_eq!(cluster.wait_until_settled(WEST_1)["cluster_id"], cluster_id);
+}
+
+#[test]
 fn disk_of_an_earlier_cluster_with_the_same_names_affects_no_other_node() {
     let cluster = TestCluster::start_private(&ARGUMENTS);
     let (earlier_remote, local) = (cluster.create_remote(), GitRepository::create_empty());

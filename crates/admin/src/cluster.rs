@@ -94,6 +94,7 @@ pub(crate) fn parse_node_name(text: &str) -> Result<String, &'static str> {
 #[derive(Deserialize)]
 struct ClusterStatus {
     cluster_id: String,
+    lineage: Vec<String>,
     map_version: u64,
     group_count: u64,
     is_settled: bool,
@@ -207,6 +208,9 @@ fn print_status(output: Output, value: &Value) -> Result<()> {
         if status.is_settled { "settled" } else { "not settled" },
         format_table(header, status.nodes.iter().map(NodeStatus::format_row)),
     );
+    if !status.lineage.is_empty() {
+        text += &format!("\n\nlineage (recoveries of group 0): {}", status.lineage.join(", "));
+    }
     for DedicatedGroup { group, nodes } in &status.dedicated_groups {
         text += &format!("\n\ngroup {group} is dedicated to {}", nodes.join(", "));
     }

@@ -160,35 +160,37 @@ impl Simulation {
         let cluster_id = self.choose_cluster_id(statuses)?;
         let is_settled = |status: &ClusterStatus| {
             let reports = status.nodes.iter().filter_map(|node| node.report.as_ref());
-            status.cluster_id == cluster_id
+            format_lineage(status) == cluster_id
                 && status.is_settled
                 && reports.filter(|report| report.is_ready).count() == self.machines.len()
         };
         statuses.iter().all(|status| status.as_ref().is_ok_and(is_settled)).then_some(cluster_id)
     }
 
-    /// Returns the cluster that the clients rely on, or else the one with the most nodes.
+    /// Returns the [`format_lineage`] of the cluster that the clients rely on, or else of the one with the most nodes.
     fn choose_cluster_id(&self, statuses: &[Result<ClusterStatus>]) -> Option<String> {
         if self.recorder.borrow().is_recording() {
             return self.faults.borrow().cluster_id.clone();
         }
-        let ids = statuses.iter().flatten().map(|status| &status.cluster_id);
-        ids.clone().max_by_key(|id| ids.clone().filter(|other| other == id).count()).cloned()
+        let ids = statuses.iter().flatten().map(format_lineage);
+        ids.clone().max_by_key(|id| ids.clone().filter(|other| other == id).count())
     }
 
     async fn intervene_once(&self, statuses: &[Result<ClusterStatus>]) {
         let Some(cluster_id) = self.choose_cluster_id(statuses) else { return self.create_cluster() };
-        let own_statuses = statuses.iter().flatten().filter(|status| status.cluster_id == cluster_id);
+        let is_related = |status: &ClusterStatus| {
+            let other_id = format_lineage(status);
+            other_id.starts_with(&cluster_id) || cluster_id.starts_with(&other_id)
+        };
+        let own_statuses = statuses.iter().flatten().filter(|status| is_related(status));
         let newest_status = own_statuses.max_by_key(|status| status.map_version);
         let members: BTreeSet<_> =
             newest_status.iter().flat_map(|status| &status.nodes).map(|node| &*node.name).collect();
-        if self.faults.borrow().exceeds_fault_model
-            && statuses.iter().flatten().all(|status| status.cluster_id == cluster_id)
-        {
+        if self.faults.borrow().exceeds_fault_model && statuses.iter().flatten().all(is_related) {
             self.recover_groups().await;
         }
         for (machine, status) in self.machines.iter().zip(statuses) {
-            let is_foreign = status.as_ref().is_ok_and(|status| status.cluster_id != cluster_id);
+            let is_foreign = status.as_ref().is_ok_and(|status| !is_related(status));
             if is_foreign || !members.contains(machine.name) {
                 machine.erase_files(Scope::WholeMachine);
             }
@@ -199,4 +201,9 @@ impl Simulation {
             self.change_node(self.get_machine(&node.name).name, NodeCommand::Activate).await;
         }
     }
+}
+
+/// Returns the cluster id followed by the lineage. Two nodes are foreign unless one result is a prefix of the other.
+fn format_lineage(status: &ClusterStatus) -> String {
+    format!("{}{}", status.cluster_id, status.lineage.concat())
 }

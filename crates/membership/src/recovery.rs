@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use refquorum_placement::{ClusterMap, NodeState};
 use refquorum_types::{GroupId, NodeId, QUORUM_SIZE};
@@ -14,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use crate::sources::count_intact_seats;
 use crate::{MembershipError, Occupancy, Phase, Registration, Result, SYSTEM_GROUP, State};
 
-/// A recovery raises the map version by at least this, and by a random part of it, so that of two concurrent
-/// recoveries one supersedes the other.
-const VERSION_INCREMENT: u64 = 100_000;
+/// Each recovery of the system group moves the map version into the next range of this length, to a random offset in
+/// its first half. The second half suffices for 500 million restarts.
+const VERSION_RANGE_LENGTH: u64 = 1 << 40;
 
 /// What one node holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -174,9 +173,9 @@ impl RecoveryPlan {
 
     /// Returns a later version of `current` in which the groups start the random `generation`.
     ///
-    /// The surviving map may be far older than one that only a lost disk holds. A version of at least `unix_time`
-    /// in microseconds exceeds that one too, also if it stems from another recovery of the same backup.
-    pub fn edit_map(&self, current: &ClusterMap, generation: u64, unix_time: Duration) -> Result<ClusterMap> {
+    /// The surviving map may be far older than one that only a lost disk holds. A version in the next range
+    /// exceeds that of every map whose `lineage` is a prefix of the new one. No other map is comparable with it.
+    pub fn edit_map(&self, current: &ClusterMap, generation: u64) -> Result<ClusterMap> {
         let ClusterInventory { map: planned, inventories, lost_nodes } = &self.cluster;
         if self.sources.keys().any(|id| current.get_group(*id) != planned.get_group(*id)) {
             return Err(MembershipError::Conflict(
@@ -197,8 +196,10 @@ impl RecoveryPlan {
         let mut version = map.version + 1;
         if self.bypasses_register() {
             let promised_versions = inventories.values().map(|inventory| inventory.promised_version);
-            let floor = promised_versions.fold(version, u64::max).max(unix_time.as_micros() as u64);
-            version = floor + VERSION_INCREMENT + generation % VERSION_INCREMENT;
+            let range_index = promised_versions.fold(version, u64::max) / VERSION_RANGE_LENGTH + 1;
+            // The offset separates the epochs of independent recoveries.
+            version = range_index * VERSION_RANGE_LENGTH + generation % (VERSION_RANGE_LENGTH / 2);
+            map.lineage.push(generation);
             map.bypass_version = version;
         }
         Ok(map.recover_groups(&self.sources, version, generation)?)

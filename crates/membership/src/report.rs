@@ -25,6 +25,8 @@ pub struct Report {
     /// Absent until the sender has checked `receiver_mark` of the opposite direction, which this replaces.
     pub sender_mark: Option<Mark>,
     pub receiver_mark: Option<Mark>,
+    #[serde(with = "refquorum_types::added_field")]
+    lineage: Vec<u64>,
 }
 
 impl Report {
@@ -43,6 +45,7 @@ pub enum ReportClass {
     RolledBack {
         storage_id: u64,
     },
+    /// The peer has another cluster id, or descends from an independent recovery of the system group.
     ForeignCluster,
 }
 
@@ -70,13 +73,14 @@ impl View {
             // The peer keeps the mark of the previous storage until this one can have voted.
             sender_mark: sender_mark.filter(|_| self.can_vote()),
             receiver_mark,
+            lineage: self.state.map.as_ref().map(|map| map.lineage.clone()).unwrap_or_default(),
         }
     }
 
     /// `contains_mark` tells whether the data directory has everything that it had when a mark was taken.
     pub fn classify_report(&self, report: &Report, contains_mark: impl FnOnce(&Mark) -> bool) -> ReportClass {
         let state = &self.state;
-        if state.map.as_ref().zip(report.cluster_id).is_some_and(|(map, other)| map.cluster_id != other) {
+        if report.cluster_id.is_some_and(|cluster_id| state.is_foreign_map(cluster_id, &report.lineage)) {
             ReportClass::ForeignCluster
         } else if let Some(mark) = &report.receiver_mark
             && !contains_mark(mark)

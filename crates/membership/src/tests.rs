@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -172,7 +171,7 @@ impl Cluster {
         let plan =
             ClusterInventory { map: map.clone(), inventories, lost_nodes: BTreeSet::new() }.plan_recovery();
         let generation = self.generate_id();
-        self.broadcast_map(plan.unwrap().edit_map(&map, generation, Duration::ZERO).unwrap());
+        self.broadcast_map(plan.unwrap().edit_map(&map, generation).unwrap());
     }
 }
 
@@ -294,6 +293,52 @@ fn recovery_survives_a_reboot_and_excludes_another_image_of_its_source() {
     cluster.register_node("a");
     assert!(cluster.states["a"].has_obsolete_data(SYSTEM_GROUP));
     assert_eq!(cluster.merge_seat("a", None), None);
+}
+
+/// Returns a cluster that was recovered from `backup` of "a" alone. Its random ids follow `last_random_id`.
+fn recover_from_backup(backup: &State, last_random_id: u64) -> Cluster {
+    let mut cluster = Cluster { last_random_id, ..Cluster::default() };
+    cluster.start_node("a", backup.clone());
+    FOUNDERS[1..].iter().for_each(|name| cluster.start_node(name, State::default()));
+    cluster.recover_group();
+    assert!(FOUNDERS.iter().all(|name| cluster.merge_seat(name, None).is_some()));
+    cluster
+}
+
+#[test]
+fn recovered_map_replaces_that_of_a_backup_with_many_later_versions() {
+    let mut original = Cluster::create_cluster();
+    let old_backup = original.states["a"].clone();
+    for _ in 0..250 {
+        original.reboot_nodes(&FOUNDERS);
+        assert!(original.restart_group());
+        assert!(FOUNDERS.iter().all(|name| original.merge_seat(name, None).is_some()));
+    }
+    let mut cluster = recover_from_backup(&old_backup, 10_000);
+    let expected_version = cluster.get_map().version;
+    cluster.send_map("b", &original.get_map());
+    assert_eq!(cluster.states["b"].get_map_version(), expected_version);
+
+    cluster.start_node("a", original.states["a"].clone());
+    cluster.register_node("a");
+    assert!(cluster.states["a"].has_obsolete_data(SYSTEM_GROUP));
+    assert!(FOUNDERS[1..].iter().all(|name| cluster.is_voting(name)));
+}
+
+#[test]
+fn independent_recoveries_of_one_backup_refuse_each_other() {
+    let backup = Cluster::create_cluster().states["a"].clone();
+    let [first, second] = [100, 200].map(|last_random_id| recover_from_backup(&backup, last_random_id));
+    let descendant = recover_from_backup(&first.states["a"], 300);
+    for (sender, receiver) in [(&second, &first), (&first, &second), (&descendant, &second)] {
+        let (mut sender, mut receiver) = (sender.clone(), receiver.clone());
+        receiver.send_map("b", &sender.get_map());
+        assert!(receiver.is_voting("b"));
+        Arc::make_mut(&mut sender.get_state("a").revocations).version = u64::MAX;
+        assert!(!receiver.states["b"].needs_update(&sender.states["a"].build_update(u64::MAX, 0).unwrap()));
+        let report = sender.build_view("a").build_report(None, None);
+        assert_eq!(receiver.build_view("b").classify_report(&report, |_| true), ReportClass::ForeignCluster);
+    }
 }
 
 /// Records `map`, and checks that it and all maps that were decided before form one chain.

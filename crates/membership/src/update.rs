@@ -17,6 +17,9 @@ pub struct StateUpdate {
     pub revocations: Option<Arc<Revocations>>,
     /// [`State::declared_nodes`], with the version of the map under which they hold.
     pub declarations: (u64, BTreeSet<NodeId>),
+    /// That of the sender's map, also if `map` is `None`.
+    #[serde(with = "refquorum_types::added_field")]
+    pub lineage: Vec<u64>,
 }
 
 impl State {
@@ -29,7 +32,25 @@ impl State {
             map: (map.version > map_version).then(|| map.clone()),
             revocations: needs_revocations.then(|| self.revocations.clone()),
             declarations: (map.version, self.declared_nodes.clone()),
+            lineage: map.lineage.clone(),
         })
+    }
+
+    /// Returns whether a map is of another cluster, or it and the own map each lack a recovery of the other.
+    pub(crate) fn is_foreign_map(&self, cluster_id: u64, lineage: &[u64]) -> bool {
+        self.map.as_ref().is_some_and(|own| {
+            own.cluster_id != cluster_id
+                || !(own.lineage.starts_with(lineage) || lineage.starts_with(&own.lineage))
+        })
+    }
+
+    pub fn is_foreign_update(&self, update: &StateUpdate) -> bool {
+        self.is_foreign_map(update.cluster_id, &update.lineage)
+            || update.map.as_ref().is_some_and(|map| self.is_foreign_map(map.cluster_id, &map.lineage))
+    }
+
+    fn is_superseded_by(&self, map: &ClusterMap) -> bool {
+        self.map.as_ref().is_none_or(|own| map.version > own.version && map.lineage.starts_with(&own.lineage))
     }
 
     pub(crate) fn lacks_declarations(&self, map_version: u64, nodes: &BTreeSet<NodeId>) -> bool {
@@ -39,10 +60,11 @@ impl State {
     /// Returns whether [`Self::handle_update`] would change anything.
     pub fn needs_update(&self, update: &StateUpdate) -> bool {
         // The first map comes with the revocations, so that the node never accepts a revoked token.
-        let Some(own) = &self.map else { return update.map.is_some() && update.revocations.is_some() };
-        own.cluster_id == update.cluster_id
-            && update.map.as_ref().is_none_or(|map| map.cluster_id == own.cluster_id)
-            && (update.map.as_ref().is_some_and(|map| map.version > own.version)
+        if self.map.is_none() {
+            return update.map.is_some() && update.revocations.is_some();
+        }
+        !self.is_foreign_update(update)
+            && (update.map.as_ref().is_some_and(|map| self.is_superseded_by(map))
                 || update.revocations.as_ref().is_some_and(|list| list.version > self.revocations.version)
                 || self.lacks_declarations(update.declarations.0, &update.declarations.1))
     }
@@ -51,7 +73,7 @@ impl State {
         if !self.needs_update(&update) {
             return;
         }
-        if let Some(map) = update.map.filter(|map| map.version > self.get_map_version()) {
+        if let Some(map) = update.map.filter(|map| self.is_superseded_by(map)) {
             tracing::info!(version = map.version, "adopting a cluster map");
             self.adopt_map(node_id, map, random_id);
         }

@@ -33,6 +33,8 @@ pub(crate) struct EncodedMap {
     salvage_nodes: BTreeSet<NodeId>,
     #[serde(with = "refquorum_types::added_field")]
     bypass_version: u64,
+    #[serde(with = "refquorum_types::added_field")]
+    lineage: Vec<u64>,
     unknown_fields: UnknownFields,
 }
 
@@ -96,6 +98,7 @@ impl From<ClusterMap> for EncodedMap {
             lost_nodes: map.lost_nodes,
             salvage_nodes: map.salvage_nodes,
             bypass_version: map.bypass_version,
+            lineage: map.lineage,
             unknown_fields: map.unknown_fields,
         }
     }
@@ -154,6 +157,7 @@ impl TryFrom<EncodedMap> for ClusterMap {
         map.lost_nodes = encoded.lost_nodes;
         map.salvage_nodes = encoded.salvage_nodes;
         map.bypass_version = encoded.bypass_version;
+        map.lineage = encoded.lineage;
         map.unknown_fields = encoded.unknown_fields;
         Ok(map)
     }

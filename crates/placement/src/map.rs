@@ -111,6 +111,8 @@ pub struct ClusterMap {
     pub salvage_nodes: BTreeSet<NodeId>,
     /// The last version that took effect without a write of the map's register, or 0.
     pub bypass_version: u64,
+    /// The generations of all recoveries of group 0 from which this map descends, oldest first.
+    pub lineage: Vec<u64>,
     pub(crate) node_indexes: BTreeMap<NodeId, usize>,
     /// A node stores and forwards the map of a newer version unchanged.
     pub(crate) unknown_fields: UnknownFields,
@@ -136,6 +138,7 @@ impl ClusterMap {
             lost_nodes: BTreeSet::new(),
             salvage_nodes: BTreeSet::new(),
             bypass_version: 0,
+            lineage: Vec::new(),
             node_indexes,
             unknown_fields: UnknownFields::default(),
         };

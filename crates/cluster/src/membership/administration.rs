@@ -28,6 +28,8 @@ pub enum NodeCommand {
 #[derive(Debug, Serialize)]
 pub struct ClusterStatus {
     pub cluster_id: String,
+    /// The generations of the recoveries of group 0, oldest first.
+    pub lineage: Vec<String>,
     pub map_version: u64,
     pub group_count: usize,
     /// Whether no seat can move, and every node that holds a seat votes in all of them under this map.
@@ -138,6 +140,7 @@ impl MembershipDriver {
         });
         Ok(ClusterStatus {
             cluster_id: format!("{:016x}", map.cluster_id),
+            lineage: map.lineage.iter().map(|generation| format!("{generation:016x}")).collect(),
             map_version: map.version,
             group_count: map.groups.len(),
             is_settled: nodes.iter().all(is_node_settled)

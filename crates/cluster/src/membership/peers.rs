@@ -12,6 +12,7 @@ use refquorum_membership::{Mark, PeerObserver, Report, ReportClass, RunPosition}
 use refquorum_storage::Storage;
 use refquorum_transport::Peer;
 use refquorum_types::NodeId;
+use tokio::time::Instant;
 
 use super::state::put_value;
 use super::{Membership, MembershipDriver};
@@ -19,12 +20,16 @@ use crate::context::{NodeContext, read_metadata};
 
 const PEER_MARKS_KEY: &[u8] = b"peer_marks";
 const MARK_SYNC_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a foreign peer is counted after its last heartbeat or offer.
+const FOREIGN_PEER_LIFETIME: Duration = Duration::from_secs(10);
 
 pub(super) struct Peers {
     reports: RwLock<HashMap<NodeId, (Report, ReportClass)>>,
     marks: Mutex<BTreeMap<NodeId, Mark>>,
     /// Keeps the lookup of a `ReportClass` off the path of frames.
     has_seen_foreign_peer: AtomicBool,
+    /// The time of the last contact with each foreign peer, which need not be in the map.
+    foreign_contact_times: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
 impl Peers {
@@ -33,6 +38,7 @@ impl Peers {
             reports: RwLock::default(),
             marks: Mutex::new(read_metadata(storage, PEER_MARKS_KEY)?.unwrap_or_default()),
             has_seen_foreign_peer: AtomicBool::new(false),
+            foreign_contact_times: Mutex::default(),
         })
     }
 
@@ -53,6 +59,22 @@ impl Membership {
     pub fn is_foreign_peer(&self, node: NodeId) -> bool {
         self.peers.has_seen_foreign_peer.load(Ordering::Relaxed)
             && self.peers.get_report_class(node) == Some(ReportClass::ForeignCluster)
+    }
+
+    pub(super) fn record_foreign_peer(&self, peer: NodeId) {
+        let previous_time = self.peers.foreign_contact_times.lock().insert(peer, Instant::now());
+        if previous_time.is_none_or(|time| time.elapsed() >= FOREIGN_PEER_LIFETIME) {
+            tracing::error!(
+                %peer,
+                "refusing a peer that belongs to another cluster or to an independent recovery of group 0; compare \
+                 `refquorum cluster status` on both nodes before erasing either"
+            );
+        }
+    }
+
+    pub fn count_foreign_peers(&self) -> usize {
+        let contact_times = self.peers.foreign_contact_times.lock();
+        contact_times.values().filter(|time| time.elapsed() < FOREIGN_PEER_LIFETIME).count()
     }
 
     /// Raises the mark of `peer` that heartbeats have delivered.
@@ -89,7 +111,7 @@ impl MembershipDriver {
             marks.insert(sender, mark);
         }
         let is_voter = report.can_vote;
-        let previous = membership.peers.reports.write().insert(sender, (report, class));
+        membership.peers.reports.write().insert(sender, (report, class));
         match class {
             ReportClass::Newer => drop(membership.newer_peer.send_replace(Some(sender))),
             ReportClass::ForeignCluster if is_voter && view.state.can_leave_cluster() => {
@@ -97,9 +119,7 @@ impl MembershipDriver {
                 drop(self.update_state(move |state| state.handle_foreign_voter(random_id)));
             }
             ReportClass::ForeignCluster => {
-                if previous.is_none_or(|(_, previous)| previous != class) {
-                    tracing::error!(peer = %sender, "refusing a peer that belongs to another cluster");
-                }
+                membership.record_foreign_peer(sender);
                 membership.peers.has_seen_foreign_peer.store(true, Ordering::Relaxed);
             }
             ReportClass::RolledBack { storage_id } => {

@@ -1,7 +1,7 @@
 //! Runs the operator's recovery of groups that have permanently lost their majority.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use refquorum_membership::{ClusterInventory, Inventory, RecoveredGroup};
@@ -61,16 +61,15 @@ impl MembershipDriver {
             return Ok(RecoveryReport { map_version: None, groups });
         }
         let generation = context.environment.generate_random();
-        let unix_time = context.get_system_time().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         let map_version = if plan.bypasses_register() {
-            let map = Arc::new(plan.edit_map(&map, generation, unix_time)?);
+            let map = Arc::new(plan.edit_map(&map, generation)?);
             // The list of a returning disk must not replace one with later revocations.
             let mut revocations = context.membership.view.load().state.revocations.clone();
             Arc::make_mut(&mut revocations).version = map.version.max(revocations.version + 1);
             self.broadcast_update(Some(map.clone()), Some(revocations)).await?;
             map.version
         } else {
-            self.update_map(|map| Ok(Some(plan.edit_map(map, generation, unix_time)?))).await?
+            self.update_map(|map| Ok(Some(plan.edit_map(map, generation)?))).await?
         };
         tracing::warn!(
             group_count = groups.len(),

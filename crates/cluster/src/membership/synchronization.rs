@@ -47,7 +47,8 @@ impl Rpc for FetchState {
     }
 }
 
-/// Delivers an update sooner than a heartbeat would. The response follows its adoption.
+/// Delivers an update sooner than a heartbeat would. The response follows its adoption, and is `true` if the
+/// receiver refuses the update as foreign.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct OfferState(StateUpdate);
 
@@ -55,11 +56,16 @@ impl Rpc for OfferState {
     const PATH: &'static str = "/offer-state";
     const TIMEOUT: Duration = Duration::from_secs(1);
     type Service = MembershipDriver;
-    type Response = ();
+    type Response = bool;
 
-    async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<()> {
-        driver.adopt_update(self.0).await;
-        Ok(())
+    async fn execute(self, driver: &Arc<MembershipDriver>, caller: NodeId) -> RpcResult<bool> {
+        let membership = &driver.context.membership;
+        let is_foreign = membership.view.load().state.is_foreign_update(&self.0);
+        match is_foreign {
+            true => membership.record_foreign_peer(caller),
+            false => driver.adopt_update(self.0).await,
+        }
+        Ok(is_foreign)
     }
 }
 
@@ -119,8 +125,9 @@ impl MembershipDriver {
                 if self.context.transport.probe_peer(node, OFFER_INTERVAL / 2).await
                     && !self.context.is_node_responsive(node)
                     && let Some(update) = view.state.build_update(0, 0)
+                    && self.call_node(node, OfferState(update)).await.is_ok_and(|is_foreign| is_foreign)
                 {
-                    self.call_node(node, OfferState(update)).await.ok();
+                    self.context.membership.record_foreign_peer(node);
                 }
             };
             let nodes = map.nodes.iter().map(|node| node.id);

@@ -98,6 +98,11 @@ impl Collector for ClusterCollector {
                 cluster.context.list_awaited_nodes().len() as u64,
             ),
             (
+                "foreign_peers",
+                "Running peers that belong to another cluster or to an independent recovery",
+                cluster.context.membership.count_foreign_peers() as u64,
+            ),
+            (
                 "missing_repositories",
                 "Repositories that a seat copy could not read",
                 cluster.context.membership.count_missing_repositories() as u64,
