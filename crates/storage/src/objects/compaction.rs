@@ -101,12 +101,15 @@ fn compact_files(
     should_compact: fn(&FileUsage) -> bool,
     urgency: Urgency,
 ) -> io::Result<()> {
-    let _guard = engine.data_files.compaction_lock.lock();
+    let mut guard = engine.data_files.compaction_lock.lock();
     let mut result = Ok(());
     for file in list_files()? {
         engine.data_files.compaction_signal.pause_task(Duration::ZERO)?;
-        while engine.data_files.deletion_lock.is_locked() {
+        // Packing an import takes minutes, for which no erasure may wait.
+        while urgency == Urgency::Background && engine.data_files.deletion_lock.is_locked() {
+            drop(guard);
             engine.data_files.compaction_signal.pause_task(DELETION_POLL_INTERVAL)?;
+            guard = engine.data_files.compaction_lock.lock();
         }
         let add_context =
             |error: io::Error| io::Error::new(error.kind(), format!("data file {file}: {error}"));

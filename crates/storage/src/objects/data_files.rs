@@ -51,7 +51,7 @@ pub struct DataFiles {
     pub shared_file: Mutex<SharedFile>,
     pub compaction_signal: Signal,
     pub compaction_lock: BlockingLock,
-    /// Shared by the collections that are deleting several batches. Compaction waits for them,
+    /// Shared by packing and the collections that delete several batches. Background compaction waits for them,
     /// because it would otherwise copy entries that are about to die.
     pub deletion_lock: BlockingLock,
 }
