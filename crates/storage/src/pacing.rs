@@ -115,6 +115,13 @@ impl Pacer {
         Self { end_item_count: self.load.get_item_count() + item_count, ..self }
     }
 
+    /// Runs work that grows with the duration of the task, so that a pause for it would cause more of it.
+    pub(crate) fn run_unpaced<T>(&self, work: impl FnOnce() -> T) -> T {
+        let (started_at, result) = (Instant::now(), work());
+        *self.slice_start.lock() += started_at.elapsed();
+        result
+    }
+
     /// Pauses if the slice has ended. The caller must hold no lock that a request needs.
     pub fn pace_task(&self) {
         let mut slice_start = self.slice_start.lock();

@@ -25,7 +25,7 @@ const MAX_OBJECT_CACHE_BYTES: u64 = 64 << 20;
 const OBJECT_CACHE_BYTES_PER_OBJECT: u64 = 256 << 10;
 /// A collection stops pausing once the node has stored this fraction of the repository's object count.
 /// Otherwise each collection could leave more garbage than it found.
-const PACED_GROWTH_DIVISOR: u64 = 4;
+pub(super) const PACED_GROWTH_DIVISOR: u64 = 4;
 /// The most roots that the collector checks while it blocks lookups.
 const MAX_LOCKED_ROOT_COUNT: usize = 1024;
 /// The interval of [`IndexedSource::shrink_untraced_roots`] during a trace.

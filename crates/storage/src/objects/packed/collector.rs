@@ -16,7 +16,7 @@ use super::marks::{PackMarks, Phase};
 use super::writer::{ManifestUpdate, update_locators};
 use crate::SpaceUse;
 use crate::objects::census::Census;
-use crate::objects::collector::CollectionResult;
+use crate::objects::collector::{CollectionResult, PACED_GROWTH_DIVISOR};
 use crate::objects::{ObjectStore, OidSet, convert_git_error};
 use crate::pacing::Urgency;
 
@@ -36,6 +36,8 @@ impl ObjectStore {
     ) -> io::Result<()> {
         let (mut source, packs) = (MaintenanceSource::new(self, urgency), self.load_packs()?);
         source.packed_roots = Some(Mutex::default());
+        let object_count = self.engine.index.get_object_usage(&self.repository)?.branch_packs.object_count;
+        source.pacer = source.pacer.expire_after(object_count / PACED_GROWTH_DIVISOR);
         let mut start_index = 0;
         if let Some(root) = roots.first()
             && source.find_entry(root)?.is_some_and(|entry| entry.header.kind == ObjectKind::Commit)

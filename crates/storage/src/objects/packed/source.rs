@@ -50,7 +50,7 @@ impl<'a> MaintenanceSource<'a> {
         self.pacer.pace_task();
         if self.step_count.fetch_add(1, Ordering::Relaxed).is_multiple_of(STEPS_PER_CHECK) {
             self.store.engine.data_files.compaction_signal.pause_task(Duration::ZERO)?;
-            self.shrink_untraced_roots(&*self.store.load_packs()?)?;
+            self.pacer.run_unpaced(|| self.shrink_untraced_roots(&*self.store.load_packs()?))?;
         }
         Ok(())
     }
