@@ -19,10 +19,12 @@ fn request_clone(
     remote: &Remote,
     node_name: &str,
     oid: &str,
+    capabilities: &str,
     deepen_line: &str,
     read_interval: Duration,
 ) -> String {
-    let body = format!("004awant {oid} side-band-64k ofs-delta\n{deepen_line}00000009done\n");
+    let want = format!("want {oid} side-band-64k {capabilities}\n");
+    let body = format!("{:04x}{want}{deepen_line}00000009done\n", want.len() + 4);
     let headers = format!("Content-Length: {}", body.len());
     let mut socket = remote.send_raw_request(node_name, "POST", "git-upload-pack", &headers);
     socket.write_all(body.as_bytes()).unwrap();
@@ -73,7 +75,7 @@ fn serves_nested_large_trees_within_the_budget() {
             let tree = add_nested_trees(&mut pack, content);
             let (oid, report) = push_tree(&remote, pack, tree, parent.as_deref());
             assert_contains(&report, "ok refs/heads/main");
-            let response = request_clone(&remote, WEST_1, &oid, "", Duration::ZERO);
+            let response = request_clone(&remote, WEST_1, &oid, "ofs-delta", "", Duration::ZERO);
             assert!(is_complete_pack(&response), "{response:?}");
             parent = Some(oid);
         }
@@ -92,8 +94,8 @@ fn rejects_a_push_that_exceeds_the_whole_budget() {
 }
 
 /// Five depth-1 clones of 300,000 files start per second, and each client reads for 15 s.
-#[test]
-fn serves_small_requests_beside_more_clones_than_fit() {
+/// Returns how many of the 75 are refused.
+fn run_slow_clones(capabilities: &str) -> usize {
     let cluster = TestCluster::start_private(&["--set=limits.memory_budget=512MiB"]);
     let (remote, mut pack) = (cluster.create_remote(), PackWriter::new(FORMAT));
     pack.set_compression_level(0);
@@ -109,6 +111,7 @@ fn serves_small_requests_beside_more_clones_than_fit() {
     remote.wait_until_converged(EAST_1);
     let (local, other, url) =
         (GitRepository::create_empty(), GitRepository::create_empty(), remote.get_url(WEST_1));
+    let mut refusal_count = 0;
     // The clones also fill the caches of objects, locations and index blocks.
     run_with_memory_cap(&cluster, (512 + 384) * MIB, || {
         let responses: Vec<_> = std::thread::scope(|scope| {
@@ -116,7 +119,14 @@ fn serves_small_requests_beside_more_clones_than_fit() {
             let start_clone = |index: u32| {
                 scope.spawn(move || {
                     std::thread::sleep(index * Duration::from_millis(200));
-                    request_clone(remote, WEST_1, oid, "000ddeepen 1\n", Duration::from_millis(450))
+                    request_clone(
+                        remote,
+                        WEST_1,
+                        oid,
+                        capabilities,
+                        "000ddeepen 1\n",
+                        Duration::from_millis(450),
+                    )
                 })
             };
             let clones: Vec<_> = (0..75).map(start_clone).collect();
@@ -134,8 +144,21 @@ fn serves_small_requests_beside_more_clones_than_fit() {
         refusals
             .iter()
             .for_each(|response| assert_contains(response, "overloaded: other requests use memory_budget="));
-        assert!(packs.len() >= 4 && !refusals.is_empty());
+        assert!(packs.len() >= 4);
+        refusal_count = refusals.len();
         wait_until_released(&cluster, WEST_1);
         assert_eq!(GitRepository::clone_remote(&["--bare", "--depth=1", &url]).resolve_revision("main"), oid);
     });
+    refusal_count
+}
+
+/// Without `ofs-delta`, no clone can use a base pack, so each lists all objects.
+#[test]
+fn serves_small_requests_beside_more_clones_than_fit() {
+    assert!(run_slow_clones("no-progress") > 0);
+}
+
+#[test]
+fn serves_all_clones_that_share_a_base_pack() {
+    assert_eq!(run_slow_clones("ofs-delta"), 0);
 }
