@@ -221,15 +221,39 @@ fn init_on_three_reinstalled_machines_creates_no_second_cluster() {
     local.assert_mirrored_at(&remote.get_url(EAST_1));
 }
 
-#[test]
-fn survivor_of_all_reinstalled_founders_keeps_its_data_and_reports_the_conflict() {
-    const SURVIVOR: &str = "far-2";
-    let mut cluster = TestCluster::start_private(&ARGUMENTS);
+const SURVIVOR: &str = "far-2";
+
+/// Moves the seats of a founder to `SURVIVOR`, and returns the cluster id.
+fn add_survivor(cluster: &mut TestCluster) -> Value {
     let node = cluster.add_node("far").unwrap();
     cluster.wait_until_ready(&node.name, TIMEOUT).unwrap();
     cluster.description.nodes.push(node);
     cluster.call_api(WEST_1, "POST", "cluster/nodes/far-1/drain", &Value::Null).expect_status(200);
-    let cluster_id = cluster.wait_until_settled(WEST_1)["cluster_id"].take();
+    cluster.wait_until_settled(WEST_1)["cluster_id"].take()
+}
+
+#[test]
+fn reinstalled_founders_join_the_cluster_of_a_running_survivor() {
+    let mut cluster = TestCluster::start_private(&[&ARGUMENTS[..], &["--set=founding_delay=5s"]].concat());
+    let cluster_id = add_survivor(&mut cluster);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let oid = advance_main(&local, &remote, SURVIVOR);
+    reinstall_machines(&cluster, &NODES);
+    wait_until("a founder has a map", || {
+        cluster.send_request(EAST_1, "GET", "/healthz", &[], &[]).is_ok()
+            && cluster.call_api(EAST_1, "GET", "cluster", &Value::Null).status == 200
+    });
+    assert_eq!(
+        cluster.call_api(EAST_1, "GET", "cluster", &Value::Null).expect_json(200)["cluster_id"],
+        cluster_id
+    );
+    repeat_assertion(|| assert_main_or_refusal(&remote, &NODES, &oid));
+}
+
+#[test]
+fn survivor_of_all_reinstalled_founders_keeps_its_data_and_reports_the_conflict() {
+    let mut cluster = TestCluster::start_private(&ARGUMENTS);
+    let cluster_id = add_survivor(&mut cluster);
     let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
     let oid = advance_main(&local, &remote, SURVIVOR);
     remote.wait_until_converged(SURVIVOR);

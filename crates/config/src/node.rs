@@ -50,6 +50,9 @@ pub struct NodeConfig {
     /// How long a node is unreachable before its seats move to other nodes.
     #[serde(default = "get_default_replacement_timeout", deserialize_with = "deserialize_duration")]
     pub replacement_timeout: Duration,
+    /// How long the founders wait for a member of an existing cluster to contact them, before they create a new one.
+    #[serde(default = "get_default_founding_delay", deserialize_with = "deserialize_duration")]
+    pub founding_delay: Duration,
     /// Bytes per second that the node receives for the seats that it copies.
     #[serde(default = "get_default_copy_rate", deserialize_with = "deserialize_size")]
     pub copy_rate: u64,
@@ -238,6 +241,10 @@ fn get_default_retention() -> Duration {
 
 fn get_default_scrub_interval() -> Duration {
     Duration::from_hours(6)
+}
+
+fn get_default_founding_delay() -> Duration {
+    Duration::from_secs(5)
 }
 
 fn get_default_replacement_timeout() -> Duration {

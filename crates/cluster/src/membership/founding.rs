@@ -42,7 +42,7 @@ fn build_initial_map(config: &NodeConfig) -> Result<ClusterMap, PlacementError> 
     ClusterMap::create_initial(nodes.collect(), config.group_count)
 }
 
-/// Permits a new node to create a cluster together with all of its `peers`. It is safe to call at any time.
+/// Permits a new node to create a cluster together with all of its `peers`. It never changes a member.
 pub fn initialize_node(config: &NodeConfig) -> Result<Initialization, StartError> {
     if config.find_own_peer_entry().is_none() {
         return Ok(Initialization::Unchanged("it is not in peers, so it joins their cluster when it starts"));
@@ -104,12 +104,14 @@ impl MembershipDriver {
         let (config, mut warned_at) = (&self.context.config, Instant::now());
         let peer_names: Vec<_> =
             config.peers.iter().map(|peer| &peer.name).filter(|name| **name != config.name).collect();
+        let mut all_present_since = Instant::now();
         while self.context.membership.view.load().state.can_found_cluster() {
             let mut absent_names = peer_names.clone();
             absent_names.retain(|name| {
                 !self.context.test_peer(NodeId::from_name(name), |report| report.can_found_cluster)
             });
             if !absent_names.is_empty() {
+                all_present_since = Instant::now();
                 if warned_at.elapsed() >= WARNING_INTERVAL {
                     tracing::warn!(
                         ?absent_names,
@@ -118,6 +120,7 @@ impl MembershipDriver {
                     warned_at = Instant::now();
                 }
             } else if peer_names.iter().all(|name| config.name < **name)
+                && all_present_since.elapsed() >= config.founding_delay
                 && let Err(error) = self.create_cluster().await
             {
                 tracing::warn!(%error, "cannot create the cluster");
