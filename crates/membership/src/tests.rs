@@ -254,6 +254,23 @@ fn successor_without_a_copy_does_not_substitute_for_its_predecessor() {
 }
 
 #[test]
+fn supplies_only_the_direct_successor() {
+    let mut cluster = Cluster::create_cluster();
+    cluster.start_node("y", State::default());
+    cluster.register_node("y");
+    let outdated = cluster.clone();
+    cluster.move_seat();
+    let (first_map, from, to) = (cluster.get_map(), NodeId::from_name("x"), NodeId::from_name("y"));
+    let seat_index = first_map.groups[0].find_seat(from).unwrap();
+    let second_map = first_map.apply_moves(&[Move { group: SYSTEM_GROUP, seat_index, from, to }]).unwrap();
+    for (map, expected) in [(first_map, true), (Arc::new(second_map), false)] {
+        let mut cluster = outdated.clone();
+        cluster.send_map("a", &map);
+        assert_eq!(cluster.build_view("a").released_groups.contains_group(SYSTEM_GROUP), expected);
+    }
+}
+
+#[test]
 fn voter_is_no_source_of_a_repository_that_it_lacks() {
     let mut cluster = Cluster::create_cluster();
     cluster
