@@ -1,5 +1,7 @@
 # Base packs for clones
 
+Base packs now serve depth-1 clones, and history packs serve full ones; see [clone-prefixes.md](clone-prefixes.md).
+
 ## Problem
 
 A full clone of curl (288,000 objects, 116 MB) does not fit the entry cache, so every clone cost an index lookup and a read
