@@ -235,8 +235,8 @@ and had exactly the 94,856 and 288,034 objects of their sources.
 ## Version 0.2.0
 
 The check had passed on 0.1.0, which failed shallow clones, lost history entries and accepted revoked tokens. Its search was right, but it lacked
-those clients and faults. With them it finds all of these defects, and it found one in the new code. A model that wrote none of the
-node's code made the additions and the runs.
+those clients and faults. With them it finds all of these defects, and it found one in the new code. The final code, 8e79fcd, passed on one machine and on
+separate ones with power loss. A model that wrote none of the node's code made the additions and the runs.
 
 ### Promises and their checks
 
@@ -269,7 +269,7 @@ its first 401 fails, as it does when the load balancer picks a stopped node. A s
 
 ### Runs on one machine
 
-Development builds on a 32-core VM that other builds shared, at load averages of 34 to 142, with the timing checks on. Seeds 3 to 6 had no history client.
+Development builds on a 32-core VM that other builds shared, at load averages of 30 to 142, with the timing checks on. Seeds 3 to 6 had no history client.
 
 | Commit | Seeds | Nodes | Faults | Operations | Result |
 | --- | --- | --- | --- | --- | --- |
@@ -282,6 +282,9 @@ Development builds on a 32-core VM that other builds shared, at load averages of
 | 0e0de84 | 15 | 5 | external: 177bcd3 killed after 30 s, and reopened by this commit | 32,397 | pass |
 | 9494a70 | 16, 17 | 5, 7 | all 24, twice; once with retention 0 | 126,334 | pass |
 | b99faf5 | 18, 19 | 5 | all 24; and 200 s without a fault, with retention 30 s | 153,044 | pass |
+| abdf0d2 | 20, 21 | 10, 5 | all 24; and 18 of disks, images and membership | 117,025 | pass |
+| 30f5312, 0684788 | 22, 23 | 5 | all 24, twice | 131,822 | pass |
+| 8e79fcd, release build | 24 | 5 | all 24 | 78,425 | pass |
 
 6. **`Recovery`, fixed in 54a9a03.** Reboots alone left a repository refused permanently, with every disk intact. A source rebooted during a merge, so
    one member recorded the repository as missing. The next merge from all members then failed for that repository on each of the others, until all five
@@ -298,9 +301,10 @@ was on the volume that loses power. A power loss keeps tmpfs, so the start scrip
 | cf51c13 | 502 | Beside the main job: power loss on two, and 3 times on all five, once with a node that stayed down for 40 s | 57,811 | 0 |
 | cf51c13 | 503 | Power loss on all five, 7 times: before and after `declare-lost`, at 100 IOPS with 5% packet loss, and thrice within 6 s | 61,421 | 0 |
 | 9494a70 | 504 | Power loss on all five, 11 times, with packs of at most 512 objects | 101,208 | 0 |
+| 8e79fcd | 505 | Beside the main job: power loss on all five, 6 times (as in seed 501, with `declare-lost`, and twice within 4 s), and on two; a one-way and a partial partition; a pause | 89,192 | 0 |
 
 Without the disk limit, pushes resumed 1 to 2 s after the start command if the witness was kept, and 2 to 3 s after it without. While one rebooted node was missing, all
-requests were refused with the name of the command. They resumed 1.3 s after `declare-lost`.
+requests were refused with the name of the command. They resumed 1.3 to 2.3 s after `declare-lost`.
 
 The main job ran with 400 pushes/s on 20,000 branches, and three to `main`. Seven Git clients used the same repository: three pushed pairs of branches
 atomically, and four cloned, fetched and pulled, and compared the pairs. No run had a wrong answer, half of a pair, or a stale pair.
@@ -311,6 +315,12 @@ atomically, and four cloned, fetched and pulled, and compared the pairs. No run 
 | cf51c13 | separate | 10,000 | none in 50 s | 1,640 | 0 |
 | cf51c13 | separate | 10,000 | those of seed 502 | 2,829 | 662 |
 | 9494a70 | separate | 10,000 | power loss on all five, 3 times in 200 s, once with an erased disk | 5,052 | 66, all refusals or lost connections |
+| 0684788 | one | 40,000 | none in 90 s | 4,568 | 0 |
+| 8e79fcd | separate | 40,000 | none in 50 s | 1,053 | 0 |
+| 8e79fcd | separate | 10,000 | those of seed 505 | 3,798 | 323: refusals, lost connections and one unknown outcome |
+
+At 40,000 reads/s from the one client machine, 784 of about 2 million requests had no answer within 5 s, 79 of them in the measured 50 s. The cause was not
+traced. All these runs used the small repository and plain HTTP.
 
 ### Changed tests
 
@@ -326,3 +336,5 @@ Each change to a test of 0.1.0 was read for weakened limits, timing, workloads a
 | `collection_and_purge_free_the_space` purges instead of deleting | Needed. `deletion.rs` tests that an expiry frees the space. |
 | `serves_tree_bombs...` has 1,960 levels instead of 4,000 | A smaller workload, because deeper trees are now rejected. Its memory limit is the same. |
 | The cases with `want-ref` use `want` | The capability is gone. |
+| `base_pack.rs` tests depth-1 clones, and permits other objects of the history | Weaker, because base packs now serve only such clones and may hold older versions. |
+| Five unit tests were deleted with their code | The case of a seat that has moved twice was restored in 849c5fc. No successor was found for that of a pack beside another repository's validation backlog, whose quota is gone. |
