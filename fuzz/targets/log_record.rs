@@ -8,6 +8,12 @@ mod batch;
 mod error;
 #[path = "../../crates/storage/src/log/frame.rs"]
 mod frame;
+#[path = "../../crates/storage/src/packs"]
+mod packs {
+    mod manifest;
+
+    pub use manifest::Manifest;
+}
 #[path = "../../crates/storage/src/record.rs"]
 mod record;
 

@@ -5,8 +5,7 @@
 
 use std::io::{self, Read, Write};
 
-use serde::{Deserialize, Serialize};
-
+use super::manifest::BlockTable;
 use crate::background::RateLimiter;
 use crate::error::create_corruption_error;
 use crate::objects::DataFiles;
@@ -18,12 +17,6 @@ const BLOCK_HEADER_BYTES: usize = CHECKSUM_BYTES + 8;
 const TARGET_BLOCK_BYTES: u64 = 1850;
 
 type Block = [u8; BLOCK_BYTES];
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct BlockTable {
-    home_block_count: u64,
-    pub block_count: u64,
-}
 
 impl BlockTable {
     pub fn get_length(&self) -> u64 {

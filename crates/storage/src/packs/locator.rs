@@ -7,8 +7,8 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::io::{self, Write};
 
-use super::block_table::{BlockTable, BlockTableWriter};
-use super::manifest::{LocatorRecord, Manifest};
+use super::block_table::BlockTableWriter;
+use super::manifest::{BlockTable, LocatorRecord, Manifest};
 use super::pack_file::hash_oid;
 use super::pack_set::PackSet;
 use crate::objects::DataFiles;

@@ -7,8 +7,6 @@ use refquorum_git::packed::{PackRanges, PackSize, SampleSpacing, SampledCommit};
 use refquorum_types::{ObjectId, RefName};
 use serde::{Deserialize, Serialize};
 
-use super::block_table::BlockTable;
-
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
     /// An otherwise unused file number, so that no two manifests of a storage share it.
@@ -55,6 +53,12 @@ pub struct LocatorRecord {
     /// The data files of the packs that it covers. Some may have been replaced since.
     pub packs: Vec<u64>,
     pub object_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BlockTable {
+    pub home_block_count: u64,
+    pub block_count: u64,
 }
 
 impl PackRecord {
