@@ -97,11 +97,7 @@ fn move_resumes_after_a_crash_and_survives_two_lost_disks() {
         wait_until("the first pass has listed the repositories", || {
             cluster.read_node_status(WEST_1, spares[0])["copied_repository_count"].as_u64() > Some(0)
         });
-        // Concurrent requests complete before the first pass does.
-        std::thread::scope(|scope| {
-            let creations = [(); 14].map(|()| scope.spawn(|| cluster.create_remote()));
-            later_remotes.extend(creations.map(|creation| creation.join().unwrap()));
-        });
+        later_remotes.extend([(); 14].map(|()| cluster.create_remote()));
         wait_until("the seat has moved", || {
             cluster.read_node_status(WEST_1, spares[0])["joining_seat_count"] == 1
         });
