@@ -7,9 +7,11 @@
 mod coroutine;
 mod environment;
 mod episodes;
+mod events;
 mod executor;
 mod faults;
 mod frontend;
+mod landing;
 mod machine;
 mod mutations;
 mod network;

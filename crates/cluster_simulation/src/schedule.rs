@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use refquorum_check::history::{Request, Response, Transaction, Update};
+use refquorum_check::landing::LANDING_PREFIX;
 use refquorum_cluster::{Cluster, ReplicaDescription, ReplicaState};
 use refquorum_simulation::Violation;
 use refquorum_types::RepositoryName;
@@ -31,9 +32,9 @@ use crate::workload::{REF_NAMES, REPOSITORY_NAMES};
 
 /// A sync costs nothing there.
 const MEMORY_DIRECTORY: &str = "/dev/shm";
-const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+pub const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// Applies to each request and to the convergence of each repository, in a settled cluster without faults.
-const LIVENESS_TIMEOUT: Duration = Duration::from_secs(30);
+pub const LIVENESS_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Runs the schedule of `seed`. With `is_traced`, it prints every event and the nodes' logs, as `RUST_LOG` selects.
 pub fn run_schedule(seed: u64, is_traced: bool) -> Result<Statistics, Violation> {
@@ -77,7 +78,11 @@ impl Simulation {
     async fn run_steps(self: &Rc<Self>) -> Result<(), Violation> {
         spawn_task(CONTROL_PROCESS, self.clone().run_service_manager());
         (0..self.scenario.client_count).for_each(|_| spawn_task(CONTROL_PROCESS, self.clone().run_client()));
-        self.create_cluster();
+        for _ in 0..self.scenario.landing_client_count {
+            spawn_task(CONTROL_PROCESS, self.clone().run_landing_client());
+        }
+        spawn_task(CONTROL_PROCESS, self.clone().run_live_consumer());
+        self.create_cluster().await;
         self.settle_cluster().await?;
         self.create_images();
         for _ in 0..self.scenario.fault_count {
@@ -87,7 +92,9 @@ impl Simulation {
         self.wait_for_next_fault().await;
         self.end_faults().await?;
         self.stop_clients().await;
-        self.read_final_state().await
+        self.read_final_state().await?;
+        self.finish_consumers().await;
+        Ok(())
     }
 
     /// A short interval interrupts the reaction to the previous fault, and a long one lets requests complete.
@@ -151,6 +158,7 @@ impl Simulation {
                 {
                     updates = refs
                         .into_iter()
+                        .filter(|(name, _)| !name.starts_with(LANDING_PREFIX))
                         .map(|(name, oid)| Update { name, old_oid: None, new_oid: Some(oid) })
                         .collect();
                 }
@@ -158,13 +166,18 @@ impl Simulation {
             transactions.push((repository, Transaction { updates, ..Transaction::default() }));
         }
         self.workload.acknowledged_oids.take();
+        self.record_initial_refs(transactions);
+        self.start_consumers().await;
+        Ok(())
+    }
+
+    fn record_initial_refs(&self, transactions: Vec<(&str, Transaction)>) {
         let recorder = &mut self.recorder.borrow_mut();
         recorder.begin_period(self.scenario.retention.saturating_sub(MAX_CLOCK_OFFSET));
         for (repository, transaction) in transactions {
             let id = recorder.start_operation("recovery", repository, Request::UpdateRefs(transaction));
             recorder.finish_operation(id, Response::Success);
         }
-        Ok(())
     }
 
     async fn repeat_until_answered(
@@ -208,7 +221,7 @@ impl Simulation {
                 self.can_check_history().then(|| Call::new(&repository, Request::ReadHistory { ref_name })),
             );
         }
-        calls.extend(REPOSITORY_NAMES.map(build_listing));
+        calls.extend(REPOSITORY_NAMES.map(build_listing).into_iter().chain([self.build_log_call()]));
         for machine in &self.machines {
             for call in &calls {
                 self.repeat_until_answered(machine, || call.clone()).await?;

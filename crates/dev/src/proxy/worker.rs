@@ -16,6 +16,7 @@ use rustix::time::{
 use slab::Slab;
 
 use super::connection::{Connection, get_connection_index};
+use super::degradation::DegradedLink;
 use crate::Partition;
 
 const COMMAND_TOKEN: Token = Token(usize::MAX);
@@ -31,6 +32,7 @@ pub(super) enum Command {
     AddConnection(Box<Connection>),
     /// The worker drops the sender when it has applied the partition.
     SetPartition(Partition, Sender<Infallible>),
+    SetLinkFault(Arc<DegradedLink>, Sender<Infallible>),
     Exit,
 }
 
@@ -55,6 +57,7 @@ impl WorkerHandle {
             timer_deadline: None,
             commands,
             partition: Partition::default(),
+            degraded_link: Arc::default(),
             entries: Slab::new(),
             deadlines: BTreeSet::new(),
             ready_indexes: Vec::new(),
@@ -95,6 +98,7 @@ struct Worker {
     timer_deadline: Option<Instant>,
     commands: Receiver<Command>,
     partition: Partition,
+    degraded_link: Arc<DegradedLink>,
     entries: Slab<Entry>,
     deadlines: BTreeSet<(Instant, usize)>,
     /// Connections to serve in the next iteration.
@@ -170,6 +174,7 @@ impl Worker {
             match self.commands.try_recv() {
                 Ok(Command::AddConnection(mut connection)) => {
                     connection.apply_partition(&self.partition);
+                    connection.apply_link_fault(&self.degraded_link);
                     let vacant_entry = self.entries.vacant_entry();
                     if connection.register_source(self.poll.registry(), vacant_entry.key()).is_ok() {
                         self.ready_indexes.push(vacant_entry.key());
@@ -182,6 +187,13 @@ impl Worker {
                         self.ready_indexes.push(index);
                     }
                     self.partition = partition;
+                }
+                Ok(Command::SetLinkFault(link, _completion_guard)) => {
+                    for (index, entry) in &mut self.entries {
+                        entry.connection.apply_link_fault(&link);
+                        self.ready_indexes.push(index);
+                    }
+                    self.degraded_link = link;
                 }
                 Err(TryRecvError::Empty) => return true,
                 Ok(Command::Exit) | Err(TryRecvError::Disconnected) => return false,

@@ -3,9 +3,10 @@
 mod base_pack;
 mod clonability;
 mod fetch;
+mod full_clone;
 mod fuzz;
 mod ingest;
-mod inventory;
+mod landing;
 mod peer;
 mod push;
 mod reader;

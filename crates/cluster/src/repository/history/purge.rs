@@ -82,6 +82,7 @@ impl Repository {
                         expected,
                         new,
                         removes_descendants: false,
+                        annotation: Default::default(),
                     })
                     .await?
             {
