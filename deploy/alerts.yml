@@ -40,13 +40,6 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot reach {{ $value }} peers although all nodes are up. Check the network and the certificates."
 
-      - alert: RefquorumNodeLagging
-        expr: refquorum_peer_lag_seconds > 60 and refquorum_peer_responsive == 1
-        for: 15m
-        labels: { severity: warning }
-        annotations:
-          summary: "{{ $labels.instance }} is up to {{ $value | humanizeDuration }} behind {{ $labels.peer }}. Check its disk and its network."
-
       - alert: RefquorumRequestsRefused
         expr: >
           sum by (instance) (rate(refquorum_http_requests_total{route!="other", status=~"503|504"}[5m]))
@@ -116,7 +109,7 @@ groups:
           summary: "{{ $labels.instance }} cannot copy {{ $value }} repositories from any peer, and does not vote for them. Its log names them."
 
       - alert: RefquorumDataDamaged
-        expr: time() - max_over_time(refquorum_last_damage_timestamp_seconds[1h]) < 3600
+        expr: increase(refquorum_corruptions_total[1h]) > 0
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} found damaged data, which it repairs from its peers. Check its disk."

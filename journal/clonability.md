@@ -53,9 +53,3 @@ whatever is accepted to Git 2.47. With the validation of 0.1.0, the tests of obj
   to that byte, was therefore wrong. The byte is now rejected after the first `[`.
 - The guess that the fast inflater accepts streams that zlib rejects was not confirmed. The oracle of that test is `zlib-rs`.
 - The library's check of NTFS and HFS+ aliases has none for `.gitattributes`, so all of them are now in `entry_name.rs`.
-
-## Deep trees of version 0.1.0
-
-The depth check assumes that stored trees obey the limit, so it accepted a commit on one that did not. An audit that finds such a tree now sets a flag in the
-repository's root, under which every replica reads the whole trees of new commits. The flag is replicated and permanent, because a new node runs no audit, and
-the tree outlives its ref. Until the audit has reached a repository, such a commit is still accepted and then reported.

@@ -1,7 +1,7 @@
 # Clones of the large repository
 
 Full, blobless and treeless clones copy ranges of the history packs. Depth-1 clones copy a base pack of a recent tree. Both go
-through the `PackPrefix` of the one generator, which adds the rest. Both have since changed; see [commit-graph.md](commit-graph.md) and [clone-base-packs.md](clone-base-packs.md).
+through the `PackPrefix` of the one generator, which adds the rest. No commit graph or bitmap exists yet.
 
 ## The problem
 

@@ -22,7 +22,7 @@ The rejected options were reasoned through, not built.
 | How group 0 gets an epoch | A new map, decided by Paxos with its version as the ballot and all members as the quorum. | An epoch beside the map: an undecided write of the map can move a seat of group 0, and nodes then disagree on the seats of that epoch. The newest adopted map: a node outside group 0 may have adopted one that the members hold only as votes. |
 | What makes the witness volatile | `/dev/shm` by default, and the boot id inside the file. | Refusing any file system but tmpfs: local clusters and simulations could not place it. |
 | How a recovery names its sources | By storage id. A source relabels its data with the generation when it adopts the map, so it may reboot afterwards. | By node, as before: any backup of that node passes. |
-| Who founds a cluster | The first founder, on `cluster create`, after all have promised its random id. | A majority: three reinstalled machines would do. |
+| Who founds a cluster | The first founder, after all have promised its random id. | A majority: three reinstalled machines would do. |
 | How a merge finds the changes | A hash per 4,096 repositories over their registers and votes, from one index scan. | The change feed: it lists no votes, and safety would depend on its cursors. A stored sum per group: no scan, but a write per vote on the push path, and a pass over all old data. |
 
 The witness takes the place of the mark file on the path of a vote, so that path has the same one `pwrite` per log sync.
@@ -62,31 +62,5 @@ had used 8 to 9 and 11 to 12 CPU seconds each.
   lists its recoveries of group 0, and each has its own range of 2^40 versions. The range alone would not do: two recoveries of one backup share a range, and no
   stored state orders them. Their nodes refuse each other, and an operator selects a side. This also applies to two concurrent recoveries, of which one used to win.
 - **Losing all founders exceeds the fault model.** In a grown cluster they may hold two seats of each group, or none. Their state after `init` equals that of a
-  first deployment, so they cannot know. A delay before the founding only helped while a survivor was reachable, and was removed. See the next section.
-
-## A second founding
-
-Founding now takes an act of the operator, `cluster create`, which an id file beside the keys makes idempotent. The file is created before the request, so a
-crash of the command cannot leave a cluster without a record. The simulation no longer excuses wrong answers after the loss of all founders.
-
-| Option | Objection |
-| --- | --- |
-| Found by itself within a day of the CA's creation | Keeps the released procedure, but a reinstallation on that day answers wrongly. |
-| Require `cluster_id` in the founders' configuration before the cluster may grow | A reinstallation from the original template lacks it. |
-| `cluster create` without the file | A playbook that holds all steps repeats it. |
-
-An operator can still delete the file. The new cluster then refuses clients once a node that only the old one knows has reached it. It does not refuse for a
-foreign node with a member's name: that is one old disk, which must not stop a healthy cluster.
-
-## Memory snapshots
-
-A resumed snapshot is detected by any peer that has run since it was taken, if the guest's monotonic clock resumes with it. Marks need a peer that has seen
-a later vote; a bound on the clock needs none, because a partitioned peer extrapolates it. Delays only lower the bound, so neither SIGSTOP nor a slow link
-triggers it. A false alarm costs one merge.
-
-The remaining cases cannot be detected without a signal from the hypervisor. Take two executions, in both of which P and Q are cut off from R at time t.
-In the first, R is paused from t. In the second, R is snapshotted at t, commits an update with A and B, and is resumed from the snapshot with a correct
-clock. Then A and B fail, and R meets P and Q. All three have the same state in both executions. In the first they must serve, since only two replicas have
-failed, so they serve in the second too. The same holds if P and Q have restarted and lost their bounds, or if the lag is within the tolerance. Treating every
-pause as a reboot would close it only by giving up that availability. The VM generation id of some hypervisors is such a signal; it was not built, for lack
-of a machine on which to test it.
+  first deployment, so they cannot know. A delay before the founding would only help while a survivor is reachable, and was not built. The survivor kept its
+  data, but the conflict was silent: the new cluster does not list it, so no heartbeat is exchanged, and its offers were ignored. A refused offer now raises an alert on both sides.

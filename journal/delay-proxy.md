@@ -40,25 +40,6 @@ virtual core that has been idle for milliseconds wakes slowly. The early wake-up
 so it now applies only to sleeps over 1 ms, and the compensation is 50 µs. `docs/dev-cluster.md` has the figures
 of that version.
 
-The proxy does add a tail. On 10 cores of a machine with a load of 65, one run, p50 / p99 in µs:
-
-| Traffic | No proxy | Same site | Near | Far |
-| --- | --- | --- | --- | --- |
-| Idle | 14 / 55 | 164 / 470 | 1,074 / 1,314 | 25,113 / 25,394 |
-| 200,000 messages/s | 8 / 58 | 418 / 1,002 | 1,125 / 1,482 | 25,234 / 26,371 |
-| 370 MB/s of HTTP to far | 13 / 52 | 169 / 618 | 1,074 / 1,434 | 25,086 / 25,712 |
-| 370 MB/s of frames to far | 13 / 56 | 158 / 667 | 1,217 / 2,404 | 25,071 / 25,526 |
-
-So up to 0.5 ms of a near p99 can be the proxy's, and 1.4 ms beside bulk frames, which share its threads. It is an
-upper bound: the probe cannot separate it from the waits for a core on that machine.
-
-## Loss and slow links
-
-`tc netem` on loopback would need root, and would lose packets between a node and the proxy, where the round trip is
-zero and TCP recovers at once. The proxy therefore models the delay of a recovery and the congestion window. The
-model has not been compared with a real lossy link. A block-device throttle for one node was rejected by reasoning,
-not by measurement: with a shared journal, the other nodes' syncs would wait for the throttled writes.
-
 ## Wrong guesses and open costs
 
 - Four threads were expected to carry 200,000 messages/s easily. A message costs about 20 µs of CPU in a

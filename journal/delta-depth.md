@@ -29,8 +29,6 @@ a random one of five caches.
 The limit is 4 for packs of up to 256 objects: within 15% of the best time on five nodes, at half the bytes of 1.
 Larger packs keep the client's chains up to 50. The limit should rise if lookups become cheaper.
 
-Objects above 4 KiB get a higher limit; see [push-stages.md](push-stages.md#changes-to-validation).
-
 ## Wrong guesses
 
 - The first guess was 6, from a model that underestimated lookups. The goal of 100 µs is approached only with cached

@@ -1,7 +1,5 @@
 # Full clones from a scan
 
-The scan is deleted; see [commit-graph.md](commit-graph.md).
-
 ## Problem
 
 A node's first full clone of curl (288,000 objects) cost 4.4 to 5.1 s of CPU, and a clone of 20,000 branches just after 30,000

@@ -1,7 +1,5 @@
 # Isolation of a hot repository
 
-The [scheduler](scheduler.md) has replaced this design.
-
 ## Problem
 
 A repository at overload delayed the others by its whole backlog. The first measurement also saturated the machine, so

@@ -32,17 +32,4 @@ A wrong guess: the stalls were first blamed on the mock and on the builds. Rewri
 
 A read costs 30 to 38 µs, against 16.5 µs for closed-loop `wrk` on the same mock. The profile is 76% kernel: `sendto` 45% (on loopback it runs the receiver's TCP input and wakes it), `epoll_wait` 16%, `recvfrom` 7%, `timerfd_settime` 4%. An open loop sleeps and wakes far more often than a saturated closed one. No user-space function has 2%. HTTP pipelining would divide the cost, but no real client does it. For read capacity, put the generator on other machines with `--shard`.
 
-## Sizing, handshakes and validity
-
-The generator adds read threads during the warm-up, keeps TLS handshakes off them, and marks a run that it sent late. The figures are single runs over HTTPS on 10 cores of a machine with a load of 40 to 80, so they show only whether it collapses.
-
-| version, at 20,000 reads/s | lookups answered per second, of 3,800 at one site | send lag p99 |
-| --- | --- | --- |
-| A request without an idle connection makes its own handshake | 11 and 8 | 885 and 1,057 ms |
-| Spare connections, and at most eight handshakes per pool on other threads | 2,375 and 2,040 | 146 and 196 ms |
-
-The first was metastable: after one stall every request opened a connection, the handshakes used up the thread, and their timeouts closed the connections again.
-
-A wrong guess: the first sizing rule used the thread's CPU time. It left one thread in the second row, and in a later run that thread waited for a core four times as long as it ran. The rule now counts that wait from `schedstat`, and chose five threads at that rate. Restarting the group was preferred to adding threads to a running one, which would have to give up part of its descriptors. Pushes are not sized by utilization: a handshake is part of their latency, and even at 15% it would often wait for another one, so they get up to eight threads. That, the reused clone buffers and the deferred decoding of clones were not timed by themselves.
-
 [read-capacity.md](read-capacity.md) has the later changes to the reads, and [listing-cache.md](listing-cache.md) those to the check of a long advertisement.

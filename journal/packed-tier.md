@@ -64,15 +64,17 @@ The run was stopped there for lack of time, not of space. Its entries are below 
   is now unpaced. In `bench cleanup` with packs of at most 16,384 objects, the slowest requested collection fell from 82 to 42 s. The second
   run also had a development build, a longer scrub interval and no wait of the compaction for packing, so the gain is not isolated.
 
-Seven rules were disabled in turn to test the tests. Six are detected, the exclusion of new objects in three of four runs.
+Seven rules were disabled in turn to test the tests. Six are detected, the exclusion of new objects in three of four runs. No test detects
+the removal of the last check of the pins under the manifest's lock, whose window is microseconds.
 
 ## Not done
 
-[packed-tier-at-scale.md](packed-tier-at-scale.md) has the later changes and measurements.
-
+- The effect of packing on the latency of pushes is not measured.
+- The roots of a collection are still a list in memory, with 33 bytes per entry of the ref history.
 - The newest version of a tree can be 16 deltas deep, so a cold push makes more reads than in the young tier.
 - One task packs all repositories of a node on one core. Its pacing counts elapsed time, so it falls behind on an overloaded machine. The
   background compaction of data files waits while it works through an import.
+- Segments have no commit graph. A damaged pack index rebuilds the node, although the pack could recreate it.
 - A long read of one object fails if compaction moves its entry and packing then encodes it again, or if an erasure closes its file.
-- Blobs above 32 MiB stay whole.
+- Blobs above 32 MiB, and large blobs outside the default branch, stay whole.
 - A commit that merges millions of objects makes one oversized segment, with memory in proportion.

@@ -1,7 +1,5 @@
 # Placement
 
-This entry describes the planner of 0.1.0. The table of seats remains; [cells.md](cells.md) has the stored layout that replaced the stateless planner.
-
 Seats must be balanced by capacity, a change must move few of them, and a step may change only one seat of a group.
 
 ## Decision

@@ -338,86 +338,3 @@ Each change to a test of 0.1.0 was read for weakened limits, timing, workloads a
 | The cases with `want-ref` use `want` | The capability is gone. |
 | `base_pack.rs` tests depth-1 clones, and permits other objects of the history | Weaker, because base packs now serve only such clones and may hold older versions. |
 | Five unit tests were deleted with their code | The case of a seat that has moved twice was restored in 849c5fc. No successor was found for that of a pack beside another repository's validation backlog, whose quota is gone. |
-
-## Landing, events and node barriers
-
-No run found a wrong answer or a lost update. The last code that was checked, 21d4185, passed on one machine and on separate ones with power loss.
-The check found two requests whose refusal can exceed 2 s, and a reference cycle in the landing queue. A model that wrote none of the node's code made the additions and the runs.
-
-### Promises and their checks
-
-| Promise | Checked by |
-| --- | --- |
-| A change lands at most once, survives its acknowledgement, and never lands after a failure | `Landing` |
-| A feed has every acknowledged version or a later one, and only committed values | `Events`. An event now makes a write with an unknown outcome required, so a value that only a minority accepted fails the check of its ref. |
-| A change of `protected_refs` or `default_branch` applies on every node | `Settings`, for requests that begin after the change |
-| Streamed packs, base packs, node barriers, range purges and batched lookups change no answer | New clients, under the earlier guarantees |
-| Cells and moves by load change no answer | Runs with 10 and 20 nodes and `rebalancing_delay=5s`. The load was recorded once in the latter; whether it moved a group is not known. |
-| Reinstalled founders create no second cluster | Only `continuity.rs` and the simulation. |
-
-Only their authors' tests cover service tokens, the review routes, pages of the ref listing, the scheduler's fairness, and the equality of a landing with Git's merge.
-
-A second landing of an ordinary change is empty, so the node drops it and no client could see it. The changes are therefore empty commits, which a rebase
-keeps, or add a file that the next direct push removes. The branch only moves forward, so its final log replaces the search for an order.
-
-### Runs
-
-All are release builds without link-time optimization. On one machine, the load average was up to 230 before 21d4185, and about 30 with it.
-
-| Commit | Seed | Nodes | Faults | Operations | Violations |
-| --- | --- | --- | --- | --- | --- |
-| 54589ca | 1 | 5 | all 24, without landings | 65,452 | 2 of `RefusalTime`, and two errors of the check itself |
-| 996d0d2 | 2 | 5 | all 24 | 63,668 | 0 |
-| 996d0d2 | 3 | 10 | 10 stops, partitions and moves | 22,247 | 0 |
-| 996d0d2 | 4 | 5 | 12 that leave a node without a majority | 24,384 | 4 of `RefusalTime` |
-| 996d0d2 | 601 | 5 machines | Power loss on all five, 3 times, and on one; 3 partitions; 2 pauses; 100 IOPS | 108,880 | 0 |
-| 21d4185 | 5 | 20 | 8, without the time limits | 49,431 | 0 |
-| 21d4185 | 6 | 5 | all 24 | 95,677 | 0 |
-| 21d4185 | 602 | 5 machines | Power loss on all five, 4 times, and on one; 3 partitions, of which one is one-way; pauses of one and two; 100 IOPS | 93,414 | 0 |
-| 177bcd3, then 21d4185 | 31, 32 | 5 | All nodes killed under load, and reopened by the new code. The old check ran across that, and the new one after it. | 55,844 and 8,282 | 0 |
-
-The separate machines also ran the main job on the small repository, at 200 pushes and 2,500 reads a second, without a wrong answer.
-
-### Findings
-
-| Finding | State at 21d4185 |
-| --- | --- |
-| Landing receipts expired by the time of day of any landing replica, so a clock 12 minutes ahead permitted a second landing. Found by reading. | Fixed before b1dbd61 |
-| On a node that was just cut off, 4 landings took 2.0 to 2.3 s to fail. Each replica that a landing tries has its own timeout. | Open |
-| On such a node, 2 lookups of idle repositories took 2.3 s to fail, at a load average above 100. | Not traced. It did not recur. |
-| A landing queue refers to its own replica, so it outlives a task that is dropped. The simulation of whole nodes asserts that a killed node is freed. | Open |
-| The deletion of an absent ref changes nothing, but has an event. | Open |
-
-The errors of the check were the form of a default branch's name, and a failed reset to a value that a commit request had written. A third was in the
-simulation's stand-in for the server, which did not mark a proxied landing as a write without a claim: seed 191 then showed a landing after a refusal.
-
-### A slow disk and packet loss
-
-The main job on the small repository, with 400 pushes and 5,000 reads a second over plain HTTP, at 21d4185. The five nodes had 4 cores each and were 40 to 56% busy. The
-near round trip was at least 2 ms. Each figure is the whole push p99 in ms of about 2,000 pushes in 25 s, in one run. No request was missed.
-
-| Condition | East 1 (affected) | East 2 | West 1 | West 2 | Far | Steal time of the nodes |
-| --- | --- | --- | --- | --- | --- | --- |
-| Healthy, three intervals | 26 to 37 | 27 to 35 | 35 to 61 | 25 to 33 | 75 to 102 | 1 to 8% |
-| 100 IOPS on east 1 | 68 | 29 | 45 | 28 | 74 | 1 to 4% |
-| 1% loss between east and west | 39 | 37 | 56 | 35 | 80 | 3 to 5% |
-| 1% loss of all that east 1 sends, also to its clients | 230 | 27 | 61 | 31 | 107 | 2 to 6% |
-
-The other nodes stay within about the spread of the healthy intervals, which is too wide to decide a ratio of 1.3. The generators had up to 8% steal time, and three
-of the 30 intervals were sent late. The 230 ms match a retransmission timeout towards the client.
-
-### Changed tests
-
-| Change since 8affc08 | Judgment |
-| --- | --- |
-| `keeps_the_values_of_a_ref_whose_tombstone_is_purged` has other names | As strict. It waits for a version of a name that only a range around the ref covers. |
-| `has_no_unknown_outcome_beside_purges` requires a purge of `refs/*` | As strict. That range covers every written ref. |
-| The simulation of whole nodes reinstalls all founders, and checks the history afterwards | Stricter. |
-| The protocol's simulation has ranges and node barriers; the driver's test uses a backlog instead of a write rate | As strict. |
-| `reports_a_damaged_pack_index...` is gone | `pack_damage.rs` keeps its assertion that no object is reported absent. |
-| `base_pack.rs` compares the exact objects | Stricter, but it no longer passes `--strict` or tests the removal of idle packs. |
-| Placement permits 105 to 130% of the least number of moves, and 110% of the mean seats with several cells | Weaker, as the price of cells. These test no fault. |
-| A scoped advertisement may have 7,000 bytes instead of 5,500, with 768 extra objects instead of 4,500 | A trade. |
-| `guarantees.rs` passes `--retention=0s` (earlier) | Equal to the default of 177bcd3. The second test has 14 days. |
-| The clone memory test omitted `ofs-delta` (earlier) | It has it again, and disables base packs instead. |
-| The clock jump test skipped the revocation client (earlier) | Restored, with tokens for five years. It now skips the new event consumers, whose cursors the jumps expire. |

@@ -72,17 +72,3 @@ The second row misses the target of 2,500. No list of 5 KB can meet it at every 
 
 The test found that packing could examine a large push before its transaction, and then leave the history unpacked for
 `packing.delay`. The examination now repeats with a backoff.
-
-## A scope with a ref
-
-The node cannot know whether the client has the scope's ref, so the second row now gets the sample at gaps of 256 commits up to a distance of 131,072.
-
-| Option | Result |
-| --- | --- |
-| Only for a token's first push | Not built: a second clone with the same token would still upload 73,034 objects. |
-| Always, unless the token has a stored `base_oid` | Chosen: 33 KB instead of 5 KB on the million commits, and no change on a history of under 4,096. |
-
-With `bench clones --large --parts old-push`, a push from 119,999 commits behind sent 321 extra objects with and without a ref, and cost the node 0.29 CPU-seconds.
-In each of two runs one of the two pushes took 15 s instead of 1.5, for an unknown reason; four pushes by hand took 0.2 to 0.9 s. The effect of the longer
-advertisement on the main job was not measured. The first advertisement after a restart with an empty page cache took 0.38 s, since its walk reads the
-[commit graph](commit-graph.md). The timeout and the substitute lines for that walk are deleted.

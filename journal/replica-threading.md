@@ -1,6 +1,6 @@
 # Threads around a hot replica
 
-[event-loops.md](event-loops.md) has the design that followed. All figures are from an otherwise idle 32-core VM with five nodes, unless they say otherwise.
+All figures are from an otherwise idle 32-core VM with five nodes, unless they say otherwise.
 
 ## Problem
 

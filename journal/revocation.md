@@ -36,9 +36,3 @@ The wait assumes that monotonic clocks run within 25% of each other. It holds ac
 
 Only voters with the revoking node's map count toward a majority. A joining seat must not: its predecessor and two nodes that
 lack both the map and the list are still a majority of the old epoch.
-
-## A stopped clock
-
-A suspended machine keeps its confirmation beyond the wait of a revocation. Two observations now end it: the time of day has gained 100 ms on the monotonic
-clock, or a peer's heartbeat shows the [stop](continuity.md#memory-snapshots). If both clocks have stopped and no message has arrived since, the node's state is
-that of a node that was never stopped, so only a round trip before each write could tell them apart. A write in that interval still has to match its old value.

@@ -1,8 +1,5 @@
 # The length of a tombstone purge
 
-A purge writes a range of at most 259 names, such as `refs/heads/task-1*`, instead of a directory. Beside 2,100 deletions a second, the near p99
-fell from as much as 39 ms to 13, and the longest update from 108 ms to 27. The last section has this design; the earlier ones tuned the purge of directories.
-
 ## Problem
 
 Updates in a directory wait while its tombstones are purged: about 250 ms for 20,000, and up to 1.5 s under `bench churn`. The main job has
@@ -40,30 +37,5 @@ Single runs at load averages of 20 to 85. "Before" is 6f4195d. The saturated run
 | 2,048 (chosen; two saturated runs) | 1,224 to 1,403 | 461, 558 | 6.3 to 22.0 | 36 | 120 |
 
 The first saturated run had a load average of 30, and most others 55 to 85. The choice gives the shortest wait, at a price: more purges delay more
-updates in the directory, and saturated churn loses about a third of its rate.
-
-## Ranges
-
-No threshold can shorten the wait of a whole directory, so the purge had to conflict with fewer names. Only the last option was built.
-
-| Option | Assessment |
-| --- | --- |
-| Drop a tombstone locally once all five replicas have it | A delayed Accept that read the name as absent at version 0 becomes ready again, and one replica that is down stops all purges. |
-| A floor version for absent names that leaves the live refs alone | A replica that missed a creation below the floor cannot tell it from a purged name. |
-| Purge each agent's own directory | No gain for flat names such as `refs/heads/task-123`, or for agents that are used once. |
-| Hash buckets as virtual directories | A bucket is not contiguous, so each step of a purge scans the directory: about 1 ms for 40,000 names, in the replica's only thread. |
-| Ranges by prefix | Two names that cover one name still nest, which is all that the safety rules use of directories. A range is contiguous. |
-
-A lookup must now try each prefix of a name. A mask of the prefix lengths that a map has held reduces this to a few searches, and to none
-in a repository without purges.
-
-`bench churn --names 60000 --concurrency 8 --files 100 --commits 5`, twice alternately on 10 reserved cores of a machine whose disk was shared with
-builds. The figures are in ms, over creations and deletions at the near sites in the four phases.
-
-| Version | Mean of the medians | p99 | Longest |
-| --- | --- | --- | --- |
-| Directories (8affc08) | 4.9, 6.4 | 8.0 to 30.6, 10.5 to 39.4 | 69, 108 |
-| Ranges | 5.2, 5.0 | 8.5 to 12.8, 8.5 to 13.2 | 23, 27 |
-
-The first version always skipped a range with an update in progress. In the simulation with four refs in constant use it then never purged, so it
-skips only below the limit. It also counted the deletion that had just committed as such an update.
+updates in the directory, and saturated churn loses about a third of its rate. A purge that needs no exclusive ballot, such as one of a range of names below a
+version, would avoid both. It changes the protocol and was not built.

@@ -41,9 +41,6 @@ pub enum KeysCommand {
         /// How long the token is valid
         #[arg(long, value_name = "DURATION", default_value = "1day", value_parser = humantime::parse_duration)]
         ttl: Duration,
-        /// Who uses the token. The logs, the ref history and events record it
-        #[arg(long)]
-        subject: Option<String>,
         #[command(flatten)]
         key_file: TokenKeyFile,
     },
@@ -95,10 +92,9 @@ pub fn run_keys_command(command: KeysCommand) -> Result<()> {
         KeysCommand::RemoveTokenKey { id, key_file } => {
             key_file.update_keys(|keys| Ok(keys.remove_key(&id)?))?
         }
-        KeysCommand::AdminToken { ttl, subject, key_file } => {
+        KeysCommand::AdminToken { ttl, key_file } => {
             let keys = TokenKeys::load_file(&key_file.path)?;
-            let token = refquorum_server::sign_admin_token(&keys, ttl, subject.as_deref());
-            println!("{}", token.map_err(anyhow::Error::msg)?);
+            println!("{}", refquorum_server::sign_admin_token(&keys, ttl));
         }
     }
     Ok(())

@@ -24,7 +24,7 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
-    /// Let a new node take part in `cluster create`. It changes no other node, and no member of a cluster
+    /// Let a new node create a cluster with all of its peers. It changes no other node, and no member of a cluster
     Init {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,

@@ -34,7 +34,7 @@ fn restart_process() -> anyhow::Error {
 pub fn run_node(config_file: &Path) -> Result<()> {
     let config = NodeConfig::load_file(config_file)?;
     initialize_logging(config.log_format)?;
-    refquorum_config::raise_descriptor_limit().context("cannot raise the descriptor limit")?;
+    refquorum_dev::raise_descriptor_limit().context("cannot raise the descriptor limit")?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(config.worker_threads)
         .thread_name("worker")
@@ -63,7 +63,7 @@ pub fn initialize_node(config_file: &Path) -> Result<()> {
     initialize_logging(config.log_format)?;
     match refquorum_cluster::initialize_node(&config)? {
         refquorum_cluster::Initialization::Founder => println!(
-            "initialized {} in {}; start all of `peers`, then run `refquorum cluster create` for a new cluster",
+            "initialized {} in {}; the cluster is created once all of `peers` are initialized and running",
             config.name,
             config.data_directory.display()
         ),

@@ -13,14 +13,8 @@ mod token;
 mod error {
     use std::fmt::Display;
 
-    pub type Result<T, E = Error> = std::result::Result<T, E>;
+    pub type Result<T> = std::result::Result<T, Error>;
     pub struct Error;
-
-    impl std::fmt::Display for Error {
-        fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-            formatter.write_str("the token is rejected")
-        }
-    }
 
     impl Error {
         pub fn new(_status: http::StatusCode, _code: &str, _message: impl Display) -> Self {

@@ -53,16 +53,6 @@ fn reads_and_lists_refs_with_special_characters() {
         2
     );
     assert_eq!(remote.read_ref(EAST_2, "refs/heads/a"), None);
-
-    let look_up_refs =
-        |names: &[&str]| remote.call_api(FAR_1, "POST", "/ref-lookups", &json!({"names": names}));
-    let response = look_up_refs(&[name, "refs/heads/a", MAIN, name]);
-    assert_eq!(response.expect_json(200), json!({"oids": [oid, null, oid, oid]}));
-    assert_eq!(look_up_refs(&[]).expect_json(200), json!({"oids": []}));
-    assert_eq!(look_up_refs(&[MAIN; 1000]).expect_json(200), json!({"oids": vec![&oid; 1000]}));
-    for names in [&[MAIN; 1001][..], &["main"], &["refs/.lock"]] {
-        assert_eq!(look_up_refs(names).expect_error(422), "invalid_request");
-    }
 }
 
 #[test]

@@ -7,7 +7,6 @@ use crate::harness::*;
 /// Runs the scenario in `arguments` against `cluster`, and returns the JSON report.
 fn run_bench(cluster: &TestCluster, arguments: &str) -> Value {
     let mut command = create_command(&["bench"]);
-    command.env("REFQUORUM_BENCH_CACHE", cluster.get_directory().join("cache"));
     command.args(arguments.split(' ')).args(["--seed", "1", "--json", "--dir"]).arg(cluster.get_directory());
     serde_json::from_str(&expect_success(&mut command)).unwrap()
 }
@@ -28,7 +27,7 @@ fn main_job_recovers_from_a_far_pause_a_lost_site_and_an_erased_disk() {
     let report = run_bench(
         &TestCluster::start_private(&["--set=group_count=8"]),
         "main --branches 40 --files 1 --read-rate 200 --push-rate 20 --warm-up 0s --duration 1s --fault-gap 200ms \
-         --return-length 0s --fault pause:far-1@200ms+1500ms --fault partition:west@1s+500ms --fault erase:east-1@2s+200ms",
+         --fault pause:far-1@200ms+1500ms --fault partition:west@1s+500ms --fault erase:east-1@2s+200ms",
     );
     assert_eq!(report["values"]["recoveries"].as_array().unwrap().len(), 4, "{}", report["values"]);
     assert_answered(&report, &["whole_push", "ref_lookup", "no_op_fetch"]);
@@ -41,32 +40,19 @@ fn main_job_runs_over_https_with_real_git_clients_and_a_restart() {
     let report = run_bench(
         &cluster,
         "main --branches 40 --files 1 --read-rate 200 --push-rate 20 --warm-up 0s --duration 1s --git-clients 1 \
-         --fault-gap 200ms --return-length 100ms --fault kill:far-1@500ms+200ms --fault starve:east-1@1s+200ms \
-         --fault loss:east-1/west@1s+200ms --fault cap:far@1s+200ms",
+         --fault-gap 200ms --fault kill:far-1@500ms+200ms",
     );
-    assert_eq!(report["values"]["recoveries"].as_array().unwrap().len(), 4, "{}", report["values"]);
     assert_answered(&report, &["whole_push", "ref_lookup", "git_push"]);
 }
 
 #[test]
-fn main_job_clones_a_repository_of_the_large_shape_and_reuses_it() {
-    let cluster = TestCluster::start_private(&["--set=group_count=8"]);
-    let monorepo = "--large --branches 40 --files 15000 --commits 200 --settle-timeout 0s";
-    let arguments = format!("main {monorepo} --read-rate 200 --push-rate 20 --warm-up 0s");
-    let report =
-        run_bench(&cluster, &format!("{arguments} --duration 2s --clone-rate 2 --blobless-clone-rate 4"));
-    assert_answered(&report, &["whole_push", "shallow_clone", "blobless_clone"]);
-    assert!(report["values"]["load_seconds"].is_number());
-
-    let report = run_bench(&cluster, &format!("{arguments} --duration 500ms --clone-rate 0"));
-    assert_answered(&report, &["whole_push"]);
-    assert!(report["values"]["load_seconds"].is_null());
-
+fn main_job_clones_a_repository_of_the_large_shape() {
     let report = run_bench(
-        &cluster,
-        &format!("clones {monorepo} --parts treeless,full,behind --behind 3,50 --repeats 0"),
+        &TestCluster::start_private(&["--set=group_count=8"]),
+        "main --large --branches 40 --files 15000 --commits 200 --read-rate 200 --push-rate 20 --warm-up 0s \
+         --duration 2s --clone-rate 2 --blobless-clone-rate 4",
     );
-    assert_answered(&report, &["treeless_clone", "full_clone", "outdated_fetch"]);
+    assert_answered(&report, &["whole_push", "shallow_clone", "blobless_clone"]);
 }
 
 #[test]

@@ -208,18 +208,6 @@ fn repairs_and_reports_what_the_first_release_accepted() {
     assert_contains(&expect_failure(verify_command().arg("--objects")), "max_tree_depth=2048");
     let refs = defects.list_refs(EAST_1);
     defects.update_refs(FAR_1, &[("refs/tags/copy", None, Some(&refs[SHORT_TAG_REF]))]).expect_status(422);
-    let commit = defects.send_get(EAST_1, &format!("/commits/{}", refs[DEEP_REF])).expect_json(200);
-    let deep_tree: ObjectId = commit["tree"].as_str().unwrap().parse().unwrap();
-    wait_until("a commit on the deep tree is rejected", || {
-        let mut pack = PackWriter::new(FORMAT);
-        let oid = add_commit(&mut pack, deep_tree, None);
-        let update = [("refs/heads/orphan", None, Some(&*oid))];
-        let report = defects.send_raw_push(FAR_1, "", &update, &pack.finish_pack().unwrap());
-        if report.contains("ok refs/") {
-            defects.update_refs(FAR_1, &[("refs/heads/orphan", Some(&oid), None)]).expect_status(200);
-        }
-        report.contains("max_tree_depth=2048")
-    });
     let names = [DEEP_REF, &format_long_ref(251), SHORT_TAG_REF, HEAD_DIRECTORY_REF];
     names.iter().for_each(|name| assert_contains(&output, name));
     let deletions = names.map(|name| (name, Some(refs[name].as_str()), None));

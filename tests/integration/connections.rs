@@ -1,10 +1,6 @@
-//! The connection limit, and clients that are slow or gone.
+//! The connection limit.
 
 use std::io::{Read, Write};
-use std::net::{Shutdown, TcpStream};
-use std::time::Duration;
-
-use serde_json::json;
 
 use crate::harness::*;
 
@@ -52,49 +48,4 @@ fn refuses_reads_but_not_pushes_while_all_connections_are_in_use() {
         assert_contains(&upload.finish_upload(), "ok refs/heads/");
     }
     assert_eq!(remote.wait_for_refs(WEST_1).len(), MAX_CONNECTION_COUNT + 1);
-}
-
-#[test]
-fn drops_requests_of_departed_clients_and_serves_slow_and_half_closed_ones() {
-    let cluster = TestCluster::start_private(&["--set=limits.slow_client_timeout=2s"]);
-    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
-    let content = generate_random_bytes(8 << 20);
-    let oid = local.commit_file("file", &content);
-    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
-    remote.wait_until_converged(EAST_1);
-    let send_request = |node_name, method: &str, suffix: &str, body: &str| {
-        let mut socket = cluster.connect_socket(node_name);
-        let (name, token, length) = (&remote.name, &remote.token, body.len());
-        let request = format!(
-            "{method} /api/v1/repos/{name}{suffix} HTTP/1.1\r\nHost: test\r\nConnection: close\r\n\
-             Authorization: Bearer {token}\r\nContent-Length: {length}\r\n\r\n{body}"
-        );
-        socket.write_all(request.as_bytes()).unwrap();
-        socket
-    };
-    let finish_request = |socket: &TcpStream| socket.shutdown(Shutdown::Write).unwrap();
-
-    let long_poll = send_request(EAST_1, "GET", &format!("/{MAIN}?wait_seconds=300&known_oid={oid}"), "");
-    cluster.pause_node(WEST_1).unwrap();
-    let body = json!({"updates": [{"name": "refs/heads/late", "old_oid": null, "new_oid": oid}]}).to_string();
-    let write = send_request(WEST_1, "POST", "/ref-transactions", &body);
-    [&long_poll, &write].into_iter().for_each(finish_request);
-
-    // The socket's buffer stays over half full for longer than the timeout.
-    let (mut download, mut response) = (send_request(EAST_1, "GET", "/files/file", ""), Vec::new());
-    for _ in 0..32 {
-        (&download).take(24 << 10).read_to_end(&mut response).unwrap();
-        std::thread::sleep(Duration::from_millis(100));
-    }
-    download.read_to_end(&mut response).unwrap();
-    assert!(response.ends_with(&content), "received {} bytes", response.len());
-
-    cluster.resume_node(WEST_1).unwrap();
-    for socket in [long_poll, write] {
-        assert_contains(&std::io::read_to_string(socket).unwrap(), "the client closed its connection");
-    }
-    remote.assert_refs(&[(MAIN, &oid)]);
-    let read = send_request(EAST_1, "GET", &format!("/{MAIN}"), "");
-    finish_request(&read);
-    assert_contains(&std::io::read_to_string(read).unwrap(), &oid);
 }

@@ -95,12 +95,6 @@ fn reinstall_machines(cluster: &TestCluster, node_names: &[&str]) {
     start_nodes(cluster, node_names);
 }
 
-fn build_creation_command(cluster: &TestCluster, options: &str) -> Command {
-    let mut command = cluster.create_admin_command(&format!("cluster create {options}"));
-    command.arg("--id-file").arg(cluster.get_directory().join("cluster-id"));
-    command
-}
-
 fn repeat_assertion(mut assertion: impl FnMut()) {
     let start_time = Instant::now();
     while start_time.elapsed() < OBSERVATION_TIME {
@@ -240,7 +234,7 @@ fn add_survivor(cluster: &mut TestCluster) -> Value {
 
 #[test]
 fn reinstalled_founders_join_the_cluster_of_a_running_survivor() {
-    let mut cluster = TestCluster::start_private(&ARGUMENTS);
+    let mut cluster = TestCluster::start_private(&[&ARGUMENTS[..], &["--set=founding_delay=5s"]].concat());
     let cluster_id = add_survivor(&mut cluster);
     let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
     let oid = advance_main(&local, &remote, SURVIVOR);
@@ -263,17 +257,8 @@ fn survivor_of_all_reinstalled_founders_keeps_its_data_and_reports_the_conflict(
     let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
     let oid = advance_main(&local, &remote, SURVIVOR);
     remote.wait_until_converged(SURVIVOR);
-    let output = expect_success(&mut build_creation_command(&cluster, "--timeout=1min"));
-    assert_contains(&output, cluster_id.as_str().unwrap());
     cluster.kill_nodes(&[SURVIVOR]);
     reinstall_machines(&cluster, &NODES);
-    // The whole deployment is repeated, and creates no cluster.
-    let output = expect_failure(&mut build_creation_command(&cluster, "--timeout=0s"));
-    assert_contains(&output, "records an earlier creation");
-    NODES.iter().for_each(|node_name| assert!(remote.send_get(node_name, "/refs").is_refused()));
-
-    fs::remove_file(cluster.get_directory().join("cluster-id")).unwrap();
-    expect_success(&mut build_creation_command(&cluster, "--timeout=1min"));
     NODES.iter().for_each(|node_name| cluster.wait_until_ready(node_name, TIMEOUT).unwrap());
 
     start_nodes(&cluster, &[SURVIVOR]);
@@ -289,9 +274,6 @@ fn survivor_of_all_reinstalled_founders_keeps_its_data_and_reports_the_conflict(
         });
     }
     assert!(remote.send_get(SURVIVOR, "/refs").is_refused());
-    for response in [remote.send_get(EAST_1, "/refs"), remote.call_api(EAST_1, "PUT", "", &Value::Null)] {
-        assert_contains(&response.expect_status(503).text, "another cluster claims this node");
-    }
 
     NODES.iter().for_each(|node_name| erase_machine(&cluster, node_name));
     start_nodes(&cluster, &NODES);
@@ -299,10 +281,6 @@ fn survivor_of_all_reinstalled_founders_keeps_its_data_and_reports_the_conflict(
     recover_groups(&cluster);
     assert_main(&remote, &NODES, &oid);
     assert_eq!(cluster.wait_until_settled(WEST_1)["cluster_id"], cluster_id);
-    assert_contains(
-        &expect_failure(&mut build_creation_command(&cluster, "--timeout=0s")),
-        "the nodes have cluster_id=",
-    );
 }
 
 #[test]
@@ -316,7 +294,6 @@ fn disk_of_an_earlier_cluster_with_the_same_names_affects_no_other_node() {
     std::thread::sleep(Duration::from_secs(2));
     let image = create_image(&cluster, EAST_1);
     reinstall_machines(&cluster, &NODES);
-    expect_success(&mut build_creation_command(&cluster, "--timeout=1min"));
     cluster.restart_nodes(&NODES);
     let remote = cluster.create_remote();
     let oid = advance_main(&local, &remote, EAST_1);

@@ -212,13 +212,8 @@ fn list_metric_selectors(text: &str) -> Vec<(String, &str)> {
 
 #[test]
 fn serves_every_metric_and_label_that_the_alert_rules_and_the_guide_name() {
-    let cluster = TestCluster::start_private(&["--set=rebalancing_delay=2s"]);
-    let (remote, mut metrics) = (cluster.create_remote(), String::new());
-    wait_until("the load of a repository is sampled", || {
-        (0..32).for_each(|_| drop(remote.send_get(EAST_1, "/refs")));
-        metrics = cluster.send_request(EAST_1, "GET", "/metrics", &[], &[]).unwrap().expect_status(200).text;
-        metrics.contains("refquorum_repository_cpu_cores{")
-    });
+    let cluster = TestCluster::get_shared();
+    let metrics = cluster.send_request(EAST_1, "GET", "/metrics", &[], &[]).unwrap().expect_status(200).text;
     for text in [include_str!("../../deploy/alerts.yml"), include_str!("../../docs/operations.md")] {
         let selectors = list_metric_selectors(text);
         assert!(selectors.len() >= 10, "{selectors:?}");

@@ -169,39 +169,6 @@ fn starts_and_purges_on_a_disk_without_a_free_byte() {
     assert_eq!(list_pids(&cluster).len(), NODES.len());
 }
 
-/// With these round trips, each node checks its commits before it has those of the others.
-#[test]
-fn bounds_the_excess_of_concurrent_commits_over_max_stored_size() {
-    const LIMIT: u64 = 200_000;
-    let cluster = TestCluster::start_private(&["--near-rtt=60ms", "--far-rtt=60ms"]);
-    // The first size takes the lock, and the second one the allowances.
-    for (size, request_count, max_bytes) in [(90_000, 5, LIMIT), (1500, 200, LIMIT * 11 / 10)] {
-        let remote = &cluster.create_remote();
-        remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": LIMIT})).expect_status(200);
-        remote.wait_until_converged(EAST_1);
-        let create_commit = |index: usize| {
-            let content: String = (0..size).map(|_| rand::random_range('!'..='~')).collect();
-            let request = json!({
-                "ref": format!("refs/heads/{index}"), "old_oid": null, "message": "message",
-                "author": {"name": "Author", "email": "author@example.com"},
-                "changes": [{"path": "a", "content": content}],
-            });
-            remote.call_api(NODES[index % 5], "POST", "/commits", &request).status
-        };
-        let statuses: Vec<_> = std::thread::scope(|scope| {
-            let threads: Vec<_> =
-                (0..request_count).map(|index| scope.spawn(move || create_commit(index))).collect();
-            threads.into_iter().map(|thread| thread.join().unwrap()).collect()
-        });
-        remote.wait_until_converged(EAST_1);
-        let stored_bytes = remote.send_get(EAST_1, "").expect_json(200)["stored_bytes"].as_u64().unwrap();
-        assert!(
-            statuses.contains(&201) && stored_bytes <= max_bytes,
-            "stored_bytes={stored_bytes}, {statuses:?}"
-        );
-    }
-}
-
 #[test]
 fn rejects_objects_beyond_max_stored_size() {
     let cluster = TestCluster::get_shared();

@@ -178,9 +178,7 @@ fn rebuilds_a_damaged_log_and_a_damaged_index() {
         wait_until("the damaged files are deleted", || {
             count_quarantine_directories(&cluster, node_name) == 0
         });
-        assert!(read_counter(&cluster, node_name, "last_damage_timestamp_seconds") > 0);
     }
-    assert_eq!(read_counter(&cluster, FAR_1, "last_damage_timestamp_seconds"), 0);
     cluster.kill_nodes(&[EAST_2, WEST_2]);
     for node_name in [EAST_1, WEST_1] {
         let remote = cluster.open_remote(&name);

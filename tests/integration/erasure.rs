@@ -80,7 +80,9 @@ fn collection_through_one_url_erases_a_secret_from_data_files_logs_and_base_pack
     // A replica that is behind would proxy the clone.
     remote.wait_until_converged(EAST_1);
     GitRepository::clone_remote(&["--no-checkout", "--depth=1", &remote.get_url(WEST_1)]);
-    let is_base_pack = |path: &PathBuf| path.parent().is_some_and(|parent| parent.ends_with("base-packs"));
+    let is_base_pack = |path: &PathBuf| {
+        path.read_link().is_ok_and(|target| target.parent().is_some_and(|parent| parent.ends_with("spool")))
+    };
     assert!(secret.find_files(&cluster, WEST_1).iter().any(is_base_pack));
     secret.wait_until_stored(&cluster, &NODES);
     rewind_main(&remote, &local);

@@ -186,10 +186,9 @@ fn keeps_the_values_of_a_ref_whose_tombstone_is_purged() {
     let mut values = Values::new(&remote);
     cluster.kill_nodes(&[EAST_2, WEST_2]);
     values.push_values("AB-");
-    // With that of `TOPIC`, these are one more tombstone than a repository keeps. The first range has two of them.
-    let later_names = (1..2048).map(|index| format!("refs/heads/z{index}"));
+    // With that of `TOPIC`, these are one more tombstone than a repository keeps.
     let (names, oid): (Vec<_>, _) =
-        (later_names.chain([format!("{TOPIC}0")]).collect(), values.oids[1].as_deref());
+        ((0..2048).map(|index| format!("{TOPIC}{index}")).collect(), values.oids[1].as_deref());
     for (old_oid, new_oid) in [(None, oid), (oid, None)] {
         let updates: Vec<_> = names.iter().map(|name| (name.as_str(), old_oid, new_oid)).collect();
         remote.update_refs(EAST_1, &updates).expect_status(200);

@@ -1,4 +1,4 @@
-//! Keep-alive connections that move between event loops.
+//! Keep-alive connections that move between the reader threads and the workers.
 
 use std::io::{Read, Write};
 

@@ -156,38 +156,6 @@ fn erased_node_joins_although_its_configured_peers_are_gone() {
 }
 
 #[test]
-fn moves_other_groups_away_from_a_busy_repository() {
-    let settings = ["--set=group_count=24", "--set=worker_threads=1", "--set=rebalancing_delay=2s"];
-    let cluster = TestCluster::start_private(&[&["--sites=east=3,west=2,far=1"][..], &settings].concat());
-    let workload = Workload::create_repositories(&cluster, 1);
-    let remote = &workload.remotes[0];
-    let replicas = remote.send_get(EAST_1, "").expect_json(200)["replicas"].clone();
-    let is_replica = |node_name: &&str| replicas.as_array().unwrap().contains(&json!(node_name));
-    let other_node = [EAST_1, EAST_2, EAST_3].into_iter().find(|node_name| !is_replica(node_name)).unwrap();
-    let read_seat_count = || cluster.read_node_status(WEST_1, other_node)["seat_count"].as_u64().unwrap();
-    assert_eq!(read_seat_count(), 16);
-    let send_reads = || {
-        std::thread::scope(|scope| {
-            for node_name in [WEST_1, WEST_2].repeat(4) {
-                scope.spawn(move || (0..100).for_each(|_| drop(remote.try_get(node_name, "/trees"))));
-            }
-        })
-    };
-    workload.run_under_load(&[EAST_1, EAST_3], || {
-        wait_until("the node without the busy group has more seats", || {
-            send_reads();
-            read_seat_count() > 17
-        });
-        wait_until("the repository is reported", || {
-            send_reads();
-            cluster.run_admin("cluster top").contains(&remote.name)
-        });
-    });
-    cluster.wait_until_settled(WEST_1);
-    workload.assert_complete(other_node);
-}
-
-#[test]
 fn dedicates_nodes_to_a_repository() {
     let cluster = TestCluster::start_private(&["--sites=east=4,west=4,far=2", "--set", "group_count=8"]);
     let workload = Workload::create_repositories(&cluster, 1);
@@ -199,12 +167,6 @@ fn dedicates_nodes_to_a_repository() {
         cluster.wait_until_settled(EAST_1);
     });
     assert_eq!(remote.send_get(EAST_1, "").expect_json(200)["replicas"], json!(nodes));
-    let routes = cluster.call_api(EAST_1, "GET", "cluster/routes", &Value::Null).expect_json(200);
-    let group = xxhash_rust::xxh3::xxh3_64(remote.name.as_bytes()) % 8;
-    let mut routed_nodes: Vec<String> =
-        serde_json::from_value(routes["groups"][group as usize].clone()).unwrap();
-    routed_nodes.sort();
-    assert_eq!(routed_nodes, nodes);
     assert!(nodes.iter().all(|node_name| cluster.read_node_status(EAST_1, node_name)["seat_count"] == 1));
     workload.assert_complete(WEST_1);
     cluster.call_api(EAST_1, "DELETE", &path, &Value::Null).expect_status(200);

@@ -86,15 +86,5 @@ fn scrub_repairs_a_damaged_pack_from_peers() {
     fs::File::options().write(true).open(path).unwrap().write_all_at(&[0; 600], 500).unwrap();
     wait_until("the pack is rewritten", || cluster.read_log(WEST_1).contains("rewrote a damaged pack"));
     assert!(!path.exists());
-
-    // The index of a pack has the next file number.
-    let path = &list_packs(&cluster, WEST_1)[1];
-    let number: u64 = path.file_name().unwrap().to_str().unwrap().parse().unwrap();
-    let index_file =
-        fs::File::options().write(true).open(path.with_file_name((number + 1).to_string())).unwrap();
-    index_file.write_all_at(&[0; 600], 0).unwrap();
-    wait_until("the pack and its index are rewritten", || !path.exists());
-    let log = cluster.read_log(WEST_1);
-    assert!(log.contains("repairing a pack index") && !log.contains("must be rebuilt"));
     local.assert_mirrored_at(&remote.get_url(WEST_1));
 }

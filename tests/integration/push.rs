@@ -277,9 +277,9 @@ fn push_from_an_old_full_clone_sends_few_extra_objects_after_a_restart() {
     assert!(extra_count < 3 * 128, "extra_count={extra_count}");
     // The scope now has a ref, which `second_clone` lacks.
     let extra_count = count_extra_objects(&agent, &second_clone, WEST_1, "refs/heads/agent/second");
-    assert!(extra_count < 3 * 256, "extra_count={extra_count}");
+    assert!(extra_count < 3 * 6000 / 4, "extra_count={extra_count}");
     let size = agent.read_push_advertisement(WEST_1).len();
-    assert!(size < 7000, "the advertisement has {size} bytes");
+    assert!(size < 5500, "the advertisement has {size} bytes");
 }
 
 #[test]

@@ -21,8 +21,8 @@ fn keeps_the_guarantees_while_clocks_jump() {
 
     let parent = create_directory();
     let mut command = create_command(&["check", "--seed=1", "--clients-per-node=1", "--duration=5s"]);
-    // The jumps exceed `event_retention`, so they expire every cursor.
-    command.args(["--revoked-token-ttl=5years", "--skip-clients=events"]);
+    // The tokens of that client expire within the jumps.
+    command.arg("--skip-clients=revocation");
     command.arg("--cluster").arg(cluster.get_directory().join("cluster.json"));
     command.arg("--dir").arg(parent.path().join("run"));
     std::thread::scope(|scope| {
@@ -120,30 +120,4 @@ fn replica_with_a_blocked_disk_holds_up_no_other_node() {
         cluster.restart_nodes(&[node_name]);
         workload.assert_complete(node_name);
     }
-}
-
-#[test]
-fn coordinator_with_a_blocked_disk_commits_with_the_votes_of_three_others() {
-    let cluster = TestCluster::start_private(&[]);
-    let node = PreloadedNode::replace_process(&cluster, EAST_1);
-    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
-    local.commit_file("file", "first");
-    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
-    node.set_disk_state(DiskState::BlockedSyncs);
-    // The first pack travels with the Accept, and the second in a stream.
-    for size in [1 << 10, 300 << 10] {
-        let oid = local.commit_file("file", generate_random_bytes(size));
-        local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
-        remote.assert_refs(&[(MAIN, &oid)]);
-    }
-    let check_serving = |node_name| cluster.send_request(node_name, "GET", "/servingz", &[], &[]).unwrap();
-    wait_until("the slow node leaves the rotation", || {
-        check_serving(EAST_1).text.contains("threads and disk")
-    });
-    check_serving(EAST_2).expect_status(200);
-    cluster.kill_nodes(&[EAST_2]);
-    wait_until("the last node of the site returns", || check_serving(EAST_1).status == 200);
-    drop(node);
-    remote.wait_for_refs(FAR_1);
-    local.assert_mirrored_at(&remote.get_url(FAR_1));
 }

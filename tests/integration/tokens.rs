@@ -64,29 +64,6 @@ fn scoped_token_reads_everything_and_writes_only_its_refs() {
 }
 
 #[test]
-fn scoped_token_pushes_beside_unchanged_refs_outside_its_scope() {
-    let cluster = TestCluster::get_shared();
-    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
-    local.commit_file("file", "1");
-    local.run_git(&["tag", "-am", "1", "v1"]);
-    local.run_git(&["push", &remote.get_url(EAST_1), "main", "v1", "main:refs/heads/other"]);
-    let url = remote.issue_token(&[AGENT_PATTERN], 3600).get_url(FAR_1);
-    let refspec = format!("HEAD:{AGENT_REF}");
-    for options in [["--follow-tags", "--atomic"], ["--tags", "origin-main:refs/heads/other"]] {
-        local.run_git(&["branch", "--force", "origin-main", "v1"]);
-        let oid = local.commit_file("file", options[0]);
-        local.run_git(&[&["push", &url, &refspec], &options[..]].concat());
-        assert_eq!(remote.read_ref(WEST_1, AGENT_REF), Some(oid));
-    }
-    let refs = remote.list_refs(WEST_1);
-    local.commit_file("file", "2");
-    local.run_git(&["tag", "-fam", "2", "v1"]);
-    let output = local.run_failing_git(&["push", "--follow-tags", "--atomic", &url, &refspec]);
-    assert_contains(&output, "the token cannot write refs/tags/v1");
-    assert_eq!(remote.list_refs(WEST_1), refs);
-}
-
-#[test]
 fn scoped_token_has_no_other_permission() {
     let cluster = TestCluster::get_shared();
     let (remote, mut other_remote) = (cluster.create_remote(), cluster.create_remote());

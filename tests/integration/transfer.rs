@@ -81,24 +81,6 @@ fn imports_a_list_of_paths_and_urls_without_exposing_credentials() {
 }
 
 #[test]
-fn imports_a_large_packed_history_without_its_unreachable_objects() {
-    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
-    let (remote, local) = (cluster.open_remote("parallel/a"), GitRepository::create_with_history(60));
-    let unreachable_oid = local.commit_file("large", generate_random_bytes(9 << 20));
-    local.run_git(&["repack", "-ad", "--window=0"]);
-    local.run_git(&["reset", "--hard", "main~"]);
-    local.run_git(&["tag", "--annotate", "--message=Tree", "old-tree", "main~3^{tree}"]);
-    local.run_git(&["replace", "--graft", "main~5"]);
-    let mut command = create_import(&cluster, "parallel/a", local.get_path());
-    wrap_git(&mut command, directory.path(), "");
-    expect_success(&mut command);
-    assert_contains(&fs::read_to_string(directory.path().join("arguments")).unwrap(), "--no-walk");
-    local.assert_mirrored_at(&remote.get_url(WEST_1));
-    let stored_bytes = remote.send_get(EAST_1, "").expect_json(200)["stored_bytes"].as_u64().unwrap();
-    assert!(stored_bytes < 9 << 20, "{unreachable_oid} was imported: stored_bytes={stored_bytes}");
-}
-
-#[test]
 fn resumes_an_interrupted_import() {
     let (cluster, directory) = (TestCluster::get_shared(), create_directory());
     let local = GitRepository::create_empty();
@@ -143,15 +125,6 @@ fn changes_existing_refs_and_omits_invalid_ones_only_on_request() {
     assert_eq!(remote.list_refs(WEST_1), imported_refs);
     expect_success(&mut create_command(" --overwrite"));
     local.assert_mirrored_at(&remote.get_url(WEST_1));
-
-    // First only `HEAD` changes, and then the default branch gets another name.
-    for arguments in [["symbolic-ref", "HEAD", "refs/heads/topic"], ["branch", "--move", "trunk"]] {
-        local.run_git(&arguments);
-        expect_success(&mut create_command(" --overwrite"));
-        let default_branch = local.run_git(&["branch", "--show-current"]);
-        assert_eq!(remote.send_get(FAR_1, "").expect_json(200)["default_branch"], default_branch);
-    }
-    local.assert_mirrored_at(&remote.get_url(WEST_1));
 }
 
 #[test]
@@ -174,7 +147,6 @@ fn restores_an_export_into_a_new_cluster() {
     cluster.run_admin("repo create b/empty --default-branch trunk --object-format sha256");
     // A bundle cannot express this default branch, because it does not exist.
     cluster.run_admin("repo create a/history --default-branch unborn");
-    cluster.run_admin("repo update a/history --protected-ref refs/tags/* --max-stored-size 1GiB");
     let push_refs =
         || local.run_git(&["push", "--mirror", &cluster.open_remote("a/history").get_url(EAST_1)]);
     let mut export_command = create_command(&cluster, "repo export backup");
@@ -186,7 +158,8 @@ fn restores_an_export_into_a_new_cluster() {
     push_refs();
     assert_eq!(export_all().matches("unchanged").count(), 2);
     assert_contains(&expect_failure(&mut create_command(&cluster, "repo export backup a/typo")), "not_found");
-    assert!(!directory.path().join("arguments").exists(), "the export of small repositories has run git");
+    let arguments = fs::read_to_string(directory.path().join("arguments")).unwrap();
+    assert!(arguments.contains("/a/history.git") && !arguments.contains(&cluster.description.admin_token));
     let sha256_refs = cluster.open_remote("b/sha256").list_refs(EAST_1);
     drop(cluster);
     let bundle_file = directory.path().join("backup/a/history.bundle");
@@ -208,56 +181,8 @@ fn restores_an_export_into_a_new_cluster() {
     local.assert_mirrored_at(&cluster.open_remote("a/history").get_url(FAR_1));
     assert_eq!(cluster.open_remote("b/sha256").list_refs(FAR_1), sha256_refs);
     assert_settings(&cluster, "a/history", ["unborn", "sha1"]);
-    assert_contains(&cluster.run_admin("repo show a/history"), "limit 1.0 GiB, protects refs/tags/*");
     assert_settings(&cluster, "b/sha256", ["trunk", "sha256"]);
     assert_settings(&cluster, "b/empty", ["trunk", "sha256"]);
-}
-
-#[test]
-fn exports_only_the_new_objects_of_a_large_repository() {
-    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
-    let (remote, local) =
-        (cluster.open_remote("incremental/.github"), GitRepository::create_with_history(10));
-    let bundle_file = directory.path().join("incremental/.github.bundle");
-    let pack_directory = directory.path().join("incremental/.github.bundle.git/objects/pack");
-    let push_and_export = |options: &str| {
-        local.run_git(&[
-            "push",
-            "--mirror",
-            &remote.get_url(EAST_1).replace("/incremental", "//incremental"),
-        ]);
-        let mut command = cluster.create_admin_command(&format!("repo export . incremental{options}"));
-        wrap_git(command.current_dir(&directory), directory.path(), "");
-        assert_contains(&expect_success(&mut command), "exported");
-        local.assert_mirrored_at(bundle_file.to_str().unwrap());
-        assert_contains(&expect_success(&mut command), "unchanged");
-        let paths = fs::read_dir(&pack_directory).into_iter().flatten().map(|entry| entry.unwrap().path());
-        let packs = paths.filter(|path| path.extension().unwrap() == "pack");
-        let mut sizes: Vec<_> = packs.map(|path| path.metadata().unwrap().len() >> 20).collect();
-        sizes.sort_unstable();
-        (bundle_file.exists(), sizes)
-    };
-    cluster.run_admin("repo create incremental/.github");
-    assert_eq!(push_and_export(""), (true, vec![]));
-    local.commit_file("large", generate_random_bytes(5 << 20));
-    assert_eq!(push_and_export(""), (false, vec![5]));
-    local.commit_file("file", "1");
-    assert_eq!(push_and_export(""), (false, vec![0, 5]));
-    local.run_git(&["reset", "--hard", "main~"]);
-    local.commit_file("other", generate_random_bytes(6 << 20));
-    assert_eq!(push_and_export(""), (false, vec![0, 5, 6]));
-    // The repository has doubled, so the next export drops the unreachable objects.
-    local.run_git(&["reset", "--hard", "main~"]);
-    assert_eq!(push_and_export(""), (false, vec![5]));
-    local.run_git(&["branch", "existing-commit", "main~"]);
-    assert_eq!(push_and_export(""), (false, vec![0, 5]));
-
-    cluster.run_admin("repo delete incremental/.github");
-    expect_success(cluster.create_admin_command("repo restore .").current_dir(&directory));
-    local.assert_mirrored_at(&cluster.open_remote("incremental/.github").get_url(WEST_1));
-    assert_eq!(push_and_export(" --full"), (true, vec![]));
-    let arguments = fs::read_to_string(directory.path().join("arguments")).unwrap();
-    assert!(arguments.contains("index-pack") && !arguments.contains(&cluster.description.admin_token));
 }
 
 #[test]

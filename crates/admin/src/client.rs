@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -12,9 +13,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use ureq::http::request::Builder;
 use ureq::http::{Method, Request};
-use ureq::{Agent, AsSendBody, Body, Timeout};
+use ureq::{Agent, AsSendBody, Timeout};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_RESPONSE_SIZE: u64 = 1 << 30;
 /// Retries after every URL has failed once. The delay before each is twice that before the previous one.
 const DELAYED_RETRY_COUNT: usize = 5;
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -29,14 +31,6 @@ pub(crate) struct RepositorySettings {
     /// Without `refs/heads/`.
     pub default_branch: String,
     pub object_format: ObjectFormat,
-}
-
-/// The settings that restrict pushes, and that only `PATCH` sets.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
-pub(crate) struct Policy {
-    pub protected_refs: Vec<String>,
-    pub max_stored_size: Option<u64>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -58,7 +52,7 @@ impl RequestError {
     }
 
     /// Returns whether the request certainly had no effect, and may succeed if it is repeated.
-    pub fn is_refusal(&self) -> bool {
+    fn is_refusal(&self) -> bool {
         use io::ErrorKind::{ConnectionRefused, HostUnreachable, NetworkUnreachable};
         match self {
             Self::Status { status, .. } => matches!(status, 429 | 503),
@@ -75,10 +69,6 @@ impl RequestError {
     }
 }
 
-fn read_body(url: &str, body: Body) -> Result<Vec<u8>, RequestError> {
-    refquorum_client::read_body(body).map_err(|cause| RequestError::Transport { url: url.into(), cause })
-}
-
 /// Converts the error `repository_not_found` to `None`.
 pub(crate) fn allow_missing_repository<T>(result: Result<T>) -> Result<Option<T>> {
     let is_missing = |error: &RequestError| matches!(error, RequestError::Status { code, .. } if code == "repository_not_found");
@@ -92,13 +82,14 @@ pub(crate) struct Client {
     agent: Agent,
     pub urls: Vec<String>,
     pub token: String,
+    pub ca_file: Option<PathBuf>,
     /// Indexes `urls`. It stays on a URL until a request to it fails.
     current_url_index: AtomicUsize,
 }
 
 impl Client {
-    pub fn new(agent: Agent, urls: Vec<String>, token: String) -> Self {
-        Self { agent, urls, token, current_url_index: AtomicUsize::new(0) }
+    pub fn new(agent: Agent, urls: Vec<String>, token: String, ca_file: Option<PathBuf>) -> Self {
+        Self { agent, urls, token, ca_file, current_url_index: AtomicUsize::new(0) }
     }
 
     /// Calls `attempt` with successive URLs until it succeeds, fails with an error that is not
@@ -127,25 +118,6 @@ impl Client {
     }
 
     /// Sends one authenticated request to the node at `url`, and returns the body of a successful response.
-    pub fn open_response(
-        &self,
-        url: &str,
-        request: Builder,
-        body: impl AsSendBody,
-        timeout: Option<Duration>,
-    ) -> Result<Body> {
-        let request = request.header("Authorization", format!("Bearer {}", self.token)).body(body)?;
-        let request = self.agent.configure_request(request).timeout_global(timeout).build();
-        let response =
-            self.agent.run(request).map_err(|cause| RequestError::Transport { url: url.into(), cause })?;
-        let (head, body) = response.into_parts();
-        match head.status.is_success() {
-            true => Ok(body),
-            false => Err(RequestError::from_response(head.status.as_u16(), &read_body(url, body)?).into()),
-        }
-    }
-
-    /// Like [`Self::open_response`], but reads the body.
     pub fn exchange_bytes(
         &self,
         url: &str,
@@ -153,7 +125,15 @@ impl Client {
         body: impl AsSendBody,
         timeout: Option<Duration>,
     ) -> Result<Vec<u8>> {
-        Ok(read_body(url, self.open_response(url, request, body, timeout)?)?)
+        let request = request.header("Authorization", format!("Bearer {}", self.token)).body(body)?;
+        let request = self.agent.configure_request(request).timeout_global(timeout).build();
+        let convert_error = |cause| RequestError::Transport { url: url.into(), cause };
+        let (head, body) = self.agent.run(request).map_err(convert_error)?.into_parts();
+        let body = body.into_with_config().limit(MAX_RESPONSE_SIZE).read_to_vec().map_err(convert_error)?;
+        match head.status.is_success() {
+            true => Ok(body),
+            false => Err(RequestError::from_response(head.status.as_u16(), &body).into()),
+        }
     }
 
     /// Sends one request to `{url}/api/v1/{path}`. `Value::Null` stands for an empty body in both directions.
@@ -202,10 +182,6 @@ impl Client {
 
     pub fn create_repository(&self, name: &RepositoryName, settings: &RepositorySettings) -> Result<Value> {
         self.call_api(Method::PUT, &format!("repos/{name}"), &serde_json::to_value(settings)?)
-    }
-
-    pub fn update_repository(&self, name: &RepositoryName, changes: &Value) -> Result<Value> {
-        self.call_api(Method::PATCH, &format!("repos/{name}"), changes)
     }
 
     pub fn find_settings(&self, name: &RepositoryName) -> Result<Option<RepositorySettings>> {

@@ -11,9 +11,7 @@ use serde_json::{Value, json};
 use ureq::http::Method;
 
 use crate::client::Client;
-use crate::creation::{CreationArguments, create_cluster};
 use crate::divergence::{DivergenceCommand, run_divergence_command};
-use crate::load::{TopArguments, print_busiest_repositories};
 use crate::output::{Output, format_table};
 use crate::recovery::{DeclarationArguments, RecoveryArguments, declare_node_lost, recover_groups};
 use crate::repository::NameArgument;
@@ -22,12 +20,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Subcommand)]
 pub enum ClusterCommand {
-    /// Create an empty cluster of the initialized, running nodes of `peers`
-    Create(CreationArguments),
     /// Show every node with its seats and disk space
     Status,
-    /// Show the repositories whose requests take most CPU time
-    Top(TopArguments),
     /// Wait until every seat has its final occupant and votes
     Wait {
         /// Also wait until these nodes are ready members. A new node joins by itself when it starts
@@ -104,7 +98,6 @@ struct ClusterStatus {
     map_version: u64,
     group_count: u64,
     is_settled: bool,
-    misplaced_seat_count: u64,
     awaited_nodes: Vec<String>,
     nodes: Vec<NodeStatus>,
     dedicated_groups: Vec<DedicatedGroup>,
@@ -123,7 +116,6 @@ struct NodeStatus {
     peer_address: String,
     weight: u64,
     state: String,
-    cell: Option<u32>,
     is_declared_lost: bool,
     seat_count: u64,
     /// `None` if the node is unreachable.
@@ -151,7 +143,11 @@ impl NodeStatus {
         }
     }
 
-    fn format_row(&self) -> [String; 10] {
+    fn get_active_weight(&self) -> u64 {
+        if self.state == "active" { self.weight } else { 0 }
+    }
+
+    fn format_row(&self) -> [String; 9] {
         let format_report =
             |format: fn(&NodeReport) -> String| self.report.as_ref().map_or("-".into(), format);
         [
@@ -164,19 +160,22 @@ impl NodeStatus {
             format_report(|report| ByteSize(report.stored_bytes).to_string()),
             format_report(|report| ByteSize(report.available_bytes).to_string()),
             self.peer_address.clone(),
-            self.cell.map_or("-".into(), |cell| cell.to_string()),
         ]
     }
 }
 
 impl ClusterStatus {
-    /// Counts the seats that have yet to move, and those whose occupants do not vote.
+    /// Estimates the seats that remain to be copied, from each node's share of its site by weight.
     fn estimate_remaining_seats(&self) -> u64 {
-        let live_nodes = self.nodes.iter().filter(|node| node.state != "dead");
-        let count_joining_seats = |node: &NodeStatus| {
-            node.seat_count.saturating_sub(node.report.as_ref().map_or(0, |report| report.voting_seat_count))
+        let estimate_for_node = |node: &NodeStatus| {
+            let site_nodes = || self.nodes.iter().filter(|other| other.site == node.site);
+            let site_seat_count: u64 = site_nodes().map(|other| other.seat_count).sum();
+            let site_weight: u64 = site_nodes().map(NodeStatus::get_active_weight).sum();
+            let share =
+                (site_seat_count * node.get_active_weight() / site_weight.max(1)).min(self.group_count);
+            share.saturating_sub(node.report.as_ref().map_or(0, |report| report.voting_seat_count))
         };
-        self.misplaced_seat_count + live_nodes.map(count_joining_seats).sum::<u64>()
+        self.nodes.iter().map(estimate_for_node).sum()
     }
 
     fn count_copied_bytes(&self) -> u64 {
@@ -199,18 +198,8 @@ impl ClusterStatus {
 fn print_status(output: Output, value: &Value) -> Result<()> {
     let mut status = ClusterStatus::deserialize(value)?;
     status.nodes.sort_by(|left, right| (&left.site, &left.name).cmp(&(&right.site, &right.name)));
-    let header = [
-        "NODE",
-        "SITE",
-        "STATE",
-        "HEALTH",
-        "VOTING SEATS",
-        "WEIGHT",
-        "STORED",
-        "FREE",
-        "PEER ADDRESS",
-        "CELL",
-    ];
+    let header =
+        ["NODE", "SITE", "STATE", "HEALTH", "VOTING SEATS", "WEIGHT", "STORED", "FREE", "PEER ADDRESS"];
     let mut text = format!(
         "cluster {}: map version {}, {} placement groups, {}\n\n{}",
         status.cluster_id,
@@ -273,9 +262,7 @@ pub(crate) fn run_cluster_command(client: &Client, output: Output, command: Clus
     };
     let get_dedication_path = |repository: NameArgument| format!("cluster/dedications/{}", repository.name);
     let (method, path, request, change) = match command {
-        ClusterCommand::Create(arguments) => return create_cluster(client, output, &arguments),
         ClusterCommand::Status => return print_status(output, &client.get_json("cluster")?),
-        ClusterCommand::Top(arguments) => return print_busiest_repositories(client, output, &arguments),
         ClusterCommand::Wait { node_names, wait } => {
             return print_status(output, &wait_until_settled(client, 0, &node_names, &wait)?);
         }

@@ -48,7 +48,8 @@ impl ConnectionArguments {
             (None, None) => describe_dev_cluster(Path::new(DEFAULT_DEV_DIRECTORY))
                 .context("no cluster is selected: pass --url or --dir, or set REFQUORUM_URL")?,
         };
-        Ok(Client::new(create_agent(self.ca_file.as_deref())?, urls, token))
+        let ca_file = self.ca_file.map(std::path::absolute).transpose()?;
+        Ok(Client::new(create_agent(ca_file.as_deref())?, urls, token, ca_file))
     }
 }
 

@@ -31,7 +31,6 @@ struct Change {
     old_oid: Option<String>,
     new_oid: Option<String>,
     unix_milliseconds: u64,
-    subject: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -53,8 +52,7 @@ pub(crate) fn print_history(client: &Client, output: Output, arguments: &History
             let time = humantime::format_rfc3339_millis(time);
             let [old_oid, new_oid] =
                 [&change.old_oid, &change.new_oid].map(|oid| oid.as_deref().unwrap_or("-"));
-            let subject = change.subject.as_ref().map(|subject| format!(" {subject}")).unwrap_or_default();
-            output.print_result(change, format_args!("{time} {old_oid} {new_oid}{subject}"))?;
+            output.print_result(change, format_args!("{time} {old_oid} {new_oid}"))?;
         }
         remaining_count = remaining_count.saturating_sub(page.changes.len());
         cursor_parameter = page.next_cursor.map(|cursor| format!("&cursor={cursor}"));

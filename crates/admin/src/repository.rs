@@ -12,9 +12,9 @@ use serde_json::{Value, json};
 use ureq::http::Method;
 
 use crate::bulk::{TICK_INTERVAL, parse_owner};
-use crate::client::{Client, Policy, RepositorySettings};
+use crate::client::{Client, RepositorySettings};
 use crate::output::{Output, format_table};
-use crate::transfer::{export, import, restore};
+use crate::transfer::{export, import};
 use crate::{history, verification};
 
 #[derive(clap::Subcommand)]
@@ -46,8 +46,9 @@ pub enum RepositoryCommand {
     Update {
         #[command(flatten)]
         repository: NameArgument,
-        #[command(flatten)]
-        changes: SettingsArguments,
+        /// Reject new objects above this stored size, such as 10GiB
+        #[arg(long, value_name = "SIZE|none", value_parser = parse_size_limit)]
+        max_stored_size: Value,
     },
     /// Delete a repository; it can be undeleted within the nodes' retention
     Delete(NameArgument),
@@ -78,31 +79,13 @@ pub enum RepositoryCommand {
     /// Write repositories to a directory of Git bundles; run it again to resume or to update it
     Export(export::ExportArguments),
     /// Recreate repositories from a directory that `repo export` wrote; run it again to resume
-    Restore(restore::RestoreArguments),
+    Restore(export::RestoreArguments),
 }
 
 #[derive(clap::Args)]
 pub struct NameArgument {
     #[arg(value_name = "OWNER/NAME", value_parser = RepositoryName::parse_str)]
     pub(crate) name: RepositoryName,
-}
-
-#[derive(clap::Args, Serialize)]
-#[group(required = true)]
-pub struct SettingsArguments {
-    /// The branch of HEAD
-    #[arg(long, value_name = "BRANCH")]
-    #[serde(skip_serializing_if = "Option::is_none")]
-    default_branch: Option<String>,
-    /// A full ref name, or a prefix that ends in `*`, that only an admin token can rewrite or delete. Repeatable.
-    /// The patterns replace the earlier ones
-    #[arg(long = "protected-ref", value_name = "PATTERN|none")]
-    #[serde(skip_serializing_if = "Option::is_none")]
-    protected_refs: Option<Vec<String>>,
-    /// Reject new objects above this stored size, such as 10GiB
-    #[arg(long, value_name = "SIZE|none", value_parser = parse_size_limit)]
-    #[serde(skip_serializing_if = "Option::is_none")]
-    max_stored_size: Option<Value>,
 }
 
 pub(crate) fn parse_object_format(text: &str) -> Result<ObjectFormat> {
@@ -149,13 +132,9 @@ pub(crate) fn run_repository_command(
             client.call_api::<Value>(Method::DELETE, &format!("repos/{name}"), &Value::Null)?;
             output.print_result(&json!({"name": name}), format_args!("deleted {name}"))
         }
-        RepositoryCommand::Update { repository: NameArgument { name }, mut changes } => {
-            if let Some(patterns) = &mut changes.protected_refs
-                && matches!(&patterns[..], [pattern] if pattern.eq_ignore_ascii_case("none"))
-            {
-                patterns.clear();
-            }
-            let response = client.update_repository(&name, &serde_json::to_value(changes)?)?;
+        RepositoryCommand::Update { repository: NameArgument { name }, max_stored_size } => {
+            let request = json!({"max_stored_size": max_stored_size});
+            let response: Value = client.call_api(Method::PATCH, &format!("repos/{name}"), &request)?;
             output.print_result(&response, format_args!("updated {name}"))
         }
         RepositoryCommand::Undelete(NameArgument { name }) => {
@@ -178,7 +157,7 @@ pub(crate) fn run_repository_command(
         RepositoryCommand::Verify(arguments) => verification::verify_repositories(client, output, &arguments),
         RepositoryCommand::Import(arguments) => import::import_repositories(client, output, &arguments),
         RepositoryCommand::Export(arguments) => export::export_repositories(client, output, &arguments),
-        RepositoryCommand::Restore(arguments) => restore::restore_repositories(client, output, &arguments),
+        RepositoryCommand::Restore(arguments) => export::restore_repositories(client, output, &arguments),
     }
 }
 
@@ -197,13 +176,9 @@ fn show_repository(client: &Client, output: Output, name: &RepositoryName) -> Re
     });
     let table = format_table(["NODE", "SITE", "STATE", "REF DIGEST"], rows);
     let format = object_format.as_str();
-    let protection = match Policy::deserialize(&value)?.protected_refs.join(" ") {
-        patterns if patterns.is_empty() => patterns,
-        patterns => format!(", protects {patterns}"),
-    };
     output.print_result(
         &value,
-        format_args!("{name}: default branch {default_branch}, {format}{sizes}{protection}\n\n{table}"),
+        format_args!("{name}: default branch {default_branch}, {format}{sizes}\n\n{table}"),
     )
 }
 

@@ -17,36 +17,15 @@ pub enum TokenCommand {
     Issue {
         #[arg(value_name = "OWNER/NAME", value_parser = RepositoryName::parse_str)]
         repository: RepositoryName,
-        /// A full ref name, or a prefix that ends in `*`. Repeatable. Without it, the token can write no ref
+        /// A full ref name, or a prefix that ends in `*`. Repeatable. Without it, the token is read-only
         #[arg(long = "write", value_name = "PATTERN")]
         write_patterns: Vec<String>,
-        /// A branch or prefix on which the token may land changes without writing it. Repeatable
-        #[arg(long = "land", value_name = "PATTERN")]
-        land_patterns: Vec<String>,
         /// How long the token is valid
         #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = humantime::parse_duration)]
         ttl: Duration,
         /// The full oid of a commit that the client has. Pushes then omit all that it reaches
         #[arg(long, value_name = "OID")]
         base_oid: Option<String>,
-        /// Who uses the token. The ref history and events record it
-        #[arg(long)]
-        subject: Option<String>,
-    },
-    /// Print a new token for some operations on the repositories of some owners
-    IssueService {
-        /// An owner, or `*` for all. Repeatable
-        #[arg(long = "owner", value_name = "OWNER", required = true)]
-        owners: Vec<String>,
-        /// Any of read, write, issue_tokens, create, configure, rename and delete
-        #[arg(long, value_name = "OPERATION,...", value_delimiter = ',', required = true)]
-        operations: Vec<String>,
-        /// How long the token is valid
-        #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = humantime::parse_duration)]
-        ttl: Duration,
-        /// Who uses the token. The logs, the ref history and events record it
-        #[arg(long)]
-        subject: Option<String>,
     },
     /// Revoke the token on standard input, or the token with the given id
     Revoke {
@@ -64,36 +43,21 @@ struct IssuedToken {
     expires_at: u32,
 }
 
-fn issue_token(client: &Client, output: Output, path: &str, request: &Value) -> Result<()> {
-    let issued: IssuedToken = client.call_api(Method::POST, path, request)?;
-    if !output.is_json {
-        let expiry = UNIX_EPOCH + Duration::from_secs(issued.expires_at.into());
-        eprintln!("id {}, expires {}", issued.id, humantime::format_rfc3339(expiry));
-    }
-    output.print_result(&issued, &issued.token)
-}
-
 pub(crate) fn run_token_command(client: &Client, output: Output, command: TokenCommand) -> Result<()> {
     match command {
-        TokenCommand::Issue { repository, write_patterns, land_patterns, ttl, base_oid, subject } => {
+        TokenCommand::Issue { repository, write_patterns, ttl, base_oid } => {
             let request = json!({
                 "repository": repository,
                 "write": write_patterns,
-                "land": land_patterns,
                 "ttl_seconds": ttl.as_secs(),
                 "base_oid": base_oid,
-                "subject": subject,
             });
-            issue_token(client, output, "tokens", &request)
-        }
-        TokenCommand::IssueService { owners, operations, ttl, subject } => {
-            let request = json!({
-                "owners": owners,
-                "operations": operations,
-                "ttl_seconds": ttl.as_secs(),
-                "subject": subject,
-            });
-            issue_token(client, output, "tokens/service", &request)
+            let issued: IssuedToken = client.call_api(Method::POST, "tokens", &request)?;
+            if !output.is_json {
+                let expiry = UNIX_EPOCH + Duration::from_secs(issued.expires_at.into());
+                eprintln!("id {}, expires {}", issued.id, humantime::format_rfc3339(expiry));
+            }
+            output.print_result(&issued, &issued.token)
         }
         TokenCommand::Revoke { id } => {
             let request = match id {

@@ -5,10 +5,7 @@ use std::time::Duration;
 
 use clap::{Args, Subcommand};
 
-use crate::load::MonorepoOptions;
-use crate::scenario::{
-    api, churn, cleanup, clones, fetch, fleet, isolation, landing, large, main_job, race, replay,
-};
+use crate::scenario::{api, churn, cleanup, fetch, fleet, isolation, main_job, race};
 use crate::target::TargetOptions;
 
 /// Older values must stay in a ref's history for as long as a request can be in flight.
@@ -31,24 +28,14 @@ pub struct BenchArguments {
 pub enum Scenario {
     /// Agents push to their own branches of a monorepo while the fleet reads it (the default)
     Main(main_job::MainOptions),
-    /// Generate the large repository into --cache. It needs no target
-    Generate(large::GenerateOptions),
-    /// Load the monorepo into the target, and send no other requests
-    Load(MonorepoOptions),
     /// Agents race to update main, beside the standard load
     Race(race::RaceOptions),
-    /// Agents land changes on one branch, beside the standard load
-    Land(landing::LandingOptions),
     /// Collect garbage with retention 0 while pushes are mid-flight, beside the standard load
     Cleanup(cleanup::CleanupOptions),
     /// Create and delete many branches
     Churn(churn::ChurnOptions),
     /// Measure fetch and clone throughput per server core
     Fetch(fetch::FetchOptions),
-    /// Measure the cost of each kind of clone, and of clients that are far behind, on the large repository
-    Clones(clones::CloneOptions),
-    /// Push the history of a local Git repository one commit at a time
-    Replay(replay::ReplayOptions),
     /// Create many repositories, then read and push across them
     Fleet(fleet::FleetOptions),
     /// Run the standard load beside large pushes, clones and overloads of other repositories
@@ -62,7 +49,7 @@ pub enum Scenario {
 pub struct CommonOptions {
     #[command(flatten)]
     pub target: TargetOptions,
-    /// Seed of the traffic, and of all repositories except the large one [default: random]
+    /// Seed of all data and repository names [default: random]
     #[arg(long, global = true)]
     pub seed: Option<u64>,
     /// A request without an answer after this long is a miss. Clones get 120s

@@ -2,17 +2,16 @@
 
 use std::cell::RefCell;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::TryFutureExt;
-use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+use rustls::ClientConfig;
+use rustls::pki_types::ServerName;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::failure::Failure;
-use crate::http::{Connection, Request, Response, TlsOptions};
-
-/// The TLS handshakes that a pool makes at once. After a stall, most waiting requests then get a connection that
-/// another one returns, and the server is not flooded with handshakes that clients with keep-alive would not make.
-const MAX_HANDSHAKE_COUNT: usize = 8;
+use crate::http::{Connection, Request, Response};
 
 /// The client address of a node.
 #[derive(Clone, Debug)]
@@ -23,7 +22,7 @@ pub struct Endpoint {
     pub host: String,
     pub address: SocketAddr,
     /// `None` for plain HTTP.
-    pub tls: Option<TlsOptions>,
+    pub tls: Option<(Arc<ClientConfig>, ServerName<'static>)>,
 }
 
 impl Endpoint {
@@ -44,22 +43,12 @@ pub struct Pool {
     /// A request that waits longer for a permit is not sent. It would time out in flight and
     /// close its connection, and an overloaded server would then do nothing but accept new ones.
     max_permit_wait: Duration,
-    handshake_permits: Semaphore,
-    idle_notification: Notify,
 }
 
 impl Pool {
     pub fn new(endpoint: Endpoint, max_connection_count: usize, max_permit_wait: Duration) -> Self {
         let permits = Semaphore::new(max_connection_count.max(1));
-        let (handshake_permits, idle_notification) = (Semaphore::new(MAX_HANDSHAKE_COUNT), Notify::new());
-        Self {
-            endpoint,
-            idle: RefCell::default(),
-            permits,
-            max_permit_wait,
-            handshake_permits,
-            idle_notification,
-        }
+        Self { endpoint, idle: RefCell::default(), permits, max_permit_wait }
     }
 
     /// Opens a connection that does not return to the pool.
@@ -103,17 +92,17 @@ impl Pool {
     ) -> Result<T, Failure> {
         let _permit = self.acquire_permit().await?;
         loop {
-            let (mut connection, was_idle) = match self.take_idle_connection() {
-                Some(connection) => (connection, true),
+            let idle = std::iter::from_fn(|| self.idle.borrow_mut().pop()).find_map(Connection::into_open);
+            let may_resend = is_idempotent && idle.is_some();
+            let mut connection = match idle {
+                Some(connection) => connection,
                 // Boxing the rare path keeps the future of every read small.
-                None => Box::pin(self.wait_for_connection()).await?,
+                None => Box::pin(self.endpoint.open_connection()).await?,
             };
-            let may_resend = is_idempotent && was_idle;
             let error = match connection.exchange_request(&self.endpoint.host, request).await {
                 Ok(response) => {
                     let result = handle_response(response);
                     self.idle.borrow_mut().extend(connection.into_idle());
-                    self.idle_notification.notify_one();
                     return result;
                 }
                 Err(error) => error,
@@ -122,30 +111,6 @@ impl Pool {
                 return Err(error.into());
             }
         }
-    }
-
-    fn take_idle_connection(&self) -> Option<Connection> {
-        std::iter::from_fn(|| self.idle.borrow_mut().pop()).find_map(Connection::into_open)
-    }
-
-    /// Returns a new connection or one that became idle first, and whether it was idle.
-    async fn wait_for_connection(&self) -> Result<(Connection, bool), Failure> {
-        let Some(tls) = &self.endpoint.tls else {
-            return Ok((self.endpoint.open_connection().await?, false));
-        };
-        let mut handshake_permit = std::pin::pin!(self.handshake_permits.acquire());
-        let _permit = loop {
-            tokio::select! {
-                biased;
-                () = self.idle_notification.notified() => {
-                    if let Some(connection) = self.take_idle_connection() {
-                        return Ok((connection, true));
-                    }
-                }
-                permit = &mut handshake_permit => break permit,
-            }
-        };
-        Ok((Connection::connect_in_background(self.endpoint.address, tls.clone()).await?, false))
     }
 
     async fn acquire_permit(&self) -> Result<SemaphorePermit<'_>, Failure> {
@@ -168,20 +133,11 @@ pub fn limit_duration<T>(
 }
 
 /// Repeats an unmeasured step for up to a minute while it is refused or fails.
-pub async fn retry_step<T>(run_step: impl AsyncFnMut() -> Result<T, Failure>) -> Result<T, Failure> {
-    retry_upload(0, run_step).await
-}
-
-/// Like [`retry_step`], with more time for a step that uploads `size` bytes.
-pub async fn retry_upload<T>(
-    size: usize,
-    mut run_step: impl AsyncFnMut() -> Result<T, Failure>,
-) -> Result<T, Failure> {
-    const MIN_BYTES_PER_SECOND: usize = 50_000;
-    let timeout = Duration::from_secs((60 + size / MIN_BYTES_PER_SECOND) as u64);
-    let deadline = tokio::time::Instant::now() + timeout;
+pub async fn retry_step<T>(mut run_step: impl AsyncFnMut() -> Result<T, Failure>) -> Result<T, Failure> {
+    const TIMEOUT: Duration = Duration::from_secs(60);
+    let deadline = tokio::time::Instant::now() + TIMEOUT;
     loop {
-        match limit_duration(timeout, run_step()).await {
+        match limit_duration(TIMEOUT, run_step()).await {
             Err(Failure::Refused(_) | Failure::Failed(_)) if tokio::time::Instant::now() < deadline => {
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }

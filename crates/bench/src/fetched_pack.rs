@@ -29,6 +29,17 @@ fn has_valid_trailer(pack: &[u8]) -> bool {
 }
 
 impl FetchedPack {
+    /// Checks the trailer and the object count of a pack that is too large to decode during a run.
+    pub fn check_object_count(pack: &[u8], expected: u32) -> Result<(), Failure> {
+        match read_pack_header(&mut &pack[..]) {
+            Ok(actual) if actual != expected => {
+                Err(Failure::Wrong(format!("the fetched pack has {actual} objects, expected {expected}")))
+            }
+            Ok(_) if has_valid_trailer(pack) => Ok(()),
+            _ => Err(Failure::Wrong("the fetched pack is corrupt".into())),
+        }
+    }
+
     /// Decodes every entry of a pack that is not thin, and verifies its trailer.
     pub fn decode_pack(pack: &[u8]) -> Result<Self, Failure> {
         let mut fetched = Self::default();

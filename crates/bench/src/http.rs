@@ -3,8 +3,7 @@
 use std::io::{self, Write};
 use std::mem::MaybeUninit;
 use std::net::SocketAddr;
-use std::os::fd::AsFd;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use futures_util::FutureExt;
 use rustls::ClientConfig;
@@ -12,27 +11,12 @@ use rustls::pki_types::ServerName;
 use sirocco::Format;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::runtime::Runtime;
 use tokio_rustls::TlsConnector;
-use tokio_rustls::client::TlsStream;
 
-use crate::failure::Failure;
-use crate::remote::get_body;
-
-const STREAM_BUFFER_SIZE: usize = 256 << 10;
 const MIN_READ_SIZE: usize = 2048;
 const MAX_INFLATED_SIZE: usize = 1 << 30;
 /// An idle connection keeps a buffer of at most this size.
 const MAX_IDLE_BUFFER_SIZE: usize = 4 << 20;
-
-/// Makes the TLS handshakes of keep-alive connections, each of which costs as much as ten reads.
-static HANDSHAKE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(crate::run::get_core_count().div_ceil(8)).thread_name("handshake").enable_io();
-    builder.build().expect("cannot start the handshake threads")
-});
-
-pub type TlsOptions = (Arc<ClientConfig>, ServerName<'static>);
 
 pub struct Request<'a> {
     pub method: &'a str,
@@ -115,44 +99,23 @@ pub struct Connection {
     is_reusable: bool,
 }
 
-async fn connect_socket(address: SocketAddr) -> io::Result<TcpStream> {
-    let stream = TcpStream::connect(address).await?;
-    stream.set_nodelay(true)?;
-    // Closing with RST leaves no TIME_WAIT entry. At one connection per push, those entries
-    // would use up the 28,000 ephemeral ports of an address pair.
-    stream.set_zero_linger()?;
-    Ok(stream)
-}
-
-async fn connect_with_tls(
-    address: SocketAddr,
-    (config, name): TlsOptions,
-) -> io::Result<TlsStream<TcpStream>> {
-    TlsConnector::from(config).connect(name, connect_socket(address).await?).await
-}
-
 impl Connection {
-    fn from_stream(stream: impl Stream + 'static) -> Self {
-        Self { stream: Box::new(stream), buffer: Vec::new(), is_reusable: true }
-    }
-
-    pub async fn connect_to_address(address: SocketAddr, tls: Option<TlsOptions>) -> io::Result<Self> {
-        match tls {
-            Some(tls) => Box::pin(connect_with_tls(address, tls)).await.map(Self::from_stream),
-            None => connect_socket(address).await.map(Self::from_stream),
-        }
-    }
-
-    /// Makes the handshake on another thread, so that it delays no other request of this one.
-    pub async fn connect_in_background(address: SocketAddr, tls: TlsOptions) -> io::Result<Self> {
-        // Dropping the set cancels the handshake.
-        let mut tasks = tokio::task::JoinSet::new();
-        tasks.spawn_on(connect_with_tls(address, tls), HANDSHAKE_RUNTIME.handle());
-        let mut stream = tasks.join_next().await.expect("the set has a task")??;
-        // A duplicate of the descriptor is registered with the runtime of this thread.
-        let socket = stream.get_mut().0;
-        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
-        Ok(Self::from_stream(stream))
+    pub async fn connect_to_address(
+        address: SocketAddr,
+        tls: Option<(Arc<ClientConfig>, ServerName<'static>)>,
+    ) -> io::Result<Self> {
+        let stream = TcpStream::connect(address).await?;
+        stream.set_nodelay(true)?;
+        // Closing with RST leaves no TIME_WAIT entry. At one connection per push, those entries
+        // would use up the 28,000 ephemeral ports of an address pair.
+        stream.set_zero_linger()?;
+        let stream: Box<dyn Stream> = match tls {
+            Some((config, name)) => {
+                Box::new(Box::pin(TlsConnector::from(config).connect(name, stream)).await?)
+            }
+            None => Box::new(stream),
+        };
+        Ok(Self { stream, buffer: Vec::new(), is_reusable: true })
     }
 
     /// Sends `request` except for its last `withheld_length` bytes, which `send_bytes` sends later.
@@ -176,64 +139,13 @@ impl Connection {
         self.stream.flush().await
     }
 
-    async fn receive_head(&mut self) -> io::Result<Head> {
-        loop {
+    pub async fn receive_response(&mut self) -> io::Result<Response<'_>> {
+        let head = loop {
             self.read_more().await?;
             if let Some(head) = parse_head(&self.buffer)? {
-                return Ok(head);
+                break head;
             }
-        }
-    }
-
-    /// Passes the body of a response with status 200 to `handle_bytes` in pieces, without keeping it.
-    pub async fn stream_response(
-        mut self,
-        mut handle_bytes: impl FnMut(&[u8]) -> Result<(), Failure>,
-    ) -> Result<(), Failure> {
-        let head = self.receive_head().await?;
-        if head.status != 200 || head.is_gzip || !(head.is_chunked || head.content_length.is_some()) {
-            return handle_bytes(get_body(self.receive_body(head).await?, 200)?);
-        }
-        self.buffer.reserve(STREAM_BUFFER_SIZE);
-        let (mut cursor, mut remaining_length) = (head.length, head.content_length.unwrap_or(0));
-        // Every chunk but the first follows the CRLF that ends the previous one.
-        let (mut separator_length, mut unyielded_length) = (0, 0);
-        loop {
-            let length = remaining_length.min(self.buffer.len() - cursor);
-            handle_bytes(&self.buffer[cursor..cursor + length])?;
-            (cursor, remaining_length) = (cursor + length, remaining_length - length);
-            if remaining_length == 0 && !head.is_chunked {
-                return Ok(());
-            }
-            if let Some(rest) = self.buffer.get(cursor + separator_length..).filter(|_| remaining_length == 0)
-            {
-                match httparse::parse_chunk_size(rest).map_err(|_| io::Error::other("invalid chunk size"))? {
-                    httparse::Status::Complete((_, 0)) => return Ok(()),
-                    httparse::Status::Complete((prefix_length, size)) => {
-                        cursor += separator_length + prefix_length;
-                        (remaining_length, separator_length) = (size as usize, 2);
-                        continue;
-                    }
-                    httparse::Status::Partial => {}
-                }
-            }
-            self.buffer.drain(..std::mem::take(&mut cursor));
-            self.read_more().await?;
-            // A stream that always has data must not hold back the other requests of this thread.
-            unyielded_length += self.buffer.len();
-            if unyielded_length >= STREAM_BUFFER_SIZE {
-                unyielded_length = 0;
-                tokio::task::yield_now().await;
-            }
-        }
-    }
-
-    pub async fn receive_response(&mut self) -> io::Result<Response<'_>> {
-        let head = self.receive_head().await?;
-        self.receive_body(head).await
-    }
-
-    async fn receive_body(&mut self, head: Head) -> io::Result<Response<'_>> {
+        };
         let end = if head.is_chunked {
             self.read_chunks(head.length).await?
         } else if let Some(content_length) = head.content_length {
@@ -263,11 +175,6 @@ impl Connection {
     /// Returns this idle connection unless the server has closed it. Usually makes no system call.
     pub fn into_open(mut self) -> Option<Self> {
         self.stream.read(&mut [0]).now_or_never().is_none().then_some(self)
-    }
-
-    /// Exchanges the buffer, which has the last response, with `buffer`.
-    pub fn swap_buffer(&mut self, buffer: &mut Vec<u8>) {
-        std::mem::swap(&mut self.buffer, buffer);
     }
 
     pub fn has_response_bytes(&self) -> bool {
@@ -333,26 +240,6 @@ mod tests {
         let mut connection = Connection::connect_to_address(listener.local_addr()?, None).await?;
         listener.accept().await?.0.write_all(bytes).await?;
         connection.receive_response().await.map(|response| (response.status, response.body.to_vec()))
-    }
-
-    #[tokio::test]
-    async fn streams_each_framing_and_reports_truncation() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let stream_bytes = async |bytes: &[u8]| {
-            let connection = Connection::connect_to_address(listener.local_addr()?, None).await?;
-            listener.accept().await?.0.write_all(bytes).await?;
-            let mut body = Vec::new();
-            let result = connection.stream_response(|bytes| Ok(Write::write_all(&mut body, bytes)?)).await;
-            result.map(|()| body)
-        };
-        for bytes in [CHUNKED, b"HTTP/1.1 200 OK\r\ncontent-length: 5\r\n\r\nabcde"] {
-            assert_eq!(stream_bytes(bytes).await.unwrap(), b"abcde");
-            for length in 0..bytes.len() - 2 {
-                assert!(stream_bytes(&bytes[..length]).await.is_err(), "length={length}");
-            }
-        }
-        let refusal = stream_bytes(b"HTTP/1.1 503 Service Unavailable\r\ncontent-length: 0\r\n\r\n").await;
-        assert!(matches!(refusal, Err(Failure::Refused(_))), "{refusal:?}");
     }
 
     #[tokio::test]

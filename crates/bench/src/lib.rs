@@ -8,13 +8,11 @@ mod arguments;
 mod client;
 mod clock;
 mod failure;
-mod fetch_response;
 mod fetched_pack;
 mod history;
 mod http;
 mod load;
 mod monorepo;
-mod pack_stream;
 mod plot;
 pub mod protocol;
 mod random;
@@ -22,11 +20,9 @@ mod recorder;
 mod ref_table;
 mod remote;
 mod report;
-mod routes;
 mod run;
 mod scenario;
 mod stock;
-mod summary;
 mod target;
 #[cfg(test)]
 mod testing;
@@ -50,18 +46,10 @@ use crate::target::Target;
 /// Runs one scenario on threads of its own. The exit code is non-zero if any answer was wrong.
 pub fn run_bench(arguments: BenchArguments) -> anyhow::Result<ExitCode> {
     let BenchArguments { common, scenario, main } = arguments;
-    if let Some(Scenario::Generate(options)) = &scenario {
-        return scenario::large::generate_repository(options).map(|()| ExitCode::SUCCESS);
-    }
     let run = Run::start_run(Target::open_target(&common.target)?, &common)?;
     let result = match scenario.unwrap_or(Scenario::Main(main)) {
         Scenario::Main(options) => scenario::main_job::run_scenario(&run, &options),
-        Scenario::Generate(_) => unreachable!("it needs no run"),
-        Scenario::Load(options) => scenario::large::load_repository(&run, &options),
-        Scenario::Clones(options) => scenario::clones::run_scenario(&run, &options),
-        Scenario::Replay(options) => scenario::replay::run_scenario(&run, &options),
         Scenario::Race(options) => scenario::race::run_scenario(&run, &options),
-        Scenario::Land(options) => scenario::landing::run_scenario(&run, &options),
         Scenario::Cleanup(options) => scenario::cleanup::run_scenario(&run, &options),
         Scenario::Churn(options) => scenario::churn::run_scenario(&run, &options),
         Scenario::Fetch(options) => scenario::fetch::run_scenario(&run, &options),

@@ -146,26 +146,15 @@ pub fn find_listed_ref<'a>(
     Ok(None)
 }
 
-/// Returns the side-band packets of a `fetch` response.
-pub fn skip_to_packfile(mut body: &[u8]) -> Result<&[u8], Failure> {
+/// Returns the pack of a `fetch` response.
+pub fn parse_fetch_response(mut body: &[u8]) -> Result<Vec<u8>, Failure> {
     while let Some(line) = read_payload(&mut body)? {
         if trim_line(line) == b"packfile" {
-            return Ok(body);
+            let mut pack = Vec::with_capacity(body.len());
+            return read_side_band(&mut body, &mut pack).map(|()| pack);
         }
     }
     Err(Failure::Wrong("the fetch response has no packfile section".into()))
-}
-
-/// Appends the pack of a `fetch` response to `pack`.
-pub fn extract_pack(body: &[u8], pack: &mut Vec<u8>) -> Result<(), Failure> {
-    pack.reserve(body.len());
-    read_side_band(&mut skip_to_packfile(body)?, pack)
-}
-
-/// Returns the pack of a `fetch` response.
-pub fn parse_fetch_response(body: &[u8]) -> Result<Vec<u8>, Failure> {
-    let mut pack = Vec::new();
-    extract_pack(body, &mut pack).map(|()| pack)
 }
 
 /// Returns the outcome of a push of `ref_count` refs. A mixed report of an atomic push is wrong.

@@ -29,7 +29,6 @@ pub enum Operation {
     GitPushToNoOpServer,
     RaceWinner,
     RaceLoser,
-    Landing,
     ResumedPush,
     RefTransaction,
     GarbageCollection,
@@ -56,18 +55,9 @@ pub enum Operation {
     FullListing,
     OneCommitFetch,
     SimultaneousFetch,
-    OutdatedFetch,
     ShallowClone,
-    TreelessClone,
     BloblessClone,
     FullClone,
-}
-
-/// Pushes and reads are sent by different threads, so each has its own send lag.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum RequestClass {
-    Push,
-    Read,
 }
 
 /// A histogram of microseconds in which a miss is slower than every answer.
@@ -145,8 +135,8 @@ pub struct RowKey {
 #[derive(Default)]
 pub struct Recorder {
     pub rows: HashMap<RowKey, Latencies>,
-    /// By phase index and class, how long after its scheduled time each request was started.
-    pub lags: HashMap<(usize, RequestClass), Latencies>,
+    /// By phase index, how long after its scheduled time each request was started.
+    pub lags: HashMap<usize, Latencies>,
     /// Push latencies in microseconds through live nodes, by site index and scheduled second.
     pub push_series: HashMap<(usize, u64), Vec<u32>>,
     pub miss_messages: BTreeMap<String, u64>,

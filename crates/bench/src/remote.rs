@@ -1,20 +1,16 @@
 //! The requests that a client makes to one repository, over Git's protocol and the JSON API.
 
-use std::collections::BTreeMap;
-
 use refquorum_types::ObjectId;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use crate::arguments::BULK_TIMEOUT;
-use crate::client::{Pool, limit_duration, retry_upload};
+use crate::client::{Pool, limit_duration, retry_step};
 use crate::failure::Failure;
-use crate::fetch_response::FetchResponse;
 use crate::fetched_pack::FetchedPack;
 use crate::history::{Outcome, RefValue};
 use crate::http::{Request, Response};
-use crate::pack_stream::{PackStream, PackSummary};
 use crate::protocol::{self, FetchRequest, RefUpdate};
 use crate::ref_table::ListedRef;
 
@@ -22,8 +18,6 @@ const UPLOAD_PACK_HEADERS: &str =
     "Git-Protocol: version=2\r\nContent-Type: application/x-git-upload-pack-request\r\n";
 const RECEIVE_PACK_HEADERS: &str = "Content-Type: application/x-git-receive-pack-request\r\n";
 const JSON_HEADERS: &str = "Content-Type: application/json\r\n";
-/// A slow server needs minutes for a clone of the large repository.
-const STREAM_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1800);
 const TOKEN_TTL_SECONDS: u64 = 24 * 3600;
 
 #[derive(Clone, Debug)]
@@ -128,40 +122,6 @@ impl<'a> Remote<'a> {
         self.post_upload_pack(&protocol::encode_fetch(request), protocol::parse_fetch_response).await
     }
 
-    /// Fetches on a new connection, as a clone does, into a buffer that is reused when the result is dropped.
-    pub async fn fetch_large_pack(&self, request: &FetchRequest<'_>) -> Result<FetchResponse, Failure> {
-        let (body, mut response) = (protocol::encode_fetch(request), FetchResponse::take_spare());
-        let (mut connection, _permit) = self.pool.open_connection().await?;
-        connection.swap_buffer(&mut response.buffer);
-        let request = self.build_upload_pack_request(&body);
-        let body = get_body(connection.exchange_request(&self.pool.endpoint.host, &request).await?, 200)?;
-        protocol::skip_to_packfile(body)?;
-        let body_addresses = body.as_ptr_range();
-        connection.swap_buffer(&mut response.buffer);
-        let start = body_addresses.start.addr() - response.buffer.as_ptr().addr();
-        response.body_range = start..start + (body_addresses.end.addr() - body_addresses.start.addr());
-        Ok(response)
-    }
-
-    /// Fetches on a new connection, and checks the pack's trailer without keeping the pack.
-    pub async fn stream_pack(&self, request: &FetchRequest<'_>) -> Result<PackSummary, Failure> {
-        let (body, mut stream) = (protocol::encode_fetch(request), PackStream::default());
-        let fetch = async {
-            let (mut connection, _permit) = self.pool.open_connection().await?;
-            connection
-                .send_request(&self.pool.endpoint.host, &self.build_upload_pack_request(&body), 0)
-                .await?;
-            connection.stream_response(|bytes| stream.add_bytes(bytes)).await
-        };
-        limit_duration(STREAM_TIMEOUT, fetch).await?;
-        stream.finish_stream()
-    }
-
-    fn build_upload_pack_request<'b>(&'b self, body: &'b [u8]) -> Request<'b> {
-        let path = [&self.repository.git_path, "/git-upload-pack", "", ""];
-        Request { method: "POST", path, token: self.token, headers: UPLOAD_PACK_HEADERS, body }
-    }
-
     /// Checks that `pack`, the answer to `request`, has the first requested commit.
     pub async fn check_commit_presence(
         &self,
@@ -183,7 +143,8 @@ impl<'a> Remote<'a> {
         body: &[u8],
         handle_body: impl FnOnce(&[u8]) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
-        let request = self.build_upload_pack_request(body);
+        let path = [&self.repository.git_path, "/git-upload-pack", "", ""];
+        let request = Request { method: "POST", path, token: self.token, headers: UPLOAD_PACK_HEADERS, body };
         self.pool.send_read(&request, |response| handle_body(get_body(response, 200)?)).await
     }
 
@@ -200,28 +161,6 @@ impl<'a> Remote<'a> {
         };
         let path = ["/api/v1/repos/", &self.repository.name, "/", name];
         let request = Request { method: "GET", path, token: self.token, headers: "", body: &[] };
-        self.pool.send_read(&request, parse_response).await
-    }
-
-    /// Returns one value for each of `names`.
-    pub async fn look_up_batch(&self, names: &[&str]) -> Result<Vec<RefValue>, Failure> {
-        #[derive(Deserialize)]
-        struct LookupBody<'a> {
-            #[serde(borrow)]
-            oids: Vec<Option<&'a str>>,
-        }
-        let parse_response = |response: Response<'_>| {
-            let LookupBody { oids } = parse_json(get_body(response, 200)?)?;
-            let parse_oid =
-                |oid: &Option<&str>| oid.map(|oid| ObjectId::from_hex(oid.as_bytes())).transpose();
-            let values = oids.iter().map(parse_oid).collect::<Result<Vec<_>, _>>().ok();
-            values
-                .filter(|values| values.len() == names.len())
-                .ok_or_else(|| Failure::from_malformed("ref lookups", response.body))
-        };
-        let body = serde_json::to_vec(&BTreeMap::from([("names", names)])).expect("strings are valid JSON");
-        let path = ["/api/v1/repos/", &self.repository.name, "/ref-lookups", ""];
-        let request = Request { method: "POST", path, token: self.token, headers: JSON_HEADERS, body: &body };
         self.pool.send_read(&request, parse_response).await
     }
 
@@ -256,30 +195,14 @@ impl<'a> Remote<'a> {
         self.pool.send_write(&request, parse_response).await
     }
 
-    /// Returns the names of the replicas of each placement group.
-    pub async fn list_routes(&self) -> Result<Vec<Vec<String>>, Failure> {
-        #[derive(Deserialize)]
-        struct RoutesBody {
-            groups: Vec<Vec<String>>,
-        }
-        let path = ["/api/v1/cluster/routes", "", "", ""];
-        let request = Request { method: "GET", path, token: self.token, headers: "", body: &[] };
-        let parse_response = |response: Response<'_>| parse_json::<RoutesBody>(get_body(response, 200)?);
-        Ok(self.pool.send_read(&request, parse_response).await?.groups)
-    }
-
     /// Issues a token that writes only the refs that match `pattern`.
     pub async fn create_token(&self, pattern: &str) -> Result<String, Failure> {
-        self.issue_token(json!({"write": [pattern]})).await
-    }
-
-    /// `body` has the fields that grant something.
-    pub async fn issue_token(&self, mut body: Value) -> Result<String, Failure> {
         #[derive(Deserialize)]
         struct TokenBody {
             token: String,
         }
-        (body["repository"], body["ttl_seconds"]) = (json!(self.repository.name), json!(TOKEN_TTL_SECONDS));
+        let body =
+            json!({"repository": self.repository.name, "write": [pattern], "ttl_seconds": TOKEN_TTL_SECONDS});
         self.post_json::<TokenBody>(["/api/v1/tokens", "", "", ""], &body, 201).await.map(|body| body.token)
     }
 
@@ -365,6 +288,6 @@ impl<'a> Remote<'a> {
                 }
             }
         };
-        retry_upload(body.len(), attempt_push).await
+        retry_step(attempt_push).await
     }
 }

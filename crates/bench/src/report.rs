@@ -8,9 +8,8 @@ use indicatif::HumanBytes;
 use serde::{Serialize, Serializer};
 use serde_json::Value;
 
-use crate::recorder::{Latencies, MISS_MICROSECONDS, Operation, Recorder, RequestClass};
+use crate::recorder::{Latencies, MISS_MICROSECONDS, Operation, Recorder};
 use crate::run::{Phase, PhaseKind, Run, get_core_count};
-use crate::summary::Summary;
 use crate::usage::ProcessUsage;
 
 /// Milliseconds. `None` means that the request at that rank is a miss.
@@ -59,7 +58,6 @@ pub struct PhaseReport {
     /// The start and end of each occurrence, in seconds since the start of the run.
     pub intervals: Vec<(f64, f64)>,
     seconds: f64,
-    summary: Summary,
     rows: Vec<Row>,
     generator_lag: Option<Percentiles>,
     generator_cpu_cores: f64,
@@ -83,8 +81,6 @@ pub struct Report {
     core_count: usize,
     /// Why the run ended early.
     error: Option<String>,
-    /// Whether the run was complete, every answer was right, and every phase was sent on time.
-    is_valid: bool,
     pub wrong_answer_count: u64,
     wrong_answers: BTreeMap<String, u64>,
     misses: BTreeMap<String, u64>,
@@ -139,15 +135,12 @@ impl Report {
                 latency: Percentiles::from_quantiles(get_quantile),
             }
         };
-        let wrong_answer_count = run.counters.wrong_count.load(Ordering::Relaxed);
-        let is_on_time = phase_reports.iter().all(|phase| phase.summary.is_on_time);
         Self {
-            is_valid: error.is_none() && wrong_answer_count == 0 && is_on_time,
             target: run.target.description.clone(),
             seed: run.seed,
             core_count: get_core_count(),
             error: error.map(|error| format!("{error:#}")),
-            wrong_answer_count,
+            wrong_answer_count: run.counters.wrong_count.load(Ordering::Relaxed),
             wrong_answers: recorder.wrong_messages,
             misses: recorder.miss_messages,
             values,
@@ -159,19 +152,19 @@ impl Report {
 
 /// Merges every occurrence of the phase `first`.
 fn build_phase(run: &Run, recorder: &Recorder, phases: &[Phase], first: &Phase) -> PhaseReport {
-    let (mut intervals, mut generator_seconds, mut lags) = (Vec::new(), 0.0, <[Latencies; 2]>::default());
+    let (mut intervals, mut generator_seconds, mut lag) = (Vec::new(), 0.0, Latencies::default());
     let mut servers: Vec<ProcessUsage> = Vec::new();
     for (index, [start, end]) in
         phases.array_windows().enumerate().filter(|(_, [start, _])| start.name == first.name)
     {
         intervals.push((round_value(start.start.as_secs_f64()), round_value(end.start.as_secs_f64())));
         generator_seconds += end.generator_usage.cpu_seconds - start.generator_usage.cpu_seconds;
-        for (lag, class) in lags.iter_mut().zip([RequestClass::Push, RequestClass::Read]) {
-            recorder.lags.get(&(index, class)).inspect(|phase_lag| lag.merge_from(phase_lag));
-        }
+        recorder.lags.get(&index).inspect(|phase_lag| lag.merge_from(phase_lag));
         for usage in end.server_usage.iter().map(|usage| usage.subtract_earlier(&start.server_usage)) {
             match servers.iter_mut().find(|server| server.name == usage.name) {
-                Some(server) => *server = usage.add_counters(server),
+                Some(server) => {
+                    *server = ProcessUsage { cpu_seconds: server.cpu_seconds + usage.cpu_seconds, ..usage }
+                }
                 None => servers.push(usage),
             }
         }
@@ -189,12 +182,6 @@ fn build_phase(run: &Run, recorder: &Recorder, phases: &[Phase], first: &Phase) 
             rows.entry((key.operation, label_index)).or_default().merge_from(latencies);
         }
     }
-    let site_rows = rows.iter().filter(|((_, label_index), _)| *label_index < all_index);
-    let site_rows: Vec<_> =
-        site_rows.map(|((operation, index), row)| (*operation, site_labels[*index], row)).collect();
-    let summary = Summary::build_summary(&site_rows, &lags, &servers, seconds);
-    let [mut lag, read_lag] = lags;
-    lag.merge_from(&read_lag);
     let build_row = |((operation, label_index), latencies): ((Operation, usize), Latencies)| Row {
         operation,
         site: site_labels[label_index].to_owned(),
@@ -212,7 +199,6 @@ fn build_phase(run: &Run, recorder: &Recorder, phases: &[Phase], first: &Phase) 
         is_disturbed: first.kind == PhaseKind::Disturbed,
         intervals,
         seconds: round_value(seconds),
-        summary,
         rows: rows.into_iter().map(build_row).filter(|row| row.request_count > 0).collect(),
         generator_lag: (lag.get_request_count() > 0)
             .then(|| Percentiles::from_quantiles(|quantile| lag.get_quantile(quantile))),
@@ -221,7 +207,7 @@ fn build_phase(run: &Run, recorder: &Recorder, phases: &[Phase], first: &Phase) 
     }
 }
 
-pub fn format_milliseconds(value: Option<f64>) -> String {
+fn format_milliseconds(value: Option<f64>) -> String {
     value.map_or_else(|| "miss".to_owned(), |value| format!("{value:.2}"))
 }
 
@@ -285,19 +271,6 @@ impl fmt::Display for Report {
         for (message, count) in self.misses.iter().chain(&self.wrong_answers) {
             writeln!(output, "{count:>8} x {message}")?;
         }
-        writeln!(output, "wrong answers: {}", self.wrong_answer_count)?;
-        for phase in self.phases.iter().filter(|phase| phase.summary.has_latencies()) {
-            writeln!(output, "summary of {}: {}", phase.name, phase.summary)?;
-        }
-        let validity = if self.is_valid { "valid" } else { "INVALID" };
-        match (&self.error, self.wrong_answer_count) {
-            (Some(_), _) => writeln!(output, "run: {validity}, because it ended early"),
-            (None, 1..) => writeln!(output, "run: {validity}, because of wrong answers"),
-            (None, 0) if self.is_valid => writeln!(output, "run: {validity}"),
-            (None, 0) => writeln!(
-                output,
-                "run: {validity}, because the generator sent late; its latencies are too high"
-            ),
-        }
+        writeln!(output, "wrong answers: {}", self.wrong_answer_count)
     }
 }

@@ -19,9 +19,6 @@ use crate::usage::ProcessUsage;
 /// Descriptors that are not for connections: timers, runtimes, pipes and files.
 const RESERVED_DESCRIPTOR_COUNT: usize = 600;
 const MAX_DESCRIPTOR_COUNT: u64 = 1 << 16;
-/// Longer than the interval at which a node examines a repository for packing.
-const MIN_IDLE_DURATION: Duration = Duration::from_secs(12);
-const MAX_IDLE_CORES: f64 = 0.1;
 const PHASE_KIND_COUNT: usize = 3;
 
 pub fn get_core_count() -> usize {
@@ -89,8 +86,6 @@ pub struct Run {
     pub recorder: Mutex<Recorder>,
     /// Gives each worker a random stream of its own.
     pub next_stream_index: AtomicU64,
-    /// When the warm-up last started, from its preparation until its end.
-    warm_up_start: Mutex<Option<Instant>>,
     phase_id: AtomicUsize,
     phases: Mutex<Vec<Phase>>,
     values: Mutex<Vec<(String, serde_json::Value)>>,
@@ -99,7 +94,7 @@ pub struct Run {
 
 impl Run {
     pub fn start_run(target: Target, options: &CommonOptions) -> Result<Self> {
-        let descriptor_limit = refquorum_config::raise_descriptor_limit()?.min(MAX_DESCRIPTOR_COUNT) as usize;
+        let descriptor_limit = refquorum_dev::raise_descriptor_limit()?.min(MAX_DESCRIPTOR_COUNT) as usize;
         let mut site_names: Vec<String> = Vec::new();
         for endpoint in &target.endpoints {
             site_names.extend((!site_names.contains(&endpoint.site)).then(|| endpoint.site.clone()));
@@ -120,7 +115,6 @@ impl Run {
             target,
             recorder: Mutex::default(),
             next_stream_index: AtomicU64::new(0),
-            warm_up_start: Mutex::default(),
             phase_id: AtomicUsize::new(0),
             phases: Mutex::default(),
             values: Mutex::default(),
@@ -155,30 +149,6 @@ impl Run {
         self.wait_until(Instant::now() + duration)
     }
 
-    /// Lets threads that start afterwards call [`Self::restart_warm_up`].
-    pub fn begin_warm_up(&self, duration: Duration) {
-        if !duration.is_zero() {
-            self.begin_phase(PhaseKind::Unmeasured, "warm-up");
-            *self.warm_up_start.lock() = Some(Instant::now());
-        }
-    }
-
-    /// Restarts the warm-up unless it has ended, and returns whether it did.
-    pub fn restart_warm_up(&self) -> bool {
-        self.warm_up_start.lock().as_mut().map(|start| *start = Instant::now()).is_some()
-    }
-
-    /// Blocks until `duration` has passed since the last restart of the warm-up.
-    pub fn finish_warm_up(&self, duration: Duration) -> Result<()> {
-        loop {
-            let mut start = self.warm_up_start.lock();
-            *start = start.filter(|start| start.elapsed() < duration);
-            let Some(deadline) = start.map(|start| start + duration) else { return Ok(()) };
-            drop(start);
-            self.wait_until(deadline)?;
-        }
-    }
-
     pub fn get_phase_id(&self) -> PhaseId {
         PhaseId(self.phase_id.load(Ordering::Relaxed))
     }
@@ -190,27 +160,6 @@ impl Run {
             std::thread::sleep(remaining.min(Duration::from_millis(50)));
         }
         self.check_interrupt()
-    }
-
-    /// Blocks until the local nodes have ended their background work, or for `timeout`.
-    pub fn wait_until_idle(&self, timeout: Duration) -> Result<()> {
-        if self.target.get_dev_cluster().is_err() || timeout.is_zero() {
-            return Ok(());
-        }
-        self.begin_phase(PhaseKind::Unmeasured, "waiting for idle nodes");
-        let (start, mut earlier) = (Instant::now(), self.target.sample_usage());
-        let mut busy_at = start;
-        while busy_at.elapsed() < MIN_IDLE_DURATION && start.elapsed() < timeout {
-            self.wait_until(Instant::now() + Duration::from_secs(1))?;
-            let samples = self.target.sample_usage();
-            if samples.iter().any(|usage| usage.subtract_earlier(&earlier).cpu_seconds > MAX_IDLE_CORES) {
-                busy_at = Instant::now();
-            }
-            earlier = samples;
-        }
-        let busy_seconds = (busy_at.elapsed() >= MIN_IDLE_DURATION).then(|| (busy_at - start).as_secs());
-        self.report_value("seconds_until_idle", busy_seconds);
-        Ok(())
     }
 
     pub fn check_interrupt(&self) -> Result<()> {

@@ -12,7 +12,7 @@ use crate::arguments::BULK_TIMEOUT;
 use crate::client::Endpoint;
 use crate::remote::Repository;
 use crate::stock::{GitAccess, StockGit};
-use crate::usage::{ProcessUsage, evict_files, measure_disk_bytes};
+use crate::usage::{ProcessUsage, measure_disk_bytes};
 
 #[derive(clap::Args, Debug)]
 pub struct TargetOptions {
@@ -141,10 +141,6 @@ impl Target {
         GitAccess { token, ca_file: self.ca_file.as_deref() }
     }
 
-    pub fn has_tls(&self) -> bool {
-        self.endpoints.iter().any(|endpoint| endpoint.tls.is_some())
-    }
-
     pub fn is_url(&self) -> bool {
         matches!(self.kind, TargetKind::Url(_))
     }
@@ -164,15 +160,6 @@ impl Target {
         Ok(start.elapsed())
     }
 
-    /// Empties the caches of the server's processes, and evicts its files, and no others, from the page cache.
-    pub fn drop_caches(&self) -> Result<()> {
-        if let Some(server) = self.get_stock_git() {
-            return Ok(evict_files(&server.get_repository_path())?);
-        }
-        self.restart_nodes()?;
-        Ok(self.list_local_nodes().try_for_each(|node| evict_files(&node.data_directory))?)
-    }
-
     pub fn get_dev_cluster(&self) -> Result<&DevCluster> {
         let TargetKind::Dev(cluster) = &self.kind else { bail!("faults and restarts need --dir") };
         Ok(cluster)
@@ -187,13 +174,9 @@ impl Target {
         }
     }
 
-    pub fn get_stock_git(&self) -> Option<&StockGit> {
-        if let TargetKind::StockGit(server) = &self.kind { Some(server) } else { None }
-    }
-
     /// Repacks stock Git's repository, as its operator would. Other targets maintain themselves.
     pub fn finish_setup(&self) -> Result<()> {
-        self.get_stock_git().map_or(Ok(()), StockGit::repack_repository)
+        if let TargetKind::StockGit(server) = &self.kind { server.repack_repository() } else { Ok(()) }
     }
 
     /// Samples the server processes that run on this machine.

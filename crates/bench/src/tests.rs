@@ -87,29 +87,6 @@ fn runs_the_fetch_and_churn_scenarios() {
 }
 
 #[test]
-fn measures_clones_of_the_large_shape_and_replays_a_history() {
-    let cache = TempDir::new().unwrap();
-    let monorepo = format!("--large --cache {} --branches 5 --files 1 --commits 60", cache.path().display());
-    let arguments =
-        format!("clones --stock-git DIR {monorepo} --cold --repeats 1 --behind 20 --burst-clients 2");
-    let operations = ["shallow_clone", "treeless_clone", "blobless_clone", "full_clone", "outdated_fetch"];
-    let report = check_scenario(&arguments, &operations);
-    assert_eq!(report["values"]["old_push_objects"]["commits_behind"], 59);
-    // The clone has none of the advertised commits, so it sends all of the root commit.
-    assert!(
-        report["values"]["old_push_objects"]["extra_object_count"].as_u64() > Some(20_000),
-        "{}",
-        report["values"]
-    );
-
-    let source = cache.path().join("large-v1-1-1-60/5-branches.git");
-    check_scenario(
-        &format!("replay {} --stock-git DIR --pushes 5", source.display()),
-        &["push_post", "full_clone"],
-    );
-}
-
-#[test]
 fn shares_a_monorepo_between_shards_and_refuses_to_reuse_it() {
     let directory = TempDir::new().unwrap();
     let server = StockGit::start_server(directory.path()).unwrap();

@@ -13,14 +13,13 @@ use futures_util::stream::FuturesUnordered;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::client::{Endpoint, Pool, limit_duration};
+use crate::client::{Endpoint, Pool};
 use crate::clock::{Schedule, Timer};
 use crate::failure::Failure;
 use crate::random::create_random;
-use crate::recorder::{MISS_MICROSECONDS, Operation, Recorder, RequestClass, RowKey};
+use crate::recorder::{MISS_MICROSECONDS, Operation, Recorder, RowKey};
 use crate::remote::{Remote, Repository};
-use crate::run::{PhaseId, Run, get_core_count};
-use crate::usage::UtilizationMeter;
+use crate::run::{PhaseId, Run};
 
 /// How often a worker publishes its request count and checks whether to stop.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -30,9 +29,6 @@ const MIN_BATCHED_RATE: f64 = 25_000.0;
 const BATCH_INTERVAL: Duration = Duration::from_micros(200);
 /// A request holds its connection longest at the site `far`, so its nodes get more of them.
 const FAR_CONNECTION_WEIGHT: usize = 3;
-/// Spare connections carry the requests of a stall of this length without a handshake.
-const SPARE_CONNECTION_SECONDS: f64 = 0.05;
-const MAX_SPARE_CONNECTION_COUNT: usize = 4000;
 
 /// A group of threads with the same job.
 #[derive(Clone, Copy)]
@@ -46,7 +42,7 @@ pub struct WorkerGroup {
 impl WorkerGroup {
     /// Returns a group for a closed loop of `concurrency` requests.
     pub fn from_concurrency(run: &Run, name: &'static str, concurrency: usize) -> Self {
-        let thread_count = get_core_count().div_ceil(4).min(concurrency);
+        let thread_count = crate::run::get_core_count().div_ceil(4).min(concurrency);
         Self { name, thread_count, connection_count: run.connection_limit }
     }
 
@@ -81,49 +77,12 @@ impl WorkerGroup {
         is_stopping: &AtomicBool,
         send_request: impl AsyncFn(&Worker<'_>, Instant) + Sync,
     ) -> Result<()> {
-        self.run_threads(run, async |worker| worker.send_at_rate(rate, is_stopping, &send_request).await)
-            .map(drop)
-    }
-
-    /// Like [`Self::run_open_loop`], for requests on keep-alive connections. During the warm-up, it opens spare
-    /// connections, and starts again with more threads whenever one is too busy.
-    pub fn run_self_sizing_loop(
-        mut self,
-        run: &Run,
-        rate: f64,
-        is_stopping: &AtomicBool,
-        send_request: impl AsyncFn(&Worker<'_>, Instant) + Sync,
-    ) -> Result<()> {
-        let max_thread_count = get_core_count().div_ceil(2);
-        let spare_count = ((rate * SPARE_CONNECTION_SECONDS) as usize).min(MAX_SPARE_CONNECTION_COUNT);
-        loop {
-            let (is_ending, required_count) = (AtomicBool::new(false), AtomicUsize::new(0));
-            let watch_utilization = async || {
-                let mut meter = UtilizationMeter::start_meter();
-                while !is_stopping.load(Ordering::Relaxed) && required_count.load(Ordering::Relaxed) == 0 {
-                    tokio::time::sleep(POLL_INTERVAL).await;
-                    let count = meter.calculate_thread_count(self.thread_count).min(max_thread_count);
-                    if count > self.thread_count && run.restart_warm_up() {
-                        required_count.fetch_max(count, Ordering::Relaxed);
-                    }
-                }
-                is_ending.store(true, Ordering::Relaxed);
-            };
-            self.run_threads(run, async |worker| {
-                worker.open_spare_connections(spare_count / self.thread_count).await;
-                let sending = worker.send_at_rate(rate, &is_ending, &send_request);
-                tokio::join!(sending, watch_utilization()).0
-            })?;
-            match required_count.into_inner() {
-                0 => break,
-                count => self.thread_count = count,
-            }
-            run.restart_warm_up();
-        }
-        if self.thread_count > 0 {
-            run.report_value(&format!("{}_thread_count", self.name), self.thread_count);
-        }
-        Ok(())
+        let send_requests = async |worker: &Worker<'_>| {
+            let random = SmallRng::from_rng(&mut *worker.random.borrow_mut());
+            let schedule = Schedule::new(Instant::now(), rate / self.thread_count as f64, Some(random));
+            worker.follow_schedule(schedule, is_stopping, |time| send_request(worker, time)).await
+        };
+        self.run_threads(run, send_requests).map(drop)
     }
 
     /// Runs `job` for each index in `0..count`, `concurrency` at a time. It ends at the first error,
@@ -240,15 +199,15 @@ impl<'a> Worker<'a> {
     /// Starts a request through a random node, and records how late it is.
     pub fn begin_attempt(&self, scheduled_at: Instant) -> Attempt {
         let attempt = self.begin_attempt_now().replace_start(scheduled_at);
-        self.record_lag(attempt, RequestClass::Read);
+        self.record_lag(attempt);
         attempt
     }
 
     /// Records that `attempt` is sent now.
-    pub fn record_lag(&self, attempt: Attempt, class: RequestClass) {
+    pub fn record_lag(&self, attempt: Attempt) {
         let phase_index = attempt.phase_id.get_index();
         let lag = attempt.scheduled_at.elapsed();
-        self.recorder.borrow_mut().lags.entry((phase_index, class)).or_default().add_result(lag, Ok(()));
+        self.recorder.borrow_mut().lags.entry(phase_index).or_default().add_result(lag, Ok(()));
     }
 
     /// Starts a request through a random node, without a schedule.
@@ -333,32 +292,6 @@ impl<'a> Worker<'a> {
         let is_faulted =
             attempt.was_faulted || self.run.fault_flags[attempt.node_index].load(Ordering::Relaxed);
         (!is_faulted).then(|| self.site_indexes[attempt.node_index])
-    }
-
-    /// Opens `count` idle connections in all pools together. The warm-up starts again after each one.
-    async fn open_spare_connections(&self, count: usize) {
-        for count in 1..=count / self.pools.len() {
-            for pool in &self.pools {
-                // The requests will report a node that accepts no connection.
-                if !self.run.restart_warm_up()
-                    || limit_duration(self.run.timeout, pool.open_idle_connections(count)).await.is_err()
-                {
-                    return;
-                }
-            }
-        }
-    }
-
-    /// Sends this worker's share of `total_rate` at Poisson arrival times.
-    async fn send_at_rate(
-        &self,
-        total_rate: f64,
-        is_stopping: &AtomicBool,
-        send_request: &impl AsyncFn(&Worker<'_>, Instant),
-    ) -> Result<()> {
-        let random = SmallRng::from_rng(&mut *self.random.borrow_mut());
-        let schedule = Schedule::new(Instant::now(), total_rate / self.thread_count as f64, Some(random));
-        self.follow_schedule(schedule, is_stopping, |time| send_request(self, time)).await
     }
 
     /// Calls `start_request` at each scheduled time until `is_stopping`, then awaits the requests.

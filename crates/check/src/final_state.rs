@@ -12,9 +12,7 @@ use crate::client::{Remote, parse_json};
 use crate::git::{LocalRepository, format_remote_url};
 use crate::history::{Record, Refs, Replica, Request, Response};
 use crate::http::{HttpRequest, create_agent};
-use crate::workload::{
-    CONTENDED_REFS, ClientKind, LANDING_BRANCH, MAIN_BRANCH, Workload, create_transaction,
-};
+use crate::workload::{CONTENDED_REFS, ClientKind, MAIN_BRANCH, Workload, create_transaction};
 
 /// Bounds every wait for a recovery. It detects a stuck node or ref, and says nothing about speed.
 pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
@@ -69,13 +67,6 @@ pub fn read_final_state(workload: &Workload<'_>, directory: &Path) {
                     directory,
                 ))
             });
-        }
-    });
-    // An unknown landing may take effect at any time, so no read of the branch follows its logs.
-    thread::scope(|scope| {
-        for node in nodes.iter().filter(|_| workload.has_client(ClientKind::Landing)) {
-            let remote = workload.create_remote(&agent, node, &workload.landing_repository);
-            scope.spawn(move || report_error(wait_for_answer(remote, || remote.read_log(LANDING_BRANCH))));
         }
     });
     // A restored value is reachable again, so each is restored through only one node.
@@ -153,10 +144,6 @@ fn read_repositories(workload: &Workload<'_>, remote: Remote<'_>, directory: &Pa
             let remote = Remote { repository, ..remote };
             wait_for_answer(remote, || remote.read_history(name, HISTORY_PAGE_SIZE))?;
         }
-    }
-    for repository in &workload.idle_repositories {
-        let remote = Remote { repository, ..remote };
-        wait_for_answer(remote, || remote.list_json_refs("refs/"))?;
     }
     for repository in &workload.list_catalog_names() {
         let remote = Remote { repository, ..remote };

@@ -41,8 +41,6 @@ pub enum Record {
         repository: String,
         error: Option<String>,
     },
-    /// All that one consumer has received, up to the end of the feed after healing.
-    Feed(Feed),
     /// A node exited, or the cluster did not recover without an operator.
     RecoveryFailure {
         time: Time,
@@ -83,12 +81,6 @@ pub enum Request {
         old_oid: Option<String>,
         key: String,
     },
-    /// One of several equal attempts.
-    LandChange(Change),
-    /// Reads the first-parent history of a branch on which changes land.
-    ReadLog {
-        ref_name: String,
-    },
     /// Fetches the closure of `oid`, which was a value of `ref_name`.
     Fetch {
         ref_name: String,
@@ -121,11 +113,6 @@ pub enum Request {
     RenameRepository {
         new_name: String,
     },
-    UpdateSettings {
-        default_branch: String,
-        /// Applies to every ref that a transaction with `is_rewrite` writes.
-        is_protected: bool,
-    },
     DescribeRepository,
     /// Looks for the repository in the listing of its owner. Its absence counts as a rejection.
     ListRepository,
@@ -140,32 +127,6 @@ pub struct Transaction {
     /// No other client writes these refs, and the pack is small.
     pub is_uncontended: bool,
     pub pack_size: usize,
-    /// A token other than the admin token replaces a value by one that does not reach it.
-    #[serde(default)]
-    pub is_rewrite: bool,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Change {
-    pub ref_name: String,
-    pub source_oid: String,
-    pub key: Option<String>,
-    pub method: String,
-    /// Unique. It is the message of the source, and of the commit that lands.
-    pub message: String,
-    /// The file that the change adds.
-    pub path: Option<String>,
-    pub pack_size: usize,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LogEntry {
-    pub oid: String,
-    pub message: String,
-    /// The files that the first parent lacks.
-    pub added_paths: Vec<String>,
-    /// Every file of the first parent is unchanged.
-    pub keeps_files: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -188,10 +149,6 @@ pub enum Response {
         oid: String,
         is_new: bool,
     },
-    /// The tip of the branch after a change.
-    Landed(String),
-    /// Oldest first.
-    Log(Vec<LogEntry>),
     Rejected(Rejection, String),
     Refused(String),
     /// The connection could not be opened.
@@ -206,8 +163,6 @@ pub enum Response {
 pub enum Rejection {
     Stale,
     NameConflict,
-    MergeConflict,
-    Protected,
     MissingObject,
     RepositoryNotFound,
     RepositoryExists,
@@ -241,31 +196,6 @@ pub struct Replica {
     pub ref_digest: Option<String>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Feed {
-    pub name: String,
-    /// `None` for the feed of the cluster.
-    pub repository: Option<String>,
-    /// Taken after the first cursor was received.
-    pub start: Time,
-    pub events: Vec<Event>,
-    /// An answer that the interface does not allow, or none after healing.
-    pub error: Option<String>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Event {
-    pub r#type: String,
-    pub repository: String,
-    pub r#ref: Option<String>,
-    pub oid: Option<String>,
-    pub version: u64,
-    pub incarnation: String,
-    /// Taken after the consumer received it.
-    #[serde(default)]
-    pub time: Time,
-}
-
 /// A pattern is a full ref name, or a prefix followed by `*`.
 pub fn matches_pattern(patterns: &[String], name: &str) -> bool {
     patterns
@@ -286,13 +216,6 @@ impl Operation {
     }
 }
 
-impl Event {
-    /// Returns the ref name and the oid, unless the event is a deletion or has no ref.
-    pub fn get_value(&self) -> Option<(&str, &str)> {
-        self.r#ref.as_deref().zip(self.oid.as_deref())
-    }
-}
-
 impl Request {
     pub fn is_read(&self) -> bool {
         matches!(
@@ -301,7 +224,6 @@ impl Request {
                 | Self::WatchRef { .. }
                 | Self::Fetch { .. }
                 | Self::ReadHistory { .. }
-                | Self::ReadLog { .. }
                 | Self::DescribeRepository
                 | Self::ListRepository
         )
@@ -312,13 +234,7 @@ impl Response {
     pub fn is_success(&self) -> bool {
         matches!(
             self,
-            Self::Success
-                | Self::Refs(_)
-                | Self::Values(_)
-                | Self::DefaultBranch(_)
-                | Self::Commit { .. }
-                | Self::Landed(_)
-                | Self::Log(_)
+            Self::Success | Self::Refs(_) | Self::Values(_) | Self::DefaultBranch(_) | Self::Commit { .. }
         )
     }
 

@@ -13,7 +13,6 @@ mod final_state;
 mod git;
 pub mod history;
 mod http;
-pub mod landing;
 mod report;
 mod workload;
 
@@ -29,7 +28,7 @@ use refquorum_dev::{ClusterDescription, ClusterProcess, DevCluster};
 use crate::faults::FaultKind;
 use crate::final_state::RECOVERY_TIMEOUT;
 use crate::history::{Record, Recorder, Time};
-use crate::workload::{ClientKind, EventConsumer, Workload};
+use crate::workload::{ClientKind, Workload};
 
 const DEFAULT_DURATION: Duration = Duration::from_secs(60);
 const DEFAULT_LOCAL_RETENTION: Duration = Duration::from_hours(14 * 24);
@@ -68,9 +67,6 @@ pub struct CheckArguments {
     /// The `retention` of the local cluster, or a lower bound of that of --cluster [default: 14days, or 0s with --cluster]
     #[arg(long, value_parser = humantime::parse_duration)]
     retention: Option<Duration>,
-    /// The lifetime of the tokens that are revoked. It must exceed the difference between the clocks of two nodes
-    #[arg(long, default_value = "1h", value_parser = humantime::parse_duration)]
-    revoked_token_ttl: Duration,
     #[arg(long, default_value_t = 4)]
     clients_per_node: usize,
     /// Skip the checks that an overloaded machine can fail: refusal time, availability and notification time
@@ -105,15 +101,8 @@ pub fn run_check(arguments: &CheckArguments) -> Result<ExitCode> {
     if retention < MIN_UNDELETE_RETENTION + arguments.duration.unwrap_or_default() {
         skipped_clients.push(ClientKind::Undelete);
     }
-    let create_workload = |description| {
-        Workload::create_repositories(
-            &recorder,
-            description,
-            seed,
-            arguments.clients_per_node,
-            &skipped_clients,
-        )
-    };
+    let create_workload =
+        |description| Workload::create_repositories(&recorder, description, seed, &skipped_clients);
     if let Some(path) = &arguments.cluster {
         let workload = create_workload(ClusterDescription::read_file(path)?)?;
         record_history(&workload, None, &directory, arguments)?;
@@ -130,9 +119,6 @@ pub fn run_check(arguments: &CheckArguments) -> Result<ExitCode> {
             "packing.max_object_count=512",
             "--set",
             "packing.delay=3s",
-            // A cluster with spare nodes then also moves groups by their load.
-            "--set",
-            "rebalancing_delay=5s",
         ];
         let cluster = ClusterProcess::start_cluster(
             &std::env::current_exe()?,
@@ -157,16 +143,8 @@ fn record_history(
     directory: &Path,
     arguments: &CheckArguments,
 ) -> Result<()> {
-    let repository = Some(&workload.shared_repository);
-    let feeds = [("live consumer", None), ("live consumer", repository), ("idle consumer", None)];
-    let feeds = feeds.into_iter().filter(|_| workload.has_client(ClientKind::Events));
-    let mut consumers: Vec<_> =
-        feeds.map(|(name, repository)| EventConsumer::new(workload, name, repository)).collect();
     let fault_result = thread::scope(|scope| {
-        workload.spawn_clients(scope, arguments.clients_per_node, arguments.revoked_token_ttl, directory)?;
-        for consumer in consumers.iter_mut().take(2) {
-            scope.spawn(|| workload.repeat_action(|| consumer.run_action()));
-        }
+        workload.spawn_clients(scope, arguments.clients_per_node, directory)?;
         let kinds = if arguments.faults.is_empty() { FaultKind::value_variants() } else { &arguments.faults };
         let result = match cluster.filter(|_| !arguments.no_faults) {
             Some(cluster) => faults::run_faults(cluster, workload, kinds, arguments.duration),
@@ -182,11 +160,6 @@ fn record_history(
         Ok(()) => {
             workload.recorder.append_record(&Record::Healed(workload.recorder.get_time()));
             final_state::read_final_state(workload, directory);
-            thread::scope(|scope| {
-                for consumer in consumers {
-                    scope.spawn(|| consumer.finish_feed());
-                }
-            });
         }
         Err(error) => workload.recorder.record_recovery_failure(format!("{error:#}")),
     }

@@ -15,9 +15,7 @@ fn get_column_index(response: &Response) -> usize {
         | Response::Refs(_)
         | Response::Values(_)
         | Response::DefaultBranch(_)
-        | Response::Commit { .. }
-        | Response::Landed(_)
-        | Response::Log(_) => 0,
+        | Response::Commit { .. } => 0,
         Response::Rejected(..) => 1,
         Response::Refused(_) => 2,
         Response::Unknown(_) => 3,

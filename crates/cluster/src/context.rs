@@ -5,13 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::SystemTime;
 
-use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use refquorum_config::NodeConfig;
 use refquorum_git::MemoryBudget;
-use refquorum_replication::{BallotClock, NodeBarriers, Sequence, Settings};
+use refquorum_replication::{BallotClock, Sequence};
 use refquorum_storage::Storage;
 use refquorum_types::NodeId;
 use serde::Serialize;
@@ -19,12 +18,10 @@ use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 use tokio::time::Instant;
 
-use crate::admission::shares::Shares;
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::{BlockingPool, Environment, Executor, PeerNetwork, TaskHandle};
-use crate::event_feed::EventLog;
+use crate::membership::Membership;
 use crate::membership::relays::PeerConnectivity;
-use crate::membership::{LoadMeter, Membership};
 use crate::{Error, Result, StartError};
 
 pub(crate) const BALLOT_CEILING_KEY: &[u8] = b"ballot_ceiling";
@@ -34,9 +31,6 @@ const GENERATION_KEY: &[u8] = b"generation";
 pub(crate) struct Counters {
     pub forwarded_requests: Counter,
     pub large_message_bytes: Counter,
-    pub node_barriers: Counter,
-    pub repository_barrier_requests: Counter,
-    pub scanned_repositories: Counter,
     pub fetched_packs: Counter,
     pub fetched_bytes: Counter,
     pub failed_fetches: Counter,
@@ -59,8 +53,6 @@ pub(crate) async fn write_metadata(storage: &Storage, key: &[u8], value: &impl S
 pub struct NodeContext {
     pub config: NodeConfig,
     pub memory_budget: Arc<MemoryBudget>,
-    pub shares: Shares,
-    pub load_meter: LoadMeter,
     pub(crate) node_id: NodeId,
     pub(crate) environment: Arc<dyn Environment>,
     pub(crate) storage: Arc<Storage>,
@@ -68,8 +60,6 @@ pub struct NodeContext {
     pub(crate) membership: Membership,
     pub(crate) peer_connectivity: PeerConnectivity,
     pub(crate) ballot_clock: BallotClock,
-    pub(crate) node_barriers: Mutex<NodeBarriers>,
-    pub(crate) event_log: EventLog,
     pub(crate) counters: Counters,
     pub(crate) started_at: Instant,
     generation: u64,
@@ -95,14 +85,9 @@ impl NodeContext {
         let generation = unix_time.max(read_metadata::<u64>(&storage, GENERATION_KEY)?.unwrap_or(0) + 1);
         write_metadata(&storage, GENERATION_KEY, &generation).await;
         let ballot_ceiling = read_metadata(&storage, BALLOT_CEILING_KEY)?.unwrap_or(0);
-        let proposer = environment.generate_random();
         Ok(Arc::new(Self {
-            ballot_clock: BallotClock::new(proposer, ballot_ceiling),
-            node_barriers: Mutex::new(NodeBarriers::new(proposer, Settings::default())),
-            event_log: EventLog::load_stored(&storage, environment.get_system_time())?,
+            ballot_clock: BallotClock::new(environment.generate_random(), ballot_ceiling),
             memory_budget: MemoryBudget::new(config.limits.memory_budget),
-            shares: Shares::new(config.worker_threads),
-            load_meter: LoadMeter::new(config.rebalancing_delay),
             config,
             node_id,
             environment,

@@ -13,7 +13,7 @@ use smallvec::smallvec;
 
 use crate::replica_host::{ReadOptions, ReplicaHandle, ReplicaHost, list_diverged_repositories};
 use crate::repository::catalog::find_stored_name;
-use crate::rpc::{CallError, PeerError, Router, Rpc, RpcResult, Service};
+use crate::rpc::{Router, Rpc, RpcResult, Service};
 use crate::{Error, NodeContext, Result};
 
 /// Bounds the wait until a majority has merged a resolution.
@@ -130,31 +130,30 @@ impl Rpc for ResolveDivergence {
     const PATH: &'static str = "/resolve-divergence";
     const TIMEOUT: Duration = Duration::from_hours(2);
     type Service = Divergences;
-    type Response = ();
+    type Response = Result<(), String>;
 
     async fn execute(self, service: &Arc<Divergences>, _caller: NodeId) -> RpcResult<Self::Response> {
         let context = service.get_context();
         let repositories = list_diverged_repositories(&context.storage)?;
-        let reject_request = |message| Err(PeerError::InvalidRequest(message).into());
         let absence = || format!("node {:?} has no divergence with id={:?}", context.config.name, self.id);
         let Some(repository) = repositories.iter().find(|repository| format_id(repository) == self.id) else {
-            return reject_request(absence());
+            return Ok(Err(absence()));
         };
         let handle = service.replicas.open_voting_replica(repository).await?;
-        let Some(divergence) = handle.get_divergence() else { return reject_request(absence()) };
+        let Some(divergence) = handle.get_divergence() else { return Ok(Err(absence())) };
         let (map, sources) = (context.require_map()?, context.list_responsive_replicas(repository.group));
         let seats = map.get_group(repository.group).into_iter().flat_map(|group| group.seats);
         let unreachable = seats.filter(|seat| seat.node != context.node_id && !sources.contains(&seat.node));
         let names: BTreeSet<_> =
             unreachable.filter_map(|seat| Some(&map.get_node(seat.node)?.name)).collect();
         if sources.len() + 1 < QUORUM_SIZE {
-            return reject_request(format!(
+            return Ok(Err(format!(
                 "a resolution needs {QUORUM_SIZE} voters, but {names:?} are unreachable or joining"
-            ));
+            )));
         } else if !names.is_empty() && !self.skips_unreachable {
-            return reject_request(format!(
+            return Ok(Err(format!(
                 "{names:?} are unreachable or joining; --skip-unreachable discards the updates that only they have"
-            ));
+            )));
         }
         let mut copies = Vec::new();
         for &source in &sources {
@@ -163,7 +162,7 @@ impl Rpc for ResolveDivergence {
             );
         }
         service.store_resolution(&handle, &sources, copies.into()).await?;
-        service.wait_for_majority(&handle).await
+        service.wait_for_majority(&handle).await.map(Ok)
     }
 }
 
@@ -207,8 +206,11 @@ impl Divergences {
         if self.get_context().require_map()?.get_node(node).is_none() {
             return Err(Error::InvalidRequest(format!("the cluster has no node {kept_node_name:?}")));
         }
-        let request = ResolveDivergence { id, skips_unreachable };
-        self.call_node(node, request).await.map_err(CallError::into_write_error)
+        match self.call_node(node, ResolveDivergence { id, skips_unreachable }).await {
+            Ok(result) => result.map_err(Error::InvalidRequest),
+            Err(error) if error.may_have_been_sent() => Err(Error::OutcomeUnknown(error.to_string())),
+            Err(error) => Err(Error::NoQuorum(error.to_string())),
+        }
     }
 
     async fn store_resolution(
@@ -224,7 +226,7 @@ impl Divergences {
         };
         while let Err(wants) = try_resolution().await {
             let source = sources.next().ok_or("cannot fetch the objects of the other replicas")?;
-            pins.push(self.replicas.fetch_objects(handle, *source, wants, Vec::new()).await);
+            pins.push(self.replicas.fetch_objects(handle, *source, wants, Vec::new(), false).await);
         }
         let storage = &self.get_context().storage;
         storage.wait_until_indexed(storage.get_last_position()).await;

@@ -26,8 +26,6 @@ pub enum Error {
     Moved,
     #[error("the token has been revoked")]
     RevokedToken,
-    #[error("the cursor has expired: {0}; take a new one, and then list the refs")]
-    ExpiredCursor(String),
     #[error("no quorum: {0}")]
     NoQuorum(String),
     #[error("overloaded: {0}")]
@@ -46,12 +44,6 @@ pub enum Error {
 impl From<refquorum_placement::PlacementError> for Error {
     fn from(error: refquorum_placement::PlacementError) -> Self {
         Self::InvalidRequest(error.to_string())
-    }
-}
-
-impl From<refquorum_scheduler::Refusal> for Error {
-    fn from(refusal: refquorum_scheduler::Refusal) -> Self {
-        Self::Overloaded(refusal.to_string())
     }
 }
 

@@ -11,7 +11,6 @@ mod divergence;
 mod encoding;
 pub mod environment;
 mod error;
-mod event_feed;
 mod membership;
 mod node;
 mod object_transfer;
@@ -19,17 +18,15 @@ mod proxy;
 mod replica_host;
 mod repository;
 mod rpc;
-mod slowness;
 #[cfg(test)]
 mod test_node;
 
 pub use context::NodeContext;
 pub use divergence::{DivergedReplica, DivergenceDescription, Divergences};
+pub use environment::BackgroundRuntime;
 pub use error::{Error, Result, StartError};
-pub use event_feed::{Event, EventCursor, EventFeed, EventKind, EventPage};
 pub use membership::*;
 pub use node::Cluster;
-pub use object_transfer::pack_stream::PackStream;
 pub use object_transfer::repair::wait_for_index_damage;
 pub use proxy::*;
 pub use refquorum_replication::Selector;

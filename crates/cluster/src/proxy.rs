@@ -6,10 +6,11 @@
 use std::sync::{Arc, OnceLock};
 
 use http::header::RETRY_AFTER;
-use http::{HeaderName, HeaderValue, Request, Response, StatusCode};
+use http::{HeaderName, HeaderValue, Request, Response, StatusCode, Uri};
 use refquorum_transport::body::create_full_body;
 use refquorum_transport::{Body, BoxFuture, ProxiedRequest};
 use refquorum_types::{NodeId, RefName};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::environment::Executor;
 use crate::object_transfer::ObjectTransfer;
@@ -23,6 +24,30 @@ pub(crate) const HOP_COUNT_HEADER: HeaderName = HeaderName::from_static("refquor
 /// One hop reaches the name's group, one a renamed repository's group, and one a current replica.
 const MAX_HOP_COUNT: u8 = 3;
 
+/// A proxied request holds memory, and possibly a peer connection, until its response. Further ones are refused.
+const MAX_PROXIED_COUNT: usize = 4096;
+
+/// Bounds the requests of one kind that a node proxies at once.
+pub struct ProxyLimit {
+    permits: Semaphore,
+    max_count: usize,
+    description: &'static str,
+}
+
+impl ProxyLimit {
+    /// `description` names the requests, in the plural.
+    pub const fn new(max_count: usize, description: &'static str) -> Self {
+        Self { permits: Semaphore::const_new(max_count), max_count, description }
+    }
+
+    pub fn take_permit(&self) -> Result<SemaphorePermit<'_>> {
+        let Self { permits, max_count, description } = self;
+        let refuse_request =
+            |_| Error::Overloaded(format!("this node is already proxying {max_count} {description}"));
+        permits.try_acquire().map_err(refuse_request)
+    }
+}
+
 /// The extension of a write whose receiver claims no transaction. Without a response, its outcome is unknown.
 #[derive(Clone, Copy)]
 pub struct UnclaimedWrite;
@@ -31,8 +56,8 @@ pub struct UnclaimedWrite;
 pub trait ProxyHandler: Send + Sync {
     fn serve_request(&self, request: Request<Body>, hop_count: u8) -> BoxFuture<'static, Response<Body>>;
 
-    /// Starts the task that serves a ref read.
-    fn spawn_short_request(&self, task: BoxFuture<'static, ()>);
+    /// Starts the task that serves a ref read for `uri`.
+    fn spawn_short_request(&self, uri: &Uri, task: BoxFuture<'static, ()>);
 }
 
 /// The result of proxying a request.
@@ -51,16 +76,23 @@ pub struct Proxy {
     claims: Arc<Claims>,
     transfer: Arc<ObjectTransfer>,
     handler: OnceLock<Box<dyn ProxyHandler>>,
+    limit: ProxyLimit,
 }
 
 impl Proxy {
     pub(crate) fn new(claims: Arc<Claims>, transfer: Arc<ObjectTransfer>) -> Self {
-        Self { context: claims.context.clone(), claims, transfer, handler: OnceLock::new() }
+        Self {
+            context: claims.context.clone(),
+            claims,
+            transfer,
+            handler: OnceLock::new(),
+            limit: ProxyLimit::new(MAX_PROXIED_COUNT, "requests"),
+        }
     }
 
-    pub(crate) fn spawn_short_request(&self, task: BoxFuture<'static, ()>) {
+    pub(crate) fn spawn_short_request(&self, uri: &Uri, task: BoxFuture<'static, ()>) {
         match self.handler.get() {
-            Some(handler) => handler.spawn_short_request(task),
+            Some(handler) => handler.spawn_short_request(uri, task),
             None => self.context.environment.spawn_task(Executor::Workers, task),
         }
     }
@@ -110,6 +142,7 @@ impl Proxy {
         if is_in_reserve(&node) && !nodes.iter().all(is_in_reserve) {
             return Err(Error::NoQuorum(format!("the replica on node {node} has low disk space")));
         }
+        let _permit = self.limit.take_permit()?;
         let is_unclaimed = request.extensions().get::<UnclaimedWrite>().is_some();
         self.context.counters.forwarded_requests.inc();
         request.extensions_mut().insert(ProxiedRequest);

@@ -68,11 +68,6 @@ impl TestNode {
             tokio::spawn(founders.clone().forward_connections(index, address));
             nodes.push(node);
         }
-        let deadline = Instant::now() + CONDITION_TIMEOUT;
-        while let Err(error) = nodes[0].cluster.membership.create_cluster().await {
-            assert!(Instant::now() < deadline, "cannot create the cluster: {error}");
-            tokio::time::sleep(Duration::from_millis(5)).await;
-        }
         wait_until("all nodes are ready", || nodes.iter().all(|node| node.cluster.context.is_ready())).await;
         nodes
     }

@@ -11,12 +11,12 @@ use bytes::Bytes;
 use futures_util::{FutureExt, stream};
 use http_body_util::{BodyExt, StreamBody};
 use refquorum_cluster::environment::{
-    BlockingPool, BodyConsumer, BodyProducer, Environment, Executor, TimerCallback, TimerSetter,
+    BlockingPool, BodyConsumer, BodyProducer, Environment, Executor, TimerCallback, TimerWaker,
 };
 use refquorum_storage::{Corruption, StorageOptions, VirtualScheduler, set_virtual_scheduler, sleep_thread};
 use refquorum_transport::body::box_body;
 use refquorum_transport::{Body, BoxFuture};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 use crate::coroutine::{self, run_coroutine};
@@ -76,10 +76,6 @@ impl Environment for SimulatedEnvironment {
         sample_number()
     }
 
-    fn get_loop_count(&self) -> usize {
-        1
-    }
-
     fn spawn_task(&self, _executor: Executor, task: BoxFuture<'static, ()>) {
         spawn_task(get_current_process(), task);
     }
@@ -88,17 +84,18 @@ impl Environment for SimulatedEnvironment {
         self.spawn_coroutine(task);
     }
 
-    fn start_timer(&self, _executor: Executor, mut callback: TimerCallback) -> io::Result<TimerSetter> {
-        let (sender, mut receiver) = mpsc::unbounded_channel();
+    fn start_timer(&self, mut callback: TimerCallback) -> io::Result<TimerWaker> {
+        let signal = Arc::new(Notify::new());
+        let waker_signal = signal.clone();
         spawn_task(get_current_process(), async move {
-            while let Some(mut deadline) = receiver.recv().await {
-                while let Ok(Some(replacement)) = timeout_at(deadline, receiver.recv()).await {
-                    deadline = replacement;
+            loop {
+                match callback() {
+                    Some(deadline) => _ = timeout_at(deadline, signal.notified()).await,
+                    None => signal.notified().await,
                 }
-                callback();
             }
         });
-        Ok(Box::new(move |deadline| _ = sender.send(deadline)))
+        Ok(Box::new(move || waker_signal.notify_one()))
     }
 
     fn produce_body(&self, producer: BodyProducer) -> Body {

@@ -39,7 +39,7 @@ pub enum Fault {
     Erasure,
     IndexDamage,
     ByteDamage,
-    /// Erases three machines or all founders, after which requests may be refused, but not answered wrongly.
+    /// Erases three machines, after which requests may be refused, but not answered wrongly.
     Reinstallation,
     /// Erases or rolls back most machines, after which a recovery may lose data.
     MajorityLoss,
@@ -186,25 +186,12 @@ impl Simulation {
                 self.disrupt_machines(&machines[..1], Machine::damage_random_byte);
             }
             Fault::Reinstallation => {
-                // The founders come first in `self.machines`.
-                let (reinstalled, others) = match sample_bool(0.25) {
-                    true => self.machines.split_at(FOUNDER_NAMES.len()),
-                    false => machines.split_at(QUORUM_SIZE),
-                };
+                let (reinstalled, others) = machines.split_at(QUORUM_SIZE);
                 self.record_losses(reinstalled, false);
                 others.iter().filter(|_| sample_bool(0.7)).for_each(|machine| machine.kill_process());
                 for machine in reinstalled {
                     machine.erase_files(Scope::WholeMachine);
                     machine.start_process(true);
-                }
-                // Even a mistaken `cluster create` is refused while one founder is not new.
-                let has_old_founder = FOUNDER_NAMES.iter().any(|name| {
-                    let state = self.faults.borrow();
-                    !state.lost_nodes.contains(name) && !state.retired_nodes.contains(name)
-                });
-                if has_old_founder {
-                    tokio::time::sleep(Duration::from_millis(500)).await;
-                    self.request_creation().await;
                 }
             }
             Fault::MajorityLoss => {
@@ -217,7 +204,7 @@ impl Simulation {
                 });
             }
             Fault::Recreation => {
-                self.create_cluster().await;
+                self.create_cluster();
                 self.settle_cluster().await?;
             }
             Fault::Drain => _ = self.change_node(machine.name, NodeCommand::Drain).await,
@@ -297,7 +284,11 @@ impl Simulation {
         state.lost_nodes.extend(machines.iter().map(|machine| machine.name));
         state.has_hidden_loss |= is_hidden;
         state.exceeds_fault_model |= state.lost_nodes.len() > MAX_LOSS_COUNT;
-        if state.exceeds_fault_model && state.has_hidden_loss {
+        // Founders that are all new cannot tell that a cluster exists.
+        let are_founders_new = FOUNDER_NAMES
+            .iter()
+            .all(|name| state.lost_nodes.contains(name) || state.retired_nodes.contains(name));
+        if state.exceeds_fault_model && (state.has_hidden_loss || are_founders_new) {
             self.recorder.borrow_mut().end_period();
         }
     }

@@ -7,13 +7,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use refquorum_check::history::{Change, Refs, Rejection, Request, Response, Update, matches_pattern};
-use refquorum_check::landing::read_log;
+use refquorum_check::history::{Refs, Rejection, Request, Response, Update, matches_pattern};
 use refquorum_cluster::{
-    Cluster, Error, Forwarded, ProxiedWrite, ProxyHandler, PurgeScope, PushedPack, RefError, RefUpdate,
-    Repository, RepositorySettings, Result, Selector, UnclaimedWrite,
+    Cluster, Error, Forwarded, ProxiedWrite, ProxyHandler, PurgeScope, RefError, RefUpdate, Repository,
+    RepositorySettings, Result, Selector,
 };
-use refquorum_git::landing::{self, ChangeResult, LandingMethod};
 use refquorum_git::object::visit_links;
 use refquorum_git::{PackData, hash_object};
 use refquorum_transport::body::create_full_body;
@@ -79,7 +77,7 @@ impl ProxyHandler for Frontend {
         })
     }
 
-    fn spawn_short_request(&self, _task: BoxFuture<'static, ()>) {
+    fn spawn_short_request(&self, _uri: &http::Uri, _task: BoxFuture<'static, ()>) {
         unreachable!("the simulated network has one kind of request")
     }
 }
@@ -120,9 +118,6 @@ async fn forward_call(cluster: &Cluster, call: &Call, origin: Origin, nodes: &[N
     for index in 0..nodes.len() {
         let mut request = http::Request::new(create_full_body(encode_value(call)));
         origin.proxied_write.into_iter().for_each(|write| _ = request.extensions_mut().insert(write));
-        if matches!(call.request, Request::LandChange(_)) {
-            request.extensions_mut().insert(UnclaimedWrite);
-        }
         let is_write = !call.request.is_read();
         last_error =
             match cluster.proxy.forward_request(&nodes[index..], request, origin.hop_count, is_write).await {
@@ -178,10 +173,6 @@ async fn execute_call(cluster: &Cluster, call: &Call, origin: Origin) -> Result<
         Request::UpdateRefs(transaction) => {
             return update_refs(cluster, open_repository().await?, call, &transaction.updates).await;
         }
-        Request::LandChange(change) => {
-            return land_change(cluster, open_repository().await?, call, change).await;
-        }
-        Request::ReadLog { ref_name } => return read_branch_log(open_repository().await?, ref_name).await,
         Request::Fetch { oid, .. } => return read_closure(open_repository().await?, parse_oid(oid)).await,
         Request::ReadHistory { ref_name } => {
             return read_history(open_repository().await?, RefName::from_trusted(ref_name)).await;
@@ -207,30 +198,22 @@ async fn read_refs(repository: Repository, patterns: &[String]) -> Result<Refs> 
     Ok(refs.filter(|(name, _)| matches_pattern(patterns, name)).collect())
 }
 
-fn receive_pack(cluster: &Cluster, repository: &Repository, call: &Call) -> Result<Option<PushedPack>> {
-    repository.check_current()?;
-    Ok(match &call.pack {
-        Some(pack) if call.is_spooled => {
-            let mut file = cluster.context.create_spool_file()?;
-            let mut stream = repository.stream_upload(file.as_file().try_clone()?);
-            file.write_all(pack)?;
-            if let Some(stream) = &mut stream {
-                stream.set_uploaded_size(pack.len() as u64);
-                stream.end_upload();
-            }
-            Some(PushedPack { data: PackData::File(file), stream })
-        }
-        pack => pack.clone().map(|pack| PackData::Memory(pack).into()),
-    })
-}
-
 async fn update_refs(
     cluster: &Cluster,
-    repository: Repository,
+    mut repository: Repository,
     call: &Call,
     updates: &[Update],
 ) -> Result<Response> {
-    let pack = receive_pack(cluster, &repository, call)?;
+    repository.check_current()?;
+    let pack = match &call.pack {
+        Some(pack) if call.is_spooled => {
+            repository.confirm_all_refs().await?;
+            let mut file = cluster.context.create_spool_file()?;
+            file.write_all(pack)?;
+            Some(PackData::File(file))
+        }
+        pack => pack.clone().map(PackData::Memory),
+    };
     let parse_update = |Update { name, old_oid, new_oid }: &Update| RefUpdate {
         name: RefName::from_trusted(name),
         old_oid: old_oid.as_ref().map(parse_oid),
@@ -248,37 +231,6 @@ async fn update_refs(
         _ => Rejection::Other,
     };
     Ok(Response::Rejected(rejection, error.to_string()))
-}
-
-async fn land_change(
-    cluster: &Cluster,
-    repository: Repository,
-    call: &Call,
-    change: &Change,
-) -> Result<Response> {
-    let (method, message) = match &*change.method {
-        "rebase" => (LandingMethod::Rebase, None),
-        "squash" => (LandingMethod::Squash, None),
-        _ => (LandingMethod::Merge, Some(change.message.clone())),
-    };
-    let (target, pack) = (RefName::from_trusted(&change.ref_name), receive_pack(cluster, &repository, call)?);
-    let change = landing::Change { source: parse_oid(&change.source_oid), method, message };
-    Ok(match repository.land_change(&target, change, None, pack).await? {
-        Some(ChangeResult::Landed(oid)) => Response::Landed(oid.to_string()),
-        Some(ChangeResult::Conflict(_)) => Response::Rejected(Rejection::MergeConflict, String::new()),
-        None => Response::Rejected(Rejection::Other, format!("{target} does not exist")),
-    })
-}
-
-async fn read_branch_log(repository: Repository, ref_name: &str) -> Result<Response> {
-    let Some(tip) = repository.read_all_refs().await?.get_ref(ref_name).map(|target| target.oid) else {
-        return Ok(Response::Log(Vec::new()));
-    };
-    let (_pin, reader) = (repository.pin_objects(vec![tip]).await?, repository.get_reader());
-    let mut error = None;
-    let log = read_log(tip, |oid| reader.read_object(oid).map_err(|cause| error = Some(cause)).ok());
-    error.map_or(Ok(()), Err)?;
-    Ok(log.map_or_else(|| Response::Invalid(format!("{tip} reaches a malformed object")), Response::Log))
 }
 
 /// Reads and verifies every object that a clone of `root` needs.

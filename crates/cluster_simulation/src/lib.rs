@@ -7,11 +7,9 @@
 mod coroutine;
 mod environment;
 mod episodes;
-mod events;
 mod executor;
 mod faults;
 mod frontend;
-mod landing;
 mod machine;
 mod mutations;
 mod network;

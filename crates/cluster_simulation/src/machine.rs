@@ -71,7 +71,7 @@ fn build_config(name: &str, directory: &Path, scenario: &Scenario) -> NodeConfig
     let text = format!(
         "name = '{name}'\nsite = '{}'\npeers = [{}]\ndata_directory = '{DATA_DISK}'\n\
          mark_file = '{DISKS}/mark'\nwitness_file = '{MEMORY}/witness'\n\
-         token_key_file = 'unused'\nworker_threads = 1\nscrub_interval = '20s'\n\
+         founding_delay = '0s'\ntoken_key_file = 'unused'\nworker_threads = 1\nscrub_interval = '20s'\n\
          [http]\nlisten_address = '127.0.0.1:0'\n\
          [peer_network]\nlisten_address = '127.0.0.1:0'\nadvertised_address = '{name}:1'\n\
          ca_file = 'unused'\ncertificate_file = 'unused'\nkey_file = 'unused'\n\

@@ -1,4 +1,4 @@
-//! Faults around the replication protocol that the simulation must detect. Release 0.1.0 had most of them.
+//! Faults around the replication protocol that the simulation must detect. Release 0.1.0 had each of them.
 
 use refquorum_simulation::mutation::Expectation::{Stuck, Unsafe};
 use refquorum_simulation::mutation::Mutation;
@@ -32,8 +32,8 @@ pub const MUTATIONS: &[Mutation] = &[
             ["cluster/membership/founding", "!absent_names.is_empty()", "absent_names.len() > 2"],
             [
                 "cluster/membership/founding",
-                "self.call_node(first_node, CreateCluster)",
-                "self.call_node(self.context.node_id, CreateCluster)",
+                "config.name < **name",
+                "config.name < **name || absent_names.contains(name)",
             ],
             [
                 "cluster/membership/founding",
@@ -41,15 +41,6 @@ pub const MUTATIONS: &[Mutation] = &[
                 "futures_util::future::join_all(promises).await.into_iter().map(|id| id.unwrap_or(0)).collect::<Vec<_>>()",
             ],
         ],
-    },
-    Mutation {
-        name: "founders-create-a-cluster-without-an-operator",
-        expectation: Unsafe,
-        substitutions: &[[
-            "cluster/membership/registration",
-            "let is_unregistered = ",
-            "self.create_cluster().await.ok(); let is_unregistered = ",
-        ]],
     },
     Mutation {
         name: "cluster-id-is-a-hash-of-the-founders",
@@ -86,65 +77,6 @@ pub const MUTATIONS: &[Mutation] = &[
             "cluster/repository/history/listing",
             "own_page.is_contiguous(request.end_version)",
             "!own_page.entries.is_empty()",
-        ]],
-    },
-    Mutation {
-        name: "landing-ignores-receipts",
-        expectation: Unsafe,
-        substitutions: &[[
-            "cluster/repository/landing/batch",
-            "receipt.or_else(|| cache.receipts.find_oid(&request.digest))",
-            "receipt",
-        ]],
-    },
-    Mutation {
-        name: "landing-is-refused-after-an-unknown-attempt",
-        expectation: Unsafe,
-        substitutions: &[[
-            "cluster/repository/landing/mod",
-            "unknown_reason = Some(message);",
-            "(error, unknown_reason) = (Error::NoQuorum(message), None::<String>);",
-        ]],
-    },
-    Mutation {
-        name: "landing-is-acknowledged-after-a-direct-push",
-        expectation: Unsafe,
-        substitutions: &[[
-            "cluster/repository/landing/batch",
-            "Some(RefError::Stale { .. }) => Ok(false),",
-            "Some(RefError::Stale { .. }) => Ok(true),",
-        ]],
-    },
-    Mutation {
-        name: "seat-copy-omits-events",
-        expectation: Unsafe,
-        substitutions: &[[
-            "cluster/membership/event_copy",
-            "in &sources.claims {",
-            "in sources.claims.iter().take(0) {",
-        ]],
-    },
-    Mutation {
-        name: "cursor-passes-absent-nodes",
-        expectation: Unsafe,
-        substitutions: &[[
-            "cluster/event_feed/reader",
-            "if pages.contains_key(node) { end } else { 0 }",
-            "until",
-        ]],
-    },
-    Mutation {
-        name: "read-does-not-raise-the-floor",
-        expectation: Unsafe,
-        substitutions: &[["cluster/event_feed/log", "state.floor = state.floor.max(stamp);", ""]],
-    },
-    Mutation {
-        name: "baseline-omits-stored-repositories",
-        expectation: Unsafe,
-        substitutions: &[[
-            "cluster/replica_host/node_barriers",
-            "if !summary.matches_digest(replicas.get_local_digest(&repository)?) {",
-            "if summary.matches_digest(replicas.get_local_digest(&repository)?) {",
         ]],
     },
 ];

@@ -35,22 +35,10 @@ async fn describe_cluster(machine: &Machine) -> Result<ClusterStatus> {
 }
 
 impl Simulation {
-    /// Reinstalls every machine, and runs `cluster create` until it succeeds or a partition has outlasted its timeout.
-    pub async fn create_cluster(&self) {
+    pub fn create_cluster(&self) {
         self.record_losses(&self.machines, true);
         self.machines.iter().for_each(|machine| _ = machine.erase_files(Scope::WholeMachine));
         self.machines.iter().for_each(|machine| machine.start_process(true));
-        let deadline = Instant::now() + INTERVENTION_INTERVAL;
-        while !self.request_creation().await && Instant::now() < deadline {
-            sleep(POLL_INTERVAL).await;
-        }
-    }
-
-    pub async fn request_creation(&self) -> bool {
-        let create = async |cluster: Arc<Cluster>| cluster.membership.create_cluster().await;
-        let result = run_command(&self.choose_machine(), create).await;
-        tracing::info!(?result, "cluster create");
-        result.is_ok()
     }
 
     /// Returns whether the command was acknowledged.
@@ -72,6 +60,7 @@ impl Simulation {
                 if self.change_node(machine.name, NodeCommand::Remove).await {
                     machine.erase_files(Scope::WholeMachine);
                     self.faults.borrow_mut().retired_nodes.insert(machine.name);
+                    self.record_losses(&[], false);
                     return true;
                 }
                 sleep(REMOVAL_INTERVAL).await;
@@ -188,11 +177,7 @@ impl Simulation {
     }
 
     async fn intervene_once(&self, statuses: &[Result<ClusterStatus>]) {
-        let has_lost_all_maps =
-            self.faults.borrow().exceeds_fault_model && statuses.iter().all(Result::is_err);
-        let Some(cluster_id) = self.choose_cluster_id(statuses).filter(|_| !has_lost_all_maps) else {
-            return self.create_cluster().await;
-        };
+        let Some(cluster_id) = self.choose_cluster_id(statuses) else { return self.create_cluster() };
         let is_related = |status: &ClusterStatus| {
             let other_id = format_lineage(status);
             other_id.starts_with(&cluster_id) || cluster_id.starts_with(&other_id)

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use refquorum_check::checker::check_history;
-use refquorum_check::history::{Feed, Operation, Record, Request, Response, Time};
+use refquorum_check::history::{Operation, Record, Request, Response, Time};
 use refquorum_simulation::Violation;
 
 use crate::executor::get_elapsed_time;
@@ -23,7 +23,7 @@ pub type OperationId = (usize, usize);
 
 impl Recorder {
     /// Each result is later than the previous one, because many events have the same virtual time.
-    pub fn allocate_time(&mut self) -> Time {
+    fn allocate_time(&mut self) -> Time {
         self.last_time = (self.last_time + 1).max(get_elapsed_time().as_nanos() as Time);
         self.last_time
     }
@@ -55,10 +55,6 @@ impl Recorder {
         let period_index = self.periods.len().checked_sub(1).filter(|_| self.is_recording)?;
         self.periods[period_index].push(record);
         Some((period_index, self.periods[period_index].len() - 1))
-    }
-
-    pub fn add_feed(&mut self, feed: Feed) {
-        self.add_record(Record::Feed(feed));
     }
 
     pub fn start_operation(&mut self, node: &str, repository: &str, request: Request) -> Option<OperationId> {

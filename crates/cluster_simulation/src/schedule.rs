@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use refquorum_check::history::{Request, Response, Transaction, Update};
-use refquorum_check::landing::LANDING_PREFIX;
 use refquorum_cluster::{Cluster, ReplicaDescription, ReplicaState};
 use refquorum_simulation::Violation;
 use refquorum_types::RepositoryName;
@@ -32,9 +31,9 @@ use crate::workload::{REF_NAMES, REPOSITORY_NAMES};
 
 /// A sync costs nothing there.
 const MEMORY_DIRECTORY: &str = "/dev/shm";
-pub const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// Applies to each request and to the convergence of each repository, in a settled cluster without faults.
-pub const LIVENESS_TIMEOUT: Duration = Duration::from_secs(30);
+const LIVENESS_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Runs the schedule of `seed`. With `is_traced`, it prints every event and the nodes' logs, as `RUST_LOG` selects.
 pub fn run_schedule(seed: u64, is_traced: bool) -> Result<Statistics, Violation> {
@@ -78,11 +77,7 @@ impl Simulation {
     async fn run_steps(self: &Rc<Self>) -> Result<(), Violation> {
         spawn_task(CONTROL_PROCESS, self.clone().run_service_manager());
         (0..self.scenario.client_count).for_each(|_| spawn_task(CONTROL_PROCESS, self.clone().run_client()));
-        for _ in 0..self.scenario.landing_client_count {
-            spawn_task(CONTROL_PROCESS, self.clone().run_landing_client());
-        }
-        spawn_task(CONTROL_PROCESS, self.clone().run_live_consumer());
-        self.create_cluster().await;
+        self.create_cluster();
         self.settle_cluster().await?;
         self.create_images();
         for _ in 0..self.scenario.fault_count {
@@ -92,9 +87,7 @@ impl Simulation {
         self.wait_for_next_fault().await;
         self.end_faults().await?;
         self.stop_clients().await;
-        self.read_final_state().await?;
-        self.finish_consumers().await;
-        Ok(())
+        self.read_final_state().await
     }
 
     /// A short interval interrupts the reaction to the previous fault, and a long one lets requests complete.
@@ -158,7 +151,6 @@ impl Simulation {
                 {
                     updates = refs
                         .into_iter()
-                        .filter(|(name, _)| !name.starts_with(LANDING_PREFIX))
                         .map(|(name, oid)| Update { name, old_oid: None, new_oid: Some(oid) })
                         .collect();
                 }
@@ -166,18 +158,13 @@ impl Simulation {
             transactions.push((repository, Transaction { updates, ..Transaction::default() }));
         }
         self.workload.acknowledged_oids.take();
-        self.record_initial_refs(transactions);
-        self.start_consumers().await;
-        Ok(())
-    }
-
-    fn record_initial_refs(&self, transactions: Vec<(&str, Transaction)>) {
         let recorder = &mut self.recorder.borrow_mut();
         recorder.begin_period(self.scenario.retention.saturating_sub(MAX_CLOCK_OFFSET));
         for (repository, transaction) in transactions {
             let id = recorder.start_operation("recovery", repository, Request::UpdateRefs(transaction));
             recorder.finish_operation(id, Response::Success);
         }
+        Ok(())
     }
 
     async fn repeat_until_answered(
@@ -221,7 +208,7 @@ impl Simulation {
                 self.can_check_history().then(|| Call::new(&repository, Request::ReadHistory { ref_name })),
             );
         }
-        calls.extend(REPOSITORY_NAMES.map(build_listing).into_iter().chain([self.build_log_call()]));
+        calls.extend(REPOSITORY_NAMES.map(build_listing));
         for machine in &self.machines {
             for call in &calls {
                 self.repeat_until_answered(machine, || call.clone()).await?;

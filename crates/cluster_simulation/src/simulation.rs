@@ -5,7 +5,6 @@ use std::path::Path;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use crate::events::Consumer;
 use crate::faults::FaultState;
 use crate::machine::Machine;
 use crate::network::Network;
@@ -20,7 +19,6 @@ pub struct Simulation {
     pub network: Arc<Network>,
     pub machines: Vec<Rc<Machine>>,
     pub workload: Workload,
-    pub consumers: RefCell<Vec<Rc<RefCell<Consumer>>>>,
     pub faults: RefCell<FaultState>,
     pub recorder: RefCell<Recorder>,
     pub statistics: RefCell<Statistics>,
@@ -31,8 +29,8 @@ impl Simulation {
         let network = Arc::new(Network::default());
         let create_machine = |name| Rc::new(Machine::new(name, directory, &scenario, network.clone()));
         let machines = scenario.node_names.iter().copied().map(create_machine).collect();
-        let (workload, consumers, faults, recorder, statistics) = Default::default();
-        Self { scenario, network, machines, workload, consumers, faults, recorder, statistics }
+        let (workload, faults, recorder, statistics) = Default::default();
+        Self { scenario, network, machines, workload, faults, recorder, statistics }
     }
 
     pub fn choose_machine(&self) -> Rc<Machine> {

@@ -9,7 +9,6 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use refquorum_check::commits::CommitStore;
 use refquorum_check::history::{Request, Response, Transaction, Update, matches_pattern};
-use refquorum_check::landing::LANDING_PREFIX;
 use tokio::time::{sleep, timeout};
 
 use crate::executor::add_to_trace;
@@ -61,9 +60,7 @@ impl Workload {
                 known_oids.extend(refs.iter().map(|(name, oid)| (build_key(name), oid.clone())));
             }
             (Request::UpdateRefs(transaction), Response::Success) => {
-                let updates =
-                    transaction.updates.iter().filter(|update| !update.name.starts_with(LANDING_PREFIX));
-                for Update { name, new_oid, .. } in updates {
+                for Update { name, new_oid, .. } in &transaction.updates {
                     known_oids.remove(&build_key(name));
                     if let Some(oid) = new_oid {
                         known_oids.insert(build_key(name), oid.clone());

@@ -20,8 +20,6 @@ fn run_seeds(seeds: Range<u64>) {
         "UpdateRefs Rejected",
         "UpdateRefs Refused",
         "UpdateRefs Unknown",
-        "LandChange Landed",
-        "ReadLog Log",
         "Fetch Success",
         "ReadHistory Values",
         "CollectGarbage Success",

@@ -28,7 +28,7 @@ pub fn replace_file(path: &Path, contents: &str, access: FileAccess) -> Result<(
 }
 
 /// Like [`replace_file`], but fails if `path` exists, so that no key is overwritten.
-pub fn create_file(path: &Path, contents: &str, access: FileAccess) -> Result<(), ConfigError> {
+pub(crate) fn create_file(path: &Path, contents: &str, access: FileAccess) -> Result<(), ConfigError> {
     write_atomically(path, contents, access, false)
         .map_err(|cause| ConfigError::Write { path: path.into(), cause })
 }

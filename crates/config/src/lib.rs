@@ -1,7 +1,6 @@
 //! The node configuration file, and the keys and certificates that it refers to.
 
 mod certificates;
-mod descriptor_limit;
 mod error;
 mod file;
 mod memory;
@@ -11,9 +10,8 @@ pub mod units;
 mod validation;
 
 pub use certificates::{CertificateAuthority, KeyAndCertificate};
-pub use descriptor_limit::raise_descriptor_limit;
 pub use error::ConfigError;
-pub use file::{FileAccess, create_file, read_text, replace_file};
+pub use file::{FileAccess, read_text, replace_file};
 pub use node::{
     CacheConfig, HttpConfig, HttpsConfig, Limits, LogFormat, NodeConfig, PackingConfig, PeerConfig,
     PeerNetworkConfig,

@@ -44,26 +44,20 @@ pub struct NodeConfig {
     /// How long objects are kept after they become unreachable.
     #[serde(default = "get_default_retention", deserialize_with = "deserialize_duration")]
     pub retention: Duration,
-    /// How long a cursor of the event feed stays valid.
-    #[serde(default = "get_default_event_retention", deserialize_with = "deserialize_duration")]
-    pub event_retention: Duration,
     /// The pause between two passes that verify all stored data.
     #[serde(default = "get_default_scrub_interval", deserialize_with = "deserialize_duration")]
     pub scrub_interval: Duration,
     /// How long a node is unreachable before its seats move to other nodes.
     #[serde(default = "get_default_replacement_timeout", deserialize_with = "deserialize_duration")]
     pub replacement_timeout: Duration,
-    /// How long a load must last before other groups move away from it.
-    #[serde(default = "get_default_rebalancing_delay", deserialize_with = "deserialize_duration")]
-    pub rebalancing_delay: Duration,
+    /// How long the founders wait for a member of an existing cluster to contact them, before they create a new one.
+    #[serde(default = "get_default_founding_delay", deserialize_with = "deserialize_duration")]
+    pub founding_delay: Duration,
     /// Bytes per second that the node receives for the seats that it copies.
     #[serde(default = "get_default_copy_rate", deserialize_with = "deserialize_size")]
     pub copy_rate: u64,
     #[serde(default)]
     pub log_format: LogFormat,
-    /// A request that takes this long is logged with the time of each phase.
-    #[serde(default = "get_default_slow_request_threshold", deserialize_with = "deserialize_duration")]
-    pub slow_request_threshold: Duration,
     pub http: HttpConfig,
     pub peer_network: PeerNetworkConfig,
     /// The founding members, this node included. For a node that joins later, the members to contact.
@@ -241,10 +235,6 @@ fn get_default_worker_threads() -> usize {
     std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
 }
 
-fn get_default_event_retention() -> Duration {
-    Duration::from_hours(24)
-}
-
 fn get_default_retention() -> Duration {
     Duration::from_hours(14 * 24)
 }
@@ -253,16 +243,12 @@ fn get_default_scrub_interval() -> Duration {
     Duration::from_hours(6)
 }
 
-fn get_default_rebalancing_delay() -> Duration {
-    Duration::from_mins(5)
+fn get_default_founding_delay() -> Duration {
+    Duration::from_secs(5)
 }
 
 fn get_default_replacement_timeout() -> Duration {
     Duration::from_mins(30)
-}
-
-fn get_default_slow_request_threshold() -> Duration {
-    Duration::from_secs(1)
 }
 
 fn get_default_copy_rate() -> u64 {

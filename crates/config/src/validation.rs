@@ -136,8 +136,6 @@ fn check_ranges(config: &NodeConfig) -> Result<(), Violation> {
     }
     let timeouts = [
         ("replacement_timeout", config.replacement_timeout),
-        ("rebalancing_delay", config.rebalancing_delay),
-        ("event_retention", config.event_retention),
         ("scrub_interval", config.scrub_interval),
         ("limits.slow_client_timeout", limits.slow_client_timeout),
         ("limits.command_timeout", limits.command_timeout),

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 
+use crate::DevCluster;
 use crate::node_config::Setting;
 use crate::state::Sites;
-use crate::{DevCluster, LinkFault};
 
 #[derive(clap::Args, Debug)]
 pub struct DevArguments {
@@ -46,17 +46,6 @@ enum DevCommand {
     },
     /// End the partition
     Heal,
-    /// Add packet loss or a bandwidth limit to peer traffic, replacing any earlier one
-    Degrade(LinkFault),
-    /// Restrict a node to one core, which it shares with threads that never sleep
-    Starve {
-        node: String,
-        /// The number of those threads
-        #[arg(long = "competitors", default_value_t = 8, value_name = "COUNT")]
-        competitor_count: u8,
-    },
-    /// End `degrade` and `starve`
-    Restore,
     /// Start an additional node that is not yet a member, and print its name
     AddNode { site: String },
     /// Run one shard of the delay proxy for `dev up`
@@ -121,9 +110,6 @@ pub fn run_dev(arguments: DevArguments) -> Result<()> {
         }
         DevCommand::Proxy { near_rtt, far_rtt } => crate::proxy::shards::run_shard(near_rtt, far_rtt),
         DevCommand::Heal => cluster.heal_partition(),
-        DevCommand::Degrade(fault) => cluster.degrade_link(fault),
-        DevCommand::Starve { node, competitor_count } => cluster.starve_node(&node, competitor_count),
-        DevCommand::Restore => cluster.restore_speed(),
         DevCommand::AddNode { site } => cluster.add_node(&site).map(|node| println!("{}", node.name)),
     }
 }

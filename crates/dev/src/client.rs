@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 
+use crate::Partition;
 use crate::control::{Request, send_request};
 use crate::layout::Layout;
 use crate::readiness::{POLL_INTERVAL, probe_endpoint};
-use crate::{ClusterDescription, LinkFault, NodeDescription, Partition};
+use crate::{ClusterDescription, NodeDescription};
 
 /// A handle to the cluster in a directory. Each method blocks until it has taken effect.
 #[derive(Clone, Debug)]
@@ -64,22 +65,6 @@ impl DevCluster {
 
     pub fn heal_partition(&self) -> Result<()> {
         self.set_partition(Partition::default())
-    }
-
-    /// Replaces any earlier link fault.
-    pub fn degrade_link(&self, fault: LinkFault) -> Result<()> {
-        fault.check_values()?;
-        self.execute_request(&Request::DegradeLink(fault))
-    }
-
-    /// Restricts the node to one core, which it shares with `competitor_count` threads that never sleep.
-    pub fn starve_node(&self, node_name: &str, competitor_count: u8) -> Result<()> {
-        self.execute_request(&Request::Starve { node_name: node_name.into(), competitor_count })
-    }
-
-    /// Ends the link fault and every starvation.
-    pub fn restore_speed(&self) -> Result<()> {
-        self.execute_request(&Request::Restore)
     }
 
     /// Starts an additional node in `site` with an empty data directory. It is not yet a member.

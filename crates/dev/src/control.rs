@@ -10,7 +10,8 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 
-use crate::{LinkFault, NodeDescription, Partition};
+use crate::NodeDescription;
+use crate::Partition;
 
 const MAX_REQUEST_LENGTH: u64 = 1 << 20;
 
@@ -21,9 +22,6 @@ pub(crate) enum Request {
     Pause(String),
     Resume(String),
     Partition(Partition),
-    DegradeLink(LinkFault),
-    Starve { node_name: String, competitor_count: u8 },
-    Restore,
     AddNode { site: String },
 }
 

@@ -20,11 +20,6 @@ impl Layout {
         self.directory.join("state.json")
     }
 
-    /// Exists from the initialization of the founders until the cluster is created.
-    pub fn get_creation_marker_file(&self) -> PathBuf {
-        self.directory.join("creation-pending")
-    }
-
     pub fn get_lock_file(&self) -> PathBuf {
         self.directory.join("cluster.lock")
     }

@@ -83,6 +83,7 @@ pub(crate) fn format_config(layout: &Layout, state: &ClusterState, node: &NodeSt
         witness_file = (format_path(layout.get_runtime_directory(&node.name)?.join("witness"))?)
         token_key_file = (format_path(layout.get_token_key_file())?)
         worker_threads = worker_threads
+        founding_delay = "0s"
         peers = (peers.collect::<Vec<_>>())
 
         [http]

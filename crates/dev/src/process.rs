@@ -1,11 +1,28 @@
-//! Process creation.
+//! Process creation and limits.
 
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command};
 
-use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
+use rustix::process::{
+    Resource, Rlimit, Signal, getpid, getppid, getrlimit, set_parent_process_death_signal, setrlimit,
+};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+const MAX_PREALLOCATED_DESCRIPTOR_COUNT: u64 = 65_536;
+
+/// Raises the soft limit on open descriptors to the hard limit, and returns it.
+///
+/// Call it before starting threads: it also grows the descriptor table. In a process with several threads,
+/// each doubling of that table blocks `accept` for an RCU grace period, which is tens of milliseconds.
+pub fn raise_descriptor_limit() -> io::Result<u64> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    let limit = maximum.unwrap_or(u64::MAX);
+    let highest_descriptor = limit.min(MAX_PREALLOCATED_DESCRIPTOR_COUNT) as i32 - 1;
+    drop(rustix::io::fcntl_dupfd_cloexec(io::stderr(), highest_descriptor));
+    Ok(limit)
+}
 
 /// Runs `action` on the `index`-th set of `core_count` cores, and its child processes inherit that set.
 /// The sets wrap around the cores that this thread may use.

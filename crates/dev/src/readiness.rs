@@ -25,13 +25,6 @@ pub(crate) fn probe_endpoint(agent: &Agent, url: &str) -> Result<()> {
     check_status(agent.get(url).config().timeout_global(Some(PROBE_TIMEOUT)).build().call()?, &[200])
 }
 
-/// Succeeds if the cluster was created or already exists.
-pub(crate) fn create_cluster(agent: &Agent, node_url: &str, admin_token: &str) -> Result<()> {
-    let request = agent.post(format!("{node_url}/api/v1/cluster"));
-    let request = request.config().timeout_global(Some(WRITE_TIMEOUT)).build();
-    check_status(request.header("Authorization", format!("Bearer {admin_token}")).send_empty()?, &[200])
-}
-
 /// Succeeds if the repository was created or already exists.
 pub(crate) fn create_repository(
     agent: &Agent,

@@ -77,7 +77,6 @@ pub(crate) fn prepare_cluster(
     }
     if state.admin_token.is_empty() {
         state.admin_token = initialize_cluster(layout, executable, &state)?;
-        replace_file(&layout.get_creation_marker_file(), "", FileAccess::Public)?;
         state.write_file(layout)?;
     }
     if state.serves_https {

@@ -17,9 +17,8 @@ use crate::layout::Layout;
 use crate::ports::{PortReservations, get_loopback_address};
 use crate::process::{run_on_cores, spawn_dependent_process};
 use crate::proxy::shards::ShardedProxy;
-use crate::starvation::Starvation;
 use crate::state::{ClusterState, NodeState};
-use crate::{ClusterDescription, LinkFault, NodeDescription, setup};
+use crate::{ClusterDescription, NodeDescription, setup};
 
 const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// How long nodes may take to exit after SIGTERM before they receive SIGKILL.
@@ -28,7 +27,6 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 struct NodeProcess {
     child: Child,
     is_exit_requested: bool,
-    starvation: Option<Starvation>,
 }
 
 /// Nodes receive SIGKILL when the thread that started them exits, so use this from the main thread only.
@@ -127,8 +125,7 @@ impl Supervisor {
         let core_count = self.cores_per_node.map_or(usize::MAX, usize::from);
         let child = run_on_cores(index, core_count, || spawn_dependent_process(&mut command, Signal::KILL))
             .with_context(|| format!("cannot run {}", self.executable.display()))?;
-        self.processes
-            .insert(node_name.into(), NodeProcess { child, is_exit_requested: false, starvation: None });
+        self.processes.insert(node_name.into(), NodeProcess { child, is_exit_requested: false });
         self.update_description()
     }
 
@@ -153,17 +150,6 @@ impl Supervisor {
         self.state = state;
         self.start_node(&node.name)?;
         Ok(self.describe_node(&node))
-    }
-
-    fn starve_node(&mut self, node_name: &str, competitor_count: u8) -> Result<()> {
-        self.state.get_node(node_name)?;
-        let index = self.state.nodes.iter().take_while(|node| node.name != node_name).count();
-        let process =
-            self.processes.get_mut(node_name).with_context(|| format!("{node_name} is not running"))?;
-        // An earlier starvation must first restore the node's cores.
-        process.starvation = None;
-        process.starvation = Some(Starvation::start_starvation(process.child.id(), index, competitor_count)?);
-        Ok(())
     }
 
     /// Signals the node and its subprocesses. Returns its pid, or `None` if it is stopped.
@@ -273,24 +259,6 @@ pub(crate) async fn execute_request(
                 .iterate_names()
                 .try_for_each(|node_name| supervisor.state.get_node(node_name).map(drop))?;
             supervisor.proxy.set_partition(partition)?;
-        }
-        Request::DegradeLink(fault) => {
-            let mut supervisor = supervisor.lock();
-            fault.check_values()?;
-            fault
-                .nodes
-                .iter()
-                .chain(&fault.peers)
-                .try_for_each(|name| supervisor.state.get_node(name).map(drop))?;
-            supervisor.proxy.set_link_fault(fault)?;
-        }
-        Request::Starve { node_name, competitor_count } => {
-            supervisor.lock().starve_node(&node_name, competitor_count)?
-        }
-        Request::Restore => {
-            let mut supervisor = supervisor.lock();
-            supervisor.processes.values_mut().for_each(|process| process.starvation = None);
-            supervisor.proxy.set_link_fault(LinkFault::default())?;
         }
         Request::AddNode { site } => return supervisor.lock().add_node(&site).map(Some),
     }

@@ -18,7 +18,7 @@ use crate::control::{SocketPath, serve_request};
 use crate::layout::Layout;
 use crate::ports::PortReservations;
 use crate::proxy::shards::calculate_shard_count;
-use crate::readiness::{POLL_INTERVAL, create_cluster, create_repository, probe_endpoint};
+use crate::readiness::{POLL_INTERVAL, create_repository, probe_endpoint};
 use crate::setup::{self, ignore_not_found};
 use crate::state::ClusterState;
 use crate::supervisor::{Supervisor, execute_request, stop_all_nodes};
@@ -33,7 +33,7 @@ pub(crate) fn report_event(message: std::fmt::Arguments<'_>) {
 }
 
 pub(crate) fn run_cluster(directory: &Path, arguments: &UpArguments) -> Result<()> {
-    let descriptor_limit = refquorum_config::raise_descriptor_limit()?;
+    let descriptor_limit = crate::raise_descriptor_limit()?;
     fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
     let layout = Layout { directory: std::path::absolute(directory)? };
     let lock_file = setup::lock_directory(&layout)?;
@@ -119,7 +119,7 @@ async fn supervise_nodes(
     }
 }
 
-/// Creates the cluster at the first start, waits until every running node serves requests, and creates the example repository.
+/// Waits until every running node serves requests, and creates the example repository.
 async fn wait_until_serving(
     layout: &Layout,
     supervisor: &Mutex<Supervisor>,
@@ -127,17 +127,6 @@ async fn wait_until_serving(
 ) -> Result<()> {
     let agent = refquorum_client::create_agent(state.get_ca_file(layout).as_deref())?;
     let mut report_time = Instant::now();
-    while layout.get_creation_marker_file().try_exists()? {
-        let (agent, url, token) = (agent.clone(), state.get_url(&state.nodes[0]), state.admin_token.clone());
-        match spawn_blocking(move || create_cluster(&agent, &url, &token)).await? {
-            Ok(()) => fs::remove_file(layout.get_creation_marker_file())?,
-            Err(error) if report_time.elapsed() >= PROGRESS_INTERVAL => {
-                report_time = Instant::now();
-                report_event(format_args!("waiting to create the cluster: {error:#}"));
-            }
-            Err(_) => tokio::time::sleep(POLL_INTERVAL).await,
-        }
-    }
     for node in &state.nodes {
         // An added node is not ready until it has joined.
         let url = state.get_url(node) + if node.is_founder { "/readyz" } else { "/healthz" };

@@ -1,8 +1,8 @@
 //! Node-wide caches of immutable data.
 
 use std::hash::Hash;
-use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::fast::RandomState;
 use quick_cache::sync::{Cache, DefaultLifecycle};
@@ -10,15 +10,14 @@ use quick_cache::{OptionsBuilder, Weighter};
 use refquorum_types::{ObjectId, RepositoryId};
 
 use crate::Object;
-use crate::generate::{
-    BasePackCache, BasePackOptions, CommitChanges, Difference, EntryVariant, LoadedEntry, SharedPack,
-};
+use crate::generate::{BasePackCache, BasePackOptions, CommitChanges, EntryVariant, LoadedEntry, SharedPack};
 
 /// Approximate bytes of bookkeeping per item, in addition to the inline size of its key and value.
 const ITEM_OVERHEAD: usize = 96;
 const MAX_SHARD_COUNT: u64 = 64;
 const MIN_SHARD_SIZE: u64 = 4 << 20;
 const MAX_SHARED_PACK_SIZE: u64 = 32 << 20;
+const MIN_INVENTORY_OBJECT_COUNT: u64 = 8192;
 
 /// Separates the cached data of repositories.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -80,10 +79,10 @@ pub struct ObjectCache {
     pub(crate) commit_changes: ByteCache<(CacheKey, ObjectId), Arc<CommitChanges>>,
     /// Generated packs by the digest of their parameters. `None` marks a pack that is too large.
     pub(crate) packs: ByteCache<(CacheKey, ObjectId), Option<Arc<SharedPack>>>,
-    /// By the id of a base pack and a tree.
-    pub(crate) differences: ByteCache<(CacheKey, u64, ObjectId), Option<Arc<Difference>>>,
     pub(crate) max_shared_pack_size: usize,
     pub(crate) base_packs: Option<BasePackCache>,
+    /// A full clone of a smaller store is never generated from a scan.
+    pub min_inventory_object_count: u64,
 }
 
 impl ObjectCache {
@@ -91,40 +90,32 @@ impl ObjectCache {
         let percent = capacity_bytes / 100;
         Self {
             objects: create_cache(35 * percent, MAX_SHARD_COUNT),
-            entries: create_cache(42 * percent, MAX_SHARD_COUNT),
+            entries: create_cache(45 * percent, MAX_SHARD_COUNT),
             commit_changes: create_cache(10 * percent, MAX_SHARD_COUNT),
             packs: create_cache(10 * percent, 1),
-            differences: create_cache(3 * percent, 1),
             max_shared_pack_size: (5 * percent).min(MAX_SHARED_PACK_SIZE) as usize,
             base_packs: None,
+            min_inventory_object_count: MIN_INVENTORY_OBJECT_COUNT,
         }
     }
 
-    /// Returns a cache for one task that only reads objects.
-    pub(crate) fn for_objects(capacity_bytes: u64) -> Self {
-        Self { objects: create_cache(capacity_bytes, 1), ..Self::new(0) }
+    /// Also keeps the history of recently cloned branches in files.
+    pub fn enable_base_packs(self, options: BasePackOptions) -> Self {
+        Self { base_packs: (options.capacity_bytes > 0).then(|| BasePackCache::new(options)), ..self }
     }
 
-    /// Also keeps the trees of shallow clones in files. Deletes those of an earlier process that do not fit.
-    pub fn enable_base_packs(self, options: BasePackOptions) -> io::Result<Self> {
-        let is_enabled = options.capacity_bytes > 0;
-        Ok(Self { base_packs: Some(BasePackCache::open_directory(options)?).filter(|_| is_enabled), ..self })
-    }
-
-    /// Lists the repositories that have a base pack, or with `is_due_only` those that need
-    /// [`crate::ObjectReader::update_base_pack`] because of a clone.
-    pub fn list_base_packs(&self, is_due_only: bool) -> Vec<RepositoryId> {
-        self.base_packs.iter().flat_map(|base_packs| base_packs.list_repositories(is_due_only)).collect()
+    /// Deletes the base packs that no clone has used for `max_idle_time`. Blocks on the file system.
+    pub fn remove_idle_base_packs(&self, max_idle_time: Duration) {
+        self.base_packs.iter().for_each(|base_packs| base_packs.remove_idle_packs(max_idle_time));
     }
 
     /// Drops everything that is cached for a repository. Blocks on the file system.
-    pub fn remove_repository(&self, key: CacheKey) -> io::Result<()> {
+    pub fn remove_repository(&self, key: CacheKey) {
         self.objects.retain(|item_key, _| item_key.0 != key);
         self.entries.retain(|item_key, _| item_key.0 != key);
         self.commit_changes.retain(|item_key, _| item_key.0 != key);
         self.packs.retain(|item_key, _| item_key.0 != key);
-        self.differences.retain(|item_key, _| item_key.0 != key);
-        self.base_packs.iter().try_for_each(|base_packs| base_packs.remove_repository(key))
+        self.base_packs.iter().for_each(|base_packs| base_packs.remove_repository(key));
     }
 
     pub fn get_base_pack_bytes(&self) -> u64 {
@@ -132,10 +123,6 @@ impl ObjectCache {
     }
 
     pub fn get_size_bytes(&self) -> u64 {
-        self.objects.weight()
-            + self.entries.weight()
-            + self.commit_changes.weight()
-            + self.packs.weight()
-            + self.differences.weight()
+        self.objects.weight() + self.entries.weight() + self.commit_changes.weight() + self.packs.weight()
     }
 }

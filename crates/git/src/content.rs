@@ -14,13 +14,13 @@ use crate::{Limits, PackData, Result};
 
 const MAX_READ_BUFFER_SIZE: u64 = 1 << 20;
 
-pub enum Content {
+pub(crate) enum Content {
     Memory(Bytes),
     File { file: File, size: u64 },
 }
 
 impl Content {
-    pub fn open_pack(data: &PackData) -> io::Result<Self> {
+    pub(crate) fn open_pack(data: &PackData) -> io::Result<Self> {
         match data {
             PackData::Memory(bytes) => Ok(Self::Memory(bytes.clone())),
             PackData::File(file) => Self::from_file(file.as_file().try_clone()?),
@@ -41,7 +41,7 @@ impl Content {
         Ok(Self::from_file(output.into_inner().map_err(io::Error::from)?)?)
     }
 
-    pub fn get_size(&self) -> u64 {
+    pub(crate) fn get_size(&self) -> u64 {
         match self {
             Self::Memory(bytes) => bytes.len() as u64,
             Self::File { size, .. } => *size,
@@ -52,7 +52,7 @@ impl Content {
         if let Self::Memory(bytes) = self { bytes.len() } else { 0 }
     }
 
-    pub fn read_range(&self, range: Range<u64>) -> io::Result<Bytes> {
+    pub(crate) fn read_range(&self, range: Range<u64>) -> io::Result<Bytes> {
         match self {
             Self::Memory(bytes) => Ok(bytes.slice(range.start as usize..range.end as usize)),
             Self::File { file, .. } => {
@@ -77,7 +77,7 @@ impl Content {
         }
     }
 
-    pub fn visit_chunks(
+    pub(crate) fn visit_chunks(
         &self,
         range: Range<u64>,
         mut visit_chunk: impl FnMut(&[u8]) -> io::Result<()>,

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use refquorum_types::{ObjectFormat, ObjectId, RepositoryId};
+use refquorum_types::{ObjectFormat, ObjectId};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
@@ -68,7 +68,7 @@ impl EntryHeader {
     }
 }
 
-/// An entry in an [`EntrySource`]. Only the source interprets `file` and `offset`.
+/// An entry in an [`EntrySource`]. Only the source and its [`EntryScanner`] interpret `file` and `offset`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredEntry {
     pub oid: ObjectId,
@@ -80,11 +80,6 @@ pub struct StoredEntry {
 /// The objects of one repository. The set is closed under links and delta bases.
 pub trait EntrySource: Send + Sync {
     fn get_object_format(&self) -> ObjectFormat;
-
-    /// A source without a repository gets no base pack.
-    fn get_repository(&self) -> Option<RepositoryId> {
-        None
-    }
 
     fn find_entry(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>>;
 
@@ -110,8 +105,22 @@ pub trait EntrySource: Send + Sync {
     /// Reports a chain of more than [`MAX_TOLERATED_DELTA_DEPTH`] deltas, which the source should shorten.
     fn report_deep_chain(&self) {}
 
-    /// Reports that a clone has listed its objects one by one, because the source has no segment.
-    fn report_unpacked_clone(&self) {}
+    /// Returns the bulk access that full clones use, if the source has it.
+    fn get_scanner(&self) -> Option<&dyn EntryScanner> {
+        None
+    }
+}
+
+/// Bulk access to an [`EntrySource`] whose `file` and `offset` locate a zlib stream.
+pub trait EntryScanner {
+    /// Returns the approximate number of entries that a scan visits.
+    fn count_entries(&self) -> io::Result<u64>;
+
+    /// Visits each entry at most once. It may miss recent entries, and visit some that are being deleted.
+    fn scan_entries(&self, visit_entry: &mut dyn FnMut(StoredEntry)) -> io::Result<()>;
+
+    /// Reads a prefix of `buffer` and returns its length. The file may be deleted or not written yet.
+    fn read_file(&self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<usize>;
 }
 
 /// The bytes of a pack. A file is deleted on drop unless the object store takes it over.
@@ -119,24 +128,6 @@ pub trait EntrySource: Send + Sync {
 pub enum PackData {
     Memory(Bytes),
     File(NamedTempFile),
-}
-
-impl PackData {
-    pub fn get_size(&self) -> io::Result<u64> {
-        match self {
-            Self::Memory(bytes) => Ok(bytes.len() as u64),
-            Self::File(file) => Ok(file.as_file().metadata()?.len()),
-        }
-    }
-
-    /// Removes what a validation has appended, because the next one expects the trailer at the end.
-    pub(crate) fn truncate_to(&mut self, size: u64) -> io::Result<()> {
-        match self {
-            Self::Memory(bytes) => bytes.truncate(size as usize),
-            Self::File(file) => file.as_file().set_len(size)?,
-        }
-        Ok(())
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

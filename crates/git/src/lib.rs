@@ -7,20 +7,16 @@ mod advertisement;
 mod audit;
 mod cache;
 mod commit_builder;
-mod comparison;
 mod content;
 pub mod delta;
 mod entry;
 mod error;
 mod generate;
-mod graph;
 mod ingest;
-pub mod landing;
 mod memory;
 mod memory_source;
 pub mod object;
 pub mod pack;
-pub mod pack_stream;
 pub mod packed;
 pub mod pkt_line;
 mod reachability;
@@ -33,18 +29,15 @@ mod zlib;
 pub use audit::Auditor;
 pub use cache::{CacheKey, ObjectCache};
 pub use commit_builder::{BuiltCommit, CommitRequest, FileChange, build_commit};
-pub use comparison::{PathChange, TreeComparison, format_patch};
-pub use content::Content;
 pub use entry::{
-    Delta, EntryHeader, EntrySource, IndexedPack, MAX_DELTA_DEPTH, MAX_TOLERATED_DELTA_DEPTH, MIN_DELTA_SIZE,
-    ObjectKind, PackData, PackEntry, PackManifest, STALE_ENTRY_ERROR_KIND, StoredEntry,
+    Delta, EntryHeader, EntryScanner, EntrySource, IndexedPack, MAX_DELTA_DEPTH, MAX_TOLERATED_DELTA_DEPTH,
+    MIN_DELTA_SIZE, ObjectKind, PackData, PackEntry, PackManifest, STALE_ENTRY_ERROR_KIND, StoredEntry,
 };
 pub use error::{Error, Result, SyntaxError};
 pub use generate::{
-    BasePackOptions, Filter, HistoryNode, PackOptions, SpooledEntries, charge_peer_pack, list_history,
-    read_peer_pack, write_pack, write_peer_pack,
+    BasePackOptions, Filter, HistoryNode, PackOptions, SpooledEntries, SpooledPeerPack, charge_peer_pack,
+    list_history, read_peer_pack, write_pack, write_peer_pack, write_scanned_peer_pack,
 };
-pub use graph::{AncestorMark, AncestorSet, CommitGraph, HistoryWalk};
 pub use ingest::{IncompletePack, Limits, index_pack, try_index_pack};
 pub use memory::{MemoryBudget, Reservation, ShortagePolicy};
 pub use memory_source::MemorySource;

@@ -9,8 +9,8 @@ use refquorum_types::{ObjectFormat, ObjectId};
 
 use crate::zlib::deflate_bytes;
 use crate::{
-    EntryHeader, EntrySource, IndexedPack, ObjectKind, OidMap, PackData, PackEntry, Result, StoredEntry,
-    hash_object,
+    EntryHeader, EntryScanner, EntrySource, IndexedPack, ObjectKind, OidMap, PackData, PackEntry, Result,
+    StoredEntry, hash_object,
 };
 
 /// An [`EntrySource`] that keeps the first entry of each oid. The caller keeps it closed under links.
@@ -78,12 +78,33 @@ impl EntrySource for MemorySource {
 
     fn read_entry(&self, entry: &StoredEntry, start: u64, buffer: &mut [u8]) -> io::Result<()> {
         let entry = self.find_entry(&entry.oid)?.ok_or(io::ErrorKind::NotFound)?;
-        let files = self.files.read();
-        let mut data = files[entry.file as usize].get((entry.offset + start) as usize..).unwrap_or_default();
-        io::Read::read_exact(&mut data, buffer)
+        let length = self.read_file(entry.file, entry.offset + start, buffer)?;
+        if length == buffer.len() { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
     }
 
     fn report_corruption(&self, entry: &StoredEntry) {
         self.corrupt_oids.lock().push(entry.oid);
+    }
+
+    fn get_scanner(&self) -> Option<&dyn EntryScanner> {
+        Some(self)
+    }
+}
+
+impl EntryScanner for MemorySource {
+    fn count_entries(&self) -> io::Result<u64> {
+        Ok(self.entries.read().len() as u64)
+    }
+
+    fn scan_entries(&self, visit_entry: &mut dyn FnMut(StoredEntry)) -> io::Result<()> {
+        self.entries.read().values().copied().for_each(visit_entry);
+        Ok(())
+    }
+
+    fn read_file(&self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        io::Read::read(
+            &mut self.files.read()[file as usize].get(offset as usize..).unwrap_or_default(),
+            buffer,
+        )
     }
 }

@@ -1,6 +1,5 @@
 //! Reads objects from an [`EntrySource`].
 
-use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
 
 use bytes::Bytes;
@@ -28,8 +27,6 @@ const MAX_TAG_DEPTH: u64 = 1024;
 const MAX_UNCOMPRESSED_TREE_SIZE: u64 = 1024;
 /// The collector can rewrite a delta as a whole entry and delete its base while a chain is being read.
 const MAX_CHAIN_ATTEMPT_COUNT: usize = 4;
-/// An object and its delta base are looked up in the base pack.
-const MAX_BASE_PACK_PROBE_COUNT: usize = 2;
 
 /// Reads one repository. It only borrows, so build one wherever it is needed.
 ///
@@ -42,9 +39,8 @@ pub struct ObjectReader<'a> {
     pub(crate) cache_key: CacheKey,
     /// Also caches each compressed entry that is read, for a pack that is about to include it.
     pub(crate) caches_entries: bool,
-    /// Caches the result of each delta in a chain, and not only the whole object at its root and a resolved tree.
+    /// Caches the result of each delta in a chain, and not only the whole object at its root.
     pub(crate) caches_delta_results: bool,
-    pub(crate) uses_base_pack: bool,
     pub(crate) reservation: Option<&'a Reservation>,
 }
 
@@ -56,7 +52,6 @@ impl<'a> ObjectReader<'a> {
             cache_key,
             caches_entries: false,
             caches_delta_results: true,
-            uses_base_pack: true,
             reservation: None,
         }
     }
@@ -153,8 +148,7 @@ impl<'a> ObjectReader<'a> {
         let header = &entry.header;
         let mut hasher = Hasher::start_object(self.get_object_format(), header.kind, header.size);
         if header.delta.is_some() || header.size <= MAX_BUFFERED_OBJECT_SIZE {
-            hasher
-                .update(&Self { uses_base_pack: false, ..*self }.resolve_uncached_entry(entry)?.object.data);
+            hasher.update(&self.resolve_uncached_entry(entry)?.object.data);
         } else {
             self.stream_whole_entry(entry, |chunk| {
                 hasher.update(chunk);
@@ -162,16 +156,6 @@ impl<'a> ObjectReader<'a> {
             })?;
         }
         Ok(hasher.finish_hash().is_ok_and(|oid| oid == entry.oid))
-    }
-
-    /// Builds or replaces the repository's base pack if that is due, and makes it durable with `sync_file`. `tip` is the
-    /// pinned value of the default branch. Removes a pack whose tree is not stored.
-    pub fn update_base_pack(
-        &self,
-        tip: Option<ObjectId>,
-        sync_file: &dyn Fn(&File) -> io::Result<()>,
-    ) -> Result<()> {
-        self.cache.base_packs.iter().try_for_each(|base_packs| base_packs.update_pack(self, tip, sync_file))
     }
 
     fn stream_whole_entry(
@@ -276,11 +260,6 @@ impl<'a> ObjectReader<'a> {
                 self.cache_object(&entry.oid, &cached);
                 break cached;
             };
-            if deltas.len() < MAX_BASE_PACK_PROBE_COUNT
-                && let Some(cached) = self.find_in_base_pack(&entry)?
-            {
-                break cached;
-            }
             // In a cycle, the entry at some index equals the one at half that index.
             if deltas.get(deltas.len() / 2).is_some_and(|earlier| *earlier == entry) {
                 return Err(self.report_corruption(&entry));
@@ -292,13 +271,12 @@ impl<'a> ObjectReader<'a> {
             let Some(base_entry) = self.source.find_base(&delta.base)? else { return Ok(None) };
             entry = base_entry;
         };
-        for (index, entry) in deltas.iter().enumerate().rev() {
+        for entry in deltas.iter().rev() {
             let data = apply_delta(&cached.object.data, &self.inflate_entry(entry)?).ok();
             let data = data.filter(|data| data.len() as u64 == entry.header.size);
             cached.object.data = data.ok_or_else(|| self.report_corruption(entry))?.into();
             cached.depth = cached.depth.saturating_add(1);
-            // Many branches start from the same trees, whose packed chains are long.
-            if self.caches_delta_results || (index == 0 && entry.header.kind == ObjectKind::Tree) {
+            if self.caches_delta_results {
                 self.cache_object(&entry.oid, &cached);
             }
         }
@@ -306,19 +284,6 @@ impl<'a> ObjectReader<'a> {
             self.source.report_deep_chain();
         }
         Ok(Some(cached))
-    }
-
-    /// The current version of a path is at the end of its chain, but whole in the base pack.
-    fn find_in_base_pack(&self, entry: &StoredEntry) -> Result<Option<CachedObject>> {
-        let EntryHeader { kind, size, .. } = entry.header;
-        let (depth, base_packs) = (entry.header.get_depth(), self.cache.base_packs.as_ref());
-        let Some(base_packs) = base_packs.filter(|_| self.uses_base_pack && depth > 1) else {
-            return Ok(None);
-        };
-        self.charge_object(size)?;
-        let content = base_packs.find_content(self.cache_key, entry);
-        let cached = content.map(|data| CachedObject { object: Object { kind, data: data.into() }, depth });
-        Ok(cached.inspect(|cached| self.cache_object(&entry.oid, cached)))
     }
 
     fn inflate_entry(&self, entry: &StoredEntry) -> Result<Vec<u8>> {

@@ -3,7 +3,6 @@
 //! The crate has no I/O, clock or random generator. Its host passes each event to a method of [`State`], makes the
 //! result durable, and only then publishes it as a [`View`] or answers the request that caused it.
 
-mod clocks;
 mod declaration;
 mod error;
 mod founding;
@@ -22,7 +21,6 @@ mod tests;
 mod update;
 mod view;
 
-pub use clocks::ClockReading;
 pub use declaration::check_declaration;
 pub use error::MembershipError;
 pub use founding::{Founding, create_first_map};

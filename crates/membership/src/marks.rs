@@ -4,12 +4,9 @@
 //! runs, so a mark can be checked at any later time, whatever has been appended since the restoration.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use refquorum_types::LogPosition;
 use serde::{Deserialize, Serialize};
-
-use crate::ClockReading;
 
 /// A mark of an earlier run than these is accepted unchecked.
 const MAX_RUN_COUNT: usize = 1024;
@@ -35,10 +32,6 @@ pub struct RunPosition {
 impl Mark {
     pub fn get_run_position(&self) -> RunPosition {
         RunPosition { run_id: self.run_id, position: self.position }
-    }
-
-    pub fn create_clock_reading(&self, uptime: Duration) -> ClockReading {
-        ClockReading { storage_id: self.storage_id, run_id: self.run_id, uptime }
     }
 
     /// Has no effect if `other` belongs to another run.

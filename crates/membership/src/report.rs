@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use refquorum_types::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClockReading, GroupSet, Mark, SYSTEM_GROUP, View};
+use crate::{GroupSet, Mark, SYSTEM_GROUP, View};
 
 /// The membership part of a heartbeat.
 #[derive(Serialize, Deserialize)]
@@ -27,11 +27,6 @@ pub struct Report {
     pub receiver_mark: Option<Mark>,
     #[serde(with = "refquorum_types::added_field")]
     lineage: Vec<u64>,
-    #[serde(with = "refquorum_types::added_field")]
-    pub sender_clock: Option<ClockReading>,
-    /// A lower bound for the receiver's clock.
-    #[serde(with = "refquorum_types::added_field")]
-    pub receiver_clock: Option<ClockReading>,
 }
 
 impl Report {
@@ -79,8 +74,6 @@ impl View {
             sender_mark: sender_mark.filter(|_| self.can_vote()),
             receiver_mark,
             lineage: self.state.map.as_ref().map(|map| map.lineage.clone()).unwrap_or_default(),
-            sender_clock: None,
-            receiver_clock: None,
         }
     }
 

@@ -136,11 +136,6 @@ impl State {
     /// Handles a peer's mark of `storage_id` that the data directory lacks.
     pub fn handle_rollback(&mut self, storage_id: u64, random_id: u64) {
         self.mark_rolled_back(|own| own.storage_id == storage_id);
-        self.handle_lost_continuity(storage_id, random_id);
-    }
-
-    /// Makes the data unverified, because votes under `storage_id` may be missing.
-    pub fn handle_lost_continuity(&mut self, storage_id: u64, random_id: u64) {
         if self.identity.storage_id == storage_id {
             self.replace_identity(random_id);
         }

@@ -1,5 +1,4 @@
-//! Prints balance, movement, peers and loss probability:
-//! `cargo run --release -p refquorum-placement --example measure_placement`.
+//! Prints balance, movement, size and time: `cargo run --release -p refquorum-placement --example measure_placement`.
 
 #[path = "../tests/placement/fixture.rs"]
 mod fixture;
@@ -8,83 +7,61 @@ use std::collections::BTreeSet;
 use std::time::Instant;
 
 use fixture::{
-    complete_moves, compute_minimum_moves, count_seats, count_spanning_groups, create_scattered_map,
-    describe_node, describe_nodes, get_node_id, list_peer_counts,
+    complete_moves, compute_minimum_moves, count_seats, describe_node, describe_nodes, get_node_id,
 };
 use refquorum_placement::{ClusterMap, MoveLimits, NodeState, PlacementError};
 
-/// Returns the percentage of the triples of active nodes whose loss takes the majority of some group.
-fn compute_loss_percent(map: &ClusterMap) -> f64 {
-    let mut triples = BTreeSet::new();
-    for group in &map.groups {
-        let mut nodes = group.seats.map(|seat| seat.node);
-        nodes.sort();
-        for mask in (0..32_u32).filter(|mask| mask.count_ones() == 3) {
-            triples
-                .insert((0..5).filter(|bit| mask >> bit & 1 == 1).map(|bit| nodes[bit]).collect::<Vec<_>>());
-        }
-    }
-    let count = map.nodes.iter().filter(|node| node.state == NodeState::Active).count();
-    100.0 * triples.len() as f64 / (count * (count - 1) * (count - 2) / 6) as f64
-}
+/// The count that `docs/operations.md` recommends for a large cluster.
+const GROUP_COUNT: u32 = 4096;
 
-fn format_state(map: &ClusterMap) -> String {
-    let (counts, peer_counts) = (count_seats(map), list_peer_counts(map));
-    let nodes = map.nodes.iter().filter(|node| node.state == NodeState::Active);
+/// Formats the lowest and highest seat count of the active nodes of the first site.
+fn format_balance(map: &ClusterMap) -> String {
+    let counts = count_seats(map);
+    let nodes = map.nodes.iter().filter(|node| node.site == "s0" && node.state == NodeState::Active);
     let counts: BTreeSet<_> = nodes.map(|node| counts[&node.id]).collect();
-    format!(
-        "{} to {} | {}, {} | {} | {:.2}% | {}",
-        counts.first().unwrap(),
-        counts.last().unwrap(),
-        peer_counts[peer_counts.len() / 2],
-        peer_counts.last().unwrap(),
-        count_spanning_groups(map),
-        compute_loss_percent(map),
-        map.encode_bytes().len(),
-    )
-}
-
-fn add_nodes(map: &ClusterMap, count: usize) -> Result<ClusterMap, PlacementError> {
-    let describe = |index| describe_node([0, 1, 0, 1, 2][index % 5], 1000 + index, 100);
-    (0..count).try_fold(map.clone(), |map, index| map.add_node(describe(index), 1))
+    format!("{} to {}", counts.first().unwrap(), counts.last().unwrap())
 }
 
 fn main() -> Result<(), PlacementError> {
-    println!(
-        "| nodes | groups | edit | moves | minimum | first destinations | layout time | seats per node \
-         | peers: median, most | spanning groups | fatal triples | map bytes |"
-    );
-    for (node_count, group_count) in [(10, 256), (100, 256), (100, 4096), (1000, 4096)] {
-        let node_counts = [node_count * 2 / 5, node_count * 2 / 5, node_count / 5];
-        let map = ClusterMap::create_initial(describe_nodes(&node_counts), group_count)?;
-        let scattered = create_scattered_map(&node_counts, group_count);
-        let small = ClusterMap::create_initial(describe_nodes(&[2, 2, 1]), group_count)?;
-        println!("| {node_count} | {group_count} | without cells | | | | | {} |", format_state(&scattered));
-        let dead = map.mark_node_dead(get_node_id(0, 0))?;
+    let mut maps = Vec::new();
+    println!("| nodes | seats per node | map bytes | create |");
+    for node_count in [10, 100, 1000] {
+        let start_time = Instant::now();
+        let nodes = describe_nodes(&[node_count * 2 / 5, node_count * 2 / 5, node_count / 5]);
+        let map = ClusterMap::create_initial(nodes, GROUP_COUNT)?;
+        let duration = start_time.elapsed();
+        println!(
+            "| {node_count} | {} | {} | {duration:.1?} |",
+            format_balance(&map),
+            map.encode_bytes().len()
+        );
+        maps.push(map);
+    }
+    println!("\n| nodes | edit | moves | minimum | steps | destinations | seats per node | first plan |");
+    for before in maps {
+        let site_size = before.nodes.len() * 2 / 5;
+        let add_node = |map: ClusterMap, index| map.add_node(describe_node(0, index, 100), 1);
         let edits = [
-            ("none", map.clone()),
-            ("migrate into cells", scattered),
-            ("grow from five", add_nodes(&small, node_count - 5)?),
-            ("add a node", add_nodes(&map, 1)?),
-            ("add five", add_nodes(&map, 5)?),
-            ("add ten", add_nodes(&map, 10)?),
-            ("drain a node", map.drain_node(get_node_id(0, 0))?),
-            ("mark dead and add", add_nodes(&dead, 1)?),
-            ("mark a node dead", dead),
+            ("add a node", add_node(before.clone(), site_size)?),
+            ("double a site", (site_size..2 * site_size).try_fold(before.clone(), add_node)?),
+            ("drain a node", before.drain_node(get_node_id(0, 0))?),
+            ("mark a node dead", before.mark_node_dead(get_node_id(0, 0))?),
+            ("mark dead and add", add_node(before.mark_node_dead(get_node_id(0, 0))?, site_size)?),
         ];
         for (name, edited) in edits {
             let start_time = Instant::now();
-            std::hint::black_box(edited.list_cells());
+            std::hint::black_box(edited.plan_moves(|_, _| true, MoveLimits::default()));
             let duration = start_time.elapsed();
-            let (after, steps) = complete_moves(edited.clone(), MoveLimits::default());
-            let destinations: BTreeSet<_> =
-                steps.iter().take(1).flatten().map(|seat_move| seat_move.to).collect();
+            let (after, steps) = complete_moves(edited, MoveLimits::default());
+            let moves = steps.concat();
             println!(
-                "| {node_count} | {group_count} | {name} | {} | {} | {} | {duration:.1?} | {} |",
-                steps.concat().len(),
-                compute_minimum_moves(&edited, &after),
-                destinations.len(),
-                format_state(&after),
+                "| {} | {name} | {} | {} | {} | {} | {} | {duration:.1?} |",
+                before.nodes.len(),
+                moves.len(),
+                compute_minimum_moves(&before, &after),
+                steps.len(),
+                moves.iter().map(|seat_move| seat_move.to).collect::<BTreeSet<_>>().len(),
+                format_balance(&after),
             );
         }
     }

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::apportionment::{compute_rank, compute_seat_cost};
 use crate::map::validate_group_count;
 use crate::site::SiteSummary;
-use crate::{ClusterMap, INITIAL_EPOCH, Node, NodeDescription, PlacementError};
+use crate::{ClusterMap, INITIAL_EPOCH, MoveLimits, Node, NodeDescription, PlacementError};
 
 impl ClusterMap {
     /// Returns version 1 of a map. The result does not depend on the order of `nodes`.
@@ -37,19 +37,20 @@ impl ClusterMap {
             summary.sites.iter().map(|site| SiteQueue::new(&map.nodes, &site.nodes)).collect();
         map.groups = (0..group_count).map(|_| create_group(&map.nodes, &mut sites)).collect();
 
-        // The groups now have their sites. A single cell needs only the correction of rounding errors.
-        let layout = map.get_layout().into_owned();
-        for (group, nodes) in map.groups.iter_mut().zip(&layout.targets) {
-            group.seats = nodes.map(|node| Seat { node, since_epoch: INITIAL_EPOCH });
+        // Rounding in the last groups can leave a node one seat from its target.
+        loop {
+            let moves = map.plan_moves(|_, _| true, MoveLimits::UNLIMITED);
+            if moves.is_empty() {
+                return Ok(map);
+            }
+            for seat_move in moves {
+                map.groups[seat_move.group.0 as usize].seats[seat_move.seat_index].node = seat_move.to;
+            }
         }
-        if layout.cells.values().any(|&cell| cell > 0) {
-            map.layout = layout;
-        }
-        Ok(map)
     }
 }
 
-/// Ordered by the cost of the next seat, then pseudo-randomly, so that each node shares groups with all others of its cell.
+/// Ordered by the cost of the next seat, then pseudo-randomly, so that each node shares groups with many others.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Candidate {
     cost: u128,

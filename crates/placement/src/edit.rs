@@ -13,25 +13,13 @@ impl ClusterMap {
         Self { version: self.version + 1, ..self.clone() }
     }
 
-    /// Returns the next version for an edit that changes an input of the layout.
-    pub(crate) fn create_edited_version(&self) -> Self {
-        let mut map = self.create_next_version();
-        map.layout.targets.clear();
-        map
-    }
-
     fn find_node_index(&self, node: NodeId) -> Result<usize, PlacementError> {
         self.node_indexes.get(&node).copied().ok_or(PlacementError::UnknownNode(node))
     }
 
     fn edit_node(&self, node: NodeId, edit: impl FnOnce(&mut Node)) -> Result<Self, PlacementError> {
         let mut map = self.create_next_version();
-        let index = self.find_node_index(node)?;
-        edit(&mut map.nodes[index]);
-        let [old, new] = [self, &map].map(|map| (map.nodes[index].state, map.nodes[index].weight));
-        if old != new {
-            map.layout.targets.clear();
-        }
+        edit(&mut map.nodes[self.find_node_index(node)?]);
         Ok(map)
     }
 
@@ -63,7 +51,7 @@ impl ClusterMap {
         if !self.nodes.iter().any(|other| other.site == node.site) {
             return Err(PlacementError::UnknownSite { site: node.site });
         }
-        let mut map = self.create_edited_version();
+        let mut map = self.create_next_version();
         map.nodes.push(node);
         map.index_nodes()?;
         Ok(map)
@@ -106,7 +94,7 @@ impl ClusterMap {
 
     /// Fails while the node holds a seat, is a predecessor or is dedicated to a group.
     pub fn remove_node(&self, node: NodeId) -> Result<Self, PlacementError> {
-        let mut map = self.create_edited_version();
+        let mut map = self.create_next_version();
         let name = map.nodes.remove(self.find_node_index(node)?).name;
         if let seat_count @ 1.. = self.iterate_groups_of_node(node).count() {
             return Err(PlacementError::NodeHoldsSeats { name, seat_count });
@@ -120,8 +108,6 @@ impl ClusterMap {
         map.pending_moves.retain(|_, pending| pending.to != node);
         map.lost_nodes.remove(&node);
         map.salvage_nodes.remove(&node);
-        map.usage.nodes.remove(&node);
-        map.layout.cells.remove(&node);
         map.index_nodes()?;
         Ok(map)
     }
@@ -135,7 +121,7 @@ impl ClusterMap {
         nodes: [NodeId; SEAT_COUNT],
     ) -> Result<Self, PlacementError> {
         let seats = self.get_group(group).ok_or(PlacementError::UnknownGroup(group))?.seats;
-        let mut map = self.create_edited_version();
+        let mut map = self.create_next_version();
         let (expected, actual) =
             (self.get_sorted_sites(seats.map(|seat| seat.node))?, self.get_sorted_sites(nodes)?);
         if expected != actual || has_duplicate(&nodes) {
@@ -166,7 +152,7 @@ impl ClusterMap {
 
     /// Reverses `dedicate_group`.
     pub fn release_group(&self, group: GroupId) -> Result<Self, PlacementError> {
-        let mut map = self.create_edited_version();
+        let mut map = self.create_next_version();
         map.dedicated_groups.remove(&group).ok_or(PlacementError::GroupNotDedicated(group))?;
         map.pending_moves.remove(&group);
         Ok(map)
@@ -174,7 +160,7 @@ impl ClusterMap {
 
     /// Gives each seat its new occupant under a new epoch. Fails as a whole if any move does not fit this version.
     pub fn apply_moves(&self, moves: &[Move]) -> Result<Self, PlacementError> {
-        let mut map = Self { layout: self.get_layout().into_owned(), ..self.create_next_version() };
+        let mut map = self.create_next_version();
         let mut moved_groups = BTreeSet::new();
         for &seat_move in moves {
             let Move { group: group_id, seat_index, from, to } = seat_move;

@@ -7,9 +7,7 @@ use refquorum_types::{Epoch, Group, GroupId, NodeId, SEAT_COUNT, Seat};
 use serde::{Deserialize, Serialize};
 
 use crate::map::{has_duplicate, validate_group_count};
-use crate::{
-    ClusterMap, Move, Node, NodeDescription, NodeState, PlacementError, Predecessor, Recovery, Usage,
-};
+use crate::{ClusterMap, Move, Node, NodeDescription, NodeState, PlacementError, Predecessor, Recovery};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct EncodedMap {
@@ -37,13 +35,6 @@ pub(crate) struct EncodedMap {
     bypass_version: u64,
     #[serde(with = "refquorum_types::added_field")]
     lineage: Vec<u64>,
-    #[serde(with = "refquorum_types::added_field")]
-    usage: Usage,
-    #[serde(with = "refquorum_types::added_field")]
-    cells: Vec<(NodeIndex, u32)>,
-    /// The intended occupants of the groups that have others. `None` after an edit of an input of the layout.
-    #[serde(with = "refquorum_types::added_field")]
-    targets: Option<Vec<(GroupId, [NodeIndex; SEAT_COUNT])>>,
     unknown_fields: UnknownFields,
 }
 
@@ -82,10 +73,6 @@ impl From<ClusterMap> for EncodedMap {
             .values()
             .map(|pending| (pending.group, pending.seat_index, get_index(pending.to)));
         let recoveries = map.recoveries.iter();
-        let targets = (0..).map(GroupId).zip(map.groups.iter().zip(&map.layout.targets));
-        let targets = targets
-            .filter(|(_, (group, nodes))| group.seats.map(|seat| seat.node) != **nodes)
-            .map(|(id, (_, nodes))| (id, nodes.map(get_index)));
         let nodes = map.nodes.into_iter().map(
             |Node { name, site, peer_address, weight, state, storage_id, .. }| {
                 (NodeDescription { name, site, peer_address, weight }, state, storage_id)
@@ -112,9 +99,6 @@ impl From<ClusterMap> for EncodedMap {
             salvage_nodes: map.salvage_nodes,
             bypass_version: map.bypass_version,
             lineage: map.lineage,
-            usage: map.usage,
-            cells: map.layout.cells.iter().map(|(&node, &cell)| (get_index(node), cell)).collect(),
-            targets: (!map.layout.targets.is_empty()).then(|| targets.collect()),
             unknown_fields: map.unknown_fields,
         }
     }
@@ -169,17 +153,6 @@ impl TryFrom<EncodedMap> for ClusterMap {
                 )));
             }
         }
-        for (node, cell) in encoded.cells {
-            map.layout.cells.insert(resolve_node(&node_ids, node)?, cell);
-        }
-        if let Some(targets) = encoded.targets {
-            map.layout.targets = map.groups.iter().map(|group| group.seats.map(|seat| seat.node)).collect();
-            for (group, nodes) in targets {
-                let target = map.layout.targets.get_mut(group.0 as usize);
-                *target.ok_or(PlacementError::UnknownGroup(group))? = resolve_nodes(&node_ids, nodes)?;
-            }
-        }
-        map.usage = encoded.usage;
         map.predecessors = encoded.predecessors;
         map.lost_nodes = encoded.lost_nodes;
         map.salvage_nodes = encoded.salvage_nodes;

@@ -8,8 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::encoding::EncodedMap;
-use crate::layout::Layout;
-use crate::{Move, PlacementError, Predecessor, Usage};
+use crate::{Move, PlacementError, Predecessor};
 
 pub const MAX_GROUP_COUNT: u32 = 65536;
 /// The epoch of every group and seat of a new cluster.
@@ -114,9 +113,6 @@ pub struct ClusterMap {
     pub bypass_version: u64,
     /// The generations of all recoveries of group 0 from which this map descends, oldest first.
     pub lineage: Vec<u64>,
-    /// The last recorded load and size of the groups.
-    pub usage: Usage,
-    pub(crate) layout: Layout,
     pub(crate) node_indexes: BTreeMap<NodeId, usize>,
     /// A node stores and forwards the map of a newer version unchanged.
     pub(crate) unknown_fields: UnknownFields,
@@ -143,8 +139,6 @@ impl ClusterMap {
             salvage_nodes: BTreeSet::new(),
             bypass_version: 0,
             lineage: Vec::new(),
-            usage: Usage::default(),
-            layout: Layout::default(),
             node_indexes,
             unknown_fields: UnknownFields::default(),
         };

@@ -1,16 +1,15 @@
-//! Plans the next step of seat moves toward the layout.
+//! Plans the next step of seat moves.
+//!
+//! Each site divides its seats among its nodes by weight, which gives each node a target count. A seat moves only
+//! from a node above its target to one below, unless it has to leave its node and no such destination exists.
+
+use std::cmp::Reverse;
 
 use refquorum_types::{GroupId, NodeId, QUORUM_SIZE, SEAT_COUNT};
 
-use crate::apportionment::compute_rank;
-use crate::layout::Layout;
+use crate::apportionment::{apportion_seats, compute_rank, compute_seat_cost};
 use crate::site::SiteSummary;
 use crate::{ClusterMap, NodeState};
-
-/// While a node exchanges seats, it holds at most this factor of its intended load, and one more seat.
-const MAX_TRANSIENT_LOAD: f64 = 1.125;
-/// A node receives at most this factor of an even share of its site's repairs on account of the layout.
-const MAX_REPAIR_SHARE: f64 = 1.25;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Move {
@@ -20,7 +19,7 @@ pub struct Move {
     pub to: NodeId,
 }
 
-/// Both limits include the copies in progress: pending moves, and the seats of nodes that are not dead and do not vote.
+/// Both limits include the copies in progress: the seats of nodes that are not dead and do not vote.
 ///
 /// One node counts for at most `max_moves_per_node` of them, so a node that is down does not stop all moves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,14 +39,14 @@ impl Default for MoveLimits {
     }
 }
 
-/// Why a seat moves, in order of priority.
+/// Why a seat may move, in order of priority.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Reason {
     /// The occupant is dead.
     Repair,
-    /// The occupant is draining.
+    /// The occupant is draining, or a dedication excludes it.
     Eviction,
-    /// The layout has another occupant.
+    /// The occupant is above its target.
     Balance,
 }
 
@@ -57,33 +56,38 @@ struct Candidate {
     reason: Reason,
     /// Among repairs, the groups with the fewest voters come first.
     voter_count: usize,
-    /// A pseudo-random order spreads the copies over the nodes.
+    /// A pseudo-random order keeps the groups of each node spread over many peers.
     rank: u64,
     group: GroupId,
     seat_index: usize,
     occupants: [usize; SEAT_COUNT],
 }
 
-/// The totals of one node, including the moves planned so far.
+/// The counts of one node, including the moves planned so far.
 #[derive(Clone, Default)]
 struct NodeLoad {
-    /// The weight of the groups that the node holds or copies.
-    held_weight: f64,
-    intended_weight: f64,
+    /// Seats in undedicated groups.
+    seat_count: usize,
+    /// `None` if the node must hold no seat of an undedicated group.
+    target_count: Option<usize>,
     incoming_count: usize,
     outgoing_count: usize,
-    repair_count: usize,
-    can_receive: bool,
+}
+
+impl NodeLoad {
+    fn is_above_target(&self) -> bool {
+        self.seat_count > self.target_count.unwrap_or(0)
+    }
+
+    fn is_below_target(&self) -> bool {
+        self.seat_count < self.target_count.unwrap_or(0)
+    }
 }
 
 struct Planner<'a> {
     map: &'a ClusterMap,
-    layout: &'a Layout,
     summary: SiteSummary<'a>,
-    weights: Vec<f64>,
     loads: Vec<NodeLoad>,
-    /// The repairs that one node of each site may receive before all others have as many.
-    repair_quotas: Vec<usize>,
     max_moves_per_node: usize,
 }
 
@@ -97,77 +101,43 @@ impl ClusterMap {
         is_seat_voting: impl Fn(GroupId, usize) -> bool,
         limits: MoveLimits,
     ) -> Vec<Move> {
-        self.plan_moves_to_nodes(is_seat_voting, |_| true, limits)
-    }
-
-    /// Like [`Self::plan_moves`], with only the destinations for which `can_receive` is true.
-    pub(crate) fn plan_moves_to_nodes(
-        &self,
-        is_seat_voting: impl Fn(GroupId, usize) -> bool,
-        can_receive: impl Fn(NodeId) -> bool,
-        limits: MoveLimits,
-    ) -> Vec<Move> {
-        let layout = self.get_layout();
-        let mut planner = Planner::new(self, &layout, can_receive, limits.max_moves_per_node);
+        let mut planner = Planner::new(self, limits.max_moves_per_node);
         let candidates = planner.collect_candidates(is_seat_voting);
-        planner.set_repair_quotas(&candidates);
         let copy_count =
             planner.loads.iter().map(|load| load.incoming_count.min(limits.max_moves_per_node)).sum();
-        let (repairs, others) =
-            candidates.split_at(candidates.partition_point(|candidate| candidate.reason == Reason::Repair));
-        // A repair takes another node only after the others have taken their intended ones.
-        let attempts = [(repairs, false), (repairs, true), (others, true)]
-            .into_iter()
-            .flat_map(|(candidates, is_final)| candidates.iter().map(move |candidate| (candidate, is_final)));
         let mut is_group_moved = vec![false; self.groups.len()];
-        let moves = attempts.filter_map(|(candidate, is_final)| {
+        let moves = candidates.iter().filter_map(|candidate| {
             let is_moved = &mut is_group_moved[candidate.group.0 as usize];
             if *is_moved {
                 return None;
             }
-            planner.plan_move(candidate, is_final).inspect(|_| *is_moved = true)
+            planner.plan_move(candidate).inspect(|_| *is_moved = true)
         });
         moves.take(limits.max_moves.saturating_sub(copy_count)).collect()
-    }
-
-    /// Returns the number of seats that do not have their intended occupant.
-    pub fn count_misplaced_seats(&self) -> usize {
-        let layout = self.get_layout();
-        let groups = self.groups.iter().zip(&layout.targets);
-        groups
-            .flat_map(|(group, targets)| group.seats.iter().filter(|seat| !targets.contains(&seat.node)))
-            .count()
     }
 }
 
 impl<'a> Planner<'a> {
-    fn new(
-        map: &'a ClusterMap,
-        layout: &'a Layout,
-        can_receive: impl Fn(NodeId) -> bool,
-        max_moves_per_node: usize,
-    ) -> Self {
-        let create_load =
-            |node: &crate::Node| NodeLoad { can_receive: can_receive(node.id), ..NodeLoad::default() };
-        let mut loads: Vec<_> = map.nodes.iter().map(create_load).collect();
-        let weights = map.usage.compute_weights(map);
-        for ((group, targets), weight) in map.groups.iter().zip(&layout.targets).zip(&weights) {
-            map.get_occupant_indexes(group).into_iter().for_each(|node| loads[node].held_weight += weight);
-            targets.iter().for_each(|node| loads[map.node_indexes[node]].intended_weight += weight);
-        }
-        for pending in map.pending_moves.values() {
-            let load = &mut loads[map.node_indexes[&pending.to]];
-            load.held_weight += weights[pending.group.0 as usize];
-            load.incoming_count += 1;
-        }
+    fn new(map: &'a ClusterMap, max_moves_per_node: usize) -> Self {
         let summary = SiteSummary::new(map);
-        Self { map, layout, summary, weights, loads, repair_quotas: Vec::new(), max_moves_per_node }
+        let seat_counts = &summary.shared_seat_counts;
+        let mut loads: Vec<_> =
+            seat_counts.iter().map(|&seat_count| NodeLoad { seat_count, ..NodeLoad::default() }).collect();
+        for site in &summary.sites {
+            let holders: Vec<_> =
+                site.shared_nodes.iter().map(|&node| (map.nodes[node].weight, seat_counts[node])).collect();
+            let target_counts = apportion_seats(&holders, site.shared_seat_count, site.shared_group_count);
+            for (&node, target_count) in site.shared_nodes.iter().zip(target_counts) {
+                loads[node].target_count = Some(target_count);
+            }
+        }
+        Self { map, summary, loads, max_moves_per_node }
     }
 
     /// Returns the movable seats in order of priority, and counts the copies in progress.
     fn collect_candidates(&mut self, is_seat_voting: impl Fn(GroupId, usize) -> bool) -> Vec<Candidate> {
         let mut candidates = Vec::new();
-        for ((group, seats), targets) in self.map.iterate_groups().zip(&self.layout.targets) {
+        for (group, seats) in self.map.iterate_groups() {
             let occupants = self.map.get_occupant_indexes(seats);
             let mut voter_count = 0;
             for (seat_index, &node) in occupants.iter().enumerate() {
@@ -177,16 +147,8 @@ impl<'a> Planner<'a> {
                     self.loads[node].incoming_count += usize::from(!is_voting);
                 }
             }
-            if self.map.pending_moves.contains_key(&group) {
-                continue;
-            }
-            for (seat_index, node) in occupants.iter().map(|&node| &self.map.nodes[node]).enumerate() {
-                let reason = match node.state {
-                    _ if targets.contains(&node.id) => continue,
-                    NodeState::Dead => Reason::Repair,
-                    NodeState::Draining => Reason::Eviction,
-                    NodeState::Active => Reason::Balance,
-                };
+            for (seat_index, &node) in occupants.iter().enumerate() {
+                let Some(reason) = self.find_reason(group, node) else { continue };
                 if voter_count >= if reason == Reason::Repair { QUORUM_SIZE } else { SEAT_COUNT } {
                     let rank = compute_rank(self.map.version, u64::from(group.0) << 8 | seat_index as u64);
                     candidates.push(Candidate { reason, voter_count, rank, group, seat_index, occupants });
@@ -197,70 +159,66 @@ impl<'a> Planner<'a> {
         candidates
     }
 
-    fn set_repair_quotas(&mut self, candidates: &[Candidate]) {
-        let mut repair_counts = vec![0.0; self.summary.sites.len()];
-        for candidate in candidates.iter().filter(|candidate| candidate.reason == Reason::Repair) {
-            repair_counts[self.summary.site_indexes[candidate.occupants[candidate.seat_index]]] += 1.0;
+    fn find_reason(&self, group: GroupId, node_index: usize) -> Option<Reason> {
+        let (node, load) = (&self.map.nodes[node_index], &self.loads[node_index]);
+        match (node.state, self.map.dedicated_groups.get(&group)) {
+            (NodeState::Dead, _) => Some(Reason::Repair),
+            (NodeState::Draining, _) => Some(Reason::Eviction),
+            (NodeState::Active, Some(nodes)) => (!nodes.contains(&node.id)).then_some(Reason::Eviction),
+            (NodeState::Active, None) if load.target_count.is_none() => Some(Reason::Eviction),
+            (NodeState::Active, None) => load.is_above_target().then_some(Reason::Balance),
         }
-        let sites = self.summary.sites.iter().zip(repair_counts);
-        self.repair_quotas = sites
-            .map(|(site, count)| {
-                (MAX_REPAIR_SHARE * count / site.shared_nodes.len().max(1) as f64).ceil() as usize
-            })
-            .collect();
     }
 
-    fn plan_move(&mut self, candidate: &Candidate, is_final: bool) -> Option<Move> {
+    fn plan_move(&mut self, candidate: &Candidate) -> Option<Move> {
         let &Candidate { reason, group, seat_index, occupants, .. } = candidate;
         let source = occupants[seat_index];
-        if reason != Reason::Repair && self.loads[source].outgoing_count >= self.max_moves_per_node {
+        let load = &self.loads[source];
+        let is_source_busy = reason != Reason::Repair && load.outgoing_count >= self.max_moves_per_node;
+        if is_source_busy || (reason == Reason::Balance && !load.is_above_target()) {
             return None;
         }
-        let destination = self.select_destination(candidate, is_final)?;
+        let destination = self.select_destination(candidate)?;
         self.loads[source].outgoing_count += 1;
-        let load = &mut self.loads[destination];
-        load.incoming_count += 1;
-        load.repair_count += usize::from(reason == Reason::Repair);
-        load.held_weight += self.weights[group.0 as usize];
+        self.loads[destination].incoming_count += 1;
+        if !self.map.dedicated_groups.contains_key(&group) {
+            self.loads[source].seat_count -= 1;
+            self.loads[destination].seat_count += 1;
+        }
         Some(Move { group, seat_index, from: self.map.nodes[source].id, to: self.map.nodes[destination].id })
     }
 
-    /// Unless `is_final`, the result is an intended occupant.
-    fn select_destination(&self, candidate: &Candidate, is_final: bool) -> Option<usize> {
-        let (group, source) = (candidate.group.0 as usize, candidate.occupants[candidate.seat_index]);
-        let site_index = self.summary.site_indexes[source];
+    fn select_destination(&self, candidate: &Candidate) -> Option<usize> {
+        let nodes = &self.map.nodes;
+        let source = candidate.occupants[candidate.seat_index];
+        let site = self.summary.get_site_of_node(source);
         let is_outside_group = |node: &usize| !candidate.occupants.contains(node);
-        let has_capacity = |node: &usize| {
-            self.loads[*node].can_receive && self.loads[*node].incoming_count < self.max_moves_per_node
-        };
-        let targets =
-            self.layout.targets[group].iter().map(|node| self.map.node_indexes[node]).filter(|node| {
-                self.summary.site_indexes[*node] == site_index
-                    && self.map.nodes[*node].state == NodeState::Active
-                    && is_outside_group(node)
-            });
-        let is_dedicated = self.map.dedicated_groups.contains_key(&candidate.group);
-        let target = targets.clone().filter(has_capacity).find(|&node| {
-            let load = &self.loads[node];
-            match candidate.reason {
-                Reason::Repair => is_dedicated || load.repair_count < self.repair_quotas[site_index],
-                _ => load.incoming_count == 0 || load.held_weight < MAX_TRANSIENT_LOAD * load.intended_weight,
+        let has_capacity = |node: &usize| self.loads[*node].incoming_count < self.max_moves_per_node;
+
+        if let Some(reserved_nodes) = self.map.dedicated_groups.get(&candidate.group) {
+            let reserved_nodes = reserved_nodes.iter().map(|node| self.map.node_indexes[node]);
+            let destination = reserved_nodes
+                .filter(is_outside_group)
+                .find(|&node| nodes[node].state == NodeState::Active && nodes[node].site == site.name);
+            // Without an active reserved node, an undedicated node holds the seat.
+            if destination.is_some() || nodes[source].state == NodeState::Active {
+                return destination.filter(has_capacity);
             }
-        });
-        // A repair does not wait for a busy node, because the group has fewer than five replicas meanwhile. A drain
-        // does not wait for one that is down. Both seats move again later.
-        let can_deviate = match candidate.reason {
-            Reason::Repair => is_final,
-            Reason::Eviction => targets.clone().all(|node| !self.loads[node].can_receive),
-            Reason::Balance => false,
-        };
-        if target.is_some() || !can_deviate {
-            return target;
         }
-        let nodes = self.summary.sites[site_index].shared_nodes.iter().copied();
-        nodes.filter(is_outside_group).filter(has_capacity).min_by_key(|&node| {
-            let is_intended = targets.clone().any(|target| target == node);
-            (self.loads[node].incoming_count, !is_intended, compute_rank(candidate.rank, node as u64))
-        })
+
+        let destinations = site.shared_nodes.iter().copied().filter(is_outside_group);
+        let is_below_target = |node: &usize| self.loads[*node].is_below_target();
+        // A repair does not wait for a busy node, because the group has fewer than five replicas meanwhile.
+        let must_be_below_target = match candidate.reason {
+            Reason::Repair => false,
+            Reason::Eviction => destinations.clone().any(|node| is_below_target(&node)),
+            Reason::Balance => true,
+        };
+        destinations
+            .filter(|node| has_capacity(node) && (is_below_target(node) || !must_be_below_target))
+            .min_by_key(|node| {
+                let cost = compute_seat_cost(self.loads[*node].seat_count, nodes[*node].weight.into());
+                (Reverse(is_below_target(node)), cost, compute_rank(candidate.rank, nodes[*node].id.0))
+            })
     }
 }

@@ -29,14 +29,8 @@ impl ClusterMap {
     ) -> Result<Option<Self>, PlacementError> {
         let is_dead = |node| self.get_node(node).is_some_and(|node| node.state == NodeState::Dead);
         let is_voting = |group, node| observer.is_responsive(node) && observer.is_voting(group, node);
-        let layout = self.get_layout();
-        // A drain may have chosen another node than the intended one.
-        let is_needed = |pending: &Move| {
-            layout.targets[pending.group.0 as usize].contains(&pending.to)
-                || self.get_node(pending.from).is_some_and(|node| node.state != NodeState::Active)
-        };
         let (mut due_moves, mut pending_moves) = (Vec::new(), BTreeMap::new());
-        for &seat_move in self.pending_moves.values().filter(|pending| is_needed(pending)) {
+        for &seat_move in self.pending_moves.values() {
             let Move { group, from, to, .. } = seat_move;
             let nodes = self.groups[group.0 as usize].seats.map(|seat| seat.node);
             let voter_count =
@@ -53,17 +47,25 @@ impl ClusterMap {
             }
         }
 
+        // New moves are planned as if the earlier ones had taken effect.
+        let earlier_moves: Vec<Move> = due_moves.iter().chain(pending_moves.values()).copied().collect();
+        let mut projected = self.apply_moves(&earlier_moves)?;
+        // A draining node receives no seat, and keeps the seats in which it does not vote.
+        for node in &mut projected.nodes {
+            if node.state == NodeState::Active && !observer.is_responsive(node.id) {
+                node.state = NodeState::Draining;
+            }
+        }
         let is_seat_voting = |group: GroupId, seat_index: usize| {
-            is_voting(group, self.groups[group.0 as usize].seats[seat_index].node)
+            let [current, next] =
+                [self, &projected].map(|map| map.groups[group.0 as usize].seats[seat_index]);
+            current == next && is_voting(group, current.node)
         };
-        // The due moves still count as pending, so this step moves no other seat of their groups.
-        let earlier_moves =
-            due_moves.iter().chain(pending_moves.values()).map(|earlier| (earlier.group, *earlier));
-        let map =
-            Self { pending_moves: earlier_moves.collect(), layout: layout.into_owned(), ..self.clone() };
-        for seat_move in map.plan_moves_to_nodes(is_seat_voting, |node| observer.is_responsive(node), limits)
-        {
-            if is_dead(seat_move.from) {
+        for seat_move in projected.plan_moves(is_seat_voting, limits) {
+            let index = seat_move.group.0 as usize;
+            if projected.groups[index] != self.groups[index] {
+                // A step moves at most one seat of a group.
+            } else if is_dead(seat_move.from) {
                 due_moves.push(seat_move);
             } else {
                 pending_moves.insert(seat_move.group, seat_move);
@@ -72,7 +74,7 @@ impl ClusterMap {
         if due_moves.is_empty() && pending_moves == self.pending_moves {
             return Ok(None);
         }
-        Ok(Some(Self { pending_moves, ..map.apply_moves(&due_moves)? }))
+        Ok(Some(Self { pending_moves, ..self.apply_moves(&due_moves)? }))
     }
 
     /// Returns whether no move is pending, and none would be planned if every seat voted.

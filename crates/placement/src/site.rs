@@ -12,6 +12,8 @@ pub(crate) struct Site<'a> {
     /// The active nodes that may hold seats of shared groups.
     pub shared_nodes: Vec<usize>,
     pub shared_seat_count: usize,
+    /// The shared groups with a seat in this site.
+    pub shared_group_count: usize,
     /// The most seats that one shared group has in this site.
     pub max_seats_per_group: usize,
 }
@@ -21,6 +23,8 @@ pub(crate) struct SiteSummary<'a> {
     pub sites: Vec<Site<'a>>,
     /// The index in `sites` of each node's site.
     pub site_indexes: Vec<usize>,
+    /// Each node's seats in shared groups.
+    pub shared_seat_counts: Vec<usize>,
 }
 
 impl<'a> SiteSummary<'a> {
@@ -38,6 +42,7 @@ impl<'a> SiteSummary<'a> {
         let mut sites: Vec<_> = sites.into_values().collect();
         let site_indexes: Vec<_> =
             map.nodes.iter().map(|node| sites.partition_point(|site| *site.name < *node.site)).collect();
+        let mut shared_seat_counts = vec![0; map.nodes.len()];
         for (_, group) in map.iterate_groups().filter(|(id, _)| !map.dedicated_groups.contains_key(id)) {
             let occupants = map.get_occupant_indexes(group);
             for (seat_index, &node) in occupants.iter().enumerate() {
@@ -47,10 +52,12 @@ impl<'a> SiteSummary<'a> {
                     .count();
                 let site = &mut sites[site_indexes[node]];
                 site.shared_seat_count += 1;
+                site.shared_group_count += usize::from(earlier_count == 0);
                 site.max_seats_per_group = site.max_seats_per_group.max(earlier_count + 1);
+                shared_seat_counts[node] += 1;
             }
         }
-        Self { sites, site_indexes }
+        Self { sites, site_indexes, shared_seat_counts }
     }
 
     pub fn get_site_of_node(&self, node_index: usize) -> &Site<'a> {

@@ -27,7 +27,7 @@ pub enum Priority {
     /// Sent in anticipation of an update. It never interrupts one.
     Speculative,
     Normal,
-    /// Gives a node that keeps losing a contended ref the next update.
+    /// Gives a node that keeps losing a contended ref the next turn.
     Reserved,
     /// For a transaction over a whole directory, which a stream of single updates would starve.
     Exclusive,

@@ -34,8 +34,6 @@ pub struct UpdateRequest {
     pub removes_descendants: bool,
     /// Set for a small, temporary register that a deletion of refs may need.
     pub ignores_size_limit: bool,
-    /// See [`Transaction::annotation`].
-    pub annotation: Bytes,
     /// Opaque bytes that travel with the Accept: the new objects, if they are small.
     pub attachment: Bytes,
     /// The result of [`Self::build_transaction`], if the update may commit only as that transaction.
@@ -90,8 +88,7 @@ impl UpdateRequest {
         let build_write =
             |command: &Command| Write { name: command.name.clone(), value: command.new.clone() };
         let writes = self.commands.iter().map(build_write).collect();
-        let transaction = Transaction::new(id, writes, self.removes_descendants, registers);
-        Transaction { annotation: self.annotation.clone(), ..transaction }
+        Transaction::new(id, writes, self.removes_descendants, registers)
     }
 
     /// Returns the commands that fail against `registers`, by index. A failure may be reported to a

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use refquorum_types::{ObjectId, RefName, iterate_ancestors};
 use serde::{Deserialize, Serialize};
 
+use crate::name_index::iterate_covering_names;
 use crate::transaction::Status;
 use crate::{
     Host, Message, Record, Register, Registers, Replica, SeatCopy, Transaction, TransactionId, Write,
@@ -123,7 +124,8 @@ impl<H: Host> Replica<H> {
 
         let own = &self.committed.registers;
         let names = merged.iterate_prefix("").map(|(name, _)| name).chain([&divergence.name]);
-        let top_names: BTreeSet<_> = names.filter_map(|name| name.as_str().split('/').next()).collect();
+        let top_names: BTreeSet<_> =
+            names.filter_map(|name| iterate_covering_names(name.as_str()).next()).collect();
         let mut values: BTreeMap<_, _> = top_names
             .into_iter()
             .map(|name| (RefName::from_trusted(name), merged.get_value(name).cloned()))
@@ -160,7 +162,6 @@ impl<H: Host> Replica<H> {
             writes: values.into_iter().map(|(name, value)| Write { name, value }).collect(),
             read_set: Vec::new(),
             removes_descendants: false,
-            annotation: Default::default(),
         };
         merged.merge_registers(transaction.compute_changes(&merged));
         merged

@@ -2,7 +2,7 @@
 
 use refquorum_types::RefName;
 
-use crate::name_index::NameMap;
+use crate::name_index::{NameMap, iterate_covering_names};
 use crate::{Ballot, Timestamp};
 
 /// A prepared ballot with the names that it covers. None of the names lies in the directory of another.
@@ -46,7 +46,8 @@ impl HeldBallots {
     pub fn find_ballot(&self, names: &[RefName], now: Timestamp) -> Option<PreparedBallot> {
         let mut found: Option<PreparedBallot> = None;
         for name in names {
-            let (held_name, &(ballot, expires_at)) = self.by_name.iterate_covering(name).next()?;
+            let (held_name, &(ballot, expires_at)) =
+                iterate_covering_names(name.as_str()).find_map(|other| self.by_name.get_key_value(other))?;
             let prepared = found.get_or_insert(PreparedBallot { ballot, names: Vec::new(), expires_at });
             if prepared.ballot != ballot || expires_at <= now || ballot.round <= self.max_discarded_round {
                 return None;

@@ -8,8 +8,8 @@ use refquorum_types::{Epoch, Group, LogPosition, NodeId, ObjectId, RefName, SEAT
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BallotClock, Divergence, Message, NodeBarrier, ReadError, Registers, ReplacedValue, Sequence,
-    StoredRegister, Summary, TransactionId, UpdateOutcome, Vote,
+    BallotClock, Divergence, Message, ReadError, Registers, ReplacedValue, Sequence, StoredRegister,
+    TransactionId, UpdateOutcome, Vote,
 };
 
 /// Time since an arbitrary origin.
@@ -108,13 +108,6 @@ pub trait Host {
 
     /// Appends one atomic batch to the node's log. `digest` is set if the registers changed.
     fn append_records(&mut self, records: Vec<Record>, digest: Option<u128>) -> LogPosition;
-
-    /// Passes the state after the last batch to [`NodeBarriers`](crate::NodeBarriers). It follows the append of that
-    /// batch, and precedes the sending of its votes.
-    fn record_change(&mut self, summary: Summary);
-
-    /// Passes `barrier` to [`NodeBarriers`](crate::NodeBarriers), and returns whether that has started it.
-    fn start_node_barrier(&mut self, barrier: &NodeBarrier) -> bool;
 
     /// Appends the node's ballot ceiling to the same log.
     fn append_ballot_ceiling(&self, round: u64) -> LogPosition;

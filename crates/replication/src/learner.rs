@@ -132,12 +132,10 @@ impl<H: Host> Replica<H> {
         self.proposals.handle_change(&names, &self.committed.registers, applied_id);
         self.prune_missing_registers(&names);
         self.reads.should_check_blocked = true;
-        match applied_id {
-            Some(id) if id.proposer == self.host.get_ballot_clock().get_proposer() => {
-                self.purge_after_deletion(&deleted_names)
-            }
-            Some(_) => {}
-            None => self.clear_resolved_divergence(),
+        if applied_id.is_some() {
+            self.purge_early(&deleted_names);
+        } else {
+            self.clear_resolved_divergence();
         }
     }
 }

@@ -21,13 +21,11 @@ mod learner;
 mod maintenance;
 mod message;
 mod name_index;
-mod node_barriers;
 mod outcome;
 mod pending;
 mod promises;
 mod proposal;
 mod proposer;
-mod purge;
 mod reader;
 mod recovery;
 mod references;
@@ -45,16 +43,12 @@ pub use command::{Command, Guard, Rejection, UpdateOutcome, UpdateRequest};
 pub use divergence::Divergence;
 pub use host::{Cursor, FetchKind, FetchRequest, Host, Record, StoredState, Timestamp};
 pub use message::{Message, Vote};
-pub use node_barriers::{
-    NodeBarrier, NodeBarrierAction, NodeBarrierMode, NodeBarrierResult, NodeBarriers, NodeMessage, ScanPage,
-    ScanRequest, Summary,
-};
 pub use reader::{ReadError, Selector};
-pub use registers::{Origin, Register, Registers, Sequence, StoredRegister, Value};
+pub use registers::{Register, Registers, Sequence, StoredRegister, Value};
 pub use replaced_values::ReplacedValue;
 pub use replica::Replica;
 pub use seat_copy::SeatCopy;
 pub use settings::Settings;
 pub use size_limit::estimate_size;
-pub use transaction::{Status, Transaction, TransactionId, Write};
+pub use transaction::{Transaction, TransactionId, Write};
 pub use weight::MAX_SMALL_WEIGHT;

@@ -1,15 +1,19 @@
-//! Background work that keeps a replica's state bounded: settling and expiry.
+//! Background work that keeps a replica's state bounded: settling, expiry and the purge of tombstones.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::name_index::compute_minimal_cover;
+use refquorum_types::{RefName, SEAT_COUNT, iterate_ancestors};
+
+use crate::name_index::{compute_minimal_cover, iterate_covering_names};
 use crate::proposal::Goal;
 use crate::transaction::Status;
 use crate::{Host, Priority, Replica, Transaction};
 
 /// Limits the settling proposals, which would otherwise multiply the load of an overloaded cluster.
 const MAX_SETTLE_COUNT: usize = 32;
+/// An early purge considers a directory of up to this multiple of `min_purge_count` registers.
+const EARLY_PURGE_SIZE_FACTOR: usize = 8;
 
 impl<H: Host> Replica<H> {
     pub(crate) fn schedule_maintenance(&mut self) {
@@ -57,7 +61,7 @@ impl<H: Host> Replica<H> {
                 self.pending.remove_transaction(transaction.id);
             }
         }
-        self.purge_excess_tombstones();
+        self.purge_tombstones();
     }
 
     /// Starts to settle a transaction that has been undecided for `timeout`, unless that is in progress.
@@ -80,6 +84,74 @@ impl<H: Host> Replica<H> {
         {
             self.proposals.settle_count += 1;
             self.start_proposal(Goal::Settle(transaction.clone(), None), names, Priority::Normal);
+        }
+    }
+
+    pub(crate) fn needs_purge(&self) -> bool {
+        let tombstone_count = self.committed.statistics.tombstone_count;
+        let live_count = self.committed.registers.count_registers() - tombstone_count;
+        let is_nearly_full = self.committed.statistics.size > self.settings.max_registers_size / 8 * 7;
+        tombstone_count
+            > self.settings.min_purge_count.max(if is_nearly_full { live_count / 16 } else { live_count })
+    }
+
+    /// Returns whether `directory` is small and mostly tombstones, so that its purge is short.
+    pub(crate) fn allows_early_purge(&self, directory: &RefName) -> bool {
+        let max_count = EARLY_PURGE_SIZE_FACTOR * self.settings.min_purge_count;
+        let (mut register_count, mut tombstone_count) = (0, 0);
+        for (_, register) in self.committed.registers.iterate_descendants(directory).take(max_count) {
+            register_count += 1;
+            tombstone_count += usize::from(register.value.is_none());
+        }
+        register_count < max_count && tombstone_count > self.settings.min_purge_count.max(register_count / 2)
+    }
+
+    /// Updates wait for a purge, so a replica whose majority is far away leaves it to the others for longer.
+    fn get_purge_odds(&self) -> u64 {
+        if self.has_near_majority() { SEAT_COUNT as u64 } else { 16 * SEAT_COUNT as u64 }
+    }
+
+    /// Follows the deletion of `deleted_names`. Waiting for the maintenance, or for the tombstones to outnumber all
+    /// live refs, would make the purge and the wait of the updates longer.
+    pub(crate) fn purge_early(&mut self, deleted_names: &[RefName]) {
+        let min_count = self.settings.min_purge_count;
+        let Some(name) = deleted_names.first() else { return };
+        if self.own_seat.is_none() || self.committed.statistics.tombstone_count <= min_count {
+            return;
+        }
+        // The chance per tombstone is low, so that usually one replica starts the purge.
+        let odds = self.get_purge_odds() * min_count.div_ceil(2) as u64;
+        if self.host.generate_random() % odds >= deleted_names.len() as u64 {
+            return;
+        }
+        let directories: Vec<_> = iterate_ancestors(name.as_str()).map(RefName::from_trusted).collect();
+        if let Some(directory) = directories.into_iter().rfind(|directory| self.allows_early_purge(directory))
+        {
+            self.start_purge(directory);
+        }
+    }
+
+    /// Purges the deepest directory that holds most of the tombstones.
+    fn purge_tombstones(&mut self) {
+        if !self.needs_purge() || !self.host.generate_random().is_multiple_of(self.get_purge_odds()) {
+            return;
+        }
+        let tombstones =
+            self.committed.registers.iterate_prefix("").filter(|(_, register)| register.value.is_none());
+        let names: Vec<&RefName> = tombstones.map(|(name, _)| name).collect();
+        let (first, last) = (names[names.len() / 8], names[names.len() - 1 - names.len() / 8]);
+        let directories = iterate_covering_names(first.as_str()).map(RefName::from_trusted);
+        let Some(directory) = directories.filter(|directory| directory.covers_name(last.as_str())).last()
+        else {
+            return;
+        };
+        self.start_purge(directory);
+    }
+
+    fn start_purge(&mut self, directory: RefName) {
+        let names = vec![directory.clone()];
+        if !self.proposals.iterate_overlapping(&names).any(|other| matches!(other.goal, Goal::Purge(_))) {
+            self.start_proposal(Goal::Purge(directory), names, Priority::Exclusive);
         }
     }
 }

@@ -3,8 +3,13 @@
 use std::collections::btree_map::{BTreeMap, Entry, Range};
 use std::ops::Bound;
 
-use refquorum_types::{RangeFilter, RefName};
+use refquorum_types::{RefName, iterate_ancestors};
 use smallvec::SmallVec;
+
+/// Iterates over the directory prefixes of `name`, and then `name` itself.
+pub(crate) fn iterate_covering_names(name: &str) -> impl Iterator<Item = &str> {
+    iterate_ancestors(name).chain([name])
+}
 
 /// Summarizes the names that a map has held, so that an overlap query omits most of its searches.
 /// It has false positives, and no false negatives.
@@ -13,14 +18,12 @@ pub(crate) struct NameFilter {
     /// One bit for each byte length, modulo 64.
     length_mask: u64,
     max_slash_count: usize,
-    pub ranges: RangeFilter,
 }
 
 impl NameFilter {
     pub fn add_name(&mut self, name: &str) {
         self.length_mask |= 1 << (name.len() % 64);
         self.max_slash_count = self.max_slash_count.max(count_slashes(name));
-        self.ranges.add_name(name);
     }
 
     pub fn may_contain(self, name: &str) -> bool {
@@ -28,10 +31,8 @@ impl NameFilter {
     }
 
     /// Returns the prefix of the descendants of `name`, unless no name is deep enough to be one.
-    pub fn find_descendant_prefix(self, name: &RefName) -> Option<String> {
-        let find_directory_prefix =
-            || (count_slashes(name.as_str()) < self.max_slash_count).then(|| [name.as_str(), "/"].concat());
-        name.get_range_prefix().map(str::to_owned).or_else(find_directory_prefix)
+    pub fn find_descendant_prefix(self, name: &str) -> Option<String> {
+        (count_slashes(name) < self.max_slash_count).then(|| [name, "/"].concat())
     }
 }
 
@@ -90,7 +91,9 @@ impl<V> NameMap<V> {
     }
 
     pub fn remove_descendants(&mut self, name: &RefName) {
-        for descendant in self.iterate_descendants(name).map(|(other, _)| other.clone()).collect::<Vec<_>>() {
+        let descendants =
+            self.iterate_overlapping(name).filter(|(other, _)| other.as_str().len() > name.as_str().len());
+        for descendant in descendants.map(|(other, _)| other.clone()).collect::<Vec<_>>() {
             self.entries.remove(&descendant);
         }
     }
@@ -104,22 +107,12 @@ impl<V> NameMap<V> {
         &'a self,
         name: &'a RefName,
     ) -> impl Iterator<Item = (&'a RefName, &'a V)> {
-        self.iterate_covering(name).chain(self.iterate_descendants(name))
-    }
-
-    /// Iterates over the entries whose names cover `name`.
-    pub fn iterate_covering<'a>(&'a self, name: &'a RefName) -> impl Iterator<Item = (&'a RefName, &'a V)> {
-        self.filter
-            .ranges
-            .iterate_covering_names(name.as_str())
-            .filter_map(|other| self.get_key_value(&other))
-    }
-
-    fn iterate_descendants<'a>(&'a self, name: &'a RefName) -> impl Iterator<Item = (&'a RefName, &'a V)> {
-        select_descendants(
-            name,
-            self.filter.find_descendant_prefix(name).map(|prefix| self.iterate_from(&prefix)),
-        )
+        let descendants = self.filter.find_descendant_prefix(name.as_str()).map(|prefix| {
+            self.iterate_from(&prefix).take_while(|(other, _)| name.covers_name(other.as_str()))
+        });
+        iterate_covering_names(name.as_str())
+            .filter_map(|other| self.get_key_value(other))
+            .chain(descendants.into_iter().flatten())
     }
 
     fn iterate_from<'a>(&'a self, start: &str) -> Range<'a, RefName, V> {
@@ -127,35 +120,19 @@ impl<V> NameMap<V> {
     }
 }
 
-/// Selects what `name` covers, except itself, from the sorted `entries` that start at its descendant prefix.
-pub(crate) fn select_descendants<'a, V>(
-    name: &'a RefName,
-    entries: Option<impl Iterator<Item = (&'a RefName, V)>>,
-) -> impl Iterator<Item = (&'a RefName, V)> {
-    let covered = entries.into_iter().flatten().take_while(|(other, _)| name.covers_name(other.as_str()));
-    covered.filter(move |(other, _)| *other != name)
-}
-
-/// Returns the names, sorted, without those that another covers.
+/// Returns the names, sorted, without those that lie in the directory of another.
 pub(crate) fn compute_minimal_cover(names: impl IntoIterator<Item = RefName>) -> Vec<RefName> {
     let mut names: Vec<RefName> = names.into_iter().collect();
     names.sort_unstable();
     names.dedup();
-    let mut ranges = RangeFilter::default();
-    names.iter().for_each(|name| ranges.add_name(name.as_str()));
-    let has_no_ancestor = |name: &&RefName| {
-        let mut covering_names = ranges.iterate_covering_names(name.as_str());
-        !covering_names.any(|other| other != name.as_str() && contains_name(&names, &other))
-    };
+    let has_no_ancestor =
+        |name: &&RefName| !iterate_ancestors(name.as_str()).any(|other| contains_name(&names, other));
     names.iter().filter(has_no_ancestor).cloned().collect()
 }
 
-/// Returns whether one of `sorted_names` covers `name`.
+/// Returns whether `name` is one of `sorted_names` or lies in the directory of one.
 pub(crate) fn is_covered(sorted_names: &[RefName], name: &RefName) -> bool {
-    contains_name(sorted_names, name.as_str())
-        || RangeFilter::ALL
-            .iterate_covering_names(name.as_str())
-            .any(|other| contains_name(sorted_names, &other))
+    iterate_covering_names(name.as_str()).any(|other| contains_name(sorted_names, other))
 }
 
 fn contains_name(sorted_names: &[RefName], name: &str) -> bool {
@@ -202,16 +179,11 @@ impl<K: Copy + Ord> NameIndex<K> {
         found_keys
     }
 
-    /// Iterates over the keys whose names start with `prefix`, or cover all such names.
+    /// Iterates over the keys whose names start with `prefix` or are a directory prefix of it.
     pub fn iterate_prefix<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = K> {
         let matches =
             self.0.iterate_from(prefix).take_while(move |(name, _)| name.as_str().starts_with(prefix));
-        let ancestors = self
-            .0
-            .filter
-            .ranges
-            .iterate_enclosing_names(prefix)
-            .filter_map(|name| self.0.get_key_value(&name));
+        let ancestors = iterate_ancestors(prefix).filter_map(|name| self.0.get_key_value(name));
         ancestors.chain(matches).flat_map(|(_, keys)| keys).copied()
     }
 }
@@ -223,8 +195,8 @@ mod tests {
     #[test]
     fn finds_the_same_overlaps_as_a_scan() {
         let long_name = format!("a/{}", "b".repeat(63));
-        let names = ["a", "a-b", "a/*", "a/b", "a/b*", "a/b/c", "a/b/c*", "a/bc", "b", "b/c/d/e", &long_name]
-            .map(RefName::from_trusted);
+        let names =
+            ["a", "a-b", "a/b", "a/b/c", "a/bc", "b", "b/c/d/e", &long_name].map(RefName::from_trusted);
         let mut map = NameMap::default();
         for subset in 0..1 << names.len() {
             let members = || names.iter().enumerate().filter(|(index, _)| subset >> index & 1 == 1);
@@ -236,11 +208,6 @@ mod tests {
                 let expected =
                     members().filter(|(_, other)| other.overlaps_name(name)).map(|(index, _)| index);
                 assert_eq!(actual, expected.collect::<Vec<_>>(), "subset={subset:b}, name={name}");
-                let cover = compute_minimal_cover(members().map(|(_, other)| other.clone()));
-                let covers_name = |other: &&RefName| other.covers_name(name.as_str());
-                let expected = members().any(|(_, other)| covers_name(&other));
-                assert_eq!(is_covered(&cover, name), expected, "subset={subset:b}, name={name}");
-                assert_eq!(cover.iter().filter(covers_name).count(), usize::from(expected));
             }
         }
     }

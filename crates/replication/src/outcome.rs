@@ -46,13 +46,11 @@ impl RecentCommits {
             if other.id == transaction.id {
                 return Resolution::Applied;
             }
-            // Both transactions cover the inner one of two overlapping names. If both had committed, the
+            // Both transactions cover the longer one of two overlapping names. If both had committed, the
             // later would have read that name at the version of the earlier, or above.
             let mut shared_names = other.iterate_names().flat_map(|other_name| {
                 let overlapping = names.iterate_overlapping(other_name);
-                overlapping.map(
-                    move |(name, ())| if name.covers_name(other_name.as_str()) { other_name } else { name },
-                )
+                overlapping.map(move |(name, ())| name.max(other_name))
             });
             if shared_names.any(|name| {
                 other.get_read_version(name) < transaction.version

@@ -117,10 +117,6 @@ impl PendingTable {
         vote.is_some_and(|(_, sequence)| self.ids_by_vote_sequence.remove(&sequence).is_some())
     }
 
-    pub fn has_votes(&self) -> bool {
-        !self.ids_by_vote_sequence.is_empty()
-    }
-
     pub fn collect_overlapping_votes(&self, names: &[RefName]) -> Vec<Vote> {
         self.ids_by_name.find_overlapping(names).iter().filter_map(|id| self.by_id[id].get_vote()).collect()
     }

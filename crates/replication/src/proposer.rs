@@ -71,9 +71,6 @@ impl<H: Host> Replica<H> {
         self.proposals.next_id += 1;
         let weight = match (&goal, priority) {
             (Goal::Settle(transaction, _) | Goal::Delegated(transaction), _) => transaction.compute_weight(),
-            (Goal::Purge(name), _) => {
-                sum_name_weights(self.committed.registers.iterate_descendants(name).map(|(name, _)| name))
-            }
             (_, Priority::Exclusive) => self.committed.get_weight(),
             (Goal::Update { request, .. }, _) => request.compute_weight(),
             _ => 2 * names.len(),
@@ -129,7 +126,6 @@ impl<H: Host> Replica<H> {
         }
         match proposal.goal {
             Goal::Update { token, .. } => self.host.complete_update(token, outcome),
-            Goal::Purge(_) => self.purge_sweep.proposal_count -= 1,
             Goal::Settle(transaction, Some(token)) => {
                 let find_resolution = || transaction.find_resolution(&self.committed.registers, None);
                 let outcome = match proposal.settled_resolution.or_else(find_resolution) {
@@ -321,7 +317,7 @@ impl<H: Host> Replica<H> {
             {
                 Some(UpdateOutcome::Committed)
             }
-            Goal::Purge(name) if !self.needs_purge() && !registers.is_purgeable(name) => {
+            Goal::Purge(directory) if !self.needs_purge() && !self.allows_early_purge(directory) => {
                 Some(UpdateOutcome::Committed)
             }
             Goal::Update { request, has_barrier, .. }

@@ -4,22 +4,19 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use refquorum_types::{QUORUM_SIZE, RefName, SEAT_COUNT};
+use refquorum_types::{QUORUM_SIZE, RefName, SEAT_COUNT, iterate_ancestors};
 use smallvec::SmallVec;
 
 use crate::learner::SeatSet;
 use crate::proposal::ProposalId;
 use crate::replica::lower_deadline;
 use crate::transaction::Status;
-use crate::{
-    Host, NodeBarrier, NodeBarrierMode, NodeBarrierResult, Replica, Sequence, Settings, Timestamp,
-    Transaction, TransactionId,
-};
+use crate::{Host, Replica, Sequence, Settings, Timestamp, Transaction, TransactionId};
 
 /// Further reads wait for a reply or a retry when this many barriers are in flight.
 const MAX_BARRIER_COUNT: usize = 128;
 /// After a barrier for this many selectors, the next one waits longest, which leaves more CPU to the reads.
-const MIN_BUSY_SELECTOR_COUNT: usize = 4;
+const MIN_BUSY_SELECTOR_COUNT: usize = 24;
 
 /// The registers that a read covers.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,9 +60,7 @@ struct Read<T> {
 struct Barrier<T> {
     id: Sequence,
     reads: Vec<Read<T>>,
-    /// The seats that have got a request of this replica. It is empty during a node barrier.
     asked_seats: SeatSet,
-    is_hedged: bool,
     /// The sequence of each seat that has replied to this barrier or a later one, and of the own seat.
     sequences: [Option<Sequence>; SEAT_COUNT],
 }
@@ -240,14 +235,7 @@ impl<H: Host> Replica<H> {
 
     /// Asks the peers that the oldest barrier has not gone to, or else all peers again.
     fn retry_barrier(&mut self) {
-        let Some(oldest) = self.reads.barriers.front_mut() else { return };
-        if oldest.asked_seats.count_seats() == 0
-            && !std::mem::replace(&mut oldest.is_hedged, true)
-            && self.send_node_barrier(NodeBarrierMode::Hedged, self.settings.lag_timeout).is_some()
-        {
-            return;
-        }
-        let oldest = &self.reads.barriers[0];
+        let Some(oldest) = self.reads.barriers.front() else { return };
         let unasked: SeatSet =
             self.iterate_peer_seats().filter(|seat| !oldest.asked_seats.contains_seat(*seat)).collect();
         let all_seats: SeatSet = self.iterate_peer_seats().collect();
@@ -261,17 +249,8 @@ impl<H: Host> Replica<H> {
     /// Sends a barrier for the unsent reads.
     fn start_barrier(&mut self) {
         let Some(own_seat) = self.own_seat else { return };
-        // Waiting for other repositories would not pay for reads that share a barrier already, nor beside a Prepare.
-        let is_shared =
-            self.reads.unsent.len() == 1 && self.reads.barriers.is_empty() && self.proposals.by_id.is_empty();
-        let mode = if is_shared { NodeBarrierMode::Shared } else { NodeBarrierMode::Immediate };
-        let (id, asked_seats) = match self.send_node_barrier(mode, self.settings.barrier_hedge_delay) {
-            Some(id) => (id, SeatSet::default()),
-            None => {
-                let seats = self.choose_barrier_seats();
-                (self.send_barrier(seats, self.settings.barrier_hedge_delay), seats)
-            }
-        };
+        let asked_seats = self.choose_barrier_seats();
+        let id = self.send_barrier(asked_seats, self.settings.barrier_hedge_delay);
         let Settings { min_barrier_interval, max_barrier_interval, .. } = *self.settings;
         let round_trip = self.get_quorum_round_trip().unwrap_or_default();
         let selector_count: usize = self.reads.unsent.iter().map(|read| read.selectors.len()).sum();
@@ -285,49 +264,7 @@ impl<H: Host> Replica<H> {
         let mut sequences = [None; SEAT_COUNT];
         sequences[own_seat] = Some(self.latest_sequence);
         let reads = std::mem::take(&mut self.reads.unsent);
-        self.reads.barriers.push_back(Barrier { id, reads, asked_seats, is_hedged: false, sequences });
-    }
-
-    /// Starts a node barrier if the peers are likely to report no change, and returns its id.
-    fn send_node_barrier(&mut self, mode: NodeBarrierMode, retry_delay: Duration) -> Option<Sequence> {
-        let has_changed =
-            self.last_change.is_some_and(|(time, _)| self.now < time + self.settings.min_unchanged_time);
-        if has_changed || !self.pending.by_id.is_empty() {
-            return None;
-        }
-        let peers = self.list_responsive_peers();
-        let max_round_trip = peers.get(QUORUM_SIZE - 2)?.0 + self.settings.near_round_trip;
-        let peers = peers
-            .into_iter()
-            .filter(|(round_trip, _)| mode == NodeBarrierMode::Hedged || *round_trip <= max_round_trip)
-            .map(|(round_trip, seat)| (round_trip, self.group.seats[seat].node));
-        let (epoch, digest, peers) = (self.group.epoch, self.get_digest(), peers.collect());
-        let id = self.host.allocate_sequence();
-        self.host.start_node_barrier(&NodeBarrier { id, epoch, digest, mode, peers }).then(|| {
-            let retry_at = self.now + self.add_round_trips(retry_delay, 2);
-            lower_deadline(&mut self.reads.retry_at, retry_at);
-            id
-        })
-    }
-
-    /// Counts the reply to a node barrier if the peer has nothing that this replica lacks, and else asks the replicas.
-    pub fn handle_node_barrier_result(&mut self, NodeBarrierResult { id, peer, mark }: NodeBarrierResult) {
-        self.run_step(|replica| {
-            let Some(seat) = replica.group.find_seat(peer) else { return };
-            if mark.is_none_or(|mark| mark.matches_digest(replica.get_digest())) {
-                // The peer has no vote, so none that it has reported earlier blocks the reads.
-                return replica.reads.record_reply(seat, id, Sequence::default());
-            }
-            let is_waiting =
-                |barrier: &Barrier<_>| barrier.id <= id && barrier.asked_seats.count_seats() == 0;
-            if replica.reads.barriers.iter().any(is_waiting) {
-                let seats = replica.choose_barrier_seats();
-                let barriers = replica.reads.barriers.iter_mut();
-                barriers.for_each(|barrier| barrier.asked_seats = seats);
-                replica.reads.retry_at = None;
-                replica.send_barrier(seats, replica.settings.barrier_hedge_delay);
-            }
-        });
+        self.reads.barriers.push_back(Barrier { id, reads, asked_seats, sequences });
     }
 
     /// Sends a barrier to `seats`, and returns its id. A retry follows after `retry_delay` plus two round trips.
@@ -379,7 +316,11 @@ impl<H: Host> Replica<H> {
             for selector in selectors.iter().filter(|_| !missing.is_empty()) {
                 let selected: Box<dyn Iterator<Item = _>> = match selector {
                     Selector::Name(name) => Box::new(missing.iterate_overlapping(name)),
-                    Selector::Prefix(prefix) => Box::new(missing.iterate_overlapping_prefix(prefix)),
+                    Selector::Prefix(prefix) => Box::new(
+                        missing
+                            .find_registers(iterate_ancestors(prefix))
+                            .chain(missing.iterate_prefix(prefix)),
+                    ),
                 };
                 versions
                     .extend(selected.take(limit).map(|(name, register)| (name.clone(), register.version)));

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
-use refquorum_types::{ObjectId, RefName, RefTarget};
+use refquorum_types::{ObjectId, RefName, RefTarget, iterate_ancestors};
 use serde::{Deserialize, Serialize};
 
 use crate::TransactionId;
-use crate::name_index::{NameFilter, select_descendants};
+use crate::name_index::{NameFilter, iterate_covering_names};
 
 /// Orders the changes of one node. It never repeats, because `generation` grows with each process start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -54,16 +54,6 @@ pub struct Register {
     pub value: Option<Value>,
     /// The last transaction that named this register in its writes.
     pub transaction: TransactionId,
-    /// From the last such transaction that had an annotation.
-    #[serde(with = "refquorum_types::added_field")]
-    pub origin: Option<Arc<Origin>>,
-}
-
-/// The version and the annotation of a transaction.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Origin {
-    pub version: u64,
-    pub annotation: Bytes,
 }
 
 impl Register {
@@ -81,7 +71,7 @@ pub struct StoredRegister {
 
 /// One snapshot of a repository's registers.
 ///
-/// No register is older than a register whose name covers its own. An absent name
+/// No register is older than a register whose name is a directory prefix of its own. An absent name
 /// counts as a tombstone at the version of its newest such ancestor, which lets tombstones be dropped.
 #[derive(Clone, Debug, Default)]
 pub struct Registers(pub(crate) OrdMap<RefName, Arc<StoredRegister>>, NameFilter);
@@ -91,11 +81,6 @@ impl Registers {
         self.1.may_contain(name).then(|| self.0.get(name))?.map(|stored| &stored.register)
     }
 
-    /// Returns when this node last changed the register.
-    pub fn get_sequence(&self, name: &str) -> Option<Sequence> {
-        self.0.get(name).map(|stored| stored.sequence)
-    }
-
     pub fn get_value(&self, name: &str) -> Option<&Value> {
         self.get_register(name)?.value.as_ref()
     }
@@ -103,8 +88,8 @@ impl Registers {
     /// Returns the version of `name`, which for an absent name is that of its newest ancestor, or 0.
     pub fn get_version(&self, name: &str) -> u64 {
         self.get_register(name).map(|register| register.version).unwrap_or_else(|| {
-            let ancestors = self.find_registers(self.1.ranges.iterate_covering_names(name));
-            ancestors.map(|(_, register)| register.version).max().unwrap_or(0)
+            let ancestors = iterate_ancestors(name).filter_map(|ancestor| self.get_register(ancestor));
+            ancestors.map(|register| register.version).max().unwrap_or(0)
         })
     }
 
@@ -145,37 +130,29 @@ impl Registers {
         })
     }
 
-    /// Iterates over the registers in the directory or range `name`.
+    /// Iterates over the registers in the directory `name`.
     pub fn iterate_descendants<'a>(
         &'a self,
         name: &'a RefName,
     ) -> impl Iterator<Item = (&'a RefName, &'a Register)> {
-        select_descendants(name, self.1.find_descendant_prefix(name).map(|prefix| self.iterate_from(&prefix)))
+        let later = self.1.find_descendant_prefix(name.as_str()).map(|prefix| self.iterate_from(&prefix));
+        later.into_iter().flatten().take_while(|(other, _)| name.covers_name(other.as_str()))
     }
 
     pub(crate) fn iterate_overlapping<'a>(
         &'a self,
         name: &'a RefName,
     ) -> impl Iterator<Item = (&'a RefName, &'a Register)> {
-        self.find_registers(self.1.ranges.iterate_covering_names(name.as_str()))
-            .chain(self.iterate_descendants(name))
+        self.find_registers(iterate_covering_names(name.as_str())).chain(self.iterate_descendants(name))
     }
 
-    /// Iterates over the registers whose names start with `prefix`, or cover all such names. One may occur twice.
-    pub(crate) fn iterate_overlapping_prefix<'a>(
+    pub(crate) fn find_registers<'a>(
         &'a self,
-        prefix: &'a str,
+        names: impl Iterator<Item = &'a str>,
     ) -> impl Iterator<Item = (&'a RefName, &'a Register)> {
-        self.find_registers(self.1.ranges.iterate_enclosing_names(prefix)).chain(self.iterate_prefix(prefix))
-    }
-
-    pub(crate) fn find_registers(
-        &self,
-        names: impl Iterator<Item = impl AsRef<str>>,
-    ) -> impl Iterator<Item = (&RefName, &Register)> {
-        let candidates = names.filter(|name| self.1.may_contain(name.as_ref()));
+        let candidates = names.filter(|name| self.1.may_contain(name));
         candidates
-            .filter_map(|name| self.0.get_key_value(name.as_ref()))
+            .filter_map(|name| self.0.get_key_value(name))
             .map(|(name, stored)| (name, &stored.register))
     }
 
@@ -249,7 +226,7 @@ mod tests {
             for number in (start..).take([1, 1, 2, 20, 400][draw_number(5) as usize]) {
                 let name = RefName::from_trusted(&format!("refs/heads/{number:04}"));
                 let transaction = TransactionId { proposer: 0, counter: version };
-                let register = Register { version, value: None, transaction, origin: None };
+                let register = Register { version, value: None, transaction };
                 let stored = Arc::new(StoredRegister { register, sequence: Sequence::default() });
                 if is_removal {
                     registers.0.remove(&name)

@@ -1,10 +1,8 @@
 //! Reports the values that changes of the registers replace, from which the host keeps a history.
 
-use std::sync::Arc;
-
 use refquorum_types::{ObjectId, RefName};
 
-use crate::{Host, Origin, Record, Replica};
+use crate::{Host, Record, Replica};
 
 /// The value that a name had at `version`, and that a later version has replaced.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,8 +13,6 @@ pub struct ReplacedValue {
     /// The replica has neither applied nor voted for a write of this value, so it cannot tell how long ago the
     /// value was replaced. The three replicas whose votes replaced it report it without this flag.
     pub is_missed: bool,
-    /// Of the transaction that replaced the value, unless a merge may have skipped that.
-    pub replacer: Option<Arc<Origin>>,
 }
 
 impl<H: Host> Replica<H> {
@@ -28,7 +24,6 @@ impl<H: Host> Replica<H> {
             version: registers.get_version(name.as_str()),
             oid: registers.get_register(name.as_str()).and_then(|register| register.get_oid()),
             is_missed: false,
-            replacer: None,
         };
         votes.iter().flat_map(|vote| vote.transaction.iterate_names()).map(describe_value).collect()
     }
@@ -48,29 +43,18 @@ impl<H: Host> Replica<H> {
                 let [old_version, new_version] =
                     [old, new].map(|stored| Some(stored.as_ref()?.register.version));
                 let version = old_version.unwrap_or_else(|| new_version.map_or(0, |version| version - 1));
-                let origin = new.as_ref().and_then(|stored| stored.register.origin.clone());
-                let replacer = origin.filter(|origin| {
-                    origin.version == version + 1 || (!is_missed && origin.version > version)
-                });
                 self.records.push(Record::Replaced(ReplacedValue {
                     name: name.clone(),
                     version,
                     oid,
                     is_missed,
-                    replacer,
                 }));
             }
         }
         // A merge can skip other values and end at the same one.
         for value in voted_values.into_iter().flatten() {
             if self.committed.registers.get_version(value.name.as_str()) > value.version {
-                let origin = self
-                    .committed
-                    .registers
-                    .get_register(value.name.as_str())
-                    .and_then(|new| new.origin.clone());
-                let replacer = origin.filter(|origin| origin.version == value.version + 1);
-                self.records.push(Record::Replaced(ReplacedValue { replacer, ..value }));
+                self.records.push(Record::Replaced(value));
             }
         }
     }

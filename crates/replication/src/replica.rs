@@ -16,11 +16,10 @@ use crate::outcome::RecentCommits;
 use crate::pending::PendingTable;
 use crate::promises::Promises;
 use crate::proposal::Proposals;
-use crate::purge::PurgeSweep;
 use crate::reader::Reads;
 use crate::{
-    Ballot, Divergence, Host, Message, Record, Registers, Sequence, Settings, StoredState, Summary,
-    Timestamp, TransactionId,
+    Ballot, Divergence, Host, Message, Record, Registers, Sequence, Settings, StoredState, Timestamp,
+    TransactionId,
 };
 
 pub(crate) type Nodes = SmallVec<[NodeId; SEAT_COUNT]>;
@@ -54,12 +53,9 @@ pub struct Replica<H: Host> {
     pub(crate) held_ballots: HeldBallots,
     pub(crate) reads: Reads<H::ReadToken>,
     pub(crate) catch_up: CatchUp,
-    pub(crate) purge_sweep: PurgeSweep,
     pub(crate) maintenance_at: Option<Timestamp>,
     /// At least the sequence of every register and vote.
     pub(crate) latest_sequence: Sequence,
-    /// The last change since the load.
-    pub(crate) last_change: Option<(Timestamp, Summary)>,
 
     // Work that the current step still has to do.
     pub(crate) local_messages: VecDeque<Message>,
@@ -98,10 +94,8 @@ impl<H: Host> Replica<H> {
             held_ballots: HeldBallots::default(),
             reads: Reads::default(),
             catch_up: CatchUp::new(stored.cursors, latest_sequence),
-            purge_sweep: PurgeSweep::default(),
             maintenance_at: None,
             latest_sequence,
-            last_change: None,
             local_messages: VecDeque::new(),
             woken_transactions: BTreeSet::new(),
             records: Vec::new(),
@@ -279,15 +273,7 @@ impl<H: Host> Replica<H> {
             return;
         }
         let digest = std::mem::take(&mut self.have_registers_changed).then(|| self.get_digest());
-        let is_change = self.records.iter().any(|record| !matches!(record, Record::Cursor { .. }));
         self.last_position = self.host.append_records(std::mem::take(&mut self.records), digest);
-        if is_change {
-            let summary =
-                Summary::new(self.get_digest(), !self.pending.has_votes() && self.divergence.is_none());
-            if self.last_change.replace((self.now, summary)).is_none_or(|(_, previous)| previous != summary) {
-                self.host.record_change(summary);
-            }
-        }
         if !self.unlogged_messages.is_empty() {
             self.unsynced_messages
                 .extend(self.unlogged_messages.drain(..).map(|message| (self.last_position, message)));

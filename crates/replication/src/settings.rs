@@ -17,20 +17,10 @@ pub struct Settings {
     /// Barriers are spaced by a quarter of the quorum round trip within these bounds, and by the maximum under load.
     pub min_barrier_interval: Duration,
     pub max_barrier_interval: Duration,
-    /// The spacing of barriers after one that had a deferrable read, while only such reads wait, and of the
-    /// shared requests to a far node.
+    /// The spacing of barriers after one that had a deferrable read, while only such reads wait.
     pub deferred_barrier_interval: Duration,
     /// A barrier also goes to the remaining peers after this long plus two round trips.
     pub barrier_hedge_delay: Duration,
-    /// A replica uses node barriers once it has not changed for this long.
-    pub min_unchanged_time: Duration,
-    /// Limit on the repositories in a node's change log, and on those that it has marked.
-    pub change_log_capacity: usize,
-    /// Limit on the changes that one reply to a node barrier covers. At least 1.
-    pub max_reported_change_count: usize,
-    /// A scan advances by this many repositories for each `misses_per_scan_page` barriers that lack its baseline.
-    pub scan_page_length: usize,
-    pub misses_per_scan_page: usize,
     /// A replica waits this long for a message in flight before it asks its peers for missing state.
     pub catch_up_delay: Duration,
     /// A replica that is behind a peer for this long plus two round trips is lagging.
@@ -50,8 +40,8 @@ pub struct Settings {
     pub max_inline_weight: usize,
     /// Interval of the maintenance pass, while the replica has transient state.
     pub maintenance_interval: Duration,
-    /// Purges keep the tombstones below the greater of this count and the number of live refs. They start at half
-    /// of that, and each covers about an eighth of this count of registers at most. At least 1.
+    /// Tombstones are purged when they outnumber both this count and the live refs, in the repository or in a
+    /// small directory. At least 1.
     pub min_purge_count: usize,
     /// Limit on the estimated encoded size of all registers.
     pub max_registers_size: usize,
@@ -69,11 +59,6 @@ impl Default for Settings {
             max_barrier_interval: Duration::from_millis(1),
             deferred_barrier_interval: Duration::from_millis(2),
             barrier_hedge_delay: Duration::from_millis(5),
-            min_unchanged_time: Duration::from_millis(50),
-            change_log_capacity: 65_536,
-            max_reported_change_count: 4096,
-            scan_page_length: 128,
-            misses_per_scan_page: 16,
             catch_up_delay: Duration::from_millis(3),
             lag_timeout: Duration::from_millis(40),
             max_missing_count: 256,

@@ -1,13 +1,12 @@
 //! Transactions, and their relation to a snapshot of registers.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use bytes::Bytes;
-use refquorum_types::{ObjectId, RangeFilter, RefName};
+use refquorum_types::{ObjectId, RefName};
 use serde::{Deserialize, Serialize};
 
-use crate::{Origin, Register, Registers, Value};
+use crate::name_index::iterate_covering_names;
+use crate::{Register, Registers, Value};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TransactionId {
@@ -25,8 +24,8 @@ pub struct Write {
 
 /// An atomic change that is valid for exactly one state of the registers that overlap its writes.
 ///
-/// A write also covers its directory or range: live descendants move to the new version, and tombstones there
-/// are dropped. A no-op write of such a name is therefore a purge of its tombstones.
+/// A write also covers its directory: live descendants move to the new version, and tombstones there
+/// are dropped. A no-op write of a directory name is therefore a purge of its tombstones.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transaction {
     pub id: TransactionId,
@@ -37,13 +36,10 @@ pub struct Transaction {
     pub read_set: Vec<(RefName, u64)>,
     /// Drops the live descendants of the written names as well.
     pub removes_descendants: bool,
-    /// Opaque bytes that the written registers keep, as their [`Origin`].
-    #[serde(with = "refquorum_types::added_field")]
-    pub annotation: Bytes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Status {
+pub(crate) enum Status {
     /// An overlapping register is newer than the read set: the transaction was applied or never will be.
     Superseded,
     Ready,
@@ -73,7 +69,7 @@ impl Transaction {
         read_set.sort_unstable();
         read_set.dedup();
         let version = read_set.iter().map(|(_, version)| *version).max().unwrap_or(0) + 1;
-        Self { id, version, writes, read_set, removes_descendants, annotation: Bytes::new() }
+        Self { id, version, writes, read_set, removes_descendants }
     }
 
     pub fn iterate_names(&self) -> impl Iterator<Item = &RefName> {
@@ -92,16 +88,11 @@ impl Transaction {
             Some(self.read_set[index].1)
         };
         find_version(name.as_str())
-            .or_else(|| {
-                RangeFilter::ALL
-                    .iterate_covering_names(name.as_str())
-                    .filter_map(|name| find_version(&name))
-                    .max()
-            })
+            .or_else(|| iterate_covering_names(name.as_str()).filter_map(find_version).max())
             .unwrap_or(0)
     }
 
-    pub fn get_status(&self, registers: &Registers) -> Status {
+    pub(crate) fn get_status(&self, registers: &Registers) -> Status {
         // The entries of the read set before this index equal their registers, and need no second search.
         let mut equal_count = 0;
         for (name, register) in self.iterate_names().flat_map(|name| registers.iterate_overlapping(name)) {
@@ -151,13 +142,10 @@ impl Transaction {
                 changes.insert(name.clone(), Register { version: self.version, ..register.clone() });
             }
         }
-        let origin = (!self.annotation.is_empty())
-            .then(|| Arc::new(Origin { version: self.version, annotation: self.annotation.clone() }));
         for Write { name, value } in &self.writes {
-            let origin = origin.clone().or_else(|| registers.get_register(name.as_str())?.origin.clone());
             changes.insert(
                 name.clone(),
-                Register { version: self.version, value: value.clone(), transaction: self.id, origin },
+                Register { version: self.version, value: value.clone(), transaction: self.id },
             );
         }
         changes.into_iter().collect()

@@ -5,17 +5,17 @@ use std::sync::Arc;
 
 use refquorum_cluster::Cluster;
 use refquorum_git::{MemoryBudget, Reservation, ShortagePolicy};
-use refquorum_scheduler::{
-    FairSemaphore, Flow, Permit, Phase, RequestClass, get_current_flow, start_phase, switch_flow,
-};
 use refquorum_transport::Body;
-use refquorum_transport::body::{BodyWriter, create_chunked_body, create_full_body};
+use refquorum_transport::body::{BodyWriter, create_channel_body, create_full_body};
 use refquorum_types::RepositoryId;
 use tokio::sync::oneshot;
 
+use crate::connection::get_executor_kind;
 use crate::error::Result;
-use crate::load_sampling::charge_task;
+use crate::task_queue::{ReadPermits, ReadQuotaTable, ReadQuotas, TaskQueue};
 
+const TASKS_PER_WORKER_THREAD: usize = 4;
+const MIN_TASK_COUNT: usize = 16;
 /// A response up to this size is sent whole, with its length.
 const MAX_BUFFERED_RESPONSE_SIZE: usize = 256 << 10;
 /// The memory of the output buffers of a task, and the additional memory of those of a stream.
@@ -26,20 +26,30 @@ const MAX_INLINE_INPUT_SIZE: usize = 32 << 10;
 
 pub(crate) struct BlockingTasks {
     cluster: Arc<Cluster>,
+    /// Fetches and reads of objects have their own queues, so that they delay no write.
+    read_quotas: ReadQuotaTable,
+    task_queue: TaskQueue,
+    hot_task_queue: TaskQueue,
 }
 
 impl BlockingTasks {
     pub fn new(cluster: Arc<Cluster>) -> Self {
-        Self { cluster }
+        let task_count = MIN_TASK_COUNT.max(cluster.context.config.worker_threads * TASKS_PER_WORKER_THREAD);
+        Self {
+            cluster,
+            read_quotas: ReadQuotaTable::new(task_count),
+            task_queue: TaskQueue::new(task_count),
+            hot_task_queue: TaskQueue::new(task_count),
+        }
     }
 
     pub async fn run_task<T: Send + 'static>(
         &self,
         task: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let _timer = start_phase(Phase::Generation);
-        let permit = self.cluster.context.shares.threads.acquire_permit(get_current_flow(), 1).await?;
-        self.cluster.context.run_blocking(charge_task(move || (task(), permit).0)).await
+        let queue = if get_executor_kind().is_hot { &self.hot_task_queue } else { &self.task_queue };
+        let permit = queue.acquire_permit().await?;
+        self.cluster.context.run_blocking(move || (task(), permit).0).await
     }
 
     /// Like [`Self::run_task`], for a task that no write depends on.
@@ -48,15 +58,14 @@ impl BlockingTasks {
         repository: &RepositoryId,
         task: impl FnOnce(&Reservation) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let _timer = start_phase(Phase::Generation);
-        let reservation = self.admit_read(Flow::new(repository, RequestClass::Read)).await?;
-        self.cluster.context.run_blocking(charge_task(move || task(&reservation))).await
+        let reservation = self.admit_read(&self.read_quotas.get_quotas(repository)).await?;
+        self.cluster.context.run_blocking(move || task(&reservation)).await
     }
 
     /// The permits bound the small tasks. The memory budget bounds a task that has become large, until its end.
-    async fn admit_read(&self, flow: Flow) -> Result<Reservation> {
+    async fn admit_read(&self, quotas: &ReadQuotas) -> Result<Reservation> {
         let reservation = self.cluster.context.memory_budget.create_reservation(ShortagePolicy::WaitOrFail);
-        reservation.hold_while_small(self.cluster.context.shares.threads.acquire_permit(flow, 1).await?);
+        reservation.hold_while_small(quotas.acquire_task_permits().await?);
         Ok(reservation)
     }
 
@@ -77,40 +86,15 @@ impl BlockingTasks {
         request_id: &str,
         task: impl FnOnce(&Reservation, &mut dyn Write) -> Result<()> + Send + 'static,
     ) -> Result<Body> {
-        self.stream_sized_output(repository, request_id, false, task).await
-    }
-
-    /// Like [`Self::stream_output`]. If `may_be_large` and no thread permit is free, the task starts with its stream
-    /// permit. A burst of clones saturates the cores, so it would otherwise be refused for its own delay.
-    pub async fn stream_sized_output(
-        &self,
-        repository: &RepositoryId,
-        request_id: &str,
-        may_be_large: bool,
-        task: impl FnOnce(&Reservation, &mut dyn Write) -> Result<()> + Send + 'static,
-    ) -> Result<Body> {
-        let _timer = start_phase(Phase::Generation);
         let (sender, receiver) = oneshot::channel();
-        let (flow, streams) =
-            (Flow::new(repository, RequestClass::Read), self.cluster.context.shares.streams.clone());
-        let (threads, mut stream_permit) = (&self.cluster.context.shares.threads, None);
-        let reservation = self.cluster.context.memory_budget.create_reservation(ShortagePolicy::WaitOrFail);
-        match threads.try_acquire_permit(flow, 1) {
-            Ok(permit) => reservation.hold_while_small(permit),
-            Err(_) => {
-                stream_permit = may_be_large.then(|| streams.try_acquire_permit(flow, 1).ok()).flatten();
-                if stream_permit.is_none() {
-                    reservation.hold_while_small(threads.acquire_permit(flow, 1).await?);
-                }
-            }
-        }
+        let quotas = self.read_quotas.get_quotas(repository);
+        let reservation = self.admit_read(&quotas).await?;
         let (request_id, budget) = (request_id.to_owned(), self.cluster.context.memory_budget.clone());
-        drop(self.cluster.context.run_blocking(charge_task(move || {
+        drop(self.cluster.context.run_blocking(move || {
             let mut output = ResponseOutput {
                 reservation: &reservation,
-                stream_permit,
-                flow,
-                streams,
+                stream_permits: None,
+                quotas,
                 sender: Some(sender),
                 buffer: Vec::new(),
                 writer: None,
@@ -118,22 +102,17 @@ impl BlockingTasks {
             let result = reservation.charge_bytes(TASK_BUFFER_SIZE).map_err(Into::into);
             let result = result.and_then(|()| task(&reservation, &mut output));
             output.finish_output(result, &budget, &request_id);
-        })));
-        let body = receiver.await.expect("the task sends a body or an error")?;
-        if hyper::body::Body::size_hint(&body).exact().is_none() {
-            switch_flow(Flow::new(repository, RequestClass::Stream));
-        }
-        Ok(body)
+        }));
+        receiver.await.expect("the task sends a body or an error")
     }
 }
 
-/// Buffers a small response. A large or slow one exchanges its thread permit for a stream permit, so that
+/// Buffers a small response. A large or slow one exchanges its task permits for stream permits, so that
 /// clones and slow clients cannot delay small fetches.
 struct ResponseOutput<'a> {
     reservation: &'a Reservation,
-    stream_permit: Option<Permit>,
-    flow: Flow,
-    streams: FairSemaphore,
+    stream_permits: Option<ReadPermits>,
+    quotas: ReadQuotas,
     sender: Option<oneshot::Sender<Result<Body>>>,
     buffer: Vec<u8>,
     writer: Option<BodyWriter>,
@@ -141,9 +120,7 @@ struct ResponseOutput<'a> {
 
 impl ResponseOutput<'_> {
     fn admit_stream(&mut self) -> Result<()> {
-        if self.stream_permit.is_none() {
-            self.stream_permit = Some(self.streams.try_acquire_permit(self.flow, 1)?);
-        }
+        self.stream_permits = Some(self.quotas.acquire_stream_permits()?);
         self.reservation.mark_long_lived()?;
         Ok(self.reservation.charge_bytes(STREAM_BUFFER_SIZE)?)
     }
@@ -152,7 +129,7 @@ impl ResponseOutput<'_> {
         if let Some(sender) = self.sender.take() {
             match self.admit_stream() {
                 Ok(()) => {
-                    let (writer, body) = create_chunked_body(MAX_BUFFERED_RESPONSE_SIZE);
+                    let (writer, body) = create_channel_body();
                     // If the request was dropped, so is the body, and the next write fails.
                     drop(sender.send(Ok(body)));
                     self.writer.insert(writer).write_all(&std::mem::take(&mut self.buffer))?;

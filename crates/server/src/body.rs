@@ -12,7 +12,6 @@ use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use refquorum_config::Limits;
 use refquorum_git::{MemoryBudget, Reservation, ShortagePolicy};
-use refquorum_scheduler::{Phase, start_phase};
 use refquorum_transport::Body;
 
 use crate::error::{Error, Result};
@@ -89,7 +88,6 @@ impl RequestBody {
         if self.is_finished {
             return Ok(None);
         }
-        let _timer = start_phase(Phase::Upload);
         self.awaits_continue = false;
         let remaining_time =
             self.command_limit.map_or(Duration::MAX, |(start, limit)| limit.saturating_sub(start.elapsed()));

@@ -6,6 +6,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use http::HeaderValue;
 use http::request::Parts;
 use percent_encoding::percent_decode_str;
 use refquorum_cluster::Repository;
@@ -14,9 +15,7 @@ use serde::de::DeserializeOwned;
 
 use crate::connection::ConnectionState;
 use crate::error::{Error, Result};
-use crate::load_sampling::charge_repository;
 use crate::node::Server;
-use crate::request_log::RequestId;
 use crate::route::find_parameter;
 use crate::token::{Claims, redact_tokens};
 
@@ -26,9 +25,26 @@ pub(crate) enum Origin<'a> {
     Peer { hop_count: u8 },
 }
 
-impl Origin<'_> {
-    pub fn get_hop_count(self) -> u8 {
-        if let Self::Peer { hop_count } = self { hop_count } else { 0 }
+/// Identifies a request in the response headers and in the logs of every node that it passes.
+#[derive(Clone, Copy)]
+pub(crate) struct RequestId([u8; 16]);
+
+impl RequestId {
+    pub fn generate_new() -> Self {
+        let value: u64 = rand::random();
+        Self(std::array::from_fn(|index| b"0123456789abcdef"[(value >> (4 * index)) as usize & 15]))
+    }
+
+    pub fn parse_bytes(bytes: &[u8]) -> Option<Self> {
+        bytes.try_into().ok().filter(|_| bytes.iter().all(u8::is_ascii_hexdigit)).map(Self)
+    }
+
+    pub fn as_str(&self) -> &str {
+        str::from_utf8(&self.0).expect("a request id is hexadecimal")
+    }
+
+    pub fn to_header_value(self) -> HeaderValue {
+        HeaderValue::from_bytes(&self.0).expect("a request id is hexadecimal")
     }
 }
 
@@ -36,7 +52,7 @@ pub(crate) struct Call<'a> {
     pub server: &'a Arc<Server>,
     pub head: &'a Parts,
     pub claims: &'a Arc<Claims>,
-    pub request_id: &'a RequestId,
+    pub request_id: RequestId,
     /// The number of other nodes that the request has passed.
     pub hop_count: u8,
     /// The decompressed body. It is empty for a push, which reads its body itself.
@@ -57,11 +73,8 @@ impl Call<'_> {
     /// Opens the local replica, if the token is valid for it.
     pub async fn open_repository(&self, name: &RepositoryName) -> Result<Repository> {
         let mut repository = self.server.cluster.repositories.open_repository(name, self.hop_count).await?;
-        charge_repository(&repository);
-        repository.set_token_ids(self.claims.list_revocation_ids());
+        repository.set_token_id(self.claims.get_id());
         if self.head.method == http::Method::POST {
-            repository.ignores_protection = self.claims.is_admin();
-            repository.subject.clone_from(&self.claims.extension.subject);
             repository.set_write_prefixes(self.claims.get_write_scope().iterate_prefixes());
         }
         repository.set_proxied_write(self.head.extensions.get().copied());

@@ -1,7 +1,5 @@
 //! Authenticates a request, calls its handler, and proxies it if the handler cannot answer on this node.
 
-use std::future::poll_fn;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,29 +8,23 @@ use http::header::{AUTHORIZATION, CONNECTION};
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Request, StatusCode};
 use refquorum_cluster::Error as ClusterError;
-use refquorum_scheduler::{Flow, Phase, PhaseTimes, RequestClass, enter_flow, start_phase};
 use refquorum_transport::Body;
 use refquorum_types::RepositoryName;
 
-use crate::access::{authorize_admin_route, check_token};
-use crate::action_log::log_action;
-use crate::api::{
-    audit, cluster, commits, comparison, contents, divergences, events, files, log, lookups, merges, openapi,
-    refs, repositories, tokens,
-};
+use crate::access::check_token;
+use crate::api::{audit, cluster, commits, contents, divergences, openapi, refs, repositories, tokens};
 use crate::body::RequestBody;
-use crate::call::{Call, Origin, parse_repository_name};
+use crate::call::{Call, Origin, RequestId, parse_repository_name};
 use crate::error::{Error, Result};
-use crate::load_sampling::{charge_repository, sample_request};
 use crate::metrics::RouteClass;
 use crate::node::Server;
 use crate::proxy::forward_route;
 use crate::read_batch::ReadBatch;
-use crate::request_log::{RequestId, RequestRecord};
 use crate::response::{Response, TEXT_TYPE, build_error_response, build_ok_response};
 use crate::route::{API_PREFIX, AdminRoute, PublicRoute, RepositoryRoute, Route};
 use crate::smart_http::{advertisement, fetch, push};
 
+pub(crate) const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-request-id");
 /// Names the node in its response to `/servingz`. `deploy/nginx.conf` routes by it.
 const NODE_HEADER: HeaderName = HeaderName::from_static("refquorum-node");
 /// Bounds the attempts of a request whose repository keeps being renamed or deleted.
@@ -48,7 +40,13 @@ pub(crate) async fn handle_request(
     let started_at = Instant::now();
     let (head, body) = request.into_parts();
     let mut body = RequestBody::new(body, &head.headers, server.get_limits());
-    let (request_id, mut phase_times) = (RequestId::from_head(&head), PhaseTimes::default());
+    let request_id = match origin {
+        Origin::Client(_) => None,
+        Origin::Peer { .. } => head.headers.get(REQUEST_ID_HEADER),
+    };
+    let request_id = request_id
+        .and_then(|id| RequestId::parse_bytes(id.as_bytes()))
+        .unwrap_or_else(RequestId::generate_new);
 
     let route = Route::parse_request(&head.method, head.uri.path(), head.uri.query());
     if let Origin::Client(connection) = origin {
@@ -56,18 +54,7 @@ pub(crate) async fn handle_request(
     }
     let (class, result) = match route {
         Ok(route) => {
-            // The handler of an abandoned read is dropped within the poll, so its last phase counts.
-            let mut request = pin!(async {
-                let handler = pin!(serve_route(server, route, &head, &mut body, origin, &request_id));
-                tokio::select! {
-                    biased;
-                    result = sample_request(&server.cluster.context, handler) => result,
-                    error = wait_for_abandoned_read(route, origin) => Err(error),
-                }
-            });
-            let result =
-                poll_fn(|context| phase_times.collect_phases(|| request.as_mut().poll(context))).await;
-            (route.get_class(), result)
+            (route.get_class(), serve_route(server, route, &head, &mut body, origin, request_id).await)
         }
         Err(error) => (RouteClass::Other, Err(error)),
     };
@@ -80,25 +67,10 @@ pub(crate) async fn handle_request(
     }
     if let Origin::Client(connection) = origin {
         connection.finish_request();
+        response.headers_mut().insert(REQUEST_ID_HEADER, request_id.to_header_value());
+        server.metrics.record_request(class, response.status(), started_at.elapsed());
     }
-    let hop_count = origin.get_hop_count();
-    RequestRecord { head, request_id, class, hop_count, started_at, phase_times }
-        .track_response(server, response)
-}
-
-fn build_abandonment_error() -> Error {
-    Error::from_overload("the client closed its connection while the request waited")
-}
-
-/// A write is dropped only before it starts.
-async fn wait_for_abandoned_read(route: Route<'_>, origin: Origin<'_>) -> Error {
-    match origin {
-        Origin::Client(connection) if route.is_read() || route == Route::Admin(AdminRoute::ReadEvents) => {
-            connection.wait_for_abandonment().await
-        }
-        _ => std::future::pending().await,
-    }
-    build_abandonment_error()
+    response
 }
 
 async fn serve_route(
@@ -107,9 +79,9 @@ async fn serve_route(
     head: &Parts,
     body: &mut RequestBody,
     origin: Origin<'_>,
-    request_id: &RequestId,
+    request_id: RequestId,
 ) -> Result<Response> {
-    let hop_count = origin.get_hop_count();
+    let hop_count = if let Origin::Peer { hop_count } = origin { hop_count } else { 0 };
     let authenticate = || {
         admit_request(server, route, origin)?;
         let claims = server.tokens.verify_header(head.headers.get(AUTHORIZATION))?;
@@ -122,18 +94,14 @@ async fn serve_route(
             (authenticate()?, Some(parse_repository_name(name)?))
         }
     };
-    match (route, &name) {
-        (Route::Admin(route), _) => authorize_admin_route(&claims, route)?,
-        (_, name) => claims.check_repository(name.as_ref().expect("the other routes have a repository"))?,
-    }
+    name.as_ref().map_or_else(|| claims.check_admin(), |name| claims.check_repository(name))?;
     route.check_parameters(head.uri.query())?;
     body.select_encoding(&head.headers)?;
-    let class = if route.is_read() { RequestClass::Read } else { RequestClass::Write };
-    let timer = start_phase(Phase::Queue);
-    let _guard = enter_flow(name.as_ref().map(|name| Flow::new(name, class)).unwrap_or_default()).await?;
-    drop(timer);
-    if matches!(origin, Origin::Client(connection) if connection.is_abandoned()) {
-        return Err(build_abandonment_error());
+    let is_read = route.is_read();
+    let is_hot =
+        route.get_repository_name().is_some_and(|name| server.hot_repositories.record_request(name, is_read));
+    if let Origin::Client(connection) = origin {
+        connection.classify_request(is_hot);
     }
     let mut call = Call { server, head, claims: &claims, request_id, hop_count, body: Bytes::new() };
     if let (Route::Push(_), Some(name)) = (route, &name) {
@@ -185,25 +153,23 @@ async fn serve_call(call: &Call<'_>, route: Route<'_>, name: Option<RepositoryNa
             Err(Error::Cluster(ClusterError::Elsewhere(nodes))) => {
                 return Box::pin(forward_route(call, &nodes, route)).await;
             }
-            result => {
-                if let Route::Admin(route) = route {
-                    log_action(call, route, &result);
-                }
-                return result;
-            }
+            result => return result,
         }
     }
     Err(ClusterError::Moved.into())
 }
 
-/// Refuses a request before any work is spent on it.
+/// Refuses a request before any work is spent on it. Writes have their own limits in the cluster.
 fn admit_request(server: &Server, route: Route<'_>, origin: Origin<'_>) -> Result<()> {
     check_running(server)?;
-    if route.is_read() && matches!(origin, Origin::Client(connection) if connection.exceeds_limit) {
+    if !route.is_read() {
+        return Ok(());
+    }
+    if matches!(origin, Origin::Client(connection) if connection.exceeds_limit) {
         let max_count = server.connections.get_max_count();
         return Err(Error::from_overload(format_args!("this node has its limit of {max_count} connections")));
     }
-    Ok(())
+    server.executors.get_queue_delay().admit_read()
 }
 
 fn check_running(server: &Server) -> Result<()> {
@@ -222,7 +188,6 @@ fn check_serving(server: &Server) -> Result<Response> {
             ClusterError::NoQuorum("neither this node nor a peer of it reaches a majority".into()).into()
         );
     }
-    server.cluster.slowness.check_speed()?;
     let mut response = build_ok_response(TEXT_TYPE, "serving\n");
     let name = HeaderValue::from_str(&context.config.name).ok();
     response.headers_mut().extend(name.map(|name| (NODE_HEADER, name)));
@@ -248,7 +213,6 @@ fn serve_public_route(server: &Server, route: PublicRoute) -> Result<Response> {
 async fn serve_admin_route(call: &Call<'_>, route: AdminRoute<'_>) -> Result<Response> {
     match route {
         AdminRoute::IssueToken => tokens::issue_token(call).await,
-        AdminRoute::IssueServiceToken => tokens::issue_service_token(call).await,
         AdminRoute::ListAllRepositories => repositories::list_all_repositories(call).await,
         AdminRoute::ListRepositories { owner } => repositories::list_repositories(call, owner).await,
         AdminRoute::CreateRepository(name) => repositories::create_repository(call, name).await,
@@ -258,17 +222,13 @@ async fn serve_admin_route(call: &Call<'_>, route: AdminRoute<'_>) -> Result<Res
         AdminRoute::RenameRepository(name) => repositories::rename_repository(call, name).await,
         AdminRoute::ListUnclonableRefs(name) => audit::list_unclonable_refs(call, name).await,
         AdminRoute::CollectGarbage(name) => repositories::collect_garbage(call, name).await,
-        AdminRoute::ReadEvents => events::read_cluster_events(call).await,
         AdminRoute::RevokeToken => tokens::revoke_token(call).await,
         AdminRoute::DescribeCluster => cluster::describe_cluster(call).await,
-        AdminRoute::DescribeLoad => cluster::describe_load(call).await,
-        AdminRoute::DescribeRoutes => cluster::describe_routes(call),
         AdminRoute::DrainNode(name) => cluster::drain_node(call, name).await,
         AdminRoute::ReplaceNode(name) => cluster::replace_node(call, name).await,
         AdminRoute::DeclareNodeLost(name) => cluster::declare_node_lost(call, name).await,
         AdminRoute::ActivateNode(name) => cluster::activate_node(call, name).await,
         AdminRoute::RemoveNode(name) => cluster::remove_node(call, name).await,
-        AdminRoute::CreateCluster => cluster::create_cluster(call).await,
         AdminRoute::RecoverGroups => cluster::recover_groups(call).await,
         AdminRoute::ListDivergences => divergences::list_divergences(call).await,
         AdminRoute::ResolveDivergence => divergences::resolve_divergence(call).await,
@@ -288,7 +248,6 @@ async fn serve_repository_route(
         true => ReadBatch::open_shared(call, name).await?,
         false => ReadBatch::open_alone(call, name).await?,
     };
-    charge_repository(repository);
     match route {
         RepositoryRoute::ReadRef { name } => refs::read_ref(call, repository, name).await,
         RepositoryRoute::UploadPack => fetch::serve_upload_pack(call, repository).await,
@@ -296,22 +255,14 @@ async fn serve_repository_route(
         RepositoryRoute::PushDiscovery => Box::pin(advertisement::advertise_push(call, repository)).await,
         RepositoryRoute::Describe => Box::pin(repositories::describe_repository(repository)).await,
         RepositoryRoute::ListReplicas => Box::pin(repositories::list_replicas(repository)).await,
-        RepositoryRoute::ReadEvents => Box::pin(events::read_repository_events(call, repository)).await,
         RepositoryRoute::ListRefs => Box::pin(refs::list_refs(call, repository)).await,
-        RepositoryRoute::LookUpRefs => Box::pin(lookups::look_up_refs(call, repository)).await,
         RepositoryRoute::UpdateRefs => Box::pin(refs::update_refs(call, repository)).await,
         RepositoryRoute::ListHistory { name } => Box::pin(refs::list_history(call, repository, name)).await,
         RepositoryRoute::ReadCommit { revision } => {
             Box::pin(contents::read_commit(call, repository, revision)).await
         }
         RepositoryRoute::ReadTree { path } => Box::pin(contents::read_tree(call, repository, path)).await,
-        RepositoryRoute::ReadFile { path } => Box::pin(files::read_file(call, repository, path)).await,
-        RepositoryRoute::ListCommits { revision } => {
-            Box::pin(log::list_commits(call, repository, revision)).await
-        }
-        RepositoryRoute::FindMergeBases => Box::pin(log::find_merge_bases(call, repository)).await,
-        RepositoryRoute::CompareRevisions => Box::pin(comparison::compare_revisions(call, repository)).await,
-        RepositoryRoute::CreateMerge => Box::pin(merges::create_merge(call, repository)).await,
+        RepositoryRoute::ReadFile { path } => Box::pin(contents::read_file(call, repository, path)).await,
         RepositoryRoute::CreateCommit => {
             // It reads receipts and trees before it writes.
             Box::pin(repository.check_token()).await?;

@@ -43,12 +43,6 @@ impl From<GitError> for Error {
     }
 }
 
-impl From<refquorum_scheduler::Refusal> for Error {
-    fn from(refusal: refquorum_scheduler::Refusal) -> Self {
-        Self::Cluster(refusal.into())
-    }
-}
-
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
         Self::Cluster(error.into())
@@ -96,7 +90,6 @@ impl Error {
             RefError::TooManyRefs { .. } | RefError::ScopeFull { .. } => {
                 (StatusCode::UNPROCESSABLE_ENTITY, "limit_exceeded")
             }
-            RefError::Protected { .. } => (StatusCode::FORBIDDEN, "protected_ref"),
             RefError::MissingObject { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "missing_object"),
             RefError::NotCommit { .. }
             | RefError::UnclonableName { .. }
@@ -125,7 +118,6 @@ impl Error {
             | ClusterError::Git(GitError::MemoryShortage { .. }) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "overloaded")
             }
-            ClusterError::ExpiredCursor(_) => (StatusCode::GONE, "cursor_expired"),
             ClusterError::RevokedToken => (StatusCode::UNAUTHORIZED, "unauthorized"),
             ClusterError::OutcomeUnknown(_) => (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown"),
             ClusterError::Git(GitError::MissingObject { .. }) => {

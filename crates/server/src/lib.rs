@@ -4,7 +4,6 @@
 //! `proxy` passes it to a peer if the handler cannot answer here. `docs/api.md` is the reference.
 
 mod access;
-mod action_log;
 mod api;
 mod blocking;
 mod body;
@@ -13,16 +12,16 @@ mod call;
 mod connection;
 mod dispatch;
 mod error;
+mod hot_repositories;
 mod listing;
-mod load_sampling;
 mod metrics;
 mod node;
 mod proxy;
 mod read_batch;
-mod request_log;
 mod response;
 mod route;
 mod smart_http;
+mod task_queue;
 mod tls;
 mod token;
 

@@ -29,7 +29,7 @@ pub(crate) enum RouteClass {
     Other,
 }
 
-pub(crate) const ROUTE_LABELS: [&str; 7] =
+const ROUTE_LABELS: [&str; 7] =
     ["fetch_discovery", "upload_pack", "push_discovery", "receive_pack", "ref", "api", "other"];
 const STATUS_LABELS: [&str; 4] = ["2xx", "4xx", "503", "504"];
 
@@ -65,7 +65,7 @@ fn register_histograms<const COUNT: usize>(
     values: [&'static str; COUNT],
 ) -> [Histogram; COUNT] {
     let family = Family::<Labels<1>, Histogram>::new_with_constructor(|| {
-        Histogram::new(exponential_buckets(0.000_25, 2.0, 21))
+        Histogram::new(exponential_buckets(0.000_25, 2.0, 18))
     });
     registry.register(name, help, family.clone());
     values.map(|value| family.get_or_create_owned(&[(label, value)]))
@@ -89,7 +89,7 @@ impl Metrics {
             request_durations: register_histograms(
                 &mut registry,
                 "http_request_duration_seconds",
-                "Time from the request headers to the end of the response body",
+                "Time from the request headers to the response headers",
                 "route",
                 ROUTE_LABELS,
             ),

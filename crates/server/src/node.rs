@@ -16,10 +16,10 @@ use tokio_rustls::TlsAcceptor;
 use crate::NodeError;
 use crate::blocking::BlockingTasks;
 use crate::budget::ByteBudget;
-use crate::connection::{ConnectionTable, Executors, start_listeners};
+use crate::connection::{ConnectionTable, Executors, accept_connections, bind_listener};
+use crate::hot_repositories::HotRepositories;
 use crate::metrics::Metrics;
 use crate::proxy::PeerRequestHandler;
-use crate::request_log::SlowRequestLog;
 use crate::tls::load_acceptor;
 use crate::token::TokenAuthority;
 
@@ -33,10 +33,10 @@ pub(crate) struct Server {
     pub tls_acceptor: Option<RwLock<TlsAcceptor>>,
     pub connections: Arc<ConnectionTable>,
     pub executors: Executors,
+    pub hot_repositories: HotRepositories,
     pub budgets: Budgets,
     pub blocking_tasks: BlockingTasks,
     pub metrics: Metrics,
-    pub slow_requests: SlowRequestLog,
     pub shutdown: Shutdown,
 }
 
@@ -137,21 +137,24 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
             _ = interrupts.recv() => {}
         }
     };
+    let listener = bind_listener(address).map_err(|reason| NodeError::Listen { address, reason })?;
     let server = Arc::new(Server {
         metrics: Metrics::new(&cluster),
         budgets: Budgets::new(&cluster.context.config, cluster.context.memory_budget.clone()),
         blocking_tasks: BlockingTasks::new(cluster.clone()),
+        hot_repositories: HotRepositories::new(
+            cluster.context.config.worker_threads,
+            cluster.repositories.has_contention.clone(),
+        ),
         cluster,
         tokens,
         tls_acceptor,
         connections,
         executors,
-        slow_requests: SlowRequestLog::default(),
         shutdown: Shutdown::default(),
     });
     server.cluster.proxy.set_handler(Box::new(PeerRequestHandler(server.clone())));
-    let acceptors =
-        start_listeners(&server, address).map_err(|reason| NodeError::Listen { address, reason })?;
+    let acceptor = tokio::spawn(accept_connections(server.clone(), listener));
     tracing::info!(%address, is_https = server.tls_acceptor.is_some(), "listening for clients");
 
     let reload_on_hangups = async {
@@ -159,12 +162,12 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
             server.reload_files();
         }
     };
-    // These run on the main thread, so a queue on an event loop does not delay them.
+    // These run on the main thread, so a queue on the workers does not delay them.
     let background = async {
         tokio::join!(
             reload_on_hangups,
             server.connections.run_eviction(),
-            server.cluster.slowness.run_probes(async || server.executors.visit_loop().await)
+            server.executors.measure_queue_delays()
         )
     };
     tokio::select! {
@@ -179,7 +182,7 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
             tracing::warn!("requests are still in progress after {SHUTDOWN_TIMEOUT:?}");
         }
     }
-    drop(acceptors);
+    acceptor.abort();
     server.cluster.stop_node().await;
     Ok(())
 }

@@ -2,14 +2,13 @@
 
 use std::sync::Arc;
 
-use http::header::{
-    ACCEPT_ENCODING, AUTHORIZATION, CONNECTION, DATE, IF_NONE_MATCH, IF_RANGE, RANGE, TRANSFER_ENCODING,
-};
-use http::{HeaderName, HeaderValue, Request};
+use http::header::{ACCEPT_ENCODING, AUTHORIZATION, CONNECTION, DATE, TRANSFER_ENCODING};
+use http::{HeaderName, HeaderValue, Method, Request, Uri};
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
-use refquorum_cluster::{Error as ClusterError, Forwarded, ProxiedWrite, ProxyHandler, UnclaimedWrite};
-use refquorum_scheduler::{Flow, Phase, RequestClass, get_current_flow, start_phase};
+use refquorum_cluster::{
+    Error as ClusterError, Forwarded, ProxiedWrite, ProxyHandler, ProxyLimit, UnclaimedWrite,
+};
 use refquorum_transport::body::{box_body, create_full_body};
 use refquorum_transport::{Body, BoxFuture, ShortRequest};
 use refquorum_types::NodeId;
@@ -17,42 +16,57 @@ use tokio::sync::oneshot;
 
 use crate::api::refs::build_transaction_response;
 use crate::call::{Call, Origin};
-use crate::connection::get_loop_index;
-use crate::dispatch::handle_request;
+use crate::connection::{ExecutorKind, get_executor_kind};
+use crate::dispatch::{REQUEST_ID_HEADER, handle_request};
 use crate::error::Result;
 use crate::node::Server;
-use crate::request_log::REQUEST_ID_HEADER;
 use crate::response::Response;
 use crate::route::{RepositoryRoute, Route, find_parameter};
 use crate::smart_http::GIT_PROTOCOL_HEADER;
 
 /// Marks the refusal of a node that is shutting down, which another replica would not repeat.
 const SHUTDOWN_HEADER: HeaderName = HeaderName::from_static("refquorum-shutdown");
+/// Hot repositories leave the rest of the node's limit on proxied requests to the others.
+static HOT_LIMIT: ProxyLimit = ProxyLimit::new(3584, "requests to hot repositories");
+/// So do long polls, each of which counts for minutes.
+static LONG_POLL_LIMIT: ProxyLimit = ProxyLimit::new(3072, "long polls");
 
 pub(crate) struct PeerRequestHandler(pub Arc<Server>);
 
 impl ProxyHandler for PeerRequestHandler {
     fn serve_request(&self, request: Request<Body>, hop_count: u8) -> BoxFuture<'static, Response> {
+        let kind = self.select_executor_kind(request.method(), request.uri());
         let (server, response) = (self.0.clone(), serve_peer_request(self.0.clone(), request, hop_count));
         Box::pin(async move {
-            if get_loop_index().is_some() {
+            if !kind.is_hot || get_executor_kind().is_hot {
                 return response.await;
             }
             let (mut sender, receiver) = oneshot::channel();
             let task = async move {
                 tokio::select! {
-                    biased;
-                    () = sender.closed() => {}
                     response = response => drop(sender.send(response)),
+                    () = sender.closed() => {}
                 }
             };
-            server.executors.select_worker_executor().spawn_task(Box::pin(task));
+            server.executors.spawn_task(ExecutorKind::HOT_WORKERS, Box::pin(task));
             receiver.await.expect("the executors outlive the requests")
         })
     }
 
-    fn spawn_short_request(&self, task: BoxFuture<'static, ()>) {
-        self.0.executors.select_loop_executor().spawn_task(task);
+    /// Like those of clients, the reads of peers run on the reader threads, where they cannot delay a push.
+    fn spawn_short_request(&self, uri: &Uri, task: BoxFuture<'static, ()>) {
+        let method = if uri.path().ends_with("/git-upload-pack") { &Method::POST } else { &Method::GET };
+        self.0.executors.spawn_task(self.select_executor_kind(method, uri), task);
+    }
+}
+
+impl PeerRequestHandler {
+    fn select_executor_kind(&self, method: &Method, uri: &Uri) -> ExecutorKind {
+        let Ok(route) = Route::parse_request(method, uri.path(), uri.query()) else {
+            return ExecutorKind::WORKERS;
+        };
+        let is_hot = |name| self.0.hot_repositories.is_hot(name, route.is_read());
+        ExecutorKind { is_reader: route.is_read(), is_hot: route.get_repository_name().is_some_and(is_hot) }
     }
 }
 
@@ -74,7 +88,6 @@ fn is_ref_read(call: &Call<'_>, route: Route<'_>) -> bool {
     match route {
         RepositoryRoute::FetchDiscovery | RepositoryRoute::PushDiscovery | RepositoryRoute::ListRefs => true,
         RepositoryRoute::ReadRef { .. } => find_parameter(call.head.uri.query(), "wait_seconds").is_none(),
-        RepositoryRoute::LookUpRefs => true,
         RepositoryRoute::UploadPack => {
             call.body.get(4..).is_some_and(|line| line.starts_with(b"command=ls-refs"))
         }
@@ -84,14 +97,14 @@ fn is_ref_read(call: &Call<'_>, route: Route<'_>) -> bool {
 
 /// Proxies any request other than a push.
 pub(crate) async fn forward_route(call: &Call<'_>, nodes: &[NodeId], route: Route<'_>) -> Result<Response> {
+    let is_long_poll =
+        matches!(route, Route::Repository(_, RepositoryRoute::ReadRef { .. })) && !is_ref_read(call, route);
+    let _permit = is_long_poll.then(|| LONG_POLL_LIMIT.take_permit()).transpose()?;
     let create_request = || {
         let mut request = Request::new(create_full_body(call.body.clone()));
         if is_ref_read(call, route) {
             request.extensions_mut().insert(ShortRequest);
-        } else if matches!(route, Route::Admin(_) | Route::Repository(_, RepositoryRoute::CreateMerge))
-            && route.is_write()
-            && !call.head.method.is_safe()
-        {
+        } else if matches!(route, Route::Admin(_)) && route.is_write() && !call.head.method.is_safe() {
             request.extensions_mut().insert(UnclaimedWrite);
         }
         Ok(request)
@@ -115,17 +128,13 @@ pub(crate) async fn forward_call(
     is_write: bool,
     mut create_request: impl FnMut() -> Result<Request<Body>>,
 ) -> Result<Forwarded> {
-    let _timer = start_phase(Phase::Proxy);
-    // A long poll counts for minutes, so those of all repositories have one share.
-    let is_long_poll = find_parameter(call.head.uri.query(), "wait_seconds").is_some();
-    let flow = if is_long_poll { Flow::new((), RequestClass::Watch) } else { get_current_flow() };
-    let _permit = call.server.cluster.context.shares.proxied_requests.try_acquire_permit(flow, 1)?;
+    let _permit = get_executor_kind().is_hot.then(|| HOT_LIMIT.take_permit()).transpose()?;
     let mut last_error = ClusterError::Elsewhere(Vec::new());
     for index in 0..nodes.len() {
         let mut request = create_request()?;
         *request.method_mut() = call.head.method.clone();
         *request.uri_mut() = call.head.uri.path_and_query().cloned().map(Into::into).unwrap_or_default();
-        for name in [AUTHORIZATION, ACCEPT_ENCODING, IF_NONE_MATCH, IF_RANGE, RANGE, GIT_PROTOCOL_HEADER] {
+        for name in [AUTHORIZATION, ACCEPT_ENCODING, GIT_PROTOCOL_HEADER] {
             if let Some(value) = call.head.headers.get(&name) {
                 request.headers_mut().insert(name, value.clone());
             }

@@ -1,4 +1,4 @@
-//! Combines the ref reads that one event loop has ready for a repository into one read of the replica.
+//! Combines the ref reads that one reader thread has ready for a repository into one read of the replica.
 //!
 //! The requests of a batch share the opened repository, the event for the replica, the wakeup and the snapshot,
 //! so each touches almost no memory that another core writes. The read starts after the last one has joined,
@@ -12,12 +12,11 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use refquorum_cluster::{Error as ClusterError, RefSnapshot, Repository, Selector};
-use refquorum_scheduler::{Phase, start_phase};
 use refquorum_types::RepositoryName;
 use tokio::sync::SetOnce;
 
 use crate::call::Call;
-use crate::connection::get_loop_index;
+use crate::connection::get_executor_kind;
 use crate::error::Result;
 
 /// A batch waits for every undecided update of its refs. This bounds the reads that one such update delays.
@@ -50,7 +49,7 @@ impl ReadBatch {
         Ok(Arc::new(Self { repository, selectors: Mutex::new(None), result: SetOnce::new() }))
     }
 
-    /// Joins this thread's batch for the repository, or starts one if this is an event loop.
+    /// Joins this thread's batch for the repository, or starts one if this is a reader thread.
     pub async fn open_shared(call: &Call<'_>, name: &RepositoryName) -> Result<Arc<Self>> {
         let is_joinable = |batch: &Arc<Self>| {
             call.claims.check_key(&batch.get_token_key()).is_ok()
@@ -67,11 +66,11 @@ impl ReadBatch {
             return Ok(batch);
         }
         let batch = Self::open_alone(call, name).await?;
-        if get_loop_index().is_some() {
+        if get_executor_kind().is_reader {
             *batch.selectors.lock() = Some(Vec::with_capacity(MAX_SELECTOR_COUNT / 2));
             OPEN_BATCHES.with_borrow_mut(|batches| batches.insert(name.clone(), batch.clone()));
-            // The new task runs after the requests of this time slice.
-            tokio::task::spawn(batch.clone().run_read());
+            // The new task runs after those that are ready now.
+            tokio::task::spawn_local(batch.clone().run_read());
         }
         Ok(batch)
     }
@@ -90,7 +89,6 @@ impl ReadBatch {
 
     /// Like [`Repository::read_refs`], as a part of the batch if that has not started.
     pub async fn read_shared_refs(&self, selectors: &[Selector]) -> Result<Cow<'_, RefSnapshot>> {
-        let _timer = start_phase(Phase::Barrier);
         // The listing of a directory would make the batch wait for the updates of many more refs.
         let is_directory = |selector: &Selector| matches!(selector, Selector::Prefix(prefix) if prefix.is_empty() || prefix.ends_with('/'));
         let has_joined = matches!(selectors.len(), 1..=MAX_SELECTOR_COUNT)

@@ -32,7 +32,6 @@ pub(crate) enum PublicRoute {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum AdminRoute<'a> {
     IssueToken,
-    IssueServiceToken,
     ListAllRepositories,
     ListRepositories { owner: &'a str },
     CreateRepository(&'a str),
@@ -43,16 +42,12 @@ pub(crate) enum AdminRoute<'a> {
     CollectGarbage(&'a str),
     ListUnclonableRefs(&'a str),
     RevokeToken,
-    ReadEvents,
     DescribeCluster,
-    DescribeLoad,
-    DescribeRoutes,
     DrainNode(&'a str),
     ReplaceNode(&'a str),
     DeclareNodeLost(&'a str),
     ActivateNode(&'a str),
     RemoveNode(&'a str),
-    CreateCluster,
     RecoverGroups,
     ListDivergences,
     ResolveDivergence,
@@ -68,19 +63,13 @@ pub(crate) enum RepositoryRoute<'a> {
     Describe,
     ListReplicas,
     ListRefs,
-    ReadEvents,
     ReadRef { name: &'a str },
-    LookUpRefs,
     UpdateRefs,
     ListHistory { name: &'a str },
     ReadCommit { revision: &'a str },
-    ListCommits { revision: &'a str },
-    FindMergeBases,
-    CompareRevisions,
     ReadTree { path: &'a str },
     ReadFile { path: &'a str },
     CreateCommit,
-    CreateMerge,
 }
 
 impl<'a> Route<'a> {
@@ -105,6 +94,14 @@ impl<'a> Route<'a> {
         }
     }
 
+    /// Returns the name of the repository whose token the route needs.
+    pub fn get_repository_name(self) -> Option<&'a str> {
+        match self {
+            Self::Repository(name, _) | Self::Push(name) => Some(name),
+            Self::Public(_) | Self::Admin(_) => None,
+        }
+    }
+
     /// Returns whether a repeated request can have an effect that the first one did not have.
     pub fn is_write(self) -> bool {
         match self {
@@ -112,22 +109,13 @@ impl<'a> Route<'a> {
             Self::Admin(route) => !matches!(
                 route,
                 AdminRoute::IssueToken
-                    | AdminRoute::IssueServiceToken
-                    | AdminRoute::ReadEvents
                     | AdminRoute::ListRepositories { .. }
                     | AdminRoute::CollectGarbage(_)
                     | AdminRoute::ListUnclonableRefs(_)
                     | AdminRoute::DescribeCluster
-                    | AdminRoute::DescribeLoad
-                    | AdminRoute::DescribeRoutes
             ),
             Self::Repository(_, route) => {
-                matches!(
-                    route,
-                    RepositoryRoute::UpdateRefs
-                        | RepositoryRoute::CreateCommit
-                        | RepositoryRoute::CreateMerge
-                )
+                matches!(route, RepositoryRoute::UpdateRefs | RepositoryRoute::CreateCommit)
             }
             Self::Push(_) => true,
         }
@@ -153,19 +141,10 @@ impl<'a> Route<'a> {
             }
             Self::Admin(AdminRoute::DeleteRepository(_)) => &["deleted_only", "purge"],
             Self::Admin(AdminRoute::ListUnclonableRefs(_)) => &["audit"],
-            Self::Repository(_, ListRefs) => &["limit", "prefix", "start_after"],
-            Self::Admin(AdminRoute::ReadEvents) | Self::Repository(_, ReadEvents) => {
-                &["cursor", "wait_seconds"]
-            }
+            Self::Repository(_, ListRefs) => &["prefix"],
             Self::Repository(_, ReadRef { .. }) => &["known_oid", "wait_seconds"],
             Self::Repository(_, ListHistory { .. }) => &["limit", "cursor"],
-            Self::Repository(_, ListCommits { .. }) => &["exclude", "limit", "cursor"],
-            Self::Repository(_, FindMergeBases) => &["base", "head"],
-            Self::Repository(_, CompareRevisions) => {
-                &["base", "head", "from_merge_base", "patch", "limit", "cursor"]
-            }
-            Self::Repository(_, ReadTree { .. }) => &["revision", "recursive", "limit", "cursor"],
-            Self::Repository(_, ReadFile { .. }) => &["revision"],
+            Self::Repository(_, ReadTree { .. } | ReadFile { .. }) => &["revision"],
             Self::Admin(_) | Self::Repository(..) => &[],
         };
         let mut pairs = query.into_iter().flat_map(|query| query.split('&')).filter(|pair| !pair.is_empty());
@@ -178,26 +157,6 @@ impl<'a> Route<'a> {
         })
     }
 
-    pub fn get_repository_name(self) -> Option<&'a str> {
-        use AdminRoute::*;
-        match self {
-            Self::Repository(name, _)
-            | Self::Push(name)
-            | Self::Admin(
-                CreateRepository(name)
-                | UpdateRepository(name)
-                | DeleteRepository(name)
-                | UndeleteRepository(name)
-                | RenameRepository(name)
-                | CollectGarbage(name)
-                | ListUnclonableRefs(name)
-                | CreateDedication(name)
-                | DeleteDedication(name),
-            ) => Some(name),
-            Self::Public(_) | Self::Admin(_) => None,
-        }
-    }
-
     pub fn get_class(self) -> RouteClass {
         match self {
             Self::Public(_) => RouteClass::Other,
@@ -205,9 +164,7 @@ impl<'a> Route<'a> {
             Self::Repository(_, RepositoryRoute::FetchDiscovery) => RouteClass::FetchDiscovery,
             Self::Repository(_, RepositoryRoute::PushDiscovery) => RouteClass::PushDiscovery,
             Self::Repository(_, RepositoryRoute::UploadPack) => RouteClass::UploadPack,
-            Self::Repository(_, RepositoryRoute::ReadRef { .. } | RepositoryRoute::LookUpRefs) => {
-                RouteClass::Ref
-            }
+            Self::Repository(_, RepositoryRoute::ReadRef { .. }) => RouteClass::Ref,
             Self::Admin(_) | Self::Repository(..) => RouteClass::Api,
         }
     }
@@ -221,7 +178,7 @@ fn find_route<'a>(method: &str, path: &'a str, query: Option<&str>) -> Option<Ro
         ("GET", "/servingz") => Some(Route::Public(PublicRoute::Serving)),
         ("GET", "/readyz") => Some(Route::Public(PublicRoute::Readiness)),
         ("GET", "/metrics") => Some(Route::Public(PublicRoute::Metrics)),
-        _ => find_git_route(method, path.strip_prefix('/')?.trim_start_matches('/'), query),
+        _ => find_git_route(method, path.strip_prefix('/')?, query),
     })
 }
 
@@ -255,9 +212,7 @@ fn find_api_route<'a>(method: &str, path: &'a str) -> Option<Route<'a>> {
         (_, ("repos", rest)) if rest.contains('/') => find_repository_route(method, rest),
         ("GET", ("repos", "")) if path == "repos" => Some(Route::Admin(AdminRoute::ListAllRepositories)),
         ("GET", ("repos", owner)) => Some(Route::Admin(AdminRoute::ListRepositories { owner })),
-        ("GET", ("events", "")) => Some(Route::Admin(AdminRoute::ReadEvents)),
         ("POST", ("tokens", "")) => Some(Route::Admin(AdminRoute::IssueToken)),
-        ("POST", ("tokens", "service")) => Some(Route::Admin(AdminRoute::IssueServiceToken)),
         ("POST", ("tokens", "revoke")) => Some(Route::Admin(AdminRoute::RevokeToken)),
         (_, ("cluster", rest)) => find_cluster_route(method, rest).map(Route::Admin),
         ("GET", ("openapi.json", "")) => Some(Route::Public(PublicRoute::OpenApi)),
@@ -269,9 +224,6 @@ fn find_cluster_route<'a>(method: &str, path: &'a str) -> Option<AdminRoute<'a>>
     let (collection, item) = path.split_once('/').unwrap_or((path, ""));
     Some(match (method, collection, item.split_once('/')) {
         ("GET", "", _) if item.is_empty() => AdminRoute::DescribeCluster,
-        ("POST", "", _) if item.is_empty() => AdminRoute::CreateCluster,
-        ("GET", "load", _) if item.is_empty() => AdminRoute::DescribeLoad,
-        ("GET", "routes", _) if item.is_empty() => AdminRoute::DescribeRoutes,
         ("POST", "nodes", Some((node, "drain"))) => AdminRoute::DrainNode(node),
         ("POST", "nodes", Some((node, "replace"))) => AdminRoute::ReplaceNode(node),
         ("POST", "nodes", Some((node, "declare-lost"))) => AdminRoute::DeclareNodeLost(node),
@@ -298,19 +250,13 @@ fn find_repository_route<'a>(method: &str, path: &'a str) -> Option<Route<'a>> {
         ("POST", "gc", "") => return Some(Route::Admin(AdminRoute::CollectGarbage(name))),
         ("GET", "unclonable-refs", "") => return Some(Route::Admin(AdminRoute::ListUnclonableRefs(name))),
         ("GET", "", "") => RepositoryRoute::Describe,
-        ("GET", "events", "") => RepositoryRoute::ReadEvents,
         ("GET", "replicas", "") => RepositoryRoute::ListReplicas,
         ("GET", "refs", "") => RepositoryRoute::ListRefs,
         ("GET", "refs", _) => RepositoryRoute::ReadRef { name: rest },
-        ("POST", "ref-lookups", "") => RepositoryRoute::LookUpRefs,
         ("POST", "ref-transactions", "") => RepositoryRoute::UpdateRefs,
         ("GET", "history", name) => RepositoryRoute::ListHistory { name },
         ("POST", "commits", "") => RepositoryRoute::CreateCommit,
-        ("POST", "merges", "") => RepositoryRoute::CreateMerge,
         ("GET", "commits", revision) if !revision.is_empty() => RepositoryRoute::ReadCommit { revision },
-        ("GET", "log", revision) if !revision.is_empty() => RepositoryRoute::ListCommits { revision },
-        ("GET", "merge-bases", "") => RepositoryRoute::FindMergeBases,
-        ("GET", "compare", "") => RepositoryRoute::CompareRevisions,
         ("GET", "trees", path) => RepositoryRoute::ReadTree { path },
         ("GET", "files", path) => RepositoryRoute::ReadFile { path },
         // A client may encode the slashes of a ref name.
@@ -350,7 +296,6 @@ mod tests {
                 create_route(RepositoryRoute::FetchDiscovery),
             ),
             ("GET", "/a/b/info/refs?service=git-receive-pack", create_route(RepositoryRoute::PushDiscovery)),
-            ("POST", "//a/b.git/git-receive-pack", Ok(Route::Push("a/b"))),
             ("GET", "/a/b.git/info/refs", Err(404)),
             ("GET", "/a/b.git/git-upload-pack", Err(405)),
             ("POST", "/api/v1/git-receive-pack", Ok(Route::Push("api/v1"))),

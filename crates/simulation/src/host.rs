@@ -7,20 +7,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::RngExt;
 use refquorum_replication::{
-    BallotClock, FetchRequest, Host, Message, NodeBarrier, NodeBarriers, ReadError, Record, Registers,
-    Sequence, Summary, Timestamp, UpdateOutcome,
+    BallotClock, FetchRequest, Host, Message, ReadError, Record, Registers, Sequence, Timestamp,
+    UpdateOutcome,
 };
 use refquorum_types::{Epoch, Group, LogPosition, NodeId, ObjectId};
 
 use crate::disk::{Disk, Entry};
-use crate::node_barriers::REPOSITORY;
 use crate::objects::{ObjectSet, build_object_set};
 use crate::{Envelope, NODE_COUNT, OperationId, Random};
 
 pub(crate) enum Effect {
     Send(Envelope),
     Append { have_registers_changed: bool },
-    StartNodeBarrier(Sequence, Epoch),
     Sync(LogPosition),
     Fetch(FetchRequest),
     CompleteRead(OperationId, Result<Registers, ReadError>),
@@ -65,8 +63,6 @@ impl Machine {
 pub(crate) struct SimulatedHost {
     pub machine: Rc<RefCell<Machine>>,
     pub ballot_clock: Rc<BallotClock>,
-    /// `None` if the scenario uses only the barriers of the replica.
-    pub node_barriers: Option<Rc<RefCell<NodeBarriers>>>,
 }
 
 impl SimulatedHost {
@@ -128,21 +124,6 @@ impl Host for SimulatedHost {
         let mut machine = self.machine.borrow_mut();
         let is_import = machine.find_voting_seat().is_none();
         machine.disk.append_entry(Entry::Records { records, digest, is_import })
-    }
-
-    fn record_change(&mut self, summary: Summary) {
-        self.node_barriers
-            .iter()
-            .for_each(|barriers| barriers.borrow_mut().record_change(&REPOSITORY, summary));
-    }
-
-    fn start_node_barrier(&mut self, barrier: &NodeBarrier) -> bool {
-        let Some(barriers) = &self.node_barriers else { return false };
-        let is_started = barriers.borrow_mut().start_barrier(&REPOSITORY, barrier, self.get_time());
-        if is_started {
-            self.queue_effect(Effect::StartNodeBarrier(barrier.id, barrier.epoch));
-        }
-        is_started
     }
 
     fn append_ballot_ceiling(&self, round: u64) -> LogPosition {

@@ -25,8 +25,6 @@ mod model;
 pub mod mutation;
 mod network;
 mod node;
-mod node_barriers;
-mod node_pairs;
 mod objects;
 mod scenario;
 mod schedule;

@@ -4,7 +4,7 @@ use rand::RngExt;
 use refquorum_replication::{Replica, Selector, UpdateOutcome};
 use refquorum_types::SEAT_COUNT;
 
-use crate::model::{CLIENT_NAMES, NAMES};
+use crate::model::NAMES;
 use crate::simulation::Event;
 use crate::{NODE_COUNT, OperationId, Outcome, Simulation, Violation};
 
@@ -24,7 +24,7 @@ impl Simulation {
             self.probe_node(node, |simulation| {
                 simulation.start_read(node, Selector::Prefix("".into()), true)
             })?;
-            let name = CLIENT_NAMES[self.random.random_range(1..CLIENT_NAMES.len())];
+            let name = NAMES[self.random.random_range(1..NAMES.len())];
             self.probe_node(node, |simulation| simulation.start_push(node, &[name]))?;
         }
         if !self.scenario.has_arbitrary_timeouts {
@@ -111,7 +111,7 @@ impl Simulation {
             let (name_index, removes_descendants) = (self.random.random_range(0..3), self.random.random());
             match name_index {
                 0 => self.start_rename(node, removes_descendants),
-                _ => self.start_push(node, &[CLIENT_NAMES[CLIENT_NAMES.len() - name_index]]),
+                _ => self.start_push(node, &[NAMES[NAMES.len() - name_index]]),
             };
             let interval = self.sample_duration(32 * self.scenario.sync_latency);
             self.advance_time(interval)?;

@@ -9,10 +9,8 @@ use refquorum_replication::{Transaction, TransactionId, Value};
 
 /// The register that holds a repository's rename and deletion state.
 pub(crate) const ROOT_NAME: &str = "refs";
-/// Every name that a simulation may write: [`CLIENT_NAMES`], and the ranges that purges write.
-pub(crate) const NAMES: [&str; 9] =
-    [ROOT_NAME, "refs/a", "refs/a/b", "refs/a/c", "refs/d", "refs/e", "refs/*", "refs/a*", "refs/a/*"];
-pub(crate) const CLIENT_NAMES: &[&str] = NAMES.split_at(6).0;
+/// Every name that a simulation may write.
+pub(crate) const NAMES: [&str; 6] = [ROOT_NAME, "refs/a", "refs/a/b", "refs/a/c", "refs/d", "refs/e"];
 
 /// One item for each of [`NAMES`].
 pub(crate) type ByName<T> = [T; NAMES.len()];
@@ -21,9 +19,9 @@ pub(crate) fn get_name_index(name: &str) -> usize {
     NAMES.iter().position(|other| *other == name).unwrap_or_else(|| panic!("{name} is not one of {NAMES:?}"))
 }
 
-/// Returns whether `name` is `directory`, which may be a range, or lies in it. No ref in [`NAMES`] extends another's component.
+/// Returns whether `name` is `directory` or lies in it. No name in [`NAMES`] extends another's component.
 pub(crate) fn is_in_directory(name: &str, directory: &str) -> bool {
-    name.strip_prefix(directory.trim_end_matches('*')).is_some_and(|rest| rest != "*" || name == directory)
+    name.starts_with(directory)
 }
 
 pub(crate) fn are_overlapping(left: &str, right: &str) -> bool {

@@ -92,22 +92,12 @@ impl Simulation {
             Delivery::Hold => return self.network.held_envelopes.push(envelope),
         }
         let loss_probability = self.scenario.loss_probabilities[get_message_kind(&envelope.message)];
-        self.transmit_event(sender, receiver, loss_probability, Event::Message(Box::new(envelope)));
-    }
-
-    pub(crate) fn transmit_event(
-        &mut self,
-        sender: usize,
-        receiver: usize,
-        loss_probability: f64,
-        event: Event,
-    ) {
         if self.network.blocked_links[sender][receiver] || self.random.random_bool(loss_probability) {
             return;
         }
         if self.random.random_bool(self.scenario.duplication_probability) {
             let delay = self.sample_duration(self.scenario.max_long_delay);
-            self.schedule_event(delay, receiver, event.clone());
+            self.schedule_event(delay, receiver, Event::Message(Box::new(envelope.clone())));
         }
         let mut delay = self.sample_delay(self.scenario.latencies[sender][receiver]);
         if self.scenario.preserves_order {
@@ -115,7 +105,7 @@ impl Simulation {
             delay = delay.max(delivery_time.saturating_sub(self.now));
             *delivery_time = self.now + delay;
         }
-        self.schedule_event(delay, receiver, event);
+        self.schedule_event(delay, receiver, Event::Message(Box::new(envelope)));
     }
 
     pub(crate) fn deliver_envelope(&mut self, envelope: Envelope) {
@@ -191,14 +181,12 @@ impl Simulation {
                 self.nodes[node].get_process_mut().ballot_clock.observe_round(round);
             }
             self.check_merge_mark(node, peer);
-            self.poll_changes(node, peer);
             let own_digest = self.nodes[node].machine.borrow().disk.current.digest;
             if self.scenario.runs_anti_entropy && digest != own_digest {
                 self.set_merge_mark(node, peer);
                 self.call_replica(node, |replica| replica.request_peer_changes(NodeId(peer as u64)));
             }
         }
-        self.change_other_repositories(node);
         let delay = self.sample_delay(self.scenario.heartbeat_interval);
         self.schedule_event(delay, node, Event::Heartbeat);
     }

@@ -6,16 +6,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
-use refquorum_replication::{
-    BallotClock, FetchKind, FetchRequest, NodeBarriers, Replica, Sequence, Settings, Timestamp,
-};
+use refquorum_replication::{BallotClock, FetchKind, FetchRequest, Replica, Sequence, Timestamp};
 use refquorum_types::{LogPosition, NodeId};
 
 use crate::disk::{Disk, Image};
 use crate::host::{Effect, Machine, SimulatedHost};
 use crate::membership::Join;
 use crate::network::MergeMark;
-use crate::node_barriers::PeerStates;
 use crate::objects::{ObjectSet, build_object_set};
 use crate::simulation::Event;
 use crate::{NODE_COUNT, OperationId, Random, Simulation};
@@ -40,9 +37,6 @@ impl From<FetchKind> for PinOwner {
 /// The state that a crash destroys.
 pub(crate) struct Process {
     pub ballot_clock: Rc<BallotClock>,
-    pub node_barriers: Rc<RefCell<NodeBarriers>>,
-    /// What all nodes had durably at the start of each node barrier.
-    pub barrier_states: BTreeMap<Sequence, PeerStates>,
     /// `None` while the repository is unloaded.
     pub replica: Option<Box<Replica<SimulatedHost>>>,
     pub pins: BTreeMap<PinOwner, ObjectSet>,
@@ -136,11 +130,6 @@ impl Simulation {
         drop(machine);
         self.nodes[node].process = Some(Process {
             ballot_clock,
-            node_barriers: Rc::new(RefCell::new(NodeBarriers::new(
-                proposer,
-                Settings::clone(&self.scenario.settings),
-            ))),
-            barrier_states: BTreeMap::new(),
             replica: None,
             pins: BTreeMap::new(),
             join: Join::default(),
@@ -166,11 +155,7 @@ impl Simulation {
         let process = self.nodes[node].get_process_mut();
         let replica = process.replica.get_or_insert_with(|| {
             let stored = machine.borrow().disk.current.build_stored_state();
-            let host = SimulatedHost {
-                machine: machine.clone(),
-                ballot_clock: process.ballot_clock.clone(),
-                node_barriers: self.scenario.uses_node_barriers.then(|| process.node_barriers.clone()),
-            };
+            let host = SimulatedHost { machine: machine.clone(), ballot_clock: process.ballot_clock.clone() };
             let replica = Replica::new(host, self.scenario.settings.clone(), stored);
             self.checker.check_snapshot(node, replica.get_registers());
             Box::new(replica)
@@ -180,7 +165,6 @@ impl Simulation {
         for effect in effects {
             self.perform_effect(node, effect);
         }
-        self.perform_node_actions(node);
         self.arm_timer(node);
         result
     }
@@ -201,7 +185,6 @@ impl Simulation {
                     self.checker.check_snapshot(node, replica.get_registers());
                 }
             }
-            Effect::StartNodeBarrier(id, epoch) => self.record_peer_states(node, id, epoch),
             Effect::Sync(position) => self.schedule_sync(node, position),
             Effect::Fetch(request) => {
                 let delay = self.sample_delay(2 * self.scenario.latencies[node][request.source.0 as usize]);

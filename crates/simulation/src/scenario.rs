@@ -24,9 +24,6 @@ pub struct Scenario {
     pub(crate) total_clock_regression: Duration,
     /// Set if some reads defer their barrier, and some expedite it.
     pub(crate) varies_reads: bool,
-    pub uses_node_barriers: bool,
-    /// The probability of changes in other repositories before a heartbeat or a node barrier's reply.
-    pub(crate) other_change_probability: f64,
 
     /// One-way, indexed by sender and receiver.
     pub(crate) latencies: [[Duration; NODE_COUNT]; NODE_COUNT],
@@ -39,7 +36,6 @@ pub struct Scenario {
     pub(crate) long_delay_probability: f64,
     pub(crate) max_long_delay: Duration,
     pub(crate) loss_probabilities: [f64; MESSAGE_KIND_COUNT],
-    pub(crate) node_message_loss_probability: f64,
     pub(crate) duplication_probability: f64,
     pub(crate) fetch_failure_probability: f64,
     /// The probability that a node misjudges whether a peer is responsive.
@@ -121,14 +117,6 @@ fn generate_settings(random: &mut Random, is_arbitrary: bool) -> Settings {
             _ => defaults.max_inline_weight,
         },
         max_registers_size: defaults.max_registers_size,
-        min_unchanged_time: choose_value(
-            random,
-            &[Duration::ZERO, Duration::ZERO, defaults.min_unchanged_time / divisor],
-        ),
-        change_log_capacity: choose_value(random, &[2, 3, 16, 16]),
-        max_reported_change_count: choose_value(random, &[1, 2, 16]),
-        scan_page_length: choose_value(random, &[1, 16, 16]),
-        misses_per_scan_page: choose_value(random, &[1, 1, 2]),
     }
 }
 
@@ -142,9 +130,6 @@ impl Scenario {
             clock_rate_percents: [100; NODE_COUNT],
             total_clock_regression: Duration::ZERO,
             varies_reads: false,
-            uses_node_barriers: false,
-            other_change_probability: 0.0,
-            node_message_loss_probability: 0.0,
             latencies: build_latencies(Duration::from_micros(500), Duration::from_micros(12_500)),
             sync_latency: Duration::from_micros(400),
             background_latency: Duration::from_millis(1),
@@ -182,9 +167,6 @@ impl Scenario {
             }),
             total_clock_regression: Duration::ZERO,
             varies_reads: true,
-            uses_node_barriers: random.random_bool(0.6),
-            other_change_probability: choose_value(random, &[0.0, 0.05, 0.3]),
-            node_message_loss_probability: base_loss,
             latencies,
             sync_latency: Duration::from_micros(choose_value(random, &[50, 400, 2000])),
             background_latency: Duration::from_micros(choose_value(random, &[200, 1000, 5000])),
@@ -215,7 +197,6 @@ impl Scenario {
             has_arbitrary_timeouts: self.has_arbitrary_timeouts,
             clock_rate_percents: self.clock_rate_percents,
             varies_reads: self.varies_reads,
-            uses_node_barriers: self.uses_node_barriers,
             latencies: build_latencies(latency, 8 * latency),
             sync_latency: latency,
             background_latency: latency,
@@ -245,7 +226,7 @@ impl Workload {
             fault_probability: choose_value(random, &[0.03, 0.1, 0.3, 0.5]),
             faults: choose_subset(random, &Fault::WEIGHTS, fault_kind_probability),
             requests,
-            names: choose_subset(random, &crate::model::CLIENT_NAMES[1..], name_probability),
+            names: choose_subset(random, &crate::model::NAMES[1..], name_probability),
             node_affinity: choose_value(random, &[0.0, 0.5, 0.8]),
             deletion_probability: choose_value(random, &[0.1, 0.3, 0.6]),
             attachment_probability: choose_value(random, &[0.0, 0.8, 1.0]),

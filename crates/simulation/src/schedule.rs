@@ -14,8 +14,6 @@ use crate::{NODE_COUNT, Outcome, Random, Scenario, Simulation, Violation};
 pub struct Statistics {
     pub event_count: u64,
     pub answered_read_count: u64,
-    /// The replies to node barriers that counted for a barrier.
-    pub node_reply_count: u64,
     pub committed_count: u64,
     pub rejected_count: u64,
     pub refused_count: u64,
@@ -30,7 +28,6 @@ impl AddAssign for Statistics {
     fn add_assign(&mut self, other: Self) {
         self.event_count += other.event_count;
         self.answered_read_count += other.answered_read_count;
-        self.node_reply_count += other.node_reply_count;
         self.committed_count += other.committed_count;
         self.rejected_count += other.rejected_count;
         self.refused_count += other.refused_count;
@@ -54,9 +51,6 @@ pub fn run_schedule(seed: u64, is_traced: bool) -> Result<Statistics, Violation>
     for _ in 0..workload.step_count {
         if !random.random_bool(workload.node_affinity) {
             node = random.random_range(0..NODE_COUNT);
-        }
-        if simulation.scenario.uses_node_barriers {
-            simulation.issue_background_reads();
         }
         if random.random_bool(workload.fault_probability) {
             simulation.inject_fault(choose_weighted(&mut random, &workload.faults));

@@ -15,8 +15,7 @@ pub struct Script {
     run_steps: fn(&mut Simulation) -> Result<(), Violation>,
 }
 
-pub const SCRIPTS: [Script; 7] = [
-    Script { name: "node-pairs", run_steps: |_| crate::node_pairs::run_node_pairs() },
+pub const SCRIPTS: [Script; 6] = [
     Script { name: "divergence", run_steps: crate::divergence::run_divergences },
     Script { name: "update-during-recovery", run_steps: run_update_during_recovery },
     Script { name: "update-after-supersession", run_steps: run_update_after_supersession },

@@ -4,25 +4,22 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
-use refquorum_replication::{FetchKind, FetchRequest, NodeMessage, Registers, Replica};
+use refquorum_replication::{FetchKind, FetchRequest, Registers, Replica};
 use refquorum_types::{Epoch, Group, LogPosition, NodeId, Seat};
 
 use crate::checker::Checker;
 use crate::disk::Image;
 use crate::network::Network;
 use crate::node::Node;
-use crate::node_barriers::NodeBarrierEvent;
 use crate::objects::{CollectionStep, ObjectGraph};
 use crate::{Envelope, NODE_COUNT, Operation, OperationId, Random, Scenario, Statistics, Violation};
 
 /// A schedule with more events than this is in a livelock.
 const MAX_EVENT_COUNT: u64 = 1_000_000;
 
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub(crate) enum Event {
     Message(Box<Envelope>),
-    NodeMessage { sender: usize, message: NodeMessage },
-    NodeBarrier(Box<NodeBarrierEvent>),
     Timer(Duration),
     SyncEnd(LogPosition),
     FetchTransfer(FetchRequest),
@@ -38,7 +35,7 @@ pub(crate) enum Event {
 impl Event {
     /// Returns whether the event ends with the process that scheduled it.
     pub fn is_local(&self) -> bool {
-        !matches!(self, Self::Message(_) | Self::NodeMessage { .. } | Self::LearnGroup(_) | Self::Start)
+        !matches!(self, Self::Message(_) | Self::LearnGroup(_) | Self::Start)
     }
 }
 
@@ -183,8 +180,6 @@ impl Simulation {
         let may_crash = matches!(event, Event::Message(_) | Event::SyncEnd(_) | Event::Collection(_));
         match event {
             Event::Message(envelope) => self.deliver_envelope(*envelope),
-            Event::NodeMessage { sender, message } => self.deliver_node_message(node, sender, message),
-            Event::NodeBarrier(event) => self.handle_node_barrier_event(node, *event),
             Event::Timer(timer_at) => self.handle_timer(node, timer_at),
             Event::SyncEnd(position) => {
                 self.sync_log(node, position);

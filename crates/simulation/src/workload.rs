@@ -11,7 +11,7 @@ use refquorum_replication::{
 use refquorum_types::RefName;
 
 use crate::checker::Input;
-use crate::model::{CLIENT_NAMES, ROOT_NAME};
+use crate::model::{NAMES, ROOT_NAME};
 use crate::node::PinOwner;
 use crate::objects::{ObjectSet, build_object_set, build_value};
 use crate::scenario::Workload;
@@ -169,7 +169,7 @@ impl Simulation {
     }
 
     pub(crate) fn issue_request(&mut self, node: usize, request: Request, workload: &Workload) {
-        let any_name = CLIENT_NAMES[self.random.random_range(0..CLIENT_NAMES.len())];
+        let any_name = NAMES[self.random.random_range(0..NAMES.len())];
         let written_name = workload.names[self.random.random_range(0..workload.names.len())];
         let name = if self.random.random_bool(0.3) { any_name } else { written_name };
         let waits_while_lagging = self.random.random();

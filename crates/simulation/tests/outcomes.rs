@@ -138,6 +138,6 @@ fn has_no_unknown_outcome_beside_purges() {
             }
             simulation.advance_time(Duration::from_millis(1)).unwrap();
         }
-        assert!(simulation.get_registers(0).unwrap().get_version("refs/*") > 0, "seed={seed} has no purge");
+        assert!(simulation.get_registers(0).unwrap().get_version("refs") > 0, "seed={seed} has no purge");
     }
 }

@@ -12,7 +12,6 @@ fn run_seeds(seeds: std::ops::Range<u64>) {
     }
     let counts = [
         total.answered_read_count,
-        total.node_reply_count,
         total.committed_count,
         total.rejected_count,
         total.refused_count,

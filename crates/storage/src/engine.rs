@@ -63,8 +63,13 @@ impl Engine {
         let options = initial_space.limit_log(options);
         let health = Arc::new(Health::new(&options, directory.clone()));
         let write_load = WriteLoad::default();
-        let index =
-            Index::open_directory(&directory.index, is_new, &options, health.clone(), write_load.clone())?;
+        let index = Index::open_directory(
+            &directory.index,
+            is_new,
+            options.index_cache_bytes,
+            health.clone(),
+            write_load.clone(),
+        )?;
         let data_files = DataFiles::open_directory(&directory.data, &options, &index)?;
         let (ring, segments) = Ring::open_directory(&directory.log, &options)?;
         let ring = Arc::new(ring);

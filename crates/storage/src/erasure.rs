@@ -4,13 +4,13 @@ use std::io;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use refquorum_types::RepositoryId;
+use refquorum_types::{ObjectId, RepositoryId};
 use tokio::time::Instant;
 
+use crate::Storage;
 use crate::objects::compact_files_of_repositories;
 use crate::pacing::Urgency;
 use crate::record::Header;
-use crate::{RootSource, Storage};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The first pause between two collections that wait for pins. It doubles each time.
@@ -22,11 +22,11 @@ impl Storage {
     pub fn collect_all_garbage(
         &self,
         repository: &RepositoryId,
-        roots: impl RootSource,
+        get_roots: impl Fn() -> io::Result<Vec<ObjectId>>,
         pin_timeout: Duration,
     ) -> io::Result<u64> {
         let store = self.open_objects(repository);
-        let first = store.collect_garbage(Urgency::Requested, &roots)?;
+        let first = store.collect_garbage(Urgency::Requested, &get_roots)?;
         let (mut removed_count, mut remaining) = (first.removed_count, first.pinned_garbage);
         let (deadline, mut delay) = (Instant::now() + pin_timeout, FIRST_PIN_DELAY);
         while !remaining.is_empty() {
@@ -39,7 +39,7 @@ impl Storage {
             }
             self.pause_erasure(delay.min(remaining_time))?;
             delay *= 2;
-            let result = store.collect_garbage(Urgency::Requested, &roots)?;
+            let result = store.collect_garbage(Urgency::Requested, &get_roots)?;
             removed_count += result.removed_count;
             remaining.retain(|oid| result.pinned_garbage.contains(oid));
         }

@@ -52,9 +52,6 @@ pub enum Corruption {
     /// The bytes of one object. [`ObjectStore::repair_pack`](crate::ObjectStore::repair_pack) replaces them.
     #[error("object {oid} of repository {repository:?} failed its checksum")]
     Object { repository: RepositoryId, oid: ObjectId },
-    /// The index or a locator of packs. The next packing of the repository replaces it from local data.
-    #[error("pack index {file} of repository {repository:?} is damaged")]
-    PackIndex { repository: RepositoryId, file: u64 },
     /// The index, so any state may be lost. The node must be rebuilt from peers.
     #[error("the index is damaged: {detail}")]
     Index { detail: String },

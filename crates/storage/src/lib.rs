@@ -28,10 +28,8 @@ mod summaries;
 
 pub use batch::{MAX_KEY_LENGTH, StateBatch};
 pub use error::{Corruption, InsertError, OpenError};
-pub use index::range_hashes::RepositoryRange;
 pub use objects::{
-    IncomingPack, InstalledPacks, MAX_LOGGED_PACK_BYTES, ObjectStore, OfferedPack, PackPart, Pin,
-    ReceivedPack, RootSource, get_stored_size,
+    InstalledPacks, MAX_LOGGED_PACK_BYTES, ObjectStore, OfferedPack, Pin, ReceivedPack, get_stored_size,
 };
 pub use options::{CorruptionCallback, FatalErrorCallback, PackingOptions, StorageOptions};
 pub use pacing::Pacer;

@@ -57,9 +57,6 @@ pub struct StorageOptions {
     /// Objects per deletion record of a collection.
     pub deletion_batch_length: usize,
     pub packing: PackingOptions,
-    /// The state keys that [`Storage::list_range_hashes`](crate::Storage::list_range_hashes) covers beside the digests.
-    /// The prefixes are sorted and disjoint.
-    pub summarized_key_prefixes: &'static [&'static [u8]],
     /// Capacity of the cache of index blocks.
     pub index_cache_bytes: u64,
     /// Capacity of the cache of object entries.
@@ -92,7 +89,6 @@ impl StorageOptions {
             unreferenced_object_lifetime: Duration::from_secs(14 * 24 * 3600),
             deletion_batch_length: 2048,
             packing: PackingOptions::default(),
-            summarized_key_prefixes: &[],
             index_cache_bytes: 256 * MIB,
             entry_cache_bytes: 64 * MIB,
             scrub_bytes_per_second: 8 * MIB,

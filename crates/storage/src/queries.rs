@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Storage;
 use crate::batch::{from_unix_ms, to_unix_ms};
-use crate::index::keys::{Key, RepositoryUsage, Table, decode_number, decode_repository};
+use crate::index::keys::{Key, Table, decode_number, decode_repository};
 use crate::record::decode_value;
 
 /// Keys of one repository that a listing steps over before it seeks to the next repository.
@@ -79,12 +79,6 @@ impl Storage {
     ) -> io::Result<Vec<RepositoryId>> {
         let start_after = start_after.map(create_key_after);
         self.scan_repositories(&Key::new(Table::State).add_group(group), start_after.as_deref(), limit)
-    }
-
-    /// Returns the size of the objects of all repositories of `group`. It reads one index entry for each.
-    pub fn sum_stored_bytes(&self, group: GroupId) -> io::Result<u64> {
-        let items = self.engine.index.scan_prefix(&Key::new(Table::Usage).add_group(group), None);
-        items.map(|item| Ok(decode_value::<RepositoryUsage>(&item?.1)?.add_tiers(1).stored_bytes)).sum()
     }
 
     /// Like [`Self::list_repositories`], for all groups.

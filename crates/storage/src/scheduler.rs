@@ -226,10 +226,6 @@ impl BlockingLock {
         poll_for_guard(|| self.0.try_write()).unwrap_or_else(|| self.0.write())
     }
 
-    pub fn lock_yieldable(&self) -> YieldableGuard<'_> {
-        YieldableGuard { lock: self, guard: Some(self.lock()), next_yield_time: Instant::now() }
-    }
-
     pub fn lock_shared(&self) -> RwLockReadGuard<'_, ()> {
         poll_for_guard(|| self.0.try_read()).unwrap_or_else(|| self.0.read())
     }
@@ -240,28 +236,6 @@ impl BlockingLock {
 
     pub fn is_locked(&self) -> bool {
         self.0.is_locked()
-    }
-}
-
-/// An exclusive guard for a long task that lets other holders run between its steps.
-pub struct YieldableGuard<'a> {
-    lock: &'a BlockingLock,
-    guard: Option<RwLockWriteGuard<'a, ()>>,
-    next_yield_time: Instant,
-}
-
-impl YieldableGuard<'_> {
-    /// Passes the lock to a waiter, if there is one, and takes it again. The task then keeps it for as long as it has waited,
-    /// so that it has the lock at least half of the time.
-    pub fn yield_lock(&mut self) {
-        let yielded_at = Instant::now();
-        if yielded_at < self.next_yield_time {
-            return;
-        }
-        self.guard.take().into_iter().for_each(RwLockWriteGuard::unlock_fair);
-        simulate_disk_latency();
-        self.guard = Some(self.lock.lock());
-        self.next_yield_time = yielded_at + 2 * yielded_at.elapsed();
     }
 }
 

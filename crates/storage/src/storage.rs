@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use refquorum_types::{GroupId, LogPosition, RepositoryId};
+use refquorum_types::{GroupId, LogPosition, ObjectId, RepositoryId};
 use tempfile::NamedTempFile;
 use tokio::sync::oneshot;
 
@@ -22,7 +22,7 @@ use crate::priority::{ThreadPriority, set_thread_priority};
 use crate::record::{Header, Record};
 use crate::scheduler::{JoinHandle, get_virtual_scheduler, is_storage_thread, spawn_thread};
 use crate::scrub::{run_scrub, scrub_storage};
-use crate::{DiskSpace, ObjectStore, OpenError, Pacer, RootSource, SpaceUse, StateBatch, StorageOptions};
+use crate::{DiskSpace, ObjectStore, OpenError, Pacer, SpaceUse, StateBatch, StorageOptions};
 
 /// Repositories of a group that are removed together.
 const REMOVAL_BATCH_LENGTH: usize = 128;
@@ -69,7 +69,6 @@ impl Storage {
         let threads = Mutex::new(Threads { handles: Vec::new(), directory_lock });
         let storage =
             Self { recovered_position: engine.log.get_last_position(), engine: Arc::new(engine), threads };
-        storage.initialize_range_hashes()?;
         storage.start_threads(thread_state)?;
         for repository in storage.scan_repositories(&Key::new(Table::Removal), None, usize::MAX)? {
             ObjectStore::finish_removals(&storage.engine, &[storage.open_objects(&repository)])?;
@@ -93,7 +92,6 @@ impl Storage {
             let mut data_writer = ExternalDataWriter::default();
             let write_data = |records: &[Record]| data_writer.write_data(&engine.data_files, records);
             engine.log.run_writer(state.frame_writer, delay, &engine.health, write_data, forward_records);
-            engine.stop_maintenance();
             engine.ring.close_ring();
             engine.index_queue.finish_input();
         })?;
@@ -238,23 +236,22 @@ impl Storage {
         NamedTempFile::new_in(&self.engine.directory.spool)
     }
 
-    /// Syncs a spool file at the pace of its insertion, which is then quick. After an error the file must be discarded.
-    pub fn write_back_spool_file(&self, file: &std::fs::File) -> io::Result<()> {
-        crate::objects::write_back_gradually(file, &self.engine.log)?;
-        file.sync_data()
-    }
-
     /// Returns the objects of `repository` without I/O. Concurrent users share one instance.
     pub fn open_objects(&self, repository: &RepositoryId) -> Arc<ObjectStore> {
         ObjectStore::open_store(&self.engine, repository)
     }
 
     /// Removes the objects that neither the roots nor a pin reach, and returns their count. Blocks.
+    /// A root that is not stored is ignored. It is fastest if the default branch is the first root.
     ///
     /// It clears the scheduled collection of `repository`, except for a due time in the future or one that
-    /// is scheduled during the call. The background compaction then frees the space.
-    pub fn collect_garbage(&self, repository: &RepositoryId, roots: impl RootSource) -> io::Result<u64> {
-        Ok(self.open_objects(repository).collect_garbage(Urgency::Background, &roots)?.removed_count)
+    /// is scheduled from `get_roots` on. The background compaction then frees the space.
+    pub fn collect_garbage(
+        &self,
+        repository: &RepositoryId,
+        get_roots: impl FnOnce() -> io::Result<Vec<ObjectId>>,
+    ) -> io::Result<u64> {
+        Ok(self.open_objects(repository).collect_garbage(Urgency::Background, get_roots)?.removed_count)
     }
 
     /// Runs [`Storage::collect_garbage`], and then compacts the data files that held the garbage, with a
@@ -262,9 +259,9 @@ impl Storage {
     pub fn collect_and_compact_garbage(
         &self,
         repository: &RepositoryId,
-        roots: impl RootSource,
+        get_roots: impl FnOnce() -> io::Result<Vec<ObjectId>>,
     ) -> io::Result<u64> {
-        let result = self.open_objects(repository).collect_garbage(Urgency::Requested, &roots)?;
+        let result = self.open_objects(repository).collect_garbage(Urgency::Requested, get_roots)?;
         compact_listed_files(&self.engine, result.files)?;
         Ok(result.removed_count)
     }

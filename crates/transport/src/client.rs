@@ -25,7 +25,7 @@ use crate::{Body, ConnectionKind, RequestError};
 /// Limit on the pooled connections to one peer. Further concurrent requests open connections that are not reused.
 const MAX_POOL_LENGTH: usize = 256;
 /// Limit on the connections to one peer that are being opened, for proxied and for other requests each.
-/// Further requests wait for a permit or for a pooled connection.
+/// Further requests wait for their turn or for a pooled connection.
 const MAX_HANDSHAKE_COUNT: usize = 16;
 /// Each further multiple of this many peers adds one to the divisor of `MAX_HANDSHAKE_COUNT`. Handshakes delay the
 /// requests of a busy node, and delayed requests need more connections, so the total must not grow with the cluster.

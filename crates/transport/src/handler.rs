@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use http::{Request, Response};
+use http::{Request, Response, Uri};
 use refquorum_types::NodeId;
 
 use crate::Body;
@@ -26,8 +26,8 @@ pub trait PeerHandler: Send + Sync + 'static {
     /// The future is dropped if the connection closes before the response, except for a `ShortRequest`.
     fn handle_request(&self, from: NodeId, request: Request<Body>) -> BoxFuture<'static, Response<Body>>;
 
-    /// Starts `task`, which awaits the response to a `ShortRequest`, and sends it.
-    fn spawn_short_request(&self, task: BoxFuture<'static, ()>) {
+    /// Starts `task`, which awaits the response to the `ShortRequest` for `uri`, and sends it.
+    fn spawn_short_request(&self, _uri: &Uri, task: BoxFuture<'static, ()>) {
         tokio::spawn(task);
     }
 }

@@ -83,10 +83,6 @@ impl Link {
             .filter(|duration| !duration.is_zero())
     }
 
-    pub fn get_mean_round_trip(&self) -> Option<Duration> {
-        self.state.lock().liveness.get_mean_round_trip()
-    }
-
     /// Returns whether the peer has owed a response for the silence timeout.
     pub fn is_silent(&self) -> bool {
         self.is_silent.load(Relaxed)

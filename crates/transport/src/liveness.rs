@@ -70,12 +70,6 @@ impl Liveness {
             .filter(|round_trip| self.is_listed && self.get_silence() <= limit + *round_trip)
     }
 
-    /// Returns the mean of the recent round trips, which includes the queues of both nodes.
-    pub fn get_mean_round_trip(&self) -> Option<Duration> {
-        let samples = self.estimator.samples.iter().flatten();
-        self.get_round_trip().and(samples.clone().sum::<Duration>().checked_div(samples.count() as u32))
-    }
-
     pub fn is_silent(&self) -> bool {
         self.get_silence() > self.silence_timeout
     }

@@ -146,6 +146,7 @@ pub(crate) fn start_short_request(
     let mut request =
         Request::builder().method(method).uri(uri).body(create_full_body(frame.attachment)).ok()?;
     *request.headers_mut() = parse_headers(headers)?;
+    let uri = request.uri().clone();
     let response = handler.handle_request(link.node, request);
     let (shared, link) = (shared.clone(), link.clone());
     let task = async move {
@@ -155,6 +156,6 @@ pub(crate) fn start_short_request(
         let head = ResponseHead { id, status, headers: list_headers(&parts.headers) };
         send_frame(&shared, &link, FrameKind::Response, encode_frame(&head, body.unwrap_or_default())).await;
     };
-    handler.spawn_short_request(Box::pin(task));
+    handler.spawn_short_request(&uri, Box::pin(task));
     Some(())
 }

@@ -36,9 +36,9 @@ pub struct TransportOptions {
     pub silence_timeout: Duration,
     /// Limit on the queued frames of one peer. The frame that crosses the limit is still accepted.
     pub max_queue_bytes: usize,
-    /// They run the frame connections and their handlers, so that those never wait behind a node's other tasks.
-    /// Each peer stays on one. Without any, the runtime of the HTTP connections is used.
-    pub frame_runtimes: Vec<tokio::runtime::Handle>,
+    /// Runs the frame connections and their handlers, so that they never wait behind a node's other tasks.
+    /// The default is the runtime of the HTTP connections.
+    pub frame_runtime: Option<tokio::runtime::Handle>,
 }
 
 impl TransportOptions {
@@ -52,7 +52,7 @@ impl TransportOptions {
             heartbeat_interval: Duration::from_millis(50),
             silence_timeout: Duration::from_secs(1),
             max_queue_bytes: 32 << 20,
-            frame_runtimes: Vec::new(),
+            frame_runtime: None,
         }
     }
 }

@@ -106,7 +106,7 @@ impl Server {
         match timeout(HANDSHAKE_TIMEOUT, read_preamble(socket)).await.map_err(io::Error::from).flatten() {
             Ok((preamble, socket)) => {
                 let tasks = match preamble.kind {
-                    ConnectionKind::Frames => self.shared.get_frame_tasks(preamble.source),
+                    ConnectionKind::Frames => &self.shared.frame_tasks,
                     ConnectionKind::Http => &self.shared.tasks,
                 };
                 tasks.spawn_task(self.clone().serve_connection(preamble, socket, address, permit));

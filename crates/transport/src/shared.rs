@@ -35,16 +35,10 @@ pub(crate) struct Shared {
     pub has_heartbeat_request: AtomicBool,
     pub counters: Arc<Counters>,
     pub tasks: TaskSet,
-    /// Not empty.
-    pub frame_tasks: Vec<TaskSet>,
+    pub frame_tasks: TaskSet,
 }
 
 impl Shared {
-    /// Returns the tasks of the runtime that polls the frame connection of `node`.
-    pub fn get_frame_tasks(&self, node: NodeId) -> &TaskSet {
-        &self.frame_tasks[node.0 as usize % self.frame_tasks.len()]
-    }
-
     pub fn get_link(&self, node: NodeId) -> Option<Arc<Link>> {
         self.links.read().get(&node).cloned()
     }

@@ -62,10 +62,6 @@ impl Transport {
         let tls = TlsContext::from_credentials(&node_name, &options.credentials, &options.protocol_versions)?;
         let (listener, local_address) =
             bind_listener(address).map_err(|source| TransportError::Bind { address, source })?;
-        let mut frame_runtimes = options.frame_runtimes;
-        if frame_runtimes.is_empty() {
-            frame_runtimes.push(Handle::current());
-        }
         let shared = Shared {
             node: NodeId::from_name(&node_name),
             protocol_versions: options.protocol_versions,
@@ -79,7 +75,7 @@ impl Transport {
             has_heartbeat_request: Default::default(),
             counters: Default::default(),
             tasks: TaskSet::new(Handle::current()),
-            frame_tasks: frame_runtimes.into_iter().map(TaskSet::new).collect(),
+            frame_tasks: TaskSet::new(options.frame_runtime.unwrap_or_else(Handle::current)),
         };
         let lifecycle = Mutex::new(Lifecycle::Bound { listener, peers: Vec::new() });
         Ok(Self {
@@ -96,9 +92,9 @@ impl Transport {
             panic!("the transport of node {} was already started or shut down", self.control.node_name);
         };
         self.update_links(&mut lifecycle, peers);
-        self.shared.frame_tasks[0].spawn_task(run_ticker(self.shared.clone()));
+        self.shared.frame_tasks.spawn_task(run_ticker(self.shared.clone()));
         let shared = self.shared.clone();
-        self.shared.frame_tasks[0].spawn_task(async move { shared.pacer.run_cycles().await });
+        self.shared.frame_tasks.spawn_task(async move { shared.pacer.run_cycles().await });
         self.shared.tasks.spawn_task(run_server(self.shared.clone(), listener, handler));
     }
 
@@ -131,7 +127,7 @@ impl Transport {
             links.entry(node).or_insert_with(|| {
                 let (connection_sender, connection_receiver) = mpsc::channel(1);
                 let link = Arc::new(Link::new(peer, &self.shared, connection_sender));
-                let task = self.shared.get_frame_tasks(node).spawn_task(run_link(
+                let task = self.shared.frame_tasks.spawn_task(run_link(
                     self.shared.clone(),
                     link.clone(),
                     handler.clone(),
@@ -190,11 +186,6 @@ impl Transport {
         self.shared.links.read().get(&node)?.get_round_trip()
     }
 
-    /// Like [`Self::get_round_trip`], but returns the mean.
-    pub fn get_mean_round_trip(&self, node: NodeId) -> Option<Duration> {
-        self.shared.links.read().get(&node)?.get_mean_round_trip()
-    }
-
     /// Returns the version of the latest frame connection to `node`. The next one may have another.
     pub fn get_protocol_version(&self, node: NodeId) -> Option<u16> {
         let version = self.shared.links.read().get(&node)?.protocol_version.load(Relaxed);
@@ -240,9 +231,7 @@ impl Transport {
         drop(lifecycle);
         let links = std::mem::take(&mut *self.shared.links.write());
         self.shared.tasks.shutdown().await;
-        for tasks in &self.shared.frame_tasks {
-            tasks.shutdown().await;
-        }
+        self.shared.frame_tasks.shutdown().await;
         for link in links.values() {
             link.outbox.drop_connection();
         }

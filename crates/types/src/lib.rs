@@ -3,14 +3,12 @@
 pub mod encoding;
 mod group;
 mod ref_name;
-mod ref_pattern;
 mod repository;
 
 pub use encoding::added_field;
 pub use gix_hash::ObjectId;
 pub use group::{Epoch, Group, GroupId, NodeId, QUORUM_SIZE, SEAT_COUNT, Seat};
-pub use ref_name::{InvalidRefName, MAX_REF_NAME_LENGTH, RangeFilter, RefName, iterate_ancestors};
-pub use ref_pattern::RefPattern;
+pub use ref_name::{InvalidRefName, MAX_REF_NAME_LENGTH, RefName, iterate_ancestors};
 pub use repository::{InvalidRepositoryName, ObjectFormat, RepositoryId, RepositoryKey, RepositoryName};
 
 use serde::{Deserialize, Serialize};

@@ -1,6 +1,6 @@
 //! Ref names and the directory relation between them.
 
-use std::borrow::{Borrow, Cow};
+use std::borrow::Borrow;
 use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
@@ -14,13 +14,7 @@ pub const MAX_REF_NAME_LENGTH: usize = 1024;
 /// Git appends `.lock` to the file name of a ref, and file systems allow 255 bytes.
 const MAX_COMPONENT_LENGTH: usize = 250;
 
-/// Ends the name of a range. No ref name contains it.
-const RANGE_SUFFIX: &str = "*";
-
 /// A full ref name such as `refs/heads/main`, a directory of refs, or the name of an internal register.
-///
-/// A range such as `refs/heads/task-1*` covers the names with its prefix, as a directory covers its descendants.
-/// Of two names that cover the same name, one covers the other.
 ///
 /// It compares, hashes and serializes as its string.
 #[derive(Clone)]
@@ -90,26 +84,12 @@ impl RefName {
         }
     }
 
-    pub fn from_range_prefix(prefix: &str) -> Self {
-        Self::from_trusted(&[prefix, RANGE_SUFFIX].concat())
-    }
-
-    /// Returns `None` unless this is a range.
-    pub fn get_range_prefix(&self) -> Option<&str> {
-        get_range_prefix(self.as_str())
-    }
-
-    /// Returns whether `other` is this name or lies in its directory or range.
+    /// Returns whether `other` is this name or lies in the directory of this name.
     pub fn covers_name(&self, other: &str) -> bool {
-        match self.get_range_prefix() {
-            Some(prefix) => other.starts_with(prefix),
-            None => other
-                .strip_prefix(self.as_str())
-                .is_some_and(|suffix| suffix.is_empty() || suffix.starts_with('/')),
-        }
+        other.strip_prefix(self.as_str()).is_some_and(|suffix| suffix.is_empty() || suffix.starts_with('/'))
     }
 
-    /// Returns whether one of the names covers the other.
+    /// Returns whether the names are equal or one is a directory prefix of the other.
     pub fn overlaps_name(&self, other: &RefName) -> bool {
         self.covers_name(other.as_str()) || other.covers_name(self.as_str())
     }
@@ -118,37 +98,6 @@ impl RefName {
 /// Iterates over the directory prefixes of `name`, shortest first: `a` and `a/b` for `a/b/c`.
 pub fn iterate_ancestors(name: &str) -> impl Iterator<Item = &str> {
     name.bytes().enumerate().filter(|(_, byte)| *byte == b'/').map(|(index, _)| &name[..index])
-}
-
-fn get_range_prefix(name: &str) -> Option<&str> {
-    name.strip_suffix(RANGE_SUFFIX)
-}
-
-/// Selects ranges by the length of their prefix, modulo 64.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct RangeFilter(u64);
-
-impl RangeFilter {
-    pub const ALL: Self = Self(u64::MAX);
-
-    pub fn add_name(&mut self, name: &str) {
-        self.0 |= get_range_prefix(name).map_or(0, |prefix| 1 << (prefix.len() % 64));
-    }
-
-    /// Iterates over the directories and the selected ranges that cover every name that starts with `prefix`.
-    pub fn iterate_enclosing_names(self, prefix: &str) -> impl Iterator<Item = Cow<'_, str>> {
-        let max_length = if self.0 == 0 { 0 } else { prefix.len() };
-        let lengths = (1..=max_length).filter(move |length| self.0 & 1 << (length % 64) != 0);
-        let ranges = lengths.filter_map(|length| Some([prefix.get(..length)?, RANGE_SUFFIX].concat().into()));
-        iterate_ancestors(prefix).map(Cow::from).chain(ranges)
-    }
-
-    /// Iterates over the directories and the selected ranges that cover `name`, and over `name` unless it is a range.
-    pub fn iterate_covering_names(self, name: &str) -> impl Iterator<Item = Cow<'_, str>> {
-        let range_prefix = get_range_prefix(name);
-        self.iterate_enclosing_names(range_prefix.unwrap_or(name))
-            .chain(range_prefix.is_none().then_some(name.into()))
-    }
 }
 
 impl Borrow<str> for RefName {

@@ -43,31 +43,24 @@ pub struct RepositoryName(Arc<str>);
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "invalid repository name {0:?}: expected owner/name, each of 1 to {MAX_COMPONENT_LENGTH} letters, digits, \
-     '-', '_' or '.', not ending in .git; the owner must not start with '.', and the name must not be . or .."
+     '-', '_' or '.', not starting with '.' and not ending in .git"
 )]
 pub struct InvalidRepositoryName(pub String);
 
 impl RepositoryName {
     pub fn parse_str(name: &str) -> Result<Self, InvalidRepositoryName> {
         match name.split_once('/') {
-            Some((owner, suffix)) if Self::is_valid_owner(owner) && Self::is_valid_component(suffix) => {
+            Some((owner, suffix)) if Self::is_valid_component(owner) && Self::is_valid_component(suffix) => {
                 Ok(Self(name.into()))
             }
             _ => Err(InvalidRepositoryName(name.chars().take(3 * MAX_COMPONENT_LENGTH).collect())),
         }
     }
 
-    pub fn get_owner(&self) -> &str {
-        self.0.split_once('/').map_or(&self.0, |(owner, _)| owner)
-    }
-
-    pub fn is_valid_owner(owner: &str) -> bool {
-        Self::is_valid_component(owner) && !owner.starts_with('.')
-    }
-
-    fn is_valid_component(component: &str) -> bool {
+    /// Returns whether `component` is valid as the owner or as the part after the slash.
+    pub fn is_valid_component(component: &str) -> bool {
         (1..=MAX_COMPONENT_LENGTH).contains(&component.len())
-            && !matches!(component, "." | "..")
+            && !component.starts_with('.')
             && !component.ends_with(".git")
             && component.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
     }

@@ -124,7 +124,6 @@ impl Deployment {
             expect_success(&mut node.create_command("init"));
         }
         deployment.nodes.iter().for_each(DeployedNode::start_process);
-        deployment.run_command("cluster create");
         deployment.wait_until_settled();
         deployment
     }

@@ -1,8 +1,7 @@
 //! HTTP requests to a node.
 
-use refquorum_client::{create_plain_agent, send_request};
 use serde_json::Value;
-use ureq::http::HeaderMap;
+use ureq::http::{HeaderMap, Request};
 
 use super::{TIMEOUT, TestCluster, wait_until};
 
@@ -49,10 +48,17 @@ impl TestCluster {
         headers: &[(&str, &str)],
         body: &[u8],
     ) -> Result<Response, ureq::Error> {
-        let url = format!("{}{path}", self.get_node(node_name).url);
-        let (parts, body) =
-            send_request(&create_plain_agent(TIMEOUT), method, &url, headers, body)?.into_parts();
-        let text = String::from_utf8_lossy(&body).into_owned();
+        let config = ureq::Agent::config_builder().proxy(None).max_redirects(0).http_status_as_error(false);
+        let agent = ureq::Agent::from(config.timeout_global(Some(TIMEOUT)).build());
+        let request =
+            Request::builder().method(method).uri(format!("{}{path}", self.get_node(node_name).url));
+        let request = headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
+        let (parts, mut body) = if body.is_empty() && method == "GET" {
+            agent.run(request.body(())?)?.into_parts()
+        } else {
+            agent.run(request.body(body)?)?.into_parts()
+        };
+        let text = String::from_utf8_lossy(&body.read_to_vec()?).into_owned();
         Ok(Response { status: parts.status.as_u16(), headers: parts.headers, text })
     }
 

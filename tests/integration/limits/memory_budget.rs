@@ -95,9 +95,8 @@ fn rejects_a_push_that_exceeds_the_whole_budget() {
 
 /// Five depth-1 clones of 300,000 files start per second, and each client reads for 15 s.
 /// Returns how many of the 75 are refused.
-fn run_slow_clones(clone_disk_size: &str) -> usize {
-    let disk_option = format!("--set=cache.clone_disk_size={clone_disk_size}");
-    let cluster = TestCluster::start_private(&["--set=limits.memory_budget=512MiB", &disk_option]);
+fn run_slow_clones(capabilities: &str) -> usize {
+    let cluster = TestCluster::start_private(&["--set=limits.memory_budget=512MiB"]);
     let (remote, mut pack) = (cluster.create_remote(), PackWriter::new(FORMAT));
     pack.set_compression_level(0);
     let mut add_directory = |_| {
@@ -124,7 +123,7 @@ fn run_slow_clones(clone_disk_size: &str) -> usize {
                         remote,
                         WEST_1,
                         oid,
-                        "ofs-delta",
+                        capabilities,
                         "000ddeepen 1\n",
                         Duration::from_millis(450),
                     )
@@ -153,13 +152,13 @@ fn run_slow_clones(clone_disk_size: &str) -> usize {
     refusal_count
 }
 
-/// Without a base pack, each clone lists all objects.
+/// Without `ofs-delta`, no clone can use a base pack, so each lists all objects.
 #[test]
 fn serves_small_requests_beside_more_clones_than_fit() {
-    assert!(run_slow_clones("0B") > 0);
+    assert!(run_slow_clones("no-progress") > 0);
 }
 
 #[test]
 fn serves_all_clones_that_share_a_base_pack() {
-    assert_eq!(run_slow_clones("4GiB"), 0);
+    assert_eq!(run_slow_clones("ofs-delta"), 0);
 }

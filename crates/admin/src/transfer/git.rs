@@ -11,10 +11,10 @@ use indicatif::ProgressBar;
 use refquorum_types::RefName;
 
 use super::source::Source;
-use crate::client::RefMap;
+use crate::client::{Client, RefMap};
 
 const MAX_ERROR_LINE_COUNT: usize = 5;
-/// A transfer fails after this many seconds without a byte.
+/// A transfer fails after this many seconds without a byte. A node sends keepalives while it works.
 const STALL_TIMEOUT_SECONDS: &str = "300";
 /// These would redirect a command to the repository of the caller, such as a hook.
 const REPOSITORY_VARIABLES: [&str; 7] = [
@@ -31,7 +31,6 @@ pub(super) struct GitCommand {
     command: Command,
     subcommand: &'static str,
     setting_count: usize,
-    allowed_status: i32,
     /// Holds the files for standard input and output, which can be as large as a repository.
     temporary_directory: PathBuf,
 }
@@ -49,7 +48,6 @@ impl GitCommand {
             command,
             subcommand,
             setting_count: inherited_count.unwrap_or(0),
-            allowed_status: 0,
             temporary_directory: std::env::temp_dir(),
         }
         .with_setting("core.hooksPath", "/dev/null")
@@ -91,16 +89,12 @@ impl GitCommand {
         self
     }
 
-    pub fn with_input(self, input: String) -> Result<Self> {
+    pub fn with_input(mut self, input: String) -> Result<Self> {
         let mut input_file = tempfile::tempfile_in(&self.temporary_directory)?;
         input_file.write_all(input.as_bytes())?;
         input_file.rewind()?;
-        Ok(self.with_input_file(input_file))
-    }
-
-    pub fn with_input_file(mut self, input_file: File) -> Self {
         self.command.stdin(input_file);
-        self
+        Ok(self)
     }
 
     /// Appends the location of `source` as an argument.
@@ -112,10 +106,16 @@ impl GitCommand {
         .with_argument(&source.location)
     }
 
-    /// Treats this exit status as a success too.
-    pub fn allow_status(mut self, status: i32) -> Self {
-        self.allowed_status = status;
-        self
+    /// Appends `url`, which is a repository in the client's cluster, as an argument.
+    pub fn with_cluster_url(mut self, client: &Client, url: &str) -> Self {
+        self.command.env_remove("GIT_SSL_NO_VERIFY");
+        if let Some(ca_file) = &client.ca_file {
+            self.command.env("GIT_SSL_CAINFO", ca_file);
+        }
+        self.with_authorization(url, &format!("Bearer {}", client.token))
+            .with_setting(&format!("http.{url}.proxy"), "")
+            .with_setting(&format!("http.{url}.sslVerify"), "true")
+            .with_argument(url)
     }
 
     /// Returns standard output in a temporary file, and shows Git's progress as the message of `bar`.
@@ -137,12 +137,7 @@ impl GitCommand {
             }
         }
         let status = child.wait()?;
-        ensure!(
-            status.success() || status.code() == Some(self.allowed_status),
-            "git {} failed ({status}): {}",
-            self.subcommand,
-            error_lines.join("; ")
-        );
+        ensure!(status.success(), "git {} failed ({status}): {}", self.subcommand, error_lines.join("; "));
         output_file.rewind()?;
         Ok(output_file)
     }
@@ -170,40 +165,18 @@ pub(super) struct RefListing {
     pub refs: RefMap,
     /// Names that a cluster does not accept, such as `refs/stash`.
     pub invalid_names: Vec<String>,
-    /// The branch of a source's `HEAD`, without `refs/heads/`.
-    pub head_branch: Option<String>,
-}
-
-pub(super) fn parse_accepted_name(name: &[u8]) -> Option<RefName> {
-    RefName::parse_bytes(name).ok().filter(|name| name.check_clonable().is_ok())
 }
 
 pub(super) fn list_source_refs(source: &Source, bar: &ProgressBar) -> Result<RefListing> {
-    parse_listing(&GitCommand::new("ls-remote", &["--symref", "--"]).with_source(source).run_command(bar)?)
-}
-
-/// Starts one process, whereas `git ls-remote` starts three.
-pub(super) fn list_clone_refs(clone: &Path, bar: &ProgressBar) -> Result<RefListing> {
-    let command = GitCommand::new("for-each-ref", &["--format=%(objectname)%09%(refname)"]);
-    parse_listing(&command.with_repository(clone).run_command(bar)?)
-}
-
-fn parse_listing(output: &[u8]) -> Result<RefListing> {
+    let output = GitCommand::new("ls-remote", &["--refs", "--"]).with_source(source).run_command(bar)?;
     let mut listing = RefListing::default();
     for line in output.split(|byte| *byte == b'\n').filter(|line| !line.is_empty()) {
         let separator =
-            line.iter().position(|byte| *byte == b'\t').context("invalid ref listing from git")?;
-        let (value, name) = (&line[..separator], &line[separator + 1..]);
-        if let (Some(branch), b"HEAD") = (value.strip_prefix(b"ref: refs/heads/"), name) {
-            listing.head_branch = Some(String::from_utf8_lossy(branch).into());
-        }
-        if value.starts_with(b"ref: ") || name == b"HEAD" || name.ends_with(b"^{}") {
-            continue;
-        }
-        let oid = std::str::from_utf8(value)?;
-        match parse_accepted_name(name) {
-            Some(name) => drop(listing.refs.insert(name.to_string(), oid.into())),
-            None => listing.invalid_names.push(name.escape_ascii().to_string()),
+            line.iter().position(|byte| *byte == b'\t').context("invalid output of git ls-remote")?;
+        let (oid, name) = (std::str::from_utf8(&line[..separator])?, &line[separator + 1..]);
+        match RefName::parse_bytes(name).and_then(|name| name.check_clonable().map(|()| name)) {
+            Ok(name) => drop(listing.refs.insert(name.to_string(), oid.into())),
+            Err(_) => listing.invalid_names.push(name.escape_ascii().to_string()),
         }
     }
     Ok(listing)

@@ -1,9 +1,10 @@
-//! Sends an atomic push of a pack file.
+//! Sends an atomic push of a pack that `git pack-objects` writes.
 //!
 //! `git push` over HTTP takes time quadratic in the number of refs; see `journal/import.md`.
 
-use std::fs::File;
-use std::io::{Read, Seek};
+use std::io::Read;
+use std::path::Path;
+use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
@@ -13,8 +14,12 @@ use refquorum_types::{ObjectFormat, RepositoryName};
 use ureq::SendBody;
 use ureq::http::Request;
 
-use super::compute_timeout;
+use super::git::GitCommand;
 use crate::client::{Client, RequestError};
+
+/// A push may take this long, plus one second for each `MIN_BYTES_PER_SECOND` of its pack.
+const BASE_TIMEOUT: Duration = Duration::from_mins(5);
+const MIN_BYTES_PER_SECOND: u64 = 256 << 10;
 
 pub(super) struct RefUpdate<'a> {
     pub name: &'a str,
@@ -45,14 +50,31 @@ pub(super) struct Push<'a> {
     pub url: &'a str,
     pub name: &'a RepositoryName,
     pub object_format: ObjectFormat,
+    pub clone: &'a Path,
     pub bar: &'a ProgressBar,
 }
 
 impl Push<'_> {
-    /// Applies `updates`. The pack starts at the current position of `pack`.
-    pub fn send_updates(&self, updates: &[RefUpdate], mut pack: File) -> Result<()> {
-        let (commands, pack_size) =
-            (self.encode_commands(updates), pack.metadata()?.len() - pack.stream_position()?);
+    /// Applies `updates`. The pack omits the history of `remote_oids`, which the repository already has.
+    pub fn send_updates<'a>(
+        &self,
+        updates: &[RefUpdate],
+        remote_oids: impl Iterator<Item = &'a String>,
+    ) -> Result<()> {
+        let create_command =
+            |subcommand, options| GitCommand::new(subcommand, options).with_repository(self.clone);
+        let lookups = create_command("cat-file", &["--batch-check=%(objectname)", "--buffer"])
+            .with_input(remote_oids.map(|oid| format!("{oid}\n")).collect())?
+            .read_text(self.bar)?;
+        let exclusions =
+            lookups.lines().filter(|line| !line.ends_with(" missing")).map(|oid| format!("^{oid}\n"));
+        let revisions = updates.iter().map(|update| format!("{}\n", update.new_oid)).chain(exclusions);
+        let pack =
+            create_command("pack-objects", &["--revs", "--stdout", "--delta-base-offset", "--all-progress"])
+                .with_input(revisions.collect())?
+                .write_output(self.bar)?;
+
+        let (commands, pack_size) = (self.encode_commands(updates), pack.metadata()?.len());
         let request = Request::post(format!("{}/{}.git/git-receive-pack", self.url, self.name))
             .header("Content-Type", "application/x-git-receive-pack-request")
             .header("Content-Length", commands.len() as u64 + pack_size);
@@ -63,7 +85,7 @@ impl Push<'_> {
         self.bar.set_length(pack_size);
         self.bar.set_position(0);
         let mut body = commands.as_slice().chain(self.bar.wrap_read(pack));
-        let timeout = compute_timeout(pack_size);
+        let timeout = BASE_TIMEOUT + Duration::from_secs(pack_size / MIN_BYTES_PER_SECOND);
         let response =
             self.client.exchange_bytes(self.url, request, SendBody::from_reader(&mut body), Some(timeout));
         self.bar.set_style(message_style);

@@ -138,10 +138,7 @@ impl<'a> PushBuilder<'a> {
         let parent = tip.filter(|_| !is_forced).unwrap_or_else(|| workload.get_main_tip());
         // An agent works in two directories.
         let directory_seed = agent.ref_index as u64 + random.random_range(0..2) * 7919;
-        let change = Change {
-            directory_seed,
-            size: draw_push_size(random).min(self.options.max_push_size).max(self.options.min_push_size),
-        };
+        let change = Change { directory_seed, size: draw_push_size(random).min(self.options.max_push_size) };
         let (commit, pack) = workload.monorepo.build_pack(&parent, change, random);
         (PreparedPush::new(RefUpdate { name, old, new: Some(commit.oid) }, &pack), Some(commit))
     }

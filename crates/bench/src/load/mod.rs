@@ -1,9 +1,7 @@
 //! The standard load: agents push to their own branches of a monorepo while the fleet reads it.
 
 mod agent_pushes;
-mod clones;
 mod git_clients;
-mod import;
 mod main_branch;
 mod options;
 mod pushes;
@@ -15,18 +13,17 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use anyhow::{Context, Result};
-pub use import::create_empty_repository;
+use anyhow::Result;
 pub use options::{LoadOptions, MonorepoOptions, ReadMix, Shard};
 use parking_lot::Mutex;
 pub use pushes::convert_outcome;
 use refquorum_types::ObjectId;
-pub use setup::WorkloadPlan;
+pub use setup::{WorkloadPlan, create_empty_repository};
 
-use crate::monorepo::{Ancestor, CachedRepository, Commit, Monorepo};
+use crate::monorepo::{Commit, Monorepo};
 use crate::ref_table::{RefTable, TrackedRef};
 use crate::remote::{Remote, Repository};
-use crate::run::{Run, count_threads};
+use crate::run::{PhaseKind, Run, count_threads};
 use crate::worker::{BackgroundJob, Worker, WorkerGroup, run_with_background};
 
 const RECENT_AGENT_COUNT: usize = 1024;
@@ -71,8 +68,6 @@ pub struct Workload<'a> {
     pub run: &'a Run,
     pub repository: Repository,
     pub monorepo: Monorepo,
-    /// The large repository, if that is the one in use.
-    pub cached: Option<CachedRepository>,
     pub table: RefTable,
     pub main: Branch,
     /// The agents of this shard.
@@ -110,24 +105,6 @@ impl Workload<'_> {
         self.find_tip(&self.main).or_else(get_newest_commit).expect("main has a commit since the setup")
     }
 
-    /// Returns the newest known commit of main that reaches at most `commit_count` commits, or else the root commit.
-    pub fn find_ancestor(&self, commit_count: usize) -> Result<Ancestor> {
-        let snapshot = &self.cached.as_ref().context("only the large repository has ancestors")?.snapshot;
-        let index = snapshot.ancestors.partition_point(|ancestor| ancestor.commit_count <= commit_count);
-        let mut ancestor = snapshot.ancestors[index.saturating_sub(1)];
-        let mut commit = snapshot.get_tip().clone();
-        // Earlier runs have added these commits.
-        while index == snapshot.ancestors.len() && ancestor.commit_count < commit_count {
-            commit = self.monorepo.build_main_commit(&commit).0;
-            ancestor = Ancestor {
-                oid: commit.oid,
-                commit_count: ancestor.commit_count + 1,
-                object_count: commit.object_count,
-            };
-        }
-        Ok(ancestor)
-    }
-
     fn add_recent_agent(&self, agent_index: usize) {
         let slot = self.push_count.fetch_add(1, Ordering::Relaxed).wrapping_add(1) % RECENT_AGENT_COUNT;
         self.recent_agents[slot].store(agent_index, Ordering::Relaxed);
@@ -160,19 +137,13 @@ impl Workload<'_> {
         // Decoding a long advertisement blocks its thread for milliseconds, and would delay the other agents on it.
         let push_thread_count = match has_long_advertisements {
             true => count_threads(options.push_rate, 16.0) * 4,
-            // A handshake blocks its thread for a third of a millisecond, so pushes must seldom share one.
-            false if run.target.has_tls() && !options.is_post_only => {
-                count_threads(options.push_rate, 1000.0).max(count_threads(options.push_rate, 50.0).min(8))
-            }
             false => count_threads(options.push_rate, 4000.0),
         };
         let push_queues = pushes::PushQueues::new(self, options, push_thread_count)?;
         let git_clients = git_clients::GitClients::set_up(self, options)?;
-        let clone_rate_per_thread = if options.monorepo.is_large { 0.25 } else { 5.0 };
+        let clone_rate_per_thread = if options.monorepo.is_large { 0.5 } else { 5.0 };
         let fetch_rate = options.read_rate * options.read_mix.fetch;
-        let batch_size = options.lookup_batch_size;
-        let request_mix = ReadMix { lookup: options.read_mix.lookup / batch_size as f64, ..options.read_mix };
-        let ref_read_rate = options.read_rate * request_mix.sum_ref_reads();
+        let ref_read_rate = options.read_rate - fetch_rate;
 
         // Each kind of request has its own threads, so that checking a clone delays no push or read.
         let jobs: Vec<BackgroundJob<'_>> = vec![
@@ -188,9 +159,8 @@ impl Workload<'_> {
                 // Threads that are rarely idle cost less per read, but each needs spare capacity to recover from a delay.
                 let thread_count =
                     count_threads(ref_read_rate, 20_000.0).min(2 + count_threads(ref_read_rate, 50_000.0));
-                let checker_count = count_threads(options.read_rate * options.read_mix.lookup, 125_000.0);
-                let group = create_group("read", thread_count.max(checker_count), 67);
-                self.send_ref_reads(group, ref_read_rate, request_mix, batch_size, stop)
+                let group = create_group("read", thread_count, 67);
+                self.send_ref_reads(group, ref_read_rate, options.read_mix, stop)
             }),
             Box::new(|stop| {
                 self.send_fetches(
@@ -220,9 +190,8 @@ impl Workload<'_> {
             }),
             Box::new(|stop| git_clients.send_pushes(stop)),
         ];
-        run.begin_warm_up(options.warm_up);
         run_with_background(jobs, || {
-            run.finish_warm_up(options.warm_up)?;
+            run.wait_in_phase(PhaseKind::Unmeasured, "warm-up", options.warm_up)?;
             let result = drive();
             run.begin_final_checks();
             result

@@ -1,7 +1,6 @@
 //! The options of the standard load.
 
 use std::fmt;
-use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -9,14 +8,13 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 
 use crate::arguments::{parse_count, parse_rate};
-use crate::monorepo::LargeParameters;
 
 #[derive(clap::Args, Clone, Debug, Serialize)]
 pub struct MonorepoOptions {
     /// Agent branches
     #[arg(long = "branches", default_value = "20000", value_parser = parse_count, value_name = "N")]
     pub branch_count: usize,
-    /// Use the large repository: a deep tree with a directory of 5,000 files, and a history with merges and rebases.
+    /// Generate the large repository: a deep tree with a directory of 5,000 files, and a history with merges.
     /// It raises the defaults to 300,000 files, a million commits and a blobless clone every 10 s
     #[arg(long = "large")]
     pub is_large: bool,
@@ -26,32 +24,6 @@ pub struct MonorepoOptions {
     /// Commits on main before the run
     #[arg(long = "commits", default_value = "500", default_value_if("is_large", "true", "1000000"), value_parser = parse_count, value_name = "N")]
     pub commit_count: usize,
-    /// Seed of the large repository. A target that already has it is not loaded again
-    #[arg(long, default_value = "1", value_name = "SEED")]
-    pub repository_seed: u64,
-    /// Directory that keeps each generated large repository
-    #[arg(
-        long = "cache",
-        default_value = ".refquorum-cache",
-        env = "REFQUORUM_BENCH_CACHE",
-        value_name = "DIR"
-    )]
-    #[serde(skip)]
-    pub cache_directory: PathBuf,
-    /// After loading the large repository, wait at most this long until the nodes of --dir are idle
-    #[arg(long, default_value = "5min", value_parser = humantime::parse_duration, value_name = "DURATION")]
-    #[serde(skip)]
-    pub settle_timeout: Duration,
-}
-
-impl MonorepoOptions {
-    pub fn get_large_parameters(&self) -> LargeParameters {
-        LargeParameters {
-            seed: self.repository_seed,
-            file_count: self.file_count,
-            commit_count: self.commit_count,
-        }
-    }
 }
 
 #[derive(clap::Args, Clone, Debug, Serialize)]
@@ -71,9 +43,6 @@ pub struct LoadOptions {
     /// Weights of JSON lookups, no-op fetches, prefix listings and one-commit fetches; omitted ones are 0
     #[arg(long, default_value = "lookup=48,no-op=48,listing=3,fetch=1", value_name = "WEIGHTS")]
     pub read_mix: ReadMix,
-    /// Refs per JSON lookup. Above 1 they go to `ref-lookups`, and each counts as one read
-    #[arg(long = "lookup-batch", default_value = "1", value_parser = parse_count, value_name = "N")]
-    pub lookup_batch_size: usize,
     /// Listings of all refs per second, in addition to --read-rate
     #[arg(long, default_value = "2", value_parser = parse_rate, value_name = "RATE")]
     pub full_listing_rate: f64,
@@ -86,9 +55,6 @@ pub struct LoadOptions {
     /// Upper limit of the pack size distribution, in bytes
     #[arg(long, default_value = "4000000", value_parser = parse_count, value_name = "BYTES")]
     pub max_push_size: usize,
-    /// Lower limit of the pack size distribution, in bytes. With 1000000, almost every push has that size
-    #[arg(long, default_value = "1", value_parser = parse_count, value_name = "BYTES")]
-    pub min_push_size: usize,
     /// Push with tokens for all refs, so that each advertisement lists every branch
     #[arg(long = "unscoped")]
     pub is_unscoped: bool,
@@ -115,12 +81,6 @@ pub struct ReadMix {
     pub no_op: f64,
     pub listing: f64,
     pub fetch: f64,
-}
-
-impl ReadMix {
-    pub fn sum_ref_reads(self) -> f64 {
-        self.lookup + self.no_op + self.listing
-    }
 }
 
 impl FromStr for ReadMix {

@@ -15,7 +15,7 @@ use crate::failure::Failure;
 use crate::history::{Outcome, RefValue, UpdateTicket};
 use crate::protocol::{RefUpdate, encode_push, iterate_advertised_refs, parse_push_response};
 use crate::random::create_random;
-use crate::recorder::{Operation, RequestClass};
+use crate::recorder::Operation;
 use crate::remote::{Remote, get_body, resolve_outcome};
 use crate::run::count_threads;
 use crate::worker::{Attempt, Worker, WorkerGroup, run_with_background};
@@ -144,7 +144,7 @@ impl<'a> PushQueues<'a> {
             tokio::time::sleep(QUEUE_POLL_INTERVAL).await;
         };
         drop(poll_guard);
-        worker.record_lag(attempt, RequestClass::Push);
+        worker.record_lag(attempt);
         let operation = if push.body.len() > MAX_SMALL_PUSH_SIZE { Operation::LargePush } else { operation };
         let agent = &self.workload.agents[agent_index];
         if self.workload.send_push(worker, attempt, self.options, agent, &push, operation).await {
@@ -179,10 +179,6 @@ impl Workload<'_> {
             }
             None => exchange_result,
         };
-        // Stock Git's rejection does not say that the push is stale, and can arrive before the winner's answer.
-        if matches!(outcome, Ok(Outcome::Rejected(_))) && !self.run.target.is_cluster() {
-            self.refresh_ref(worker, tracked).await;
-        }
         // A push with an unknown outcome, or a concurrent one on main, can supersede the old value.
         let is_superseded = match &outcome {
             Ok(Outcome::Stale) => true,

@@ -1,13 +1,15 @@
-//! The reads of the standard load: lookups, listings and fetches.
+//! The reads of the standard load: lookups, listings, fetches and clones.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use anyhow::Result;
 use rand::RngExt;
+use refquorum_types::ObjectId;
 
 use super::options::ReadMix;
 use super::{Branch, RECENT_AGENT_COUNT, Workload};
+use crate::arguments::BULK_TIMEOUT;
 use crate::client::limit_duration;
 use crate::failure::Failure;
 use crate::fetched_pack::FetchedPack;
@@ -17,12 +19,12 @@ use crate::random::draw_zipf_rank;
 use crate::recorder::Operation;
 use crate::ref_table::TrackedRef;
 use crate::remote::Remote;
-use crate::worker::{Attempt, Worker, WorkerGroup};
+use crate::worker::{Worker, WorkerGroup};
 
 const MAIN_PERCENT: u32 = 30;
 const RECENT_BRANCH_PERCENT: u32 = 50;
 /// One in this many fetches and clones is decoded and checked completely.
-pub(super) const FULL_CHECK_INTERVAL: usize = 16;
+const FULL_CHECK_INTERVAL: usize = 16;
 
 impl Workload<'_> {
     /// Reads `tracked` with `ls-refs` and checks the answer.
@@ -69,7 +71,7 @@ impl Workload<'_> {
     }
 
     /// Returns the repository on a node, with the token of a random agent.
-    pub(super) fn draw_reader<'b>(&'b self, worker: &'b Worker<'_>, node_index: usize) -> Remote<'b> {
+    fn draw_reader<'b>(&'b self, worker: &'b Worker<'_>, node_index: usize) -> Remote<'b> {
         self.get_remote(worker, node_index, &self.agents[worker.draw_index(self.agents.len())])
     }
 
@@ -78,36 +80,19 @@ impl Workload<'_> {
         group: WorkerGroup,
         rate: f64,
         mix: ReadMix,
-        batch_size: usize,
         is_stopping: &AtomicBool,
     ) -> Result<()> {
         let has_api = self.run.target.is_cluster();
-        group.run_self_sizing_loop(self.run, rate, is_stopping, async |worker, scheduled_at| {
+        group.run_open_loop(self.run, rate, is_stopping, async |worker, scheduled_at| {
             let attempt = worker.begin_attempt(scheduled_at);
-            let operation = match worker.random.borrow_mut().random::<f64>() * mix.sum_ref_reads() {
+            let operation = match worker.random.borrow_mut().random::<f64>() * (1.0 - mix.fetch) {
                 fraction if fraction < mix.lookup && has_api => Operation::RefLookup,
                 fraction if fraction < mix.lookup + mix.no_op => Operation::NoOpFetch,
                 _ => Operation::PrefixListing,
             };
-            if operation == Operation::RefLookup && batch_size > 1 {
-                return Box::pin(self.send_lookup_batch(worker, attempt, batch_size)).await;
-            }
             let read = self.send_ref_read(worker, self.draw_reader(worker, attempt.node_index), operation);
             worker.record_result(attempt, operation, limit_duration(self.run.timeout, read).await);
         })
-    }
-
-    async fn send_lookup_batch(&self, worker: &Worker<'_>, attempt: Attempt, batch_size: usize) {
-        let refs: Vec<_> = (0..batch_size).map(|_| self.get_ref(self.draw_branch(worker))).collect();
-        let names: Vec<_> = refs.iter().map(|tracked| &*tracked.name).collect();
-        let (remote, sent_at) = (self.draw_reader(worker, attempt.node_index), Instant::now());
-        let (values, end) =
-            (limit_duration(self.run.timeout, remote.look_up_batch(&names)).await, Instant::now());
-        for (index, tracked) in refs.into_iter().enumerate() {
-            let values = values.as_ref().map_err(Failure::clone);
-            let result = values.and_then(|values| tracked.check_read(values[index], sent_at));
-            worker.record_result_at(attempt, Operation::RefLookup, end, result);
-        }
     }
 
     async fn send_ref_read(
@@ -154,7 +139,7 @@ impl Workload<'_> {
 
     /// Sends `ls-refs` and then a fetch by a client that has the parent of the listed commit.
     pub(super) fn send_fetches(&self, group: WorkerGroup, rate: f64, is_stopping: &AtomicBool) -> Result<()> {
-        group.run_self_sizing_loop(self.run, rate, is_stopping, async |worker, scheduled_at| {
+        group.run_open_loop(self.run, rate, is_stopping, async |worker, scheduled_at| {
             let attempt = worker.begin_attempt(scheduled_at);
             let (remote, branch) = (self.draw_reader(worker, attempt.node_index), self.draw_branch(worker));
             let is_fully_checked = worker.draw_index(FULL_CHECK_INTERVAL) == 0;
@@ -165,8 +150,7 @@ impl Workload<'_> {
                 let (wants, haves) = (&[commit.oid], commit.parent.as_slice());
                 let request =
                     FetchRequest { wants, haves, is_thin: !is_fully_checked, ..FetchRequest::default() };
-                let pack =
-                    self.check_fetch_result(remote, branch, value, remote.fetch_pack(&request).await).await?;
+                let pack = self.fetch_value(remote, branch, value, &request).await?;
                 let end = Instant::now();
                 match is_fully_checked {
                     true => FetchedPack::decode_pack(&pack)?.check_objects(&commit.new_oids)?,
@@ -179,21 +163,79 @@ impl Workload<'_> {
         })
     }
 
-    /// Checks the `result` of a fetch after `branch` was read as `value`. The commit may be unknown only if the
-    /// branch moved.
-    pub(super) async fn check_fetch_result<T>(
+    /// Fetches after `branch` was read as `value`. The commit may be unknown only if the branch moved.
+    async fn fetch_value(
         &self,
         remote: Remote<'_>,
         branch: &Branch,
         value: RefValue,
-        result: Result<T, Failure>,
-    ) -> Result<T, Failure> {
-        let tracked = self.get_ref(branch);
+        request: &FetchRequest<'_>,
+    ) -> Result<Vec<u8>, Failure> {
+        let (result, tracked) = (remote.fetch_pack(request).await, self.get_ref(branch));
         if let Some(message) = result.as_ref().err().and_then(Failure::get_error_packet)
             && self.read_ref(remote, tracked).await? == value
         {
             return Err(Failure::Wrong(format!("cannot fetch the value of {}: {message}", tracked.name)));
         }
         result
+    }
+
+    /// Lists main and fetches it with the options of `request`. Returns its value and the pack.
+    async fn clone_main(
+        &self,
+        remote: Remote<'_>,
+        request: FetchRequest<'_>,
+    ) -> Result<(ObjectId, Vec<u8>), Failure> {
+        let clone = async {
+            let value = self.read_ref(remote, self.get_ref(&self.main)).await?;
+            let tip = value.expect("the history allows main no absence after the setup");
+            let request = FetchRequest { wants: &[tip], ..request };
+            Ok((tip, self.fetch_value(remote, &self.main, value, &request).await?))
+        };
+        limit_duration(BULK_TIMEOUT, clone).await
+    }
+
+    pub(super) fn send_blobless_clones(
+        &self,
+        group: WorkerGroup,
+        rate: f64,
+        is_stopping: &AtomicBool,
+    ) -> Result<()> {
+        group.run_open_loop(self.run, rate, is_stopping, async |worker, scheduled_at| {
+            let attempt = worker.begin_attempt_now().replace_start(scheduled_at);
+            let request = FetchRequest { filter: Some("blob:none"), ..FetchRequest::default() };
+            let result = self.clone_main(self.draw_reader(worker, attempt.node_index), request).await;
+            let end = Instant::now();
+            let result = result.and_then(|(tip, pack)| {
+                let describe_absence =
+                    || Failure::Failed(format!("main has moved too far from {tip} to check its clone"));
+                Ok((pack, self.main.find_commit(tip).ok_or_else(describe_absence)?.commit_and_tree_count))
+            });
+            let check_pack =
+                move || result.and_then(|(pack, count)| FetchedPack::check_object_count(&pack, count));
+            let result =
+                tokio::task::spawn_blocking(check_pack).await.expect("checking a pack does not panic");
+            worker.record_result_at(attempt, Operation::BloblessClone, end, result);
+        })
+    }
+
+    pub(super) fn send_clones(&self, group: WorkerGroup, rate: f64, is_stopping: &AtomicBool) -> Result<()> {
+        let is_first_clone = AtomicBool::new(true);
+        group.run_open_loop(self.run, rate, is_stopping, async |worker, scheduled_at| {
+            let attempt = worker.begin_attempt_now().replace_start(scheduled_at);
+            let remote = self.draw_reader(worker, attempt.node_index);
+            let result =
+                self.clone_main(remote, FetchRequest { depth: Some(1), ..FetchRequest::default() }).await;
+            let end = Instant::now();
+            let is_fully_checked =
+                is_first_clone.swap(false, Ordering::Relaxed) || worker.draw_index(FULL_CHECK_INTERVAL) == 0;
+            let check_pack = move || match result? {
+                (tip, pack) if is_fully_checked => FetchedPack::decode_pack(&pack)?.check_closure(tip, true),
+                (tip, pack) => FetchedPack::check_commit_presence(&pack, tip),
+            };
+            let result =
+                tokio::task::spawn_blocking(check_pack).await.expect("checking a pack does not panic");
+            worker.record_result_at(attempt, Operation::ShallowClone, end, result);
+        })
     }
 }

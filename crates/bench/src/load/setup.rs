@@ -6,17 +6,17 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, Result, ensure};
 
 use super::git_clients::format_client_ref;
-use super::import::{ImportedMain, import_main};
 use super::{Branch, LoadOptions, MonorepoOptions, RECENT_AGENT_COUNT, Shard, Workload};
 use crate::client::retry_step;
 use crate::failure::Failure;
 use crate::history::{Outcome, RefValue};
-use crate::monorepo::{Commit, create_pack_writer, finish_pack, format_agent_ref};
-use crate::protocol::RefUpdate;
+use crate::monorepo::{Change, Commit, Monorepo, SMALL_CHANGE_SIZE, create_pack_writer, finish_pack};
+use crate::protocol::{FetchRequest, RefUpdate, iterate_listed_refs};
+use crate::random::create_random;
 use crate::ref_table::{MAIN_REF, RefTable, TrackedRef};
-use crate::remote::Remote;
+use crate::remote::{Remote, Repository};
 use crate::run::Run;
-use crate::worker::{WorkerGroup, run_on_worker};
+use crate::worker::{Worker, WorkerGroup, run_on_worker};
 
 const BRANCHES_PER_PUSH: usize = 500;
 const PUSH_CONCURRENCY: usize = 8;
@@ -31,8 +31,6 @@ pub struct WorkloadPlan<'a> {
     pub shard: Shard,
     /// Refs that do not exist yet and that the caller writes.
     pub extra_ref_names: Vec<String>,
-    /// Refs whose values no listing checks.
-    pub unchecked_ref_names: Vec<String>,
     pub git_client_count: usize,
 }
 
@@ -43,7 +41,6 @@ impl<'a> WorkloadPlan<'a> {
             is_unscoped: false,
             shard: Shard::WHOLE,
             extra_ref_names: Vec::new(),
-            unchecked_ref_names: Vec::new(),
             git_client_count: 0,
         }
     }
@@ -52,6 +49,66 @@ impl<'a> WorkloadPlan<'a> {
         let (is_unscoped, git_client_count) = (options.is_unscoped, options.git_client_count);
         Self { is_unscoped, git_client_count, ..Self::from_monorepo(&options.monorepo) }
     }
+}
+
+/// Creates a repository for this run. It fails rather than write to one that has refs.
+pub fn create_empty_repository(run: &Run, repository: &Repository) -> Result<()> {
+    let has_refs = run_on_worker(run, async |worker| {
+        let remote = worker.get_remote(0, repository);
+        if run.target.is_cluster() {
+            retry_step(async || remote.create_repository().await).await?;
+        }
+        Ok(remote
+            .list_refs("refs/", |body| {
+                iterate_listed_refs(body).next().transpose().map(|first| first.is_some())
+            })
+            .await?)
+    });
+    let has_refs = has_refs.with_context(|| format!("cannot open repository {}", repository.name))?;
+    ensure!(!has_refs, "repository {} already has refs; use an empty one or another --seed", repository.name);
+    Ok(())
+}
+
+/// Generates the history. The first shard pushes it, and the others wait for that.
+fn import_main(
+    run: &Run,
+    repository: &Repository,
+    options: &MonorepoOptions,
+    shard: Shard,
+) -> Result<(Monorepo, Arc<Commit>)> {
+    if shard.index == 0 {
+        create_empty_repository(run, repository)?;
+    }
+    let mut pushed_oid = None;
+    let mut push_pack = |oid, pack: &[u8]| {
+        let update = RefUpdate { name: MAIN_REF, old: pushed_oid.replace(oid), new: Some(oid) };
+        if shard.index != 0 {
+            return Ok(());
+        }
+        run_on_worker(run, async |worker| {
+            Ok(worker.get_remote(0, repository).apply_updates(&[update], pack).await?)
+        })
+    };
+    let (monorepo, tip) = if options.is_large {
+        Monorepo::generate_large_repository(run.seed, options.file_count, options.commit_count, push_pack)?
+    } else {
+        let (monorepo, pack, tip) =
+            Monorepo::generate_repository(run.seed, options.file_count, options.commit_count);
+        push_pack(tip.oid, &pack)?;
+        (monorepo, tip)
+    };
+    if shard.index != 0 {
+        let request = FetchRequest { wants: &[tip.oid], haves: &[tip.oid], ..FetchRequest::default() };
+        let fetch_tip = async |worker: &Worker<'_>| {
+            Ok(retry_step(async || {
+                let result = worker.get_remote(0, repository).fetch_pack(&request).await;
+                result.map_err(|_| Failure::Failed("shard 0 has not pushed main with this --seed".into()))
+            })
+            .await?)
+        };
+        run_on_worker(run, fetch_tip)?;
+    }
+    Ok((monorepo, tip))
 }
 
 impl<'a> Workload<'a> {
@@ -64,37 +121,20 @@ impl<'a> Workload<'a> {
         );
         // Shards have the same seed, but must not send the same traffic.
         run.next_stream_index.fetch_add((shard.index as u64) << 32, Ordering::Relaxed);
-        let ImportedMain { repository, monorepo, cached, tip, fork_points, mut other_refs, is_reused } =
-            import_main(run, options, shard).context("cannot import main")?;
-        let mut describe_ref =
-            |name: String, number: usize| match (other_refs.remove(&name), number % shard.count) {
-                (value, shard_index) if shard_index == shard.index => TrackedRef::new(name, value),
-                _ => TrackedRef { name, history: None },
-            };
+        let repository = run.target.select_repository(format!("bench/monorepo-{}", run.seed));
+        let (monorepo, tip) = import_main(run, &repository, options, shard).context("cannot import main")?;
+        let format_agent_ref = |number: usize| format!("refs/heads/agents/{number}/work");
+        let describe_ref = |name: String, number: usize| match number % shard.count == shard.index {
+            true => TrackedRef::new(name, None),
+            false => TrackedRef { name, history: None },
+        };
         let mut refs = vec![TrackedRef::new(MAIN_REF.into(), Some(tip.oid))];
         refs.extend((0..options.branch_count).map(|number| describe_ref(format_agent_ref(number), number)));
-        let agent_ref_count = refs.len();
         refs.extend(
             (0..plan.git_client_count * shard.count)
                 .map(|number| describe_ref(format_client_ref(number), number)),
         );
-        // An earlier run can have left refs that this one creates or does not know.
-        other_refs.retain(|_, _| shard.index == 0);
-        for tracked in &mut refs[agent_ref_count..] {
-            if let Some(oid) = tracked.history.as_ref().and_then(|history| history.get_current()) {
-                other_refs.insert(tracked.name.clone(), oid);
-                *tracked = TrackedRef::new(tracked.name.clone(), None);
-            }
-        }
-        let deletions: Vec<_> =
-            other_refs.iter().map(|(name, oid)| RefUpdate { name, old: Some(*oid), new: None }).collect();
-        for batch in deletions.chunks(BRANCHES_PER_PUSH) {
-            run_on_worker(run, async |worker| {
-                Ok(worker.draw_remote(&repository).apply_updates(batch, &[]).await?)
-            })?;
-        }
         refs.extend(plan.extra_ref_names.into_iter().map(|name| TrackedRef::new(name, None)));
-        refs.extend(plan.unchecked_ref_names.into_iter().map(|name| TrackedRef { name, history: None }));
         let table = RefTable::new(refs);
         let create_agent =
             |number| Branch::new(table.get_index(&format_agent_ref(number)), COMMITS_PER_AGENT);
@@ -104,7 +144,6 @@ impl<'a> Workload<'a> {
             run,
             repository,
             monorepo,
-            cached,
             main: Branch::new(table.get_index(MAIN_REF), COMMITS_ON_MAIN),
             recent_agents: (0..RECENT_AGENT_COUNT)
                 .map(|slot| AtomicUsize::new(slot % agents.len()))
@@ -119,16 +158,11 @@ impl<'a> Workload<'a> {
         if shard.index != 0 {
             workload.predict_main();
         }
-        workload.create_branches(&fork_points).context("cannot create the agent branches")?;
+        workload.create_branches().context("cannot create the agent branches")?;
         if run.target.is_cluster() {
             workload.create_tokens(plan.is_unscoped).context("cannot create the tokens")?;
         }
-        if !is_reused {
-            run.target.finish_setup()?;
-        }
-        if !is_reused && options.is_large {
-            run.wait_until_idle(options.settle_timeout)?;
-        }
+        run.target.finish_setup()?;
         Ok(workload)
     }
 
@@ -154,31 +188,21 @@ impl<'a> Workload<'a> {
             .and(result)
     }
 
-    /// Sets the branch of each agent to its first commit, unless it has that value.
-    fn create_branches(&self, fork_points: &[Arc<Commit>]) -> Result<()> {
-        let batch_count = self.agents.len().div_ceil(BRANCHES_PER_PUSH);
+    /// Gives each agent a commit of its own.
+    fn create_branches(&self) -> Result<()> {
+        let (base, batches) =
+            (self.get_main_tip(), self.agents.chunks(BRANCHES_PER_PUSH).collect::<Vec<_>>());
         let group = WorkerGroup::from_concurrency(self.run, "setup", PUSH_CONCURRENCY);
-        group.run_closed_loop(self.run, batch_count, PUSH_CONCURRENCY, async |worker, batch_index| {
+        group.run_closed_loop(self.run, batches.len(), PUSH_CONCURRENCY, async |worker, batch_index| {
             let (mut writer, mut values) = (create_pack_writer(), Vec::new());
-            for (index, agent) in
-                self.agents.iter().enumerate().skip(batch_index * BRANCHES_PER_PUSH).take(BRANCHES_PER_PUSH)
-            {
-                let number = index * self.shard.count + self.shard.index;
-                let build_commit =
-                    |writer: &mut _| self.monorepo.build_branch_commit(fork_points, number, writer);
-                let current = self.get_ref(agent).get_history().get_current();
-                let existing = current
-                    .map(|_| build_commit(&mut create_pack_writer()))
-                    .filter(|commit| Some(commit.oid) == current);
-                agent.add_commit(existing.unwrap_or_else(|| {
-                    let commit = build_commit(&mut writer);
-                    values.push((agent.ref_index, Some(commit.oid)));
-                    commit
-                }));
+            for agent in batches[batch_index] {
+                let mut random = create_random(self.run.seed, "branch", agent.ref_index as u64);
+                let change = Change { directory_seed: agent.ref_index as u64, size: SMALL_CHANGE_SIZE };
+                let commit = self.monorepo.build_commit(&base, change, &mut random, &mut writer);
+                values.push((agent.ref_index, Some(commit.oid)));
+                agent.add_commit(commit);
             }
-            if !values.is_empty() {
-                self.set_refs(worker.draw_remote(&self.repository), &values, &finish_pack(writer)).await?;
-            }
+            self.set_refs(worker.draw_remote(&self.repository), &values, &finish_pack(writer)).await?;
             Ok(true)
         })
     }

@@ -1,204 +1,176 @@
-//! The large repository: a deep tree with one wide directory, and a long history with merges and rebases.
+//! The large repository: a deep tree with one wide directory, and a long history with merges.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::mpsc::sync_channel;
+use std::thread::JoinHandle;
 
 use anyhow::Result;
+use foldhash::HashMap;
 use rand::RngExt;
 use rand::rngs::SmallRng;
+use refquorum_types::ObjectId;
 
-use super::snapshot::{Ancestor, Snapshot};
 use super::{
-    Change, Commit, Directory, LargeParameters, Monorepo, NewObject, SMALL_CHANGE_SIZE, TreeShape,
-    create_commit, create_pack_writer, finish_pack, replace_oids, write_objects,
+    Change, Commit, Directory, Monorepo, NewObject, SMALL_CHANGE_SIZE, TreeShape, create_commit,
+    create_pack_writer, finish_pack, replace_oids, write_objects,
 };
-use crate::random::{create_random, draw_log_uniform};
-use crate::run::get_core_count;
+use crate::random::create_random;
 
 const SHAPE: TreeShape =
     TreeShape { inner_fanouts: &[12, 8, 5, 3], file_sizes: (200, 4000), wide_file_count: 5000 };
-pub(super) const COMMITS_PER_PACK: usize = 20_000;
-/// The commits of a merged or rebased branch, at most.
-const MAX_BRANCH_COMMIT_COUNT: usize = 3;
-/// A merged branch starts at one of this many latest values of main.
-const MAX_FORK_DISTANCE: usize = 1000;
-/// The agents' branches start within this many commits of the tip: an hour at three commits a second.
-const FORK_POINT_COMMIT_COUNT: usize = 10_000;
-/// Every this many updates of main, its value is a candidate for the snapshot.
-const SAMPLE_INTERVAL: usize = 5;
+const COMMITS_PER_PACK: usize = 20_000;
+/// Git's default.
+const MAX_DELTA_DEPTH: u8 = 50;
+/// A merge takes this many commits at most: three on each side, and itself.
+const MAX_MERGE_COMMIT_COUNT: usize = 7;
 
 struct HistoryBuilder<'a> {
     monorepo: &'a Monorepo,
     random: SmallRng,
     /// The objects of the next pack.
     objects: Vec<NewObject>,
-    /// The latest values of main, newest first.
-    recent_tips: VecDeque<Arc<Commit>>,
-    update_count: usize,
+    /// The delta depth of each current tree that is stored as a delta.
+    tree_depths: HashMap<ObjectId, u8>,
     commit_count: usize,
-    commit_and_tree_count: u32,
-    object_count: u32,
-    final_commit_count: usize,
-    snapshot: Snapshot,
 }
 
-impl LargeParameters {
-    pub fn create_monorepo(&self) -> Monorepo {
-        Monorepo::new(self.seed, &SHAPE)
-    }
-
-    /// Calls `write_pack` with the index and the bytes of each thin pack of the history. This thread computes
-    /// the oids, each of which depends on the previous ones, and other threads compress and write the packs.
-    pub(super) fn generate_history(
-        &self,
-        write_pack: impl Fn(usize, &[u8]) -> Result<()> + Sync,
-    ) -> Result<Snapshot> {
-        let (monorepo, write_pack) = (self.create_monorepo(), &write_pack);
-        let (mut random, mut writer) = (create_random(self.seed, "monorepo", 0), create_pack_writer());
-        let root = monorepo.generate_root_commit(self.file_count, &mut random, &mut writer);
-        write_pack(0, &finish_pack(writer))?;
+impl Monorepo {
+    /// Generates a repository of about `file_count` files, and returns it with its tip. The history goes to
+    /// `consume_pack` in thin packs, each with the commit that it ends in.
+    pub fn generate_large_repository(
+        seed: u64,
+        file_count: usize,
+        commit_count: usize,
+        mut consume_pack: impl FnMut(ObjectId, &[u8]) -> Result<()>,
+    ) -> Result<(Self, Arc<Commit>)> {
+        let (mut random, mut writer) = (create_random(seed, "monorepo", 0), create_pack_writer());
+        let (monorepo, mut tip) =
+            Self::generate_root_commit(seed, file_count, &SHAPE, &mut random, &mut writer);
         let mut builder = HistoryBuilder {
             monorepo: &monorepo,
             random,
             objects: Vec::new(),
-            recent_tips: VecDeque::new(),
-            update_count: 0,
+            tree_depths: HashMap::default(),
             commit_count: 1,
-            commit_and_tree_count: root.commit_and_tree_count,
-            object_count: root.object_count,
-            final_commit_count: self.commit_count,
-            snapshot: Snapshot { pack_tips: vec![root.oid], ..Snapshot::default() },
         };
-        builder.update_main(root);
-        std::thread::scope(|scope| {
-            let mut threads = VecDeque::new();
-            let join_thread = |thread: std::thread::ScopedJoinHandle<'_, _>| {
-                thread.join().expect("compression does not panic")
-            };
-            while builder.commit_count < self.commit_count {
-                builder.extend_history(self.commit_count.min(builder.commit_count + COMMITS_PER_PACK));
-                let (index, objects) =
-                    (builder.snapshot.pack_tips.len(), std::mem::take(&mut builder.objects));
-                builder.snapshot.pack_tips.push(builder.recent_tips[0].oid);
-                threads.push_back(scope.spawn(move || {
-                    let mut writer = create_pack_writer();
-                    write_objects(&objects, &mut writer);
-                    write_pack(index, &finish_pack(writer))
-                }));
-                if threads.len() > get_core_count() {
-                    threads.pop_front().map_or(Ok(()), join_thread)?;
+        // Each queued pack has a thread that compresses it.
+        let (sender, receiver) = sync_channel::<(ObjectId, JoinHandle<Vec<u8>>)>(8);
+        let tip = std::thread::scope(|scope| {
+            let generator = scope.spawn(move || {
+                let mut pack = std::thread::spawn(|| finish_pack(writer));
+                while sender.send((tip.oid, pack)).is_ok() && builder.commit_count < commit_count {
+                    tip = builder
+                        .extend_history(tip, commit_count.min(builder.commit_count + COMMITS_PER_PACK));
+                    let objects = std::mem::take(&mut builder.objects);
+                    pack = std::thread::spawn(move || {
+                        let mut writer = create_pack_writer();
+                        write_objects(&objects, &mut writer);
+                        finish_pack(writer)
+                    });
                 }
+                tip
+            });
+            for (oid, pack) in receiver {
+                consume_pack(oid, &pack.join().expect("compression does not panic"))?;
             }
-            threads.into_iter().try_for_each(join_thread)
+            anyhow::Ok(generator.join().expect("the generator does not panic"))
         })?;
-        Ok(builder.snapshot)
+        Ok((monorepo, tip))
     }
-}
-
-/// Merges two versions of `base`. If both changed a leaf directory, that of `side` is taken.
-fn merge_directories(
-    base: &Directory,
-    main: &Arc<Directory>,
-    side: &Arc<Directory>,
-    objects: &mut Vec<NewObject>,
-) -> Arc<Directory> {
-    if side.oid == base.oid {
-        return main.clone();
-    }
-    let (mut merged, mut replacements) = (Directory::clone(main), Vec::new());
-    if main.oid != base.oid {
-        for (index, (oid_offset, child)) in merged.subdirectories.iter_mut().enumerate() {
-            let (base_child, side_child) = (&base.subdirectories[index].1, &side.subdirectories[index].1);
-            if side_child.oid != base_child.oid {
-                *child = merge_directories(base_child, child, side_child, objects);
-                replacements.push((*oid_offset as usize, child.oid));
-            }
-        }
-    }
-    let mut children = merged.subdirectories.iter().zip(&side.subdirectories);
-    if main.oid == base.oid || children.all(|(left, right)| left.1.oid == right.1.oid) {
-        return side.clone();
-    }
-    replacements.sort_unstable();
-    replace_oids(merged, &replacements, objects)
 }
 
 impl HistoryBuilder<'_> {
-    /// Updates main until it has `commit_count` commits.
-    fn extend_history(&mut self, commit_count: usize) {
+    fn extend_history(&mut self, mut tip: Arc<Commit>, commit_count: usize) -> Arc<Commit> {
+        let top_count = tip.root.subdirectories.len();
         while self.commit_count < commit_count {
-            let (tip, length) =
-                (self.recent_tips[0].clone(), self.random.random_range(1..=MAX_BRANCH_COMMIT_COUNT));
-            let distance = draw_log_uniform(&mut self.random, 1, self.recent_tips.len() + 1) - 1;
-            let base = self.recent_tips[distance].clone();
-            let (has_room, generation) = (self.commit_count + length < commit_count, tip.generation + 1);
-            let new_tip = match self.random.random_range(0..6) {
-                0 if has_room => self.add_merge(&tip, &base, length),
-                // A rebase keeps the author dates, and gives all of its commits one committer date.
-                1 if has_room => {
-                    (0..length).fold(tip, |parent, _| self.add_edit(&parent, [base.generation, generation]))
-                }
-                _ => self.add_edit(&tip, [generation; 2]),
+            let [main_index, side_index] = [(); 2].map(|()| self.random.random_range(0..top_count));
+            let can_merge =
+                main_index != side_index && self.commit_count + MAX_MERGE_COMMIT_COUNT <= commit_count;
+            tip = match can_merge && self.random.random_ratio(1, 6) {
+                true => self.add_merge(&tip, main_index, side_index),
+                false => self.add_edit(&tip, main_index),
             };
-            self.update_main(new_tip);
         }
+        tip
     }
 
-    fn update_main(&mut self, tip: Arc<Commit>) {
-        let remaining_count = self.final_commit_count - self.commit_count;
-        if self.update_count.is_multiple_of(SAMPLE_INTERVAL) || remaining_count == 0 {
-            let (commit_count, object_count) = (self.commit_count, self.object_count);
-            self.snapshot.ancestors.push(Ancestor { oid: tip.oid, commit_count, object_count });
-            self.snapshot
-                .fork_points
-                .extend((remaining_count < FORK_POINT_COMMIT_COUNT).then(|| tip.clone()));
-        }
-        self.update_count += 1;
-        self.recent_tips.push_front(tip);
-        self.recent_tips.truncate(MAX_FORK_DISTANCE);
-    }
-
-    /// Changes one file.
-    fn add_edit(&mut self, parent: &Commit, generations: [u64; 2]) -> Arc<Commit> {
-        let (change, mut objects) =
-            (Change { directory_seed: self.random.random(), size: SMALL_CHANGE_SIZE }, Vec::new());
+    /// Changes one file below the top-level directory at `top_index`.
+    fn add_edit(&mut self, parent: &Commit, top_index: usize) -> Arc<Commit> {
+        let inner_seed = u64::from(self.random.random::<u32>());
+        let directory_seed = inner_seed * parent.root.subdirectories.len() as u64 + top_index as u64;
+        let (change, mut objects) = (Change { directory_seed, size: SMALL_CHANGE_SIZE }, Vec::new());
         let root = self.monorepo.edit_directory(&parent.root, change, &mut self.random, &mut objects);
-        self.add_commit(&[parent], root, generations, objects)
+        Arc::new(self.add_commit(&[parent], root, objects))
     }
 
-    /// Merges a branch of `length` commits that starts at `base`.
-    fn add_merge(&mut self, tip: &Commit, base: &Arc<Commit>, length: usize) -> Arc<Commit> {
-        let side =
-            (0..length).fold(base.clone(), |parent, _| self.add_edit(&parent, [parent.generation + 1; 2]));
-        let mut objects = Vec::new();
-        let root = merge_directories(&base.root, &tip.root, &side.root, &mut objects);
-        self.add_commit(&[tip, &side], root, [tip.generation.max(side.generation) + 1; 2], objects)
+    /// Merges two branches of `base` that change different top-level directories.
+    fn add_merge(&mut self, base: &Arc<Commit>, main_index: usize, side_index: usize) -> Arc<Commit> {
+        let [main, side] = [main_index, side_index].map(|index| {
+            (0..self.random.random_range(1..=3)).fold(base.clone(), |tip, _| self.add_edit(&tip, index))
+        });
+        let (mut root, mut objects) = (Directory::clone(&main.root), Vec::new());
+        let (oid_offset, subdirectory) = side.root.subdirectories[side_index].clone();
+        let replacements = [(oid_offset as usize, subdirectory.oid)];
+        root.subdirectories[side_index].1 = subdirectory;
+        let root = replace_oids(root, &replacements, &mut objects);
+        let mut merge = self.add_commit(&[&main, &side], root, objects);
+        merge.commit_and_tree_count += side.commit_and_tree_count - base.commit_and_tree_count;
+        Arc::new(merge)
     }
 
-    /// The object counts of the result are right only if it reaches all earlier commits.
     fn add_commit(
         &mut self,
         parents: &[&Commit],
         root: Arc<Directory>,
-        generations: [u64; 2],
         mut objects: Vec<NewObject>,
-    ) -> Arc<Commit> {
-        self.commit_and_tree_count += 1;
+    ) -> Commit {
         for object in &mut objects {
-            let Some(tree) = object.tree.take() else { continue };
-            self.commit_and_tree_count += 1;
-            if tree.delta_depth == 0 {
-                (object.base, object.entry) = (None, tree.data.clone());
+            let (Some(base), Some(tree)) = (object.base, object.tree.take()) else { continue };
+            // A root tree can be the base of two branches.
+            let base_depth = match base == parents[0].root.oid {
+                true => self.tree_depths.get(&base).copied(),
+                false => self.tree_depths.remove(&base),
+            };
+            match base_depth.unwrap_or(0) {
+                MAX_DELTA_DEPTH => (object.base, object.entry) = (None, tree.data.clone()),
+                depth => _ = self.tree_depths.insert(object.oid, depth + 1),
             }
         }
-        let commit = create_commit(parents, root, generations, &mut self.random, &mut objects);
-        self.commit_count += 1;
-        self.object_count += objects.len() as u32;
+        let commit = create_commit(parents, root, &mut self.random, &mut objects);
         self.objects.extend(objects.into_iter().rev());
-        Arc::new(Commit {
-            commit_and_tree_count: self.commit_and_tree_count,
-            object_count: self.object_count,
-            ..commit
-        })
+        self.commit_count += 1;
+        commit
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+    use std::process::Command;
+
+    use super::*;
+    use crate::stock::run_git;
+
+    #[test]
+    fn generates_a_history_that_git_accepts() {
+        let directory = tempfile::tempdir().unwrap();
+        let run_command =
+            |line: &str| run_git(directory.path(), None, &line.split(' ').collect::<Vec<_>>()).unwrap();
+        run_command("init --bare --object-format=sha1");
+        let index_pack = |_, pack: &[u8]| {
+            let path = directory.path().join("input");
+            std::fs::write(&path, pack)?;
+            let mut command = Command::new("git");
+            command.args(["index-pack", "--stdin", "--strict", "--fix-thin"]).current_dir(&directory);
+            assert!(command.stdin(File::open(path)?).output()?.status.success());
+            Ok(())
+        };
+        let (_, tip) = Monorepo::generate_large_repository(1, 28_000, 400, index_pack).unwrap();
+        let count_objects = |option: &str| {
+            run_command(&format!("rev-list --count {option} {}", tip.oid)).parse::<u32>().unwrap()
+        };
+        assert_eq!(count_objects("--min-parents=0"), 400);
+        assert!(count_objects("--merges") > 10);
+        assert_eq!(count_objects("--objects --filter=blob:none"), tip.commit_and_tree_count);
     }
 }

@@ -1,21 +1,15 @@
 //! Generates a source tree, its history, and the thin packs of new commits.
 
-mod additions;
-mod cache;
 mod large;
-mod snapshot;
 
 use std::sync::Arc;
 
-pub use cache::{CachedRepository, LargeParameters};
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt};
 use refquorum_git::delta::DeltaEncoder;
 use refquorum_git::object::{FileMode, TreeEntry, encode_tree};
 use refquorum_git::{ObjectKind, PackWriter};
 use refquorum_types::{ObjectFormat, ObjectId};
-use serde::{Deserialize, Serialize};
-pub use snapshot::Ancestor;
 
 use crate::random::{TextGenerator, create_random, draw_log_uniform, draw_word};
 
@@ -30,18 +24,12 @@ const TEXT_COMPRESSION_RATIO: usize = 3;
 const MAX_TEXT_CHANGE_SIZE: usize = 64 << 10;
 /// At Git's default level, compression takes over half of the generator's CPU time for a push.
 const COMPRESSION_LEVEL: u8 = 1;
-/// Git's default.
-const MAX_DELTA_DEPTH: u8 = 50;
 pub const SMALL_CHANGE_SIZE: usize = 700;
 /// The date of a root commit. Dates are fixed, so that oids follow from the seed alone.
 pub const ROOT_UNIX_SECONDS: u64 = 1_750_000_000;
 
 pub fn compute_oid(kind: ObjectKind, data: &[u8]) -> ObjectId {
     refquorum_git::hash_object(ObjectFormat::Sha1, kind, data).expect("the data is no SHA-1 collision")
-}
-
-pub fn format_agent_ref(number: usize) -> String {
-    format!("refs/heads/agents/{number}/work")
 }
 
 pub fn create_pack_writer() -> PackWriter {
@@ -66,22 +54,11 @@ pub fn encode_commit(
     unix_seconds: u64,
     random: &mut SmallRng,
 ) -> Vec<u8> {
-    encode_dated_commit(tree, parents, [unix_seconds; 2], random)
-}
-
-/// `dates` has the author's and the committer's Unix time.
-fn encode_dated_commit(
-    tree: ObjectId,
-    parents: impl IntoIterator<Item = ObjectId>,
-    dates: [u64; 2],
-    random: &mut SmallRng,
-) -> Vec<u8> {
     let parents: String = parents.into_iter().map(|parent| format!("parent {parent}\n")).collect();
-    let [author, committer] =
-        dates.map(|unix_seconds| format!("Agent <agent@example.com> {unix_seconds} +0000"));
+    let identity = format!("Agent <agent@example.com> {unix_seconds} +0000");
     let (subject, object, change_id) = (draw_word(random), draw_word(random), random.random::<u128>());
     let message = format!("Update the {subject} of each {object}\n\nChange-Id: I{change_id:032x}\n");
-    format!("tree {tree}\n{parents}author {author}\ncommitter {committer}\n\n{message}").into_bytes()
+    format!("tree {tree}\n{parents}author {identity}\ncommitter {identity}\n\n{message}").into_bytes()
 }
 
 /// Draws a pack size: 98% from 1 to 20 KB, 1.9% up to 200 KB, and 0.1% up to 4 MB.
@@ -112,7 +89,7 @@ struct TreeShape {
 }
 
 /// A text file is its original text with one replaceable section in the middle.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 struct File {
     oid_offset: u32,
     text_index: u32,
@@ -126,8 +103,6 @@ struct Directory {
     oid: ObjectId,
     data: Vec<u8>,
     files: Vec<File>,
-    /// Its versions since the last one that the large history stores whole.
-    delta_depth: u8,
     /// Each subdirectory with the offset of its oid in `data`.
     subdirectories: Vec<(u32, Arc<Directory>)>,
 }
@@ -137,12 +112,9 @@ pub struct Commit {
     pub parent: Option<ObjectId>,
     /// The commit, and the trees and blobs that its parent lacks.
     pub new_oids: Vec<ObjectId>,
-    /// The committer date, in seconds since that of the root commit.
     pub generation: u64,
     /// The objects of a blobless clone.
     pub commit_and_tree_count: u32,
-    /// The objects of a full clone.
-    pub object_count: u32,
     root: Arc<Directory>,
 }
 
@@ -177,8 +149,7 @@ fn replace_oids(
     }
     delta.copy_range(copied_length, tree.data.len() - copied_length);
     let (base, oid) = (Some(tree.oid), compute_oid(ObjectKind::Tree, &tree.data));
-    let delta_depth = (tree.delta_depth + 1) % (MAX_DELTA_DEPTH + 1);
-    let tree = Arc::new(Directory { oid, delta_depth, ..tree });
+    let tree = Arc::new(Directory { oid, ..tree });
     objects.push(NewObject {
         oid,
         kind: ObjectKind::Tree,
@@ -194,14 +165,15 @@ fn replace_oids(
 fn create_commit(
     parents: &[&Commit],
     root: Arc<Directory>,
-    [author_generation, generation]: [u64; 2],
     random: &mut SmallRng,
     objects: &mut Vec<NewObject>,
 ) -> Commit {
-    let entry = encode_dated_commit(
+    let generation =
+        1 + parents.iter().map(|parent| parent.generation).max().expect("the commit has a parent");
+    let entry = encode_commit(
         root.oid,
         parents.iter().map(|parent| parent.oid),
-        [ROOT_UNIX_SECONDS + author_generation, ROOT_UNIX_SECONDS + generation],
+        ROOT_UNIX_SECONDS + generation,
         random,
     );
     let oid = compute_oid(ObjectKind::Commit, &entry);
@@ -220,7 +192,6 @@ fn create_commit(
         new_oids: objects.iter().map(|object| object.oid).collect(),
         generation,
         commit_and_tree_count: parents[0].commit_and_tree_count + new_count,
-        object_count: parents[0].object_count + objects.len() as u32,
         root,
     }
 }
@@ -237,25 +208,11 @@ fn write_objects<'a>(objects: impl IntoIterator<Item = &'a NewObject>, writer: &
 }
 
 pub struct Monorepo {
-    pub seed: u64,
-    shape: &'static TreeShape,
     text_generator: TextGenerator,
+    original_texts: Vec<Vec<u8>>,
 }
 
 impl Monorepo {
-    fn new(seed: u64, shape: &'static TreeShape) -> Self {
-        Self { seed, shape, text_generator: TextGenerator::new(seed) }
-    }
-
-    /// Returns the content of a file in the root commit.
-    fn generate_original_text(&self, text_index: u32) -> Vec<u8> {
-        let mut random = create_random(self.seed, "file", text_index.into());
-        let length = draw_log_uniform(&mut random, self.shape.file_sizes.0, self.shape.file_sizes.1);
-        let mut text = Vec::with_capacity(length + 1024);
-        self.text_generator.append_text(&mut random, length, &mut text);
-        text
-    }
-
     /// Returns a repository of about `file_count` files, the pack of its history, and its tip.
     pub fn generate_repository(
         seed: u64,
@@ -263,8 +220,8 @@ impl Monorepo {
         commit_count: usize,
     ) -> (Self, Vec<u8>, Arc<Commit>) {
         let (mut random, mut writer) = (create_random(seed, "monorepo", 0), create_pack_writer());
-        let monorepo = Self::new(seed, &SMALL_SHAPE);
-        let mut tip = monorepo.generate_root_commit(file_count, &mut random, &mut writer);
+        let (monorepo, mut tip) =
+            Self::generate_root_commit(seed, file_count, &SMALL_SHAPE, &mut random, &mut writer);
         for _ in 1..commit_count {
             let change =
                 Change { directory_seed: random.random(), size: draw_log_uniform(&mut random, 1000, 5000) };
@@ -274,51 +231,56 @@ impl Monorepo {
     }
 
     fn generate_root_commit(
-        &self,
+        seed: u64,
         file_count: usize,
+        shape: &TreeShape,
         random: &mut SmallRng,
         writer: &mut PackWriter,
-    ) -> Arc<Commit> {
-        let inner_fanouts = self.shape.inner_fanouts;
+    ) -> (Self, Arc<Commit>) {
+        let mut monorepo = Self { text_generator: TextGenerator::new(seed), original_texts: Vec::new() };
         let top_fanout =
-            file_count.div_ceil(FILES_PER_LEAF_DIRECTORY * inner_fanouts.iter().product::<usize>());
-        let fanouts = [&[top_fanout.max(1)], inner_fanouts].concat();
-        let mut text_count = 0;
-        let root = self.generate_directory(&mut text_count, 1, &fanouts, random, writer);
-        let data = encode_commit(root.oid, None, ROOT_UNIX_SECONDS, random);
-        let oid = add_whole_object(writer, ObjectKind::Commit, &data);
+            file_count.div_ceil(FILES_PER_LEAF_DIRECTORY * shape.inner_fanouts.iter().product::<usize>());
+        let fanouts = [&[top_fanout.max(1)], shape.inner_fanouts].concat();
+        let root = monorepo.generate_directory(shape, 1, &fanouts, random, writer);
+        let oid = add_whole_object(
+            writer,
+            ObjectKind::Commit,
+            &encode_commit(root.oid, None, ROOT_UNIX_SECONDS, random),
+        );
         let commit_and_tree_count = 1 + root.count_trees();
-        Arc::new(Commit {
-            oid,
-            parent: None,
-            new_oids: vec![oid],
-            generation: 0,
-            object_count: commit_and_tree_count + text_count,
-            commit_and_tree_count,
-            root,
-        })
+        (
+            monorepo,
+            Arc::new(Commit {
+                oid,
+                parent: None,
+                new_oids: vec![oid],
+                generation: 0,
+                commit_and_tree_count,
+                root,
+            }),
+        )
     }
 
-    /// `text_count` is the number of files that have been generated.
     fn generate_directory(
-        &self,
-        text_count: &mut u32,
+        &mut self,
+        shape: &TreeShape,
         file_count: usize,
         fanouts: &[usize],
         random: &mut SmallRng,
         writer: &mut PackWriter,
     ) -> Arc<Directory> {
-        let shape = self.shape;
         let (mut entries, mut files, mut subdirectories) = (Vec::new(), Vec::new(), Vec::new());
         for index in 0..file_count {
-            let text = self.generate_original_text(*text_count);
+            let (mut text, length) =
+                (Vec::new(), draw_log_uniform(random, shape.file_sizes.0, shape.file_sizes.1));
+            self.text_generator.append_text(random, length, &mut text);
             let oid = add_whole_object(writer, ObjectKind::Blob, &text);
             entries.push((FileMode::FILE, format!("{}_{index}.rs", draw_word(random)), oid));
-            files.push((oid, *text_count, text.len() as u32));
-            *text_count += 1;
+            files.push((oid, self.original_texts.len() as u32, text.len() as u32));
+            self.original_texts.push(text);
         }
         // Only the files of the root and of this directory exist if this is the first one at the top level.
-        let has_wide_child = shape.wide_file_count > 0 && *text_count == 2;
+        let has_wide_child = shape.wide_file_count > 0 && self.original_texts.len() == 2;
         let fanout = fanouts.first().copied().unwrap_or(0);
         for index in 0..fanout + usize::from(has_wide_child) {
             let (file_count, fanouts) = match &fanouts[1..] {
@@ -326,7 +288,7 @@ impl Monorepo {
                 [] => (FILES_PER_LEAF_DIRECTORY, &[][..]),
                 fanouts => (1, fanouts),
             };
-            let subdirectory = self.generate_directory(text_count, file_count, fanouts, random, writer);
+            let subdirectory = self.generate_directory(shape, file_count, fanouts, random, writer);
             entries.push((FileMode::TREE, format!("{}-{index}", draw_word(random)), subdirectory.oid));
             subdirectories.push(subdirectory);
         }
@@ -347,7 +309,6 @@ impl Monorepo {
         Arc::new(Directory {
             oid: add_whole_object(writer, ObjectKind::Tree, &data),
             files: files.collect(),
-            delta_depth: 0,
             subdirectories: subdirectories.into_iter().map(|child| (find_offset(child.oid), child)).collect(),
             data,
         })
@@ -364,30 +325,9 @@ impl Monorepo {
     ) -> Arc<Commit> {
         let mut objects = Vec::with_capacity(8);
         let root = self.edit_directory(&parent.root, change, random, &mut objects);
-        let commit = create_commit(&[parent], root, [parent.generation + 1; 2], random, &mut objects);
+        let commit = create_commit(&[parent], root, random, &mut objects);
         write_objects(objects.iter().rev(), writer);
         Arc::new(commit)
-    }
-
-    /// Adds the first commit of the branch of agent `number` to `writer`. Its parent is one of `fork_points`.
-    pub fn build_branch_commit(
-        &self,
-        fork_points: &[Arc<Commit>],
-        number: usize,
-        writer: &mut PackWriter,
-    ) -> Arc<Commit> {
-        let mut random = create_random(self.seed, "branch", number as u64);
-        let parent = &fork_points[random.random_range(0..fork_points.len())];
-        let change = Change { directory_seed: number as u64, size: SMALL_CHANGE_SIZE };
-        self.build_commit(parent, change, &mut random, writer)
-    }
-
-    /// Returns the commit that follows `parent` on main, and its thin pack.
-    pub fn build_main_commit(&self, parent: &Commit) -> (Arc<Commit>, Vec<u8>) {
-        let mut random = create_random(self.seed, "main", parent.generation);
-        let change =
-            Change { directory_seed: random.random(), size: draw_log_uniform(&mut random, 1000, 20_000) };
-        self.build_pack(parent, change, &mut random)
     }
 
     /// Returns a child of `parent` and its thin pack.
@@ -457,7 +397,7 @@ impl Monorepo {
             random.fill_bytes(&mut data);
             return describe_whole(data);
         }
-        let original = self.generate_original_text(file.text_index);
+        let original = &self.original_texts[file.text_index as usize];
         let (prefix, suffix) = original.split_at(original.len() / 2);
         let mut text = Vec::with_capacity(original.len() + compressed_size * TEXT_COMPRESSION_RATIO + 1024);
         text.extend_from_slice(prefix);

@@ -4,12 +4,11 @@ use std::str::FromStr;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::ValueEnum;
 use futures_util::StreamExt;
 use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
-use refquorum_dev::LinkFault;
 use serde::Serialize;
 
 use super::HEALTHY_PHASE;
@@ -25,8 +24,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(25);
 
 #[derive(clap::Args, Debug)]
 pub struct FaultOptions {
-    /// A fault such as pause:far-1@10s+30s. KIND is one of those of --fault-each; NODES is a
-    /// comma-separated list of nodes and sites, and for loss and cap also NODES/PEERS. Repeat the option for more faults
+    /// A fault such as pause:far-1@10s+30s. KIND is pause, kill, partition or erase; NODES is a
+    /// comma-separated list of nodes and sites. Repeat the option for more faults
     #[arg(long = "fault", value_name = "KIND:NODES@START+LENGTH")]
     faults: Vec<Fault>,
     /// Apply each of these faults to each node in turn
@@ -38,18 +37,6 @@ pub struct FaultOptions {
     /// Least healthy time after each recovery, and before the first fault of --fault-each
     #[arg(long, default_value = "5s", value_parser = humantime::parse_duration, value_name = "DURATION")]
     fault_gap: Duration,
-    /// Length of the phase that follows each recovery, in which the node still counts as faulted
-    #[arg(long, default_value = "3s", value_parser = humantime::parse_duration, value_name = "DURATION")]
-    return_length: Duration,
-    /// Packet loss of the fault `loss`
-    #[arg(long, default_value_t = 1.0, value_name = "PERCENT")]
-    loss_percent: f64,
-    /// Bandwidth of the fault `cap`. The standard load pushes about 20
-    #[arg(long, default_value_t = 10.0, value_name = "MBIT_PER_SECOND")]
-    cap_mbit: f64,
-    /// Busy threads that share the node's one core during the fault `starve`
-    #[arg(long = "competitors", default_value_t = 8, value_name = "COUNT")]
-    competitor_count: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -59,12 +46,6 @@ enum FaultKind {
     Partition,
     /// Kill the node, and start it again with an empty data directory
     Erase,
-    /// Restrict the node to one core that it shares with --competitors
-    Starve,
-    /// Lose --loss-percent of the packets between the node and its peers
-    Loss,
-    /// Limit the traffic between the node and its peers to --cap-mbit
-    Cap,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,8 +53,6 @@ struct Fault {
     kind: FaultKind,
     /// Names of nodes and sites.
     subjects: Vec<String>,
-    /// The other end of a degraded link. If it is empty, those are all other nodes.
-    peers: Vec<String>,
     /// The earliest start, from the end of the warm-up. A fault also waits for the previous recovery.
     start: Duration,
     length: Duration,
@@ -90,20 +69,10 @@ impl FromStr for Fault {
         };
         let (kind, subjects, (start, length)) =
             split_fields().context("expected a form such as pause:far-1@10s+30s")?;
-        let kind = FaultKind::from_str(kind, true)
-            .map_err(|_| anyhow!("{kind:?} is not pause, kill, partition, erase, starve, loss or cap"))?;
-        let split_names = |names: &str| names.split(',').map(str::to_owned).collect();
-        let (subjects, peers) = match subjects.split_once('/') {
-            Some((subjects, peers)) if matches!(kind, FaultKind::Loss | FaultKind::Cap) => {
-                (subjects, split_names(peers))
-            }
-            Some(_) => bail!("only loss and cap take NODES/PEERS"),
-            None => (subjects, Vec::new()),
-        };
         Ok(Self {
-            kind,
-            subjects: split_names(subjects),
-            peers,
+            kind: FaultKind::from_str(kind, true)
+                .map_err(|_| anyhow!("{kind:?} is not pause, kill, partition or erase"))?,
+            subjects: subjects.split(',').map(str::to_owned).collect(),
             start: humantime::parse_duration(start)?,
             length: humantime::parse_duration(length)?,
         })
@@ -121,16 +90,14 @@ struct Recovery {
     ready_seconds: f64,
 }
 
-pub struct FaultSchedule<'a> {
-    /// Each fault with the indexes of its nodes and of its peers.
-    faults: Vec<(Fault, [Vec<usize>; 2])>,
-    options: &'a FaultOptions,
+pub struct FaultSchedule {
+    /// Each fault with the indexes of its nodes.
+    faults: Vec<(Fault, Vec<usize>)>,
+    gap: Duration,
 }
 
 impl FaultOptions {
-    pub fn build_schedule(&self, run: &Run) -> Result<FaultSchedule<'_>> {
-        let (loss_percent, megabits_per_second) = (self.loss_percent, Some(self.cap_mbit));
-        LinkFault { loss_percent, megabits_per_second, ..LinkFault::default() }.check_values()?;
+    pub fn build_schedule(&self, run: &Run) -> Result<FaultSchedule> {
         let endpoints = &run.target.endpoints;
         let mut faults = self.faults.clone();
         for (kind, endpoint) in
@@ -139,7 +106,6 @@ impl FaultOptions {
             faults.push(Fault {
                 kind,
                 subjects: vec![endpoint.name.clone()],
-                peers: Vec::new(),
                 start: self.fault_gap,
                 length: self.fault_length,
             });
@@ -150,39 +116,37 @@ impl FaultOptions {
             let is_named = |index: usize, subject: &String| {
                 [&endpoints[index].name, &endpoints[index].site].contains(&subject)
             };
-            for subject in fault.subjects.iter().chain(&fault.peers) {
+            for subject in &fault.subjects {
                 ensure!(
                     (0..endpoints.len()).any(|index| is_named(index, subject)),
                     "--fault names {subject:?}, which is no node or site"
                 );
             }
-            let indexes = [&fault.subjects, &fault.peers].map(|subjects| {
-                (0..endpoints.len())
-                    .filter(|index| subjects.iter().any(|subject| is_named(*index, subject)))
-                    .collect()
-            });
+            let indexes = (0..endpoints.len())
+                .filter(|index| fault.subjects.iter().any(|subject| is_named(*index, subject)))
+                .collect();
             Ok((fault, indexes))
         };
         Ok(FaultSchedule {
             faults: faults.into_iter().map(resolve_nodes).collect::<Result<_>>()?,
-            options: self,
+            gap: self.fault_gap,
         })
     }
 }
 
-impl FaultSchedule<'_> {
+impl FaultSchedule {
     /// Runs the faults one at a time, and returns after `duration` at the earliest.
     pub fn run_faults(&self, workload: &Workload<'_>, duration: Duration) -> Result<()> {
         let (run, start) = (workload.run, Instant::now());
         let (mut earliest_start, mut recoveries) = (start, Vec::new());
-        for (fault, indexes) in &self.faults {
+        for (fault, node_indexes) in &self.faults {
             run.wait_in_phase(
                 PhaseKind::Baseline,
                 HEALTHY_PHASE,
                 earliest_start.max(start + fault.start) - Instant::now(),
             )?;
-            recoveries.extend(run_fault(workload, self.options, fault, indexes)?);
-            earliest_start = Instant::now() + self.options.fault_gap;
+            recoveries.extend(run_fault(workload, fault, node_indexes)?);
+            earliest_start = Instant::now() + self.gap;
         }
         if !recoveries.is_empty() {
             run.report_value("recoveries", recoveries);
@@ -195,20 +159,9 @@ impl FaultSchedule<'_> {
     }
 }
 
-fn run_fault(
-    workload: &Workload<'_>,
-    options: &FaultOptions,
-    fault: &Fault,
-    [node_indexes, peer_indexes]: &[Vec<usize>; 2],
-) -> Result<Vec<Recovery>> {
+fn run_fault(workload: &Workload<'_>, fault: &Fault, node_indexes: &[usize]) -> Result<Vec<Recovery>> {
     let (run, cluster) = (workload.run, workload.run.target.get_dev_cluster()?);
-    let mut label = format!("{:?}", fault.kind).to_lowercase() + " " + &fault.subjects.join(",");
-    if !fault.peers.is_empty() {
-        label = format!("{label}/{}", fault.peers.join(","));
-    }
-    let [nodes, peers] = [node_indexes, peer_indexes]
-        .map(|indexes| indexes.iter().map(|index| run.target.endpoints[*index].name.clone()).collect());
-    let link = LinkFault { nodes, peers, ..LinkFault::default() };
+    let label = format!("{:?}", fault.kind).to_lowercase() + " " + &fault.subjects.join(",");
     let names: Vec<&str> =
         node_indexes.iter().map(|index| run.target.endpoints[*index].name.as_str()).collect();
     let set_flags =
@@ -226,13 +179,6 @@ fn run_fault(
         FaultKind::Kill => names.iter().try_for_each(|name| cluster.kill_node(name)),
         FaultKind::Partition => cluster.partition_nodes(&names),
         FaultKind::Erase => names.iter().try_for_each(erase_node),
-        FaultKind::Starve => {
-            names.iter().try_for_each(|name| cluster.starve_node(name, options.competitor_count))
-        }
-        FaultKind::Loss => cluster.degrade_link(LinkFault { loss_percent: options.loss_percent, ..link }),
-        FaultKind::Cap => {
-            cluster.degrade_link(LinkFault { megabits_per_second: Some(options.cap_mbit), ..link })
-        }
     };
     let result = result.and_then(|()| run.wait_until(Instant::now() + fault.length));
     run.begin_phase(PhaseKind::Disturbed, &format!("recovery from {label}"));
@@ -242,16 +188,10 @@ fn run_fault(
         FaultKind::Pause => names.iter().try_for_each(|name| cluster.resume_node(name)),
         FaultKind::Kill | FaultKind::Erase => names.iter().try_for_each(|name| cluster.start_node(name)),
         FaultKind::Partition => cluster.heal_partition(),
-        FaultKind::Starve | FaultKind::Loss | FaultKind::Cap => cluster.restore_speed(),
     })?;
     let recoveries = run_on_worker(run, async |worker| {
         try_join_all(node_indexes.iter().map(|index| measure_recovery(workload, worker, *index, &label, end)))
             .await
-    });
-    // A node that is ready takes its full load and may still catch up, which the others can notice.
-    let recoveries = recoveries.and_then(|recoveries| {
-        run.wait_in_phase(PhaseKind::Disturbed, &format!("return from {label}"), options.return_length)?;
-        Ok(recoveries)
     });
     set_flags(false);
     recoveries
@@ -308,21 +248,11 @@ mod tests {
         let expected = Fault {
             kind: FaultKind::Partition,
             subjects: vec!["east".into(), "far-1".into()],
-            peers: Vec::new(),
             start,
             length,
         };
         assert_eq!("partition:east,far-1@1500ms+10m".parse::<Fault>().unwrap(), expected);
-        assert_eq!("loss:east-1/west,far@1s+1s".parse::<Fault>().unwrap().peers, ["west", "far"]);
-        for text in [
-            "kill:east/west@1s+1s",
-            "",
-            "pause",
-            "pause:far-1",
-            "pause:far-1@1s",
-            "stop:far-1@1s+1s",
-            "kill:far-1@1+1s",
-        ] {
+        for text in ["", "pause", "pause:far-1", "pause:far-1@1s", "stop:far-1@1s+1s", "kill:far-1@1+1s"] {
             assert!(text.parse::<Fault>().is_err(), "{text:?}");
         }
     }

@@ -27,7 +27,6 @@ use crate::recorder::Operation;
 use crate::ref_table::{MAIN_REF, TrackedRef};
 use crate::remote::{Repository, resolve_outcome};
 use crate::report::round_value;
-use crate::routes::RoutingTable;
 use crate::run::{PhaseKind, Run, count_threads};
 use crate::worker::{Attempt, BackgroundJob, Worker, WorkerGroup, run_with_background};
 
@@ -72,9 +71,6 @@ pub struct FleetOptions {
     /// Reads per second
     #[arg(long, default_value = "20000", value_parser = parse_rate, value_name = "RATE")]
     read_rate: f64,
-    /// Send the traffic to replicas, as a load balancer with the routing table does
-    #[arg(long = "route")]
-    is_routed: bool,
     #[command(flatten)]
     timing: TimingOptions,
 }
@@ -88,7 +84,6 @@ struct Fleet<'a> {
     /// The branch that this run pushes to, in each repository that it has used.
     work_refs: Vec<OnceLock<Box<TrackedRef>>>,
     work_ref_name: String,
-    routes: RoutingTable,
 }
 
 pub fn run_scenario(run: &Run, options: &FleetOptions) -> Result<()> {
@@ -97,7 +92,6 @@ pub fn run_scenario(run: &Run, options: &FleetOptions) -> Result<()> {
     let count = options.repository_count;
     let fleet = Fleet {
         run,
-        routes: options.is_routed.then(|| RoutingTable::fetch_table(run)).transpose()?.unwrap_or_default(),
         has_size_spread: options.has_size_spread,
         text_generator: TextGenerator::new(run.seed),
         main_oids: (0..count).map(|_| OnceLock::new()).collect(),
@@ -275,7 +269,6 @@ impl Fleet<'_> {
     ) {
         let (repository, name) =
             (self.get_repository(index), work_ref.map_or(MAIN_REF, |tracked| &tracked.name));
-        let attempt = self.routes.route_attempt(worker, attempt, &repository);
         let (remote, sent_at) = (worker.get_remote(attempt.node_index, &repository), Instant::now());
         let read = async {
             if operation == Operation::NoOpFetch {
@@ -306,7 +299,6 @@ impl Fleet<'_> {
             return self.read_ref(worker, attempt, index, operation, work_ref.map(Box::as_ref)).await;
         }
         let (repository, tip) = (self.get_repository(index), self.get_main_oid(index));
-        let attempt = self.routes.route_attempt(worker, attempt, &repository);
         let request = FetchRequest { wants: &[tip], ..FetchRequest::default() };
         let result = limit_duration(
             self.run.timeout,
@@ -338,7 +330,6 @@ impl Fleet<'_> {
 
         let (attempt, ticket) =
             (worker.begin_attempt(scheduled_at), tracked.get_history().begin_update(old, Some(oid)));
-        let attempt = self.routes.route_attempt(worker, attempt, &repository);
         let remote = worker.get_remote(attempt.node_index, &repository);
         let (outcome, protocol_result) =
             resolve_outcome(limit_duration(self.run.timeout, remote.post_push(&body, 1)).await);

@@ -13,7 +13,7 @@ use crate::arguments::{BULK_TIMEOUT, CommonOptions, parse_count, parse_rate};
 use crate::client::limit_duration;
 use crate::failure::Failure;
 use crate::fetched_pack::FetchedPack;
-use crate::load::{LoadOptions, MonorepoOptions, ReadMix, Workload, WorkloadPlan, create_empty_repository};
+use crate::load::{LoadOptions, ReadMix, Workload, WorkloadPlan, create_empty_repository};
 use crate::monorepo::{ROOT_UNIX_SECONDS, add_whole_object, create_pack_writer, encode_commit, finish_pack};
 use crate::protocol::{FetchRequest, RefUpdate};
 use crate::random::create_random;
@@ -116,10 +116,7 @@ pub fn run_scenario(run: &Run, options: &IsolationOptions, common: &CommonOption
     // The hot repository has its own run, so that its requests are not among the measured ones.
     let mut hot_run = Run::start_run(Target::open_target(&common.target)?, common)?;
     hot_run.seed = run.seed.wrapping_add(1);
-    let monorepo = &options.load.monorepo;
-    let hot_monorepo =
-        MonorepoOptions { repository_seed: monorepo.repository_seed.wrapping_add(1), ..monorepo.clone() };
-    let hot_workload = Workload::set_up(&hot_run, WorkloadPlan::from_monorepo(&hot_monorepo))?;
+    let hot_workload = Workload::set_up(&hot_run, WorkloadPlan::from_monorepo(&options.load.monorepo))?;
 
     let large_repository = &Repository::from_name(format!("bench/large-{}", run.seed));
     create_empty_repository(run, large_repository)?;

@@ -15,7 +15,7 @@ use super::local_server::LocalServer;
 use super::{create_git_command, run_git};
 
 const PROCESSES_PER_CORE: usize = 2;
-const REPOSITORY_SETTINGS: [(&str, &str); 9] = [
+const REPOSITORY_SETTINGS: [(&str, &str); 8] = [
     ("http.receivePack", "true"),
     // The same durability as refquorum: objects and refs are synced before the acknowledgement.
     ("core.fsync", "committed,reference"),
@@ -25,7 +25,6 @@ const REPOSITORY_SETTINGS: [(&str, &str); 9] = [
     ("receive.autoGc", "false"),
     ("gc.auto", "0"),
     ("uploadpack.allowAnySHA1InWant", "true"),
-    ("uploadpack.allowFilter", "true"),
     ("pack.writeBitmapLookupTable", "true"),
 ];
 
@@ -59,23 +58,10 @@ impl StockGit {
         std::fs::create_dir(&path)?;
         run_git(&path, None, &["init", "--bare", "--ref-format=reftable", "--initial-branch=main"])
             .context("--stock-git needs Git 2.45 or later")?;
-        configure_repository(&path)?;
+        for (key, value) in REPOSITORY_SETTINGS {
+            run_git(&path, None, &["config", key, value])?;
+        }
         Ok(stock_git)
-    }
-
-    /// Replaces the repository with a copy of the bare repository `source`, which shares its packs.
-    pub fn copy_repository(&self, source: &Path) -> Result<()> {
-        let path = self.get_repository_path();
-        std::fs::remove_dir_all(&path)?;
-        std::fs::create_dir(&path)?;
-        let source = source.canonicalize()?;
-        run_git(
-            &path,
-            None,
-            &["clone", "--mirror", "--ref-format=reftable", &source.to_string_lossy(), "."],
-        )?;
-        run_git(&path, None, &["pack-refs", "--all"])?;
-        configure_repository(&path)
     }
 
     pub fn get_url(&self) -> String {
@@ -83,28 +69,19 @@ impl StockGit {
     }
 
     pub fn repack_repository(&self) -> Result<()> {
-        repack_repository(&self.get_repository_path())
+        let commands: [&[&str]; 3] = [
+            &["repack", "-a", "-d", "--write-bitmap-index"],
+            &["commit-graph", "write", "--reachable"],
+            &["pack-refs", "--all"],
+        ];
+        commands
+            .iter()
+            .try_for_each(|arguments| run_git(&self.get_repository_path(), None, arguments).map(drop))
     }
 
-    pub fn get_repository_path(&self) -> PathBuf {
+    fn get_repository_path(&self) -> PathBuf {
         self.root_directory.path().join(format!("{}.git", Self::REPOSITORY_NAME))
     }
-}
-
-pub fn configure_repository(path: &Path) -> Result<()> {
-    REPOSITORY_SETTINGS
-        .iter()
-        .try_for_each(|(key, value)| run_git(path, None, &["config", key, value]).map(drop))
-}
-
-/// Writes one pack with bitmaps, the commit graph and the packed refs.
-pub fn repack_repository(path: &Path) -> Result<()> {
-    let commands: [&[&str]; 3] = [
-        &["commit-graph", "write", "--reachable"],
-        &["repack", "-a", "-d", "--write-bitmap-index"],
-        &["pack-refs", "--all"],
-    ];
-    commands.iter().try_for_each(|arguments| run_git(path, None, arguments).map(drop))
 }
 
 async fn run_backend(root: &Path, request: Request<Bytes>) -> Result<Response<Bytes>> {

@@ -7,11 +7,11 @@ mod no_op_server;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::process::{ChildStdin, Command, Output, Stdio};
+use std::process::{Command, Stdio};
 use std::sync::LazyLock;
 
 use anyhow::{Context, Result, ensure};
-pub use http_backend::{StockGit, configure_repository, repack_repository};
+pub use http_backend::StockGit;
 pub use no_op_server::NoOpServer;
 
 /// Git's `--exec-path`. With a relative program name and a cleared environment, `Command` would fork
@@ -44,49 +44,17 @@ fn create_git_command(program: &str, directory: &Path, access: Option<GitAccess<
     command
 }
 
-fn convert_to_text(bytes: &[u8]) -> String {
-    String::from_utf8_lossy(bytes).trim().to_owned()
-}
-
 /// Runs `git ARGUMENTS` in `directory` and returns its trimmed standard output.
 pub fn run_git(directory: &Path, access: Option<GitAccess<'_>>, arguments: &[&str]) -> Result<String> {
-    Ok(convert_to_text(&execute_git(directory, access, arguments, |_| Ok(()))?.stdout))
-}
-
-/// Like [`run_git`], but returns the standard error.
-pub fn run_git_for_messages(directory: &Path, access: GitAccess<'_>, arguments: &[&str]) -> Result<String> {
-    Ok(convert_to_text(&execute_git(directory, Some(access), arguments, |_| Ok(()))?.stderr))
-}
-
-/// Like [`run_git`], for a command that reads all of its standard input before it prints much.
-pub fn run_git_with_input(
-    directory: &Path,
-    arguments: &[&str],
-    write_input: impl FnOnce(&mut ChildStdin) -> Result<()>,
-) -> Result<String> {
-    Ok(convert_to_text(&run_git_for_bytes(directory, arguments, write_input)?))
-}
-
-pub fn run_git_for_bytes(
-    directory: &Path,
-    arguments: &[&str],
-    write_input: impl FnOnce(&mut ChildStdin) -> Result<()>,
-) -> Result<Vec<u8>> {
-    Ok(execute_git(directory, None, arguments, write_input)?.stdout)
-}
-
-fn execute_git(
-    directory: &Path,
-    access: Option<GitAccess<'_>>,
-    arguments: &[&str],
-    write_input: impl FnOnce(&mut ChildStdin) -> Result<()>,
-) -> Result<Output> {
-    let mut command = create_git_command("git", directory, access);
-    command.args(arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
-    let mut child = command.spawn().with_context(|| format!("cannot run git in {}", directory.display()))?;
-    let input_result = write_input(child.stdin.as_mut().context("git has no standard input")?);
-    let output = child.wait_with_output()?;
-    let (line, status) = (arguments.join(" "), output.status);
-    ensure!(status.success(), "git {line} ended with {status}: {}", convert_to_text(&output.stderr));
-    input_result.map(|()| output)
+    let output = create_git_command("git", directory, access).args(arguments).output();
+    let output = output.with_context(|| format!("cannot run git in {}", directory.display()))?;
+    let message = String::from_utf8_lossy(&output.stderr);
+    ensure!(
+        output.status.success(),
+        "git {} ended with {}: {}",
+        arguments.join(" "),
+        output.status,
+        message.trim()
+    );
+    Ok(String::from_utf8_lossy(&output.stdout).trim().to_owned())
 }

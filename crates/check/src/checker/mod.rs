@@ -3,15 +3,12 @@
 mod atomicity;
 mod availability;
 mod catalog;
-mod events;
 mod idempotency;
-mod landing;
 mod ref_history;
 mod refs;
 mod repository;
 mod revocation;
 mod search;
-mod settings;
 #[cfg(test)]
 mod tests;
 
@@ -40,9 +37,6 @@ pub enum Guarantee {
     Catalog,
     Idempotency,
     LongPoll,
-    Events,
-    Landing,
-    Settings,
     Convergence,
     Recovery,
     RefusalTime,
@@ -83,10 +77,7 @@ pub fn has_converged(replicas: &[Replica]) -> bool {
 fn find_forbidden_response(operation: &Operation, retention: Time) -> Option<Guarantee> {
     match (&operation.request, &operation.response) {
         (_, Response::Invalid(_)) if operation.is_git_command() => Some(Guarantee::StockGit),
-        (Request::Fetch { .. }, Response::Invalid(_))
-        | (Request::ReadLog { .. }, Response::Invalid(_) | Response::Rejected(..)) => {
-            Some(Guarantee::Closure)
-        }
+        (Request::Fetch { .. }, Response::Invalid(_)) => Some(Guarantee::Closure),
         (_, Response::Invalid(_)) => Some(Guarantee::Outcomes),
         (Request::ReadRefs(_), Response::Rejected(rejection, _)) if operation.is_git_command() => {
             let may_have_expired =
@@ -99,8 +90,7 @@ fn find_forbidden_response(operation: &Operation, retention: Time) -> Option<Gua
 
 /// Returns the violations, ordered by guarantee and time.
 pub fn check_history(records: &[Record]) -> Vec<Violation> {
-    let (mut operations, mut faults, mut feeds, mut violations) =
-        (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+    let (mut operations, mut faults, mut violations) = (Vec::new(), Vec::new(), Vec::new());
     let mut add_violation =
         |guarantee, message| violations.push(Violation { guarantee, message, operation: None });
     let (mut healing_time, mut retention, mut are_faults_recorded) = (Time::MAX, 0, false);
@@ -122,7 +112,6 @@ pub fn check_history(records: &[Record]) -> Vec<Violation> {
                 add_violation(Guarantee::Closure, format!("clone of {repository} through {node}: {error}"));
             }
             Record::RecoveryFailure { message, .. } => add_violation(Guarantee::Recovery, message.clone()),
-            Record::Feed(feed) => feeds.push(feed),
             Record::Replicas { .. } | Record::Clone { .. } => {}
         }
     }
@@ -132,7 +121,6 @@ pub fn check_history(records: &[Record]) -> Vec<Violation> {
 
     are_faults_recorded |= !faults.is_empty();
     revocation::check_revocations(&operations, &mut violations);
-    feeds.iter().for_each(|feed| events::check_feed(feed, &operations, &mut violations));
     let keyed_writes = idempotency::check_attempts(&operations, &mut violations);
     let mut repositories: BTreeMap<&str, Vec<&Operation>> = BTreeMap::new();
     let mut catalog_sets: BTreeMap<&str, Vec<&Operation>> = BTreeMap::new();
@@ -159,14 +147,8 @@ pub fn check_history(records: &[Record]) -> Vec<Violation> {
     for write in &keyed_writes {
         repositories.entry(&write.repository).or_default().push(write);
     }
-    for (repository, mut operations) in repositories {
-        landing::check_landings(&operations, &feeds, &mut violations);
-        settings::check_settings(&operations, &mut violations);
-        operations.retain(|operation| !landing::is_direct_push(operation));
-        let events =
-            feeds.iter().flat_map(|feed| &feed.events).filter(|event| event.repository == repository);
-        let history = RepositoryHistory::new(operations, events.collect());
-        events::check_values(&history, &mut violations);
+    for operations in repositories.into_values() {
+        let history = RepositoryHistory::new(operations);
         refs::check_read_values(&history, &mut violations);
         refs::check_registers(&history, healing_time, &mut violations);
         refs::check_fetches(&history, &mut violations);

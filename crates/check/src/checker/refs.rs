@@ -6,7 +6,6 @@ use super::repository::RepositoryHistory;
 use super::search::{Entry, Obligation, Step, check_entries};
 use super::{Guarantee, Violation};
 use crate::history::{Rejection, Request, Response, Time, Transaction, has_name_conflict, matches_pattern};
-use crate::landing::LANDING_PREFIX;
 
 #[derive(PartialEq)]
 enum RefStep<'a> {
@@ -55,8 +54,6 @@ fn list_rejection_causes<'a>(
         .map(|update| (update.name.as_str(), RefStep::Differs(update.old_oid.as_deref())));
     match rejection {
         Rejection::MissingObject if transaction.reuses_objects => None,
-        // The check of the settings judges it.
-        Rejection::Protected if transaction.is_rewrite => None,
         // The closure of a current value is never missing.
         Rejection::Stale | Rejection::MissingObject => Some(stale_refs.collect()),
         Rejection::NameConflict => {
@@ -72,8 +69,6 @@ fn list_rejection_causes<'a>(
         | Rejection::RepositoryExists
         | Rejection::Unauthorized
         | Rejection::Forbidden
-        | Rejection::MergeConflict
-        | Rejection::Protected
         | Rejection::Other => Some(Vec::new()),
     }
 }
@@ -159,7 +154,7 @@ pub fn check_registers(history: &RepositoryHistory<'_>, healing_time: Time, viol
 pub fn check_read_values(history: &RepositoryHistory<'_>, violations: &mut Vec<Violation>) {
     let mut reported_values = HashSet::new();
     for read in &history.reads {
-        for (name, oid) in read.refs.iter().filter(|(name, _)| !name.starts_with(LANDING_PREFIX)) {
+        for (name, oid) in read.refs {
             if !history.writers.contains_key(&(name, oid)) && reported_values.insert((name, oid)) {
                 let message = format!("{name} is {oid}, which no acknowledged or unknown write set");
                 violations.push(Violation::from_operation(Guarantee::Outcomes, message, read.operation));
@@ -195,8 +190,7 @@ pub fn check_fetches(history: &RepositoryHistory<'_>, violations: &mut Vec<Viola
                 .find_only_writer(value)
                 .is_some_and(|(write, _)| write.end.is_some_and(|end| end <= operation.start))
                 && history.read_times.get(&value).is_some_and(|(_, last_start)| *last_start >= operation.end);
-            if was_current || ref_name == crate::workload::MAIN_BRANCH || ref_name.starts_with(LANDING_PREFIX)
-            {
+            if was_current || ref_name == crate::workload::MAIN_BRANCH {
                 let message = "the value was reachable during the whole fetch";
                 violations.push(Violation::from_operation(Guarantee::Closure, message, operation));
             }

@@ -46,18 +46,6 @@ impl Remote<'_> {
         )
     }
 
-    pub fn update_settings(&self, default_branch: &str, protected_ref: Option<&str>) -> Response {
-        let body = json!({"default_branch": default_branch, "protected_refs": protected_ref.as_slice()});
-        self.record_write(
-            "update settings",
-            Request::UpdateSettings {
-                default_branch: default_branch.into(),
-                is_protected: protected_ref.is_some(),
-            },
-            &HttpRequest::from_json("PATCH", self.get_api_path(""), &body),
-        )
-    }
-
     pub fn describe_repository(&self) -> Response {
         #[derive(Deserialize)]
         struct Description {

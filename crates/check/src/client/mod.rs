@@ -1,11 +1,8 @@
 //! The operations of the history, on each route that carries them.
 
 mod catalog;
-mod landing;
 mod ref_history;
 mod tokens;
-
-use std::time::Duration;
 
 use refquorum_bench::protocol::{self, FetchRequest, RefUpdate};
 use refquorum_bench::{Failure, FetchedPack, Outcome};
@@ -34,8 +31,6 @@ pub struct Remote<'a> {
     pub node: &'a NodeDescription,
     pub repository: &'a str,
     pub token: &'a str,
-    /// The duration over which a request to a Git route is sent, or zero.
-    pub upload_time: Duration,
 }
 
 #[derive(Deserialize)]
@@ -68,17 +63,6 @@ fn classify_failure(failure: Failure) -> Response {
         Failure::Refused(message) => Response::Refused(message),
         Failure::Failed(message) => classify_rejection(message),
         Failure::Wrong(message) => Response::Invalid(message),
-    }
-}
-
-fn classify_outcome(outcome: Result<Outcome, Failure>, body: &[u8]) -> Response {
-    match outcome {
-        Ok(Outcome::Acknowledged) => Response::Success,
-        // The cause of an atomic failure can be on any line of the report.
-        Ok(Outcome::Stale | Outcome::Rejected(_)) => classify_rejection(format_message(body)),
-        Ok(Outcome::Refused(message)) => Response::Refused(message),
-        Ok(Outcome::Unknown(message)) => Response::Unknown(message),
-        Err(failure) => Response::Invalid(failure.to_string()),
     }
 }
 
@@ -149,7 +133,6 @@ impl Remote<'_> {
             path: format!("/{}.git/{service}", self.repository),
             headers,
             body,
-            upload_time: self.upload_time,
         })
     }
 
@@ -176,24 +159,6 @@ impl Remote<'_> {
 
     pub fn look_up_ref(&self, name: &str) -> Response {
         self.read_json_ref("lookup", Request::ReadRefs(vec![name.into()]), name, &format!("/{name}"))
-    }
-
-    /// `names` are sorted.
-    pub fn look_up_refs(&self, names: &[&str]) -> Response {
-        #[derive(Deserialize)]
-        struct Lookups {
-            oids: Vec<Option<String>>,
-        }
-        let names: Vec<String> = names.iter().copied().map(String::from).collect();
-        self.record_operation("batched lookup", Request::ReadRefs(names.clone()), || {
-            let request =
-                HttpRequest::from_json("POST", self.get_api_path("/ref-lookups"), &json!({"names": names}));
-            let Lookups { oids } = parse_json(&self.send_request(&request)?)?;
-            if oids.len() != names.len() {
-                return Err(Response::Invalid(format!("{} oids for {} names", oids.len(), names.len())));
-            }
-            collect_refs(&names, names.iter().zip(oids).filter_map(|(name, oid)| Some((name.clone(), oid?))))
-        })
     }
 
     pub fn read_commit(&self, name: &str) -> Response {
@@ -258,7 +223,14 @@ impl Remote<'_> {
             Request::UpdateRefs(Transaction { pack_size: pack.len(), ..transaction }),
             || {
                 let body = self.post_service("git-receive-pack", RECEIVE_PACK_HEADERS, body)?;
-                Ok(classify_outcome(protocol::parse_push_response(200, &body, ref_count), &body))
+                Ok(match protocol::parse_push_response(200, &body, ref_count) {
+                    Ok(Outcome::Acknowledged) => Response::Success,
+                    // The cause of an atomic failure can be on any line of the report.
+                    Ok(Outcome::Stale | Outcome::Rejected(_)) => classify_rejection(format_message(&body)),
+                    Ok(Outcome::Refused(message)) => Response::Refused(message),
+                    Ok(Outcome::Unknown(message)) => Response::Unknown(message),
+                    Err(failure) => Response::Invalid(failure.to_string()),
+                })
             },
         )
     }
@@ -272,24 +244,24 @@ impl Remote<'_> {
         self.record_write("ref transaction", Request::UpdateRefs(transaction), &http_request)
     }
 
-    /// Returns a pack that has all that `tip` reaches. The request is not recorded.
-    fn fetch_pack(&self, tip: ObjectId, is_shallow: bool) -> Result<FetchedPack, Response> {
-        let request = protocol::encode_fetch(&FetchRequest {
-            wants: &[tip],
-            depth: is_shallow.then_some(1),
-            ..FetchRequest::default()
-        });
-        let body = self.post_service("git-upload-pack", UPLOAD_PACK_HEADERS, request)?;
-        let pack = protocol::parse_fetch_response(&body).and_then(|pack| FetchedPack::decode_pack(&pack));
-        pack.and_then(|pack| pack.check_closure(tip, is_shallow).map(|()| pack)).map_err(classify_failure)
-    }
-
     pub fn fetch_closure(&self, ref_name: &str, oid: &str, is_shallow: bool) -> Response {
         let (tip, interface) = (parse_oid(oid), if is_shallow { "shallow fetch" } else { "fetch" });
         self.record_operation(
             interface,
             Request::Fetch { ref_name: ref_name.into(), oid: oid.into() },
-            || self.fetch_pack(tip, is_shallow).map(|_| Response::Success),
+            || {
+                let request = protocol::encode_fetch(&FetchRequest {
+                    wants: &[tip],
+                    depth: is_shallow.then_some(1),
+                    ..FetchRequest::default()
+                });
+                let body = self.post_service("git-upload-pack", UPLOAD_PACK_HEADERS, request)?;
+                let pack = protocol::parse_fetch_response(&body).map_err(classify_failure)?;
+                FetchedPack::decode_pack(&pack)
+                    .and_then(|pack| pack.check_closure(tip, is_shallow))
+                    .map_err(classify_failure)?;
+                Ok(Response::Success)
+            },
         )
     }
 

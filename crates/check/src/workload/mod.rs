@@ -2,15 +2,10 @@
 
 mod catalog;
 mod commits;
-mod events;
 mod git;
-mod idle;
-mod landing;
-mod large_pushes;
 mod ref_history;
 mod refs;
 mod revocation;
-mod settings;
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::path::Path;
@@ -29,14 +24,10 @@ use ureq::Agent;
 use self::catalog::CatalogClient;
 pub use self::catalog::get_catalog_set;
 use self::commits::CommitClient;
-pub use self::events::EventConsumer;
 use self::git::{ATOMIC_PAIRS, GitClient};
-pub use self::landing::LANDING_BRANCH;
-use self::landing::LandingClient;
 use self::ref_history::HistoryClient;
 pub use self::refs::CONTENDED_REFS;
-use self::refs::{REVERTED_REF, RefClient, format_own_branch};
-use self::settings::SettingsClient;
+use self::refs::RefClient;
 use crate::client::Remote;
 use crate::commits::CommitStore;
 use crate::history::{Recorder, Transaction, Update};
@@ -51,16 +42,12 @@ const TOMBSTONE_INTERVAL: Duration = Duration::from_millis(200);
 const TOMBSTONE_BATCH_SIZE: usize = 250;
 const CATALOG_CLIENT_COUNT: usize = 3;
 const HISTORY_CLIENT_COUNT: usize = 2;
-/// Per client of a node.
-const IDLE_REPOSITORY_COUNT: usize = 8;
 
 /// The clients that a run can omit.
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 pub enum ClientKind {
-    Events,
     Git,
     History,
-    Landing,
     /// Undeletes and purges repositories.
     Undelete,
     Revocation,
@@ -79,11 +66,6 @@ pub struct Workload<'a> {
     pub git_repository: String,
     /// Holds refs whose earlier values only the history retains. It is never collected with retention 0.
     pub history_repository: String,
-    pub landing_repository: String,
-    /// Holds the branches to which packs above 128 KiB are pushed, and a tree that has a base pack.
-    pub large_repository: String,
-    /// Each has only `MAIN_BRANCH`, and is much more often read than written.
-    pub idle_repositories: Vec<String>,
     /// The acknowledged values of each ref of `history_repository`.
     pub retained_values: Mutex<BTreeMap<String, Vec<String>>>,
     pub commits: CommitStore,
@@ -99,8 +81,6 @@ pub struct Workload<'a> {
     used_values: Mutex<HashSet<(String, String)>>,
     /// The values among which one ref moves back and forth.
     reverted_values: Mutex<Vec<String>>,
-    /// The last acknowledged direct push to `LANDING_BRANCH`.
-    landing_base: Mutex<Option<String>>,
 }
 
 pub fn create_transaction(name: &str, old_oid: Option<String>, new_oid: Option<String>) -> Transaction {
@@ -113,7 +93,6 @@ impl<'a> Workload<'a> {
         recorder: &'a Recorder,
         cluster: ClusterDescription,
         seed: u64,
-        clients_per_node: usize,
         skipped_clients: &'a [ClientKind],
     ) -> Result<Self> {
         ensure!(!cluster.nodes.is_empty(), "the cluster has no nodes");
@@ -126,11 +105,6 @@ impl<'a> Workload<'a> {
             probe_repository: format!("{owner}/probes"),
             git_repository: format!("{owner}/git"),
             history_repository: format!("{owner}/history"),
-            landing_repository: format!("{owner}/landing"),
-            large_repository: format!("{owner}/large"),
-            idle_repositories: (0..IDLE_REPOSITORY_COUNT * clients_per_node)
-                .map(|index| format!("{owner}/idle-{index}"))
-                .collect(),
             retained_values: Mutex::default(),
             commits: CommitStore::default(),
             skipped_clients,
@@ -141,25 +115,17 @@ impl<'a> Workload<'a> {
             discarded_oids: Mutex::default(),
             used_values: Mutex::default(),
             reverted_values: Mutex::default(),
-            landing_base: Mutex::default(),
         };
         let (agent, node) = (create_agent(), workload.get_node(0));
-        for repository in workload.list_repositories().into_iter().chain(&workload.idle_repositories) {
+        for repository in workload.list_repositories() {
             let response = workload.create_remote(&agent, &node, repository).create_repository("main");
             ensure!(response.is_success(), "cannot create {repository} through {}: {response:?}", node.name);
         }
         Ok(workload)
     }
 
-    pub fn list_repositories(&self) -> [&String; 6] {
-        [
-            &self.shared_repository,
-            &self.probe_repository,
-            &self.git_repository,
-            &self.history_repository,
-            &self.landing_repository,
-            &self.large_repository,
-        ]
+    pub fn list_repositories(&self) -> [&String; 4] {
+        [&self.shared_repository, &self.probe_repository, &self.git_repository, &self.history_repository]
     }
 
     pub fn has_client(&self, kind: ClientKind) -> bool {
@@ -181,14 +147,7 @@ impl<'a> Workload<'a> {
         node: &'b NodeDescription,
         repository: &'b str,
     ) -> Remote<'b> {
-        Remote {
-            agent,
-            recorder: self.recorder,
-            node,
-            repository,
-            token: &self.admin_token,
-            upload_time: Duration::ZERO,
-        }
+        Remote { agent, recorder: self.recorder, node, repository, token: &self.admin_token }
     }
 
     pub fn create_random(&self, purpose: &str, index: usize) -> StdRng {
@@ -204,7 +163,6 @@ impl<'a> Workload<'a> {
         &'scope self,
         scope: &'scope Scope<'scope, '_>,
         clients_per_node: usize,
-        revoked_token_ttl: Duration,
         directory: &'scope Path,
     ) -> Result<()> {
         let git_client_count = if self.has_client(ClientKind::Git) { clients_per_node + 1 } else { 0 };
@@ -212,30 +170,9 @@ impl<'a> Workload<'a> {
         let git_clients = git_clients.collect::<Result<Vec<_>>>()?;
         let node_count = self.nodes.read().len();
         let clients = (0..node_count * clients_per_node).map(|index| RefClient::new(self, index));
-        let clients = clients.collect::<Result<Vec<_>>>()?;
-        let landing_clients = (0..node_count * clients_per_node.div_ceil(2))
-            .filter(|_| self.has_client(ClientKind::Landing))
-            .map(|index| LandingClient::new(self, index));
-        for mut client in landing_clients.collect::<Result<Vec<_>>>()? {
+        for mut client in clients.collect::<Result<Vec<_>>>()? {
             scope.spawn(move || self.repeat_action(|| client.run_action()));
         }
-        for mut client in clients {
-            scope.spawn(move || self.repeat_action(|| client.run_action()));
-        }
-        for index in 0..clients_per_node.div_ceil(2) {
-            let (mut client, mut random) =
-                (SettingsClient::new(self, index), self.create_random("large pushes", index));
-            scope.spawn(move || self.repeat_action(|| client.run_action()));
-            scope.spawn(move || self.repeat_action(|| self.push_large_pack(index, &mut random)));
-        }
-        for index in 0..node_count {
-            let (agent, mut random) = (create_agent(), self.create_random("idle reads", index));
-            scope.spawn(move || self.repeat_action(|| self.read_idle_repository(&agent, index, &mut random)));
-        }
-        let mut random = self.create_random("wide tree", 0);
-        scope.spawn(move || self.repeat_action(|| self.clone_wide_tree(&mut random)));
-        let mut random = self.create_random("idle writes", 0);
-        scope.spawn(move || self.repeat_action(|| self.write_idle_repository(scope, &mut random)));
         for mut client in git_clients {
             scope.spawn(move || self.repeat_action(|| client.run_action()));
         }
@@ -249,9 +186,7 @@ impl<'a> Workload<'a> {
         }
         if self.has_client(ClientKind::Revocation) {
             let mut random = self.create_random("revocation", 0);
-            scope.spawn(move || {
-                self.repeat_action(|| self.revoke_and_use_token(scope, revoked_token_ttl, &mut random))
-            });
+            scope.spawn(move || self.repeat_action(|| self.revoke_and_use_token(scope, &mut random)));
         }
         for index in 0..CATALOG_CLIENT_COUNT {
             let mut client = CatalogClient::new(self, index);
@@ -274,19 +209,13 @@ impl<'a> Workload<'a> {
             });
         });
         let mut random = self.create_random("tombstones", 0);
-        let written_names = CONTENDED_REFS.into_iter().chain([MAIN_BRANCH, REVERTED_REF]).map(String::from);
-        let written_names: Vec<_> = written_names.chain((0..node_count).map(format_own_branch)).collect();
-        scope.spawn(move || self.repeat_action(|| self.create_tombstones(&written_names, &mut random)));
+        scope.spawn(move || self.repeat_action(|| self.create_tombstones(&mut random)));
         let mut random = self.create_random("collection", 0);
         scope.spawn(move || {
             self.repeat_action(|| {
                 let node = self.choose_node(&mut random);
-                let other_repository =
-                    if random.random() { &self.landing_repository } else { &self.large_repository };
                 scope.spawn(move || {
-                    for repository in [&self.shared_repository, other_repository] {
-                        self.create_remote(&create_agent(), &node, repository).collect_garbage();
-                    }
+                    self.create_remote(&create_agent(), &node, &self.shared_repository).collect_garbage()
                 });
                 COLLECTION_INTERVAL
             });
@@ -299,7 +228,7 @@ impl<'a> Workload<'a> {
     }
 
     /// `run_action` returns the delay before its next call.
-    pub fn repeat_action(&self, mut run_action: impl FnMut() -> Duration) {
+    fn repeat_action(&self, mut run_action: impl FnMut() -> Duration) {
         while !self.is_stopped.load(Ordering::Relaxed) {
             thread::sleep(run_action());
         }
@@ -317,13 +246,10 @@ impl<'a> Workload<'a> {
             .list_json_refs("refs/");
     }
 
-    /// Half of the tombstones extend one of `written_names`, so that their purges conflict with the updates of those.
-    fn create_tombstones(&self, written_names: &[String], random: &mut StdRng) -> Duration {
+    /// The purge of these tombstones writes `refs/heads`, and so conflicts with every update of the other clients.
+    fn create_tombstones(&self, random: &mut StdRng) -> Duration {
         let node = self.choose_node(random);
-        let names = (0..TOMBSTONE_BATCH_SIZE).map(|_| {
-            let prefix = written_names.get(random.random_range(0..2 * written_names.len()));
-            format!("{}{:016x}", prefix.map_or("refs/heads/", String::as_str), random.random::<u64>())
-        });
+        let names = (0..TOMBSTONE_BATCH_SIZE).map(|_| format!("refs/heads/{:016x}", random.random::<u64>()));
         self.create_remote(&create_agent(), &node, &self.shared_repository).create_tombstones(names);
         TOMBSTONE_INTERVAL
     }

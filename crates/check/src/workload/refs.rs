@@ -26,7 +26,7 @@ pub const CONTENDED_REFS: [&str; 7] = [
     "refs/heads/shared/g",
 ];
 /// Returns to its earlier values, unlike every other ref.
-pub const REVERTED_REF: &str = "refs/heads/reverted";
+const REVERTED_REF: &str = "refs/heads/reverted";
 const REVERTED_VALUE_COUNT: usize = 3;
 const MAX_DISCARDED_OID_COUNT: usize = 8;
 const MAX_DELAY_MILLISECONDS: u64 = 30;
@@ -49,12 +49,9 @@ struct Action<'a> {
     random: &'a mut StdRng,
 }
 
-pub fn format_own_branch(client_index: usize) -> String {
-    format!("refs/heads/agents/{client_index}/work")
-}
-
 impl<'a> RefClient<'a> {
     pub fn new(workload: &'a Workload<'a>, index: usize) -> Result<Self> {
+        let own_branch = format!("refs/heads/agents/{index}/work");
         Ok(Self {
             workload,
             agent: create_agent(),
@@ -63,7 +60,7 @@ impl<'a> RefClient<'a> {
                 .create_token(&workload.shared_repository, &[format!("refs/heads/agents/{index}/*")])?,
             contended_token: workload
                 .create_token(&workload.shared_repository, &[format!("{CONTENDED_PREFIX}*")])?,
-            own_branch: format_own_branch(index),
+            own_branch,
             random: workload.create_random("refs", index),
         })
     }
@@ -102,10 +99,9 @@ impl Action<'_> {
     /// Covers at least the contended refs.
     fn list_any_refs(&mut self) -> Option<Refs> {
         let prefix = if self.random.random() { CONTENDED_PREFIX } else { "refs/heads/" };
-        Response::into_refs(match self.random.random_range(0..7) {
+        Response::into_refs(match self.random.random_range(0..6) {
             0..2 => self.remote.list_json_refs(prefix),
             2..4 => self.remote.list_git_refs(prefix),
-            6 => self.remote.look_up_refs(&CONTENDED_REFS),
             4 => self.remote.read_advertisement("git-upload-pack", &["refs/*".into()]),
             _ => self.remote.read_advertisement("git-receive-pack", &["refs/*".into()]),
         })

@@ -1,26 +1,33 @@
-//! Admission of the pushes to one repository.
+//! Admission of the pushes to one repository. Every limit is per repository, so a busy one refuses only its own.
 //!
 //! A node validates one candidate per ref at a time, so that the losers of a race are rejected without their
 //! packs being indexed, stored or replicated.
 
+mod concurrency_limit;
 pub(crate) mod growth;
-pub(crate) mod shares;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use refquorum_scheduler::{Phase, start_phase};
 use refquorum_types::RefName;
-use tokio::sync::{OwnedMutexGuard, Semaphore};
+use tokio::sync::{OwnedMutexGuard, Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
+use self::concurrency_limit::{ConcurrencyLimit, LimitPermit};
 use self::growth::GrowthCounter;
-use crate::repository::landing::LandingQueues;
 use crate::{Error, Result};
 
+/// Small pushes of one repository that a node coordinates at a time. More would only lengthen the replicas'
+/// queues until attempts time out and are repeated.
+const MAX_ACTIVE_COUNT: usize = 384;
+const MAX_VALIDATION_THREAD_COUNT: usize = 12;
 const MAX_UPDATE_BYTES: usize = 384 << 10;
+const CAPACITY_TIMEOUT: Duration = Duration::from_millis(500);
+/// For this long after a refusal, a push that finds no capacity is refused without waiting.
+const OVERLOAD_TIME: Duration = Duration::from_secs(1);
+const SHARE_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_QUEUE_LENGTH: usize = 2048;
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A node that has lost `STARVATION_LOSS_COUNT` races for a ref over this time, and won none, is starved.
@@ -29,30 +36,35 @@ const STARVATION_LOSS_COUNT: u32 = 16;
 const MAX_TRACKED_REF_COUNT: usize = 256;
 
 pub(crate) struct Admission {
+    capacity: Semaphore,
+    /// The time of the last refusal for lack of capacity.
+    refused_at: Mutex<Option<Instant>>,
+    /// Applies within `capacity` while repositories compete for the node.
+    shared_limit: ConcurrencyLimit,
+    workers: Semaphore,
     /// The bytes of the small updates in flight.
     pub update_bytes: Semaphore,
     pub growth: GrowthCounter,
-    pub landing_queues: LandingQueues,
-    /// Counts the bytes of packs, if the repository has a `max_stored_size`.
-    pub stored_growth: GrowthCounter,
     /// The last register of receipts that an update has checked for expiry.
     pub sweep_cursor: Mutex<Option<RefName>>,
     /// Held by the one large update that this node coordinates.
     pub large_update: tokio::sync::Mutex<()>,
+    /// One permit for each blocking thread that may validate a pack of this repository that needs little memory.
+    pub validation_threads: Arc<Semaphore>,
     /// The strong count of each lock is one more than the number of its holders and waiters.
     queues: Mutex<HashMap<RefName, Arc<tokio::sync::Mutex<()>>>>,
     /// The time of the first loss and the number of losses since this node last won or reserved the ref.
     losses: Mutex<HashMap<RefName, (Instant, u32)>>,
 }
 
-/// A position in the queue of a ref, and the permit to update it once `guard` is set.
-pub(crate) struct RefPermit<'a> {
+/// A position in the queue of a ref, and the turn itself once `guard` is set.
+pub(crate) struct Turn<'a> {
     admission: &'a Admission,
     name: RefName,
     guard: Option<OwnedMutexGuard<()>>,
 }
 
-impl Drop for RefPermit<'_> {
+impl Drop for Turn<'_> {
     fn drop(&mut self) {
         self.guard = None;
         let mut queues = self.admission.queues.lock();
@@ -63,22 +75,57 @@ impl Drop for RefPermit<'_> {
 }
 
 impl Admission {
-    pub fn new() -> Self {
+    /// `worker_count` is the number of threads that serve clients.
+    pub fn new(worker_count: usize) -> Self {
         Self {
+            capacity: Semaphore::new(MAX_ACTIVE_COUNT),
+            refused_at: Mutex::default(),
+            shared_limit: ConcurrencyLimit::new(MAX_ACTIVE_COUNT, worker_count),
+            workers: Semaphore::new(worker_count.saturating_sub(1).max(2)),
             update_bytes: Semaphore::new(MAX_UPDATE_BYTES),
             growth: GrowthCounter::default(),
-            landing_queues: LandingQueues::default(),
-            stored_growth: GrowthCounter::default(),
             sweep_cursor: Mutex::default(),
             large_update: tokio::sync::Mutex::default(),
+            validation_threads: Arc::new(Semaphore::new(MAX_VALIDATION_THREAD_COUNT)),
             queues: Mutex::default(),
             losses: Mutex::default(),
         }
     }
 
-    pub async fn acquire_ref_permit(&self, name: &RefName) -> Result<RefPermit<'_>> {
-        let _timer = start_phase(Phase::Queue);
-        let mut ref_permit = RefPermit { admission: self, name: name.clone(), guard: None };
+    /// A burst waits. During a lasting overload, waiting would only occupy connections and memory.
+    pub async fn wait_for_capacity(&self) -> Result<SemaphorePermit<'_>> {
+        let mut permit = self.capacity.try_acquire().ok();
+        if permit.is_none() && self.refused_at.lock().is_none_or(|time| time.elapsed() > OVERLOAD_TIME) {
+            permit = tokio::time::timeout(CAPACITY_TIMEOUT, self.capacity.acquire())
+                .await
+                .ok()
+                .and_then(Result::ok);
+        }
+        permit.ok_or_else(|| {
+            *self.refused_at.lock() = Some(Instant::now());
+            Error::Overloaded(format!(
+                "{MAX_ACTIVE_COUNT} pushes to this repository are in progress on this node"
+            ))
+        })
+    }
+
+    /// Call it with a permit of [`Self::wait_for_capacity`], which bounds the waiting pushes.
+    pub async fn wait_for_share(&self) -> Result<LimitPermit<'_>> {
+        tokio::time::timeout(SHARE_TIMEOUT, self.shared_limit.acquire_permit()).await.map_err(|_| {
+            Error::Overloaded(format!(
+                "this repository has exceeded its share of this node for {SHARE_TIMEOUT:?}"
+            ))
+        })
+    }
+
+    /// Admits a validation on the calling worker. A backlog waits here, and not in the workers' queues,
+    /// where it would delay the requests of other repositories.
+    pub async fn wait_for_worker(&self) -> SemaphorePermit<'_> {
+        self.workers.acquire().await.expect("the semaphore is never closed")
+    }
+
+    pub async fn wait_for_turn(&self, name: &RefName) -> Result<Turn<'_>> {
+        let mut turn = Turn { admission: self, name: name.clone(), guard: None };
         let queue = self.queues.lock().entry(name.clone()).or_default().clone();
         if Arc::strong_count(&queue) > MAX_QUEUE_LENGTH {
             return Err(Error::Overloaded(format!(
@@ -87,9 +134,9 @@ impl Admission {
         }
         let timeout_error =
             |_| Error::Overloaded(format!("earlier pushes to {name} took more than {QUEUE_TIMEOUT:?}"));
-        ref_permit.guard =
+        turn.guard =
             Some(tokio::time::timeout(QUEUE_TIMEOUT, queue.lock_owned()).await.map_err(timeout_error)?);
-        Ok(ref_permit)
+        Ok(turn)
     }
 
     pub fn record_win(&self, name: &RefName) {
@@ -105,12 +152,43 @@ impl Admission {
     }
 
     /// Returns whether this node has been starved of `name` for `period_count` starvation times, and should
-    /// reserve the next update. Otherwise a far site would never win against the near ones.
+    /// reserve its next turn. Otherwise a far site would never win against the near ones.
     pub fn take_reservation(&self, name: &RefName, period_count: u32) -> bool {
         let mut losses = self.losses.lock();
         let is_starved = losses.get(name).is_some_and(|(since, loss_count)| {
             *loss_count >= STARVATION_LOSS_COUNT && since.elapsed() >= STARVATION_TIME * period_count
         });
         is_starved && losses.remove(name).is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn refuses_without_waiting_only_after_a_timeout() {
+        let admission = Admission::new(4);
+        let try_acquire = || admission.wait_for_capacity().now_or_never();
+        let mut permits: Vec<_> = std::iter::from_fn(try_acquire).map(Result::unwrap).collect();
+        assert_eq!(permits.len(), MAX_ACTIVE_COUNT);
+        assert!(matches!(admission.wait_for_capacity().await, Err(Error::Overloaded(_))));
+        assert!(matches!(try_acquire(), Some(Err(Error::Overloaded(_)))));
+        permits.pop();
+        permits.push(try_acquire().unwrap().unwrap());
+
+        *admission.refused_at.lock() = Some(Instant::now() - 2 * OVERLOAD_TIME);
+        assert!(try_acquire().is_none());
+    }
+
+    #[test]
+    fn leaves_one_worker_to_other_repositories() {
+        for (worker_count, expected) in [(1, 2), (3, 2), (8, 7)] {
+            let admission = Admission::new(worker_count);
+            let permits: Vec<_> = std::iter::from_fn(|| admission.wait_for_worker().now_or_never()).collect();
+            assert_eq!(permits.len(), expected, "worker_count={worker_count}");
+        }
     }
 }

@@ -40,8 +40,6 @@ pub(crate) struct AntiEntropy {
     replicas: Arc<ReplicaHost>,
     /// The log position that each peer last announced in a heartbeat.
     positions: Mutex<HashMap<NodeId, LogPosition>>,
-    /// This node has merged what each peer had announced at this time.
-    merge_times: Mutex<HashMap<NodeId, Instant>>,
     /// Begins at the first request of a peer.
     feed: Mutex<Option<ChangeFeed>>,
 }
@@ -62,7 +60,6 @@ impl AntiEntropy {
             context: replicas.context.clone(),
             replicas,
             positions: Mutex::default(),
-            merge_times: Mutex::default(),
             feed: Mutex::default(),
         }
     }
@@ -71,20 +68,8 @@ impl AntiEntropy {
         self.context.spawn_task(self.clone().run_polls());
     }
 
-    /// Returns, for each peer that shares a group, the time since this node last had all of its changes.
-    pub fn list_lags(&self) -> Vec<(NodeId, Duration)> {
-        let (peers, times) = (self.list_sharing_peers(), self.merge_times.lock());
-        peers
-            .into_iter()
-            .map(|peer| (peer, times.get(&peer).unwrap_or(&self.context.started_at).elapsed()))
-            .collect()
-    }
-
     pub fn record_position(&self, peer: NodeId, position: LogPosition) {
-        let previous_position = self.positions.lock().insert(peer, position);
-        if previous_position != Some(position) {
-            self.replicas.poll_changes(peer);
-        }
+        self.positions.lock().insert(peer, position);
     }
 }
 
@@ -197,20 +182,16 @@ impl AntiEntropy {
         {
             state = Some(PollState { cursor, skipped: None });
         }
-        let (started_at, announced_position) = (Instant::now(), self.positions.lock().get(&peer).copied());
-        if announced_position.is_none()
+        let announced_position = self.positions.lock().get(&peer).copied();
+        if announced_position
+            .is_none_or(|position| state.is_some_and(|state| state.cursor.position == position))
             || self.context.transport.get_round_trip(peer).is_none()
             || !membership.can_vote()
         {
             return state;
         }
-        if state.map(|state| state.cursor.position) != announced_position {
-            let result = self.merge_peer_changes(peer, state).await;
-            state =
-                Some(result.inspect_err(|error| tracing::debug!(%peer, %error, "anti-entropy failed")).ok()?);
-        }
-        self.merge_times.lock().insert(peer, started_at);
-        state
+        let result = self.merge_peer_changes(peer, state).await;
+        result.inspect_err(|error| tracing::debug!(%peer, %error, "anti-entropy failed")).ok()
     }
 
     async fn merge_peer_changes(

@@ -2,7 +2,6 @@
 //!
 //! Monotonic time and sleeps come from `tokio::time`, whose clock a simulation pauses.
 
-mod event_loop;
 mod peer_network;
 mod runtimes;
 mod system;
@@ -25,19 +24,8 @@ pub(crate) use system::SystemEnvironment;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Executor {
     Workers,
-    /// The index is below [`Environment::get_loop_count`].
-    EventLoop(LoopKind, usize),
-}
-
-/// No client request runs on these threads, so none can delay a vote or a barrier.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum LoopKind {
-    /// Reads the peers' messages, and runs the replicas while it keeps up.
-    Peers,
-    /// Runs the replicas of a peer loop with a backlog.
-    Replicas,
-    /// Performs the effects of the replicas that have a thread.
-    Outputs,
+    /// Runs the peers' messages, so that client requests cannot delay a vote or a barrier.
+    Frames,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,9 +35,10 @@ pub enum BlockingPool {
     NormalPriority,
 }
 
-pub type TimerCallback = Box<dyn FnMut() + Send>;
-/// Replaces the deadline of a timer.
-pub type TimerSetter = Box<dyn Fn(Instant) + Send + Sync>;
+/// Handles the expired deadlines, and returns the next one.
+pub type TimerCallback = Box<dyn FnMut() -> Option<Instant> + Send>;
+/// Makes a timer run its callback again soon.
+pub type TimerWaker = Box<dyn Fn() + Send + Sync>;
 /// Writes a body, and returns whether it is complete.
 pub type BodyProducer = Box<dyn FnOnce(&mut dyn Write) -> bool + Send>;
 pub type BodyConsumer = Box<dyn FnOnce(&mut dyn BufRead) + Send>;
@@ -60,15 +49,12 @@ pub trait Environment: Send + Sync {
 
     fn generate_random(&self) -> u64;
 
-    /// Returns the number of event loops of each [`LoopKind`].
-    fn get_loop_count(&self) -> usize;
-
     fn spawn_task(&self, executor: Executor, task: BoxFuture<'static, ()>);
 
     fn spawn_blocking(&self, pool: BlockingPool, task: Box<dyn FnOnce() + Send>);
 
-    /// Returns a timer without a deadline. It runs `callback` once whenever its deadline expires.
-    fn start_timer(&self, executor: Executor, callback: TimerCallback) -> io::Result<TimerSetter>;
+    /// Runs `callback` after each wakeup, and at the deadline that it last returned.
+    fn start_timer(&self, callback: TimerCallback) -> io::Result<TimerWaker>;
 
     /// Returns what the blocking `producer` writes. The body fails unless it is complete.
     fn produce_body(&self, producer: BodyProducer) -> Body;

@@ -19,9 +19,6 @@ pub trait PeerNetwork: Send + Sync {
     fn flush(&self);
     fn request_heartbeats(&self);
     fn get_round_trip(&self, node: NodeId) -> Option<Duration>;
-    fn get_mean_round_trip(&self, node: NodeId) -> Option<Duration> {
-        self.get_round_trip(node)
-    }
     fn get_write_delay(&self) -> Duration;
     fn probe_peer(&self, node: NodeId, timeout: Duration) -> BoxFuture<'_, bool>;
     fn send_request(
@@ -58,10 +55,6 @@ impl PeerNetwork for Transport {
 
     fn get_round_trip(&self, node: NodeId) -> Option<Duration> {
         self.get_round_trip(node)
-    }
-
-    fn get_mean_round_trip(&self, node: NodeId) -> Option<Duration> {
-        self.get_mean_round_trip(node)
     }
 
     fn get_write_delay(&self) -> Duration {

@@ -23,6 +23,10 @@ impl BackgroundRuntime {
         Ok(Self(Some(builder.enable_all().build()?)))
     }
 
+    pub(crate) fn new_for_frames(thread_count: usize) -> io::Result<Self> {
+        Self::start_workers("frames", thread_count, || set_thread_priority(ThreadPriority::High))
+    }
+
     /// Returns a runtime for long computations in `spawn_blocking`, which run at a low priority.
     pub(crate) fn new_for_blocking() -> io::Result<Self> {
         let mut builder = Builder::new_current_thread();

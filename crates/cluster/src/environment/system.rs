@@ -4,52 +4,35 @@
 use std::io;
 use std::time::SystemTime;
 
+use refquorum_storage::{ThreadPriority, set_thread_priority};
 use refquorum_transport::body::{BodyReader, create_channel_body};
 use refquorum_transport::{Body, BoxFuture};
 use tokio::runtime::Handle;
+use tokio::time::Instant;
 
-use super::event_loop::{EventLoop, start_timer};
 use super::{
-    BackgroundRuntime, BlockingPool, BodyConsumer, BodyProducer, Environment, Executor, LoopKind,
-    TimerCallback, TimerSetter,
+    BackgroundRuntime, BlockingPool, BodyConsumer, BodyProducer, Environment, Executor, TimerCallback,
+    TimerWaker,
 };
 
-/// With three kinds, the event loops have half as many threads as the workers.
-const WORKERS_PER_PEER_LOOP: usize = 6;
+const WORKERS_PER_FRAME_THREAD: usize = 3;
 
 pub(crate) struct SystemEnvironment {
     worker_runtime: Handle,
-    /// By [`LoopKind`].
-    event_loops: [Vec<EventLoop>; 3],
+    pub frame_runtime: BackgroundRuntime,
     blocking_runtime: BackgroundRuntime,
 }
 
 impl SystemEnvironment {
     /// The current runtime, which has `worker_count` threads, provides the workers.
     pub fn start_threads(worker_count: usize) -> io::Result<Self> {
-        let start_loops = |thread_name| {
-            let indexes = 0..worker_count.div_ceil(WORKERS_PER_PEER_LOOP);
-            indexes.map(|_| EventLoop::start_thread(thread_name)).collect::<io::Result<_>>()
-        };
         Ok(Self {
             worker_runtime: Handle::current(),
-            event_loops: [start_loops("peers")?, start_loops("replicas")?, start_loops("outputs")?],
+            frame_runtime: BackgroundRuntime::new_for_frames(
+                worker_count.div_ceil(WORKERS_PER_FRAME_THREAD),
+            )?,
             blocking_runtime: BackgroundRuntime::new_for_blocking()?,
         })
-    }
-
-    pub fn list_peer_runtimes(&self) -> Vec<Handle> {
-        self.event_loops[LoopKind::Peers as usize]
-            .iter()
-            .map(|event_loop| event_loop.runtime.clone())
-            .collect()
-    }
-
-    fn get_runtime(&self, executor: Executor) -> &Handle {
-        match executor {
-            Executor::Workers => &self.worker_runtime,
-            Executor::EventLoop(kind, index) => &self.event_loops[kind as usize][index].runtime,
-        }
     }
 }
 
@@ -62,12 +45,11 @@ impl Environment for SystemEnvironment {
         rand::random()
     }
 
-    fn get_loop_count(&self) -> usize {
-        self.event_loops[0].len()
-    }
-
     fn spawn_task(&self, executor: Executor, task: BoxFuture<'static, ()>) {
-        self.get_runtime(executor).spawn(task);
+        match executor {
+            Executor::Workers => self.worker_runtime.spawn(task),
+            Executor::Frames => self.frame_runtime.spawn(task),
+        };
     }
 
     fn spawn_blocking(&self, pool: BlockingPool, task: Box<dyn FnOnce() + Send>) {
@@ -81,8 +63,19 @@ impl Environment for SystemEnvironment {
         };
     }
 
-    fn start_timer(&self, executor: Executor, callback: TimerCallback) -> io::Result<TimerSetter> {
-        start_timer(self.get_runtime(executor), callback)
+    /// Barriers need deadlines finer than the runtime's 1 ms, so a timer has its own thread.
+    fn start_timer(&self, mut callback: TimerCallback) -> io::Result<TimerWaker> {
+        let run_timer = move || {
+            set_thread_priority(ThreadPriority::High);
+            loop {
+                match callback() {
+                    Some(deadline) => std::thread::park_timeout(deadline - Instant::now()),
+                    None => std::thread::park(),
+                }
+            }
+        };
+        let thread = std::thread::Builder::new().name("timers".into()).spawn(run_timer)?.thread().clone();
+        Ok(Box::new(move || thread.unpark()))
     }
 
     fn produce_body(&self, producer: BodyProducer) -> Body {

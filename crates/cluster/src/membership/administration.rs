@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use refquorum_membership::check_declaration;
 use refquorum_placement::{ClusterMap, Node, NodeState};
-use refquorum_types::{Group, GroupId, NodeId, SEAT_COUNT};
+use refquorum_types::{GroupId, NodeId, SEAT_COUNT};
 use serde::{Deserialize, Serialize};
 
 use super::MembershipDriver;
@@ -34,8 +34,6 @@ pub struct ClusterStatus {
     pub group_count: usize,
     /// Whether no seat can move, and every node that holds a seat votes in all of them under this map.
     pub is_settled: bool,
-    /// Seats that do not have their intended occupant yet.
-    pub misplaced_seat_count: usize,
     /// Unreachable nodes for which a group waits until they return or are declared lost.
     pub awaited_nodes: Vec<String>,
     pub nodes: Vec<NodeStatus>,
@@ -50,8 +48,6 @@ pub struct NodeStatus {
     pub weight: u32,
     /// `active`, `draining` or `dead`.
     pub state: &'static str,
-    /// `None` unless the node is active and not dedicated.
-    pub cell: Option<u32>,
     pub is_declared_lost: bool,
     pub seat_count: usize,
     pub is_reachable: bool,
@@ -127,13 +123,8 @@ impl MembershipDriver {
         for seat in map.groups.iter().flat_map(|group| &group.seats) {
             *seat_counts.entry(seat.node).or_default() += 1;
         }
-        let own_map = map.clone();
-        let inspect_layout =
-            move || (own_map.list_cells(), own_map.count_misplaced_seats(), own_map.is_balanced());
-        let (cells, misplaced_seat_count, is_balanced) = self.context.run_blocking(inspect_layout).await;
         let describe_node = |node: &Node| {
-            let seat_count = seat_counts.get(&node.id).map_or(0, |count| *count);
-            self.describe_node(&map, node.clone(), cells.get(&node.id).copied(), seat_count)
+            self.describe_node(&map, node.clone(), seat_counts.get(&node.id).map_or(0, |count| *count))
         };
         let nodes = join_all(map.nodes.iter().map(describe_node)).await;
         let is_node_settled = |node: &NodeStatus| {
@@ -153,22 +144,15 @@ impl MembershipDriver {
             map_version: map.version,
             group_count: map.groups.len(),
             is_settled: nodes.iter().all(is_node_settled)
-                && is_balanced
+                && map.is_balanced()
                 && map.record_complete_copies(|_, _| true).is_none(),
-            misplaced_seat_count,
             awaited_nodes: self.context.list_awaited_nodes(),
             nodes,
             dedicated_groups: dedicated_groups.collect(),
         })
     }
 
-    async fn describe_node(
-        self: &Arc<Self>,
-        map: &ClusterMap,
-        node: Node,
-        cell: Option<u32>,
-        seat_count: usize,
-    ) -> NodeStatus {
+    async fn describe_node(self: &Arc<Self>, map: &ClusterMap, node: Node, seat_count: usize) -> NodeStatus {
         let report = match self.context.is_node_responsive(node.id) {
             true => self.call_node(node.id, DescribeNode).await.ok(),
             false => None,
@@ -185,22 +169,11 @@ impl MembershipDriver {
             peer_address,
             weight,
             state,
-            cell,
             is_declared_lost: map.lost_nodes.contains(&id),
             seat_count,
             is_reachable: report.is_some(),
             report,
         }
-    }
-
-    /// Returns the version of this node's map, and the names of each group's occupants that are not dead.
-    pub fn list_routes(&self) -> Result<(u64, Vec<Vec<String>>)> {
-        let map = self.context.require_map()?;
-        let list_names = |group: &Group| {
-            let nodes = group.seats.iter().filter_map(|seat| map.get_node(seat.node));
-            nodes.filter(|node| node.state != NodeState::Dead).map(|node| node.name.clone()).collect()
-        };
-        Ok((map.version, map.groups.iter().map(list_names).collect()))
     }
 
     /// Commits `command` and returns the new version of the map. The seats move in the background.

@@ -5,35 +5,16 @@ use std::sync::Arc;
 use std::time::SystemTime;
 use std::{fs, io};
 
-use refquorum_config::NodeConfig;
-use refquorum_git::packed::PackSize;
-use refquorum_storage::{OpenError, PackingOptions, Storage, StorageOptions};
+use refquorum_storage::{OpenError, Storage, StorageOptions};
 
 use crate::StartError;
-use crate::replica_host::UNSETTLED_KEY_PREFIXES;
 
 /// Starts the name of a subdirectory of the data directory that holds damaged contents.
 const QUARANTINE_PREFIX: &str = "damaged-";
 
-pub(crate) fn build_storage_options(config: &NodeConfig) -> StorageOptions {
-    let (packing, defaults) = (&config.packing, PackingOptions::default());
-    StorageOptions {
-        index_cache_bytes: config.cache.index_size,
-        unreferenced_object_lifetime: config.retention,
-        scrub_interval: config.scrub_interval,
-        packing: PackingOptions {
-            min_size: PackSize { object_count: packing.min_object_count, ..defaults.min_size },
-            max_size: PackSize { object_count: packing.max_object_count, ..defaults.max_size },
-            delay: packing.delay,
-        },
-        ..StorageOptions::new(&config.data_directory)
-    }
-}
-
 /// Opens the storage, or an empty one if it is corrupt. The damaged contents may be the last copy of some
 /// data, so they are kept until the node has been rebuilt.
 pub(crate) fn open_storage(options: StorageOptions, now: SystemTime) -> Result<Arc<Storage>, StartError> {
-    let options = StorageOptions { summarized_key_prefixes: &UNSETTLED_KEY_PREFIXES, ..options };
     let detail = match Storage::open_directory(options.clone()) {
         Err(OpenError::Corrupt(detail)) => detail,
         result => return Ok(result?),
@@ -46,12 +27,7 @@ pub(crate) fn open_storage(options: StorageOptions, now: SystemTime) -> Result<A
         "the storage is corrupt; moving it aside and rebuilding from the peers"
     );
     Storage::move_contents(&options.data_directory, &directory)?;
-    let storage = Storage::open_directory(options)?;
-    match storage.salvage_packs(&directory) {
-        Ok(byte_count) => tracing::info!(byte_count, "kept the packs of the corrupt storage"),
-        Err(error) => tracing::warn!(%error, "cannot keep all packs of the corrupt storage"),
-    }
-    Ok(storage)
+    Ok(Storage::open_directory(options)?)
 }
 
 pub(crate) fn list_quarantine_directories(data_directory: &Path) -> io::Result<Vec<PathBuf>> {

@@ -1,7 +1,7 @@
-//! `refquorum init`, and the creation of the first map by `refquorum cluster create`. No node creates one by itself,
-//! because reinstalled founders cannot tell that their cluster exists.
+//! `refquorum init`, and the creation of the first map once all founders run.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use refquorum_config::NodeConfig;
@@ -10,18 +10,22 @@ use refquorum_placement::{ClusterMap, NodeDescription, PlacementError};
 use refquorum_storage::{OpenError, Storage};
 use refquorum_types::NodeId;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::MembershipDriver;
-use super::build_storage_options;
 use super::data_directory::list_quarantine_directories;
 use super::marks::read_mark_file;
 use super::state::{append_changes, load_state};
-use crate::rpc::{CallError, PeerError, Rpc, RpcResult, Service};
-use crate::{Error, StartError};
+use crate::StartError;
+use crate::node::build_storage_options;
+use crate::rpc::{Rpc, RpcResult, Service};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Initialization {
-    /// The node may take part in `cluster create`, unless a peer already has one.
+    /// The node takes part in the creation of a cluster, unless a peer already has one.
     Founder,
     /// Nothing was changed, for this reason.
     Unchanged(&'static str),
@@ -94,55 +98,36 @@ impl Rpc for PromiseFounding {
     }
 }
 
-/// Sent to the founder with the first name. Returns the cluster id, or the cause of a refusal.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct CreateCluster;
-
-impl Rpc for CreateCluster {
-    const PATH: &'static str = "/create-cluster";
-    type Service = MembershipDriver;
-    type Response = u64;
-
-    async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Self::Response> {
-        // The task keeps the lock until its map is adopted, also if the caller disconnects.
-        let founder = driver.clone();
-        let create_cluster = async move {
-            let _guard = founder.founding_lock.lock().await;
-            match founder.context.membership.get_map() {
-                Some(map) => Ok(map.cluster_id),
-                None => founder.found_cluster().await.map_err(|error| PeerError::NoQuorum(error.to_string())),
-            }
-        };
-        Ok(driver.context.spawn_task(create_cluster).await?)
-    }
-}
-
 impl MembershipDriver {
-    /// Creates a cluster of all `peers` unless this node has one, and returns its id.
-    pub async fn create_cluster(self: &Arc<Self>) -> crate::Result<u64> {
-        if let Some(map) = self.context.membership.get_map() {
-            return Ok(map.cluster_id);
+    /// The founder with the first name creates the cluster.
+    pub(super) async fn run_founding(self: Arc<Self>) {
+        let (config, mut warned_at) = (&self.context.config, Instant::now());
+        let peer_names: Vec<_> =
+            config.peers.iter().map(|peer| &peer.name).filter(|name| **name != config.name).collect();
+        let mut all_present_since = Instant::now();
+        while self.context.membership.view.load().state.can_found_cluster() {
+            let mut absent_names = peer_names.clone();
+            absent_names.retain(|name| {
+                !self.context.test_peer(NodeId::from_name(name), |report| report.can_found_cluster)
+            });
+            if !absent_names.is_empty() {
+                all_present_since = Instant::now();
+                if warned_at.elapsed() >= WARNING_INTERVAL {
+                    tracing::warn!(
+                        ?absent_names,
+                        "a new cluster needs all peers running, each after `refquorum init`"
+                    );
+                    warned_at = Instant::now();
+                }
+            } else if peer_names.iter().all(|name| config.name < **name)
+                && all_present_since.elapsed() >= config.founding_delay
+                && let Err(error) = self.create_cluster().await
+            {
+                tracing::warn!(%error, "cannot create the cluster");
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
-        self.check_founders().map_err(Error::NoQuorum)?;
-        let first_name = self.context.config.peers.iter().map(|peer| &peer.name).min();
-        let first_node = first_name.map_or(self.context.node_id, |name| NodeId::from_name(name));
-        self.call_node(first_node, CreateCluster).await.map_err(CallError::into_write_error)
-    }
-
-    fn check_founders(&self) -> Result<(), String> {
-        let is_present = |name: &str| match name == self.context.config.name {
-            true => self.context.membership.view.load().state.can_found_cluster(),
-            false => self.context.test_peer(NodeId::from_name(name), |report| report.can_found_cluster),
-        };
-        let names = self.context.config.peers.iter().map(|peer| peer.name.as_str());
-        let absent_names: Vec<_> = names.filter(|name| !is_present(name)).collect();
-        if !absent_names.is_empty() {
-            return Err(format!(
-                "a new cluster needs all peers running, each after `refquorum init`; absent: {}",
-                absent_names.join(", ")
-            ));
-        }
-        Ok(())
     }
 
     async fn build_initial_map(&self) -> Result<ClusterMap, PlacementError> {
@@ -150,9 +135,7 @@ impl MembershipDriver {
         self.context.run_blocking(move || build_initial_map(&context.config)).await
     }
 
-    /// Fails only before the map exists.
-    async fn found_cluster(self: &Arc<Self>) -> RpcResult<u64> {
-        self.check_founders()?;
+    async fn create_cluster(self: &Arc<Self>) -> RpcResult<()> {
         let (map, cluster_id) = (self.build_initial_map().await?, self.context.environment.generate_random());
         let (nodes, settings_hash): (Vec<_>, _) =
             (map.nodes.iter().map(|node| node.id).collect(), map.cluster_id);
@@ -161,8 +144,7 @@ impl MembershipDriver {
         let storage_ids = try_join_all(promises).await?;
         let map = Arc::new(create_first_map(map, cluster_id, &nodes.into_iter().zip(storage_ids).collect()));
         self.adopt_first_map(map.clone()).await;
-        self.broadcast_update(Some(map), Some(Arc::default())).await?;
-        Ok(self.context.require_map()?.cluster_id)
+        Ok(self.broadcast_update(Some(map), Some(Arc::default())).await?)
     }
 
     async fn adopt_first_map(self: &Arc<Self>, map: Arc<ClusterMap>) {

@@ -8,9 +8,7 @@ use std::time::{Duration, SystemTime};
 use refquorum_membership::SourceClaim;
 use refquorum_replication::{Register, Registers, SeatCopy};
 use refquorum_storage::{Pin, StateBatch, Storage};
-use refquorum_types::{
-    NodeId, ObjectId, RangeFilter, RefName, RepositoryId, RepositoryKey, iterate_ancestors,
-};
+use refquorum_types::{NodeId, ObjectId, RefName, RepositoryId, RepositoryKey, iterate_ancestors};
 use serde::{Deserialize, Serialize};
 
 use super::MembershipDriver;
@@ -118,8 +116,8 @@ fn find_register<'a>(copy: &'a SeatCopy, name: &str) -> Option<&'a Register> {
 
 /// Follows [`Registers::get_version`]. No register is older than its ancestors.
 fn get_version(copy: &SeatCopy, name: &RefName) -> u64 {
-    let names = RangeFilter::ALL.iterate_covering_names(name.as_str());
-    names.filter_map(|name| Some(find_register(copy, &name)?.version)).max().unwrap_or(0)
+    let names = iterate_ancestors(name.as_str()).chain([name.as_str()]);
+    names.filter_map(|name| Some(find_register(copy, name)?.version)).max().unwrap_or(0)
 }
 
 fn get_horizon((handle, copies): Snapshots<'_>) -> Horizon {
@@ -135,7 +133,7 @@ fn list_voted_entries(copy: &SeatCopy, local: &Registers, copies: &[SeatCopy], t
         let is_replaced = local.get_version(name.as_str()) > version
             || copies.iter().any(|other| get_version(other, name) > version);
         let oid = find_register(copy, name.as_str()).and_then(Register::get_oid);
-        is_replaced.then(|| (build_key(name, version), encode_entry(oid, time, None).as_ref().to_vec()))
+        is_replaced.then(|| (build_key(name, version), encode_entry(oid, time).as_ref().to_vec()))
     });
     entries.collect()
 }
@@ -157,12 +155,9 @@ fn list_ranges((handle, copies): Snapshots<'_>, is_incremental: bool) -> Vec<His
     let mut ranges = Vec::new();
     for (text, name) in &names {
         if !iterate_ancestors(text).any(|ancestor| names.contains_key(ancestor)) {
-            // A write of the name has dropped the tombstones that it covers, which name refs with entries.
-            let prefixes = match name.get_range_prefix() {
-                Some(prefix) => vec![[HISTORY_PREFIX, prefix.as_bytes()].concat()],
-                None => vec![build_key_prefix(name), [HISTORY_PREFIX, text.as_bytes(), b"/"].concat()],
-            };
-            ranges.extend(prefixes.into_iter().map(|prefix| build_range(prefix, local.get_version(text))));
+            // A write of the name has dropped the tombstones in its directory, which name refs with entries.
+            let prefixes = [build_key_prefix(name), [HISTORY_PREFIX, text.as_bytes(), b"/"].concat()];
+            ranges.extend(prefixes.map(|prefix| build_range(prefix, local.get_version(text))));
         }
     }
     ranges
@@ -250,9 +245,7 @@ impl MembershipDriver {
                 let entry = decode_entry(&key, &value)?;
                 let local = storage.get_state(&repository, &key)?.map(|value| decode_entry(&key, &value));
                 if !horizon.is_purged(entry.time)
-                    && local.transpose()?.is_none_or(|local| {
-                        (entry.subject.is_none(), entry.time) < (local.subject.is_none(), local.time)
-                    })
+                    && local.transpose()?.is_none_or(|local| entry.time < local.time)
                 {
                     new_entries.push((key, value, entry));
                 }

@@ -3,10 +3,8 @@
 
 mod administration;
 mod data_directory;
-mod event_copy;
 mod founding;
 mod history_copy;
-mod load_meter;
 mod marks;
 mod peers;
 mod reachability;
@@ -24,7 +22,6 @@ mod state;
 mod synchronization;
 #[cfg(test)]
 mod tests;
-mod usage;
 mod witness;
 
 use std::sync::atomic::AtomicU64;
@@ -39,15 +36,13 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 pub use administration::{ClusterStatus, DedicatedGroup, NodeCommand, NodeReport, NodeStatus};
-pub(crate) use data_directory::{build_storage_options, list_quarantine_directories, open_storage};
+pub(crate) use data_directory::{list_quarantine_directories, open_storage};
 pub use founding::{Initialization, initialize_node};
-pub use load_meter::{LoadMeter, RequestLoad};
 use marks::Marks;
 use peers::Peers;
 pub use recovery::RecoveryReport;
 use registration::RegistrationQueue;
 use state::QueuedEdit;
-pub use usage::{BusyRepository, LoadReport};
 
 use crate::NodeContext;
 use crate::object_transfer::ObjectTransfer;
@@ -106,14 +101,6 @@ impl Membership {
         self.view.load().get_voting_seats(repository).copied()
     }
 
-    /// Returns the epoch of `group` if this node votes for every repository in it.
-    pub fn get_voting_epoch(&self, group: GroupId) -> Option<Epoch> {
-        let view = self.view.load();
-        view.get_voting_group(group)
-            .filter(|_| !view.partial_groups.contains_group(group))
-            .map(|group| group.epoch)
-    }
-
     pub fn count_missing_repositories(&self) -> usize {
         self.view.load().iterate_missing_repositories().count()
     }
@@ -168,10 +155,8 @@ pub struct MembershipDriver {
     transfer: Arc<ObjectTransfer>,
     replicas: Arc<ReplicaHost>,
     registrations: RegistrationQueue,
-    founding_lock: tokio::sync::Mutex<()>,
     /// After a power loss, all peers ask for the digests of many groups at once.
     digest_scan_permits: tokio::sync::Semaphore,
-    group_sizes: parking_lot::Mutex<usage::GroupSizes>,
 }
 
 impl Service for MembershipDriver {
@@ -181,9 +166,7 @@ impl Service for MembershipDriver {
 
     fn add_routes(self: &Arc<Self>, router: &mut Router) {
         router.add_rpc::<administration::DescribeNode>(self);
-        router.add_rpc::<founding::CreateCluster>(self);
         router.add_rpc::<founding::PromiseFounding>(self);
-        router.add_rpc::<event_copy::ExportEvents>(self);
         router.add_rpc::<history_copy::ExportHistory>(self);
         router.add_rpc::<recovery::ListOccupancies>(self);
         router.add_rpc::<registration::RegisterNode>(self);
@@ -192,11 +175,8 @@ impl Service for MembershipDriver {
         router.add_rpc::<seat_export::ExportPacks>(self);
         router.add_rpc::<seat_export::ExportSeat>(self);
         router.add_rpc::<seat_export::ListDigests>(self);
-        router.add_rpc::<seat_export::ListRangeHashes>(self);
         router.add_rpc::<synchronization::FetchState>(self);
         router.add_rpc::<synchronization::OfferState>(self);
-        router.add_rpc::<usage::ListLoads>(self);
-        router.add_rpc::<usage::MeasureUsage>(self);
     }
 }
 
@@ -208,13 +188,12 @@ impl MembershipDriver {
             transfer: replicas.transfer.clone(),
             replicas,
             registrations: RegistrationQueue::default(),
-            founding_lock: Default::default(),
-            group_sizes: Default::default(),
         }
     }
 
     pub(crate) fn start_tasks(self: &Arc<Self>) {
         self.update_peer_list();
+        self.context.spawn_task(self.clone().run_founding());
         self.context.spawn_task(self.clone().run_restarts());
         self.context.spawn_task(self.clone().run_mark_sync());
         self.context.spawn_task(self.clone().run_registration());
@@ -223,6 +202,5 @@ impl MembershipDriver {
         self.context.spawn_task(self.clone().run_register_polls());
         self.context.spawn_task(self.clone().run_seat_tasks());
         self.context.spawn_task(self.clone().run_rebalancer());
-        self.context.spawn_task(self.clone().run_usage_polls());
     }
 }

@@ -1,6 +1,6 @@
 //! Exchanges reports and marks with the peers, and maintains the list of their addresses.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
-use refquorum_membership::{ClockReading, Mark, PeerObserver, Report, ReportClass, RunPosition};
+use refquorum_membership::{Mark, PeerObserver, Report, ReportClass, RunPosition};
 use refquorum_storage::Storage;
 use refquorum_transport::Peer;
 use refquorum_types::NodeId;
@@ -17,7 +17,6 @@ use tokio::time::Instant;
 use super::state::put_value;
 use super::{Membership, MembershipDriver};
 use crate::context::{NodeContext, read_metadata};
-use crate::{Error, Result};
 
 const PEER_MARKS_KEY: &[u8] = b"peer_marks";
 const MARK_SYNC_INTERVAL: Duration = Duration::from_secs(1);
@@ -31,11 +30,6 @@ pub(super) struct Peers {
     has_seen_foreign_peer: AtomicBool,
     /// The time of the last contact with each foreign peer, which need not be in the map.
     foreign_contact_times: Mutex<BTreeMap<NodeId, Instant>>,
-    /// The foreign peers that were neither members nor in `peers`. See [`Membership::check_cluster_conflict`].
-    conflicting_peers: Mutex<BTreeSet<NodeId>>,
-    /// The reading that gives the highest bound for each peer's clock, with the time of its arrival.
-    clock_readings: Mutex<BTreeMap<NodeId, (ClockReading, Instant)>>,
-    started_at: Instant,
 }
 
 impl Peers {
@@ -45,9 +39,6 @@ impl Peers {
             marks: Mutex::new(read_metadata(storage, PEER_MARKS_KEY)?.unwrap_or_default()),
             has_seen_foreign_peer: AtomicBool::new(false),
             foreign_contact_times: Mutex::default(),
-            conflicting_peers: Mutex::default(),
-            clock_readings: Mutex::default(),
-            started_at: Instant::now(),
         })
     }
 
@@ -57,19 +48,6 @@ impl Peers {
         reports
             .get(&node)
             .is_some_and(|(report, class)| *class != ReportClass::ForeignCluster && predicate(report))
-    }
-
-    fn get_clock_bound(&self, node: NodeId) -> Option<ClockReading> {
-        self.clock_readings
-            .lock()
-            .get(&node)
-            .map(|(reading, time)| reading.extrapolate_reading(time.elapsed()))
-    }
-
-    fn record_clock_reading(&self, node: NodeId, reading: ClockReading) {
-        if self.get_clock_bound(node).is_none_or(|bound| reading.supersedes_bound(&bound)) {
-            self.clock_readings.lock().insert(node, (reading, Instant::now()));
-        }
     }
 
     fn get_report_class(&self, node: NodeId) -> Option<ReportClass> {
@@ -83,24 +61,15 @@ impl Membership {
             && self.peers.get_report_class(node) == Some(ReportClass::ForeignCluster)
     }
 
-    /// Fails after a contact by a node that only another cluster knows. That cluster lists this node, so it may have
-    /// the repositories that clients mean. The conflict ends when the node joins this cluster, or with this process.
-    pub fn check_cluster_conflict(&self) -> Result<()> {
-        if !self.peers.has_seen_foreign_peer.load(Ordering::Relaxed) {
-            return Ok(());
+    pub(super) fn record_foreign_peer(&self, peer: NodeId) {
+        let previous_time = self.peers.foreign_contact_times.lock().insert(peer, Instant::now());
+        if previous_time.is_none_or(|time| time.elapsed() >= FOREIGN_PEER_LIFETIME) {
+            tracing::error!(
+                %peer,
+                "refusing a peer that belongs to another cluster or to an independent recovery of group 0; compare \
+                 `refquorum cluster status` on both nodes before erasing either"
+            );
         }
-        let (map, mut nodes) = (self.get_map(), self.peers.conflicting_peers.lock());
-        nodes.retain(|node| map.as_ref().is_some_and(|map| map.get_node(*node).is_none()));
-        match nodes.is_empty() {
-            true => Ok(()),
-            false => Err(Error::NoQuorum(
-                "another cluster claims this node; an operator must select one of the two clusters".into(),
-            )),
-        }
-    }
-
-    fn read_clock(&self, storage_id: u64) -> ClockReading {
-        self.marks.get_mark(storage_id).create_clock_reading(self.peers.started_at.elapsed())
     }
 
     pub fn count_foreign_peers(&self) -> usize {
@@ -117,10 +86,7 @@ impl Membership {
         let view = self.view.load();
         let is_checked = self.peers.get_report_class(receiver) == Some(ReportClass::Consistent);
         let own_mark = is_checked.then(|| self.marks.get_mark(view.state.identity.storage_id));
-        let mut report = view.build_report(own_mark, self.peers.marks.lock().get(&receiver).copied());
-        report.sender_clock = Some(self.read_clock(view.state.identity.storage_id));
-        report.receiver_clock = self.peers.get_clock_bound(receiver);
-        report
+        view.build_report(own_mark, self.peers.marks.lock().get(&receiver).copied())
     }
 }
 
@@ -131,43 +97,6 @@ impl PeerObserver for NodeContext {
 }
 
 impl MembershipDriver {
-    pub(super) fn record_foreign_peer(&self, peer: NodeId) {
-        let (membership, peers) = (&self.context.membership, &self.context.membership.peers);
-        let is_known = self.context.config.peers.iter().any(|entry| NodeId::from_name(&entry.name) == peer)
-            || membership.get_map().is_some_and(|map| map.get_node(peer).is_some());
-        if !is_known {
-            peers.conflicting_peers.lock().insert(peer);
-        }
-        peers.has_seen_foreign_peer.store(true, Ordering::Relaxed);
-        let previous_time = peers.foreign_contact_times.lock().insert(peer, Instant::now());
-        if previous_time.is_none_or(|time| time.elapsed() >= FOREIGN_PEER_LIFETIME) {
-            tracing::error!(
-                %peer,
-                refuses_clients = !is_known,
-                "refusing a peer that belongs to another cluster or to an independent recovery of group 0; compare \
-                 `refquorum cluster status` on both nodes before erasing either"
-            );
-        }
-    }
-
-    /// A machine whose clock has stopped may have been resumed from a snapshot, and is treated like a rebooted one.
-    fn check_clocks(self: &Arc<Self>, sender: NodeId, report: &Report) {
-        let membership = &self.context.membership;
-        if let Some(reading) = report.sender_clock {
-            membership.peers.record_clock_reading(sender, reading);
-        }
-        let storage_id = membership.get_storage_id();
-        if report
-            .receiver_clock
-            .is_some_and(|bound| membership.read_clock(storage_id).lags_behind_bound(&bound))
-        {
-            tracing::warn!(peer = %sender, "the clock of this machine has stopped; merging from the peers before voting");
-            membership.suspend_voting(storage_id);
-            let random_id = self.context.environment.generate_random();
-            drop(self.update_state(move |state| state.handle_lost_continuity(storage_id, random_id)));
-        }
-    }
-
     /// A report precedes all frames of its connection, and a rollback ends the voting before this returns.
     pub(crate) fn handle_report(self: &Arc<Self>, sender: NodeId, report: Report) {
         let (context, membership) = (&self.context, &self.context.membership);
@@ -181,9 +110,6 @@ impl MembershipDriver {
             previous.into_iter().for_each(|position| mark.raise_position(position));
             marks.insert(sender, mark);
         }
-        if class != ReportClass::ForeignCluster {
-            self.check_clocks(sender, &report);
-        }
         let is_voter = report.can_vote;
         membership.peers.reports.write().insert(sender, (report, class));
         match class {
@@ -192,7 +118,10 @@ impl MembershipDriver {
                 let random_id = context.environment.generate_random();
                 drop(self.update_state(move |state| state.handle_foreign_voter(random_id)));
             }
-            ReportClass::ForeignCluster => self.record_foreign_peer(sender),
+            ReportClass::ForeignCluster => {
+                membership.record_foreign_peer(sender);
+                membership.peers.has_seen_foreign_peer.store(true, Ordering::Relaxed);
+            }
             ReportClass::RolledBack { storage_id } => {
                 tracing::error!(peer = %sender, "the data directory is older than a peer's mark; rebuilding from the peers");
                 membership.suspend_voting(storage_id);

@@ -46,11 +46,7 @@ impl NodeContext {
 
     pub(crate) fn require_map(&self) -> Result<Arc<ClusterMap>> {
         let map = self.membership.get_map();
-        map.ok_or_else(|| {
-            Error::NoQuorum(
-                "this node has not joined the cluster yet; a new one needs `refquorum cluster create`".into(),
-            )
-        })
+        map.ok_or_else(|| Error::NoQuorum("this node has not joined the cluster yet".into()))
     }
 
     /// Returns this node if it votes in `group`, then the responsive replicas.

@@ -24,7 +24,11 @@ impl MembershipDriver {
             let view = self.context.membership.view.load_full();
             let Some(map) = view.state.map.clone() else { continue };
             unresponsive_since = self.track_failures(&map, &unresponsive_since);
-            if !self.is_planner(&view) {
+            let system_group = RepositoryId::SYSTEM.group;
+            let mut occupants = map.groups[system_group.0 as usize].seats.iter().map(|seat| seat.node);
+            if occupants.find(|node| view.is_confirmed_voter(&*self.context, system_group, *node))
+                != Some(self.context.node_id)
+            {
                 continue;
             }
             let (driver, old_map, since) = (self.clone(), map.clone(), unresponsive_since.clone());
@@ -42,14 +46,6 @@ impl MembershipDriver {
                 tracing::warn!(%error, "cannot commit a rebalancing step");
             }
         }
-    }
-
-    pub(super) fn is_planner(&self, view: &View) -> bool {
-        let group = RepositoryId::SYSTEM.group;
-        let mut occupants =
-            view.get_group(group).into_iter().flat_map(|group| group.seats).map(|seat| seat.node);
-        occupants.find(|node| view.is_confirmed_voter(&*self.context, group, *node))
-            == Some(self.context.node_id)
     }
 
     /// Returns the time since which each unresponsive node has been so. When a long outage of a site begins to

@@ -89,7 +89,7 @@ impl MembershipDriver {
                     match membership.get_map() {
                         Some(_) => tracing::warn!(%error, "cannot register in the cluster map yet"),
                         None => {
-                            tracing::warn!(%error, "no peer has a map yet; a new cluster needs `refquorum cluster create`")
+                            tracing::warn!(%error, "no peer has a map yet; a new cluster needs `refquorum init`")
                         }
                     }
                     warned_at = Instant::now();

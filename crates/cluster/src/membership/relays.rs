@@ -18,7 +18,7 @@ pub(crate) struct Connectivity {
     /// Sorted.
     unresponsive_nodes: Vec<NodeId>,
     /// The sender reaches no majority of voters in most groups.
-    pub lacks_majority: bool,
+    lacks_majority: bool,
 }
 
 impl Connectivity {
@@ -67,7 +67,6 @@ impl NodeContext {
 
     /// Fails with [`Error::Elsewhere`] if only a relay can serve a client's request to `group`.
     pub(crate) fn check_connectivity(&self, group: GroupId, hop_count: u8) -> Result<()> {
-        self.membership.check_cluster_conflict()?;
         let relays = if hop_count == 0 { self.list_relays(group) } else { Vec::new() };
         if relays.is_empty() { Ok(()) } else { Err(Error::Elsewhere(relays)) }
     }

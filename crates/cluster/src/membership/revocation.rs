@@ -100,9 +100,4 @@ impl NodeContext {
     pub fn is_token_revoked(&self, id: u128) -> bool {
         self.membership.view.load().state.revocations.contains_token(id)
     }
-
-    /// Takes the id of a token and that of its issuer.
-    pub fn is_any_token_revoked(&self, ids: [Option<u128>; 2]) -> bool {
-        ids.into_iter().flatten().any(|id| self.is_token_revoked(id))
-    }
 }

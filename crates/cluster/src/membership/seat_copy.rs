@@ -1,8 +1,7 @@
-//! Copies a group: compares the hashes of its ranges with the sources, then pages of digests in the ranges that differ, and
-//! imports the repositories that differ.
+//! Copies a group: compares pages of digests with the sources, and imports the repositories that differ.
 //!
 //! A merge after a reboot, the second pass of a planned move and a copy that resumes after a crash therefore
-//! read and transfer only what has changed.
+//! transfer only what has changed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -13,12 +12,11 @@ use futures_util::future::try_join_all;
 use rand::seq::SliceRandom;
 use refquorum_membership::{CopyKind, CopyTask, Occupancy, Phase, SourceClaim, SourceRole, Sources};
 use refquorum_replication::SeatCopy;
-use refquorum_storage::RepositoryRange;
 use refquorum_types::{NodeId, RepositoryId, RepositoryKey};
 use tokio::time::Instant;
 
 use super::MembershipDriver;
-use super::seat_export::{DigestPage, Export, ExportSeat, ListDigests, ListRangeHashes, combine_hashes};
+use super::seat_export::{DigestPage, Export, ExportSeat, ListDigests};
 use super::seat_import::{Copies, Importer};
 use crate::object_transfer::ROUND_TRIP_RESOLUTION;
 use crate::rpc::{Rpc, RpcResult, Service};
@@ -148,18 +146,17 @@ impl<'a> SeatCopier<'a> {
 
     async fn copy_pages(&mut self) -> RpcResult<()> {
         self.prepare_copy().await?;
-        let (ranges, mut start_after) = (self.compare_ranges().await?, None);
+        let mut start_after = None;
         loop {
             let sources = self.require_sources()?;
             let repositories;
-            (repositories, start_after) = self.compare_page(&sources, &ranges, start_after).await?;
+            (repositories, start_after) = self.compare_page(&sources, start_after).await?;
             self.import_repositories(&sources, &repositories).await?;
             if start_after.is_none() {
                 if let Err(error) = self.refresh_busy_repositories(&sources).await {
                     tracing::debug!(%error, "leaving a busy repository to the catch-up");
                 }
-                let is_incremental = self.create_importer(&sources).is_incremental;
-                return self.driver.copy_events(self.task.group, &sources, is_incremental).await;
+                return Ok(());
             }
         }
     }
@@ -178,57 +175,20 @@ impl<'a> SeatCopier<'a> {
         Ok(())
     }
 
-    /// Returns the ranges in which a source differs from this node, or in which one of them lacks a repository.
-    async fn compare_ranges(&self) -> RpcResult<Vec<RepositoryRange>> {
-        let (storage, group) = (self.driver.context.storage.clone(), self.task.group);
-        let permit = self.driver.digest_scan_permits.acquire().await?;
-        let own_hashes = self.driver.context.run_blocking(move || storage.list_range_hashes(group)).await?;
-        drop(permit);
-        let known_hash = combine_hashes(&own_hashes);
-        let build_request = |claim| ListRangeHashes { claim, known_hash };
-        let (hashes, occupancies) = self.driver.call_sources(&self.require_sources()?, build_request).await?;
-        let different = hashes
-            .into_iter()
-            .flatten()
-            .flatten()
-            .filter(|(range, hash)| own_hashes.get(range) != Some(hash));
-        let missing =
-            self.list_missing_repositories(occupancies).map(|id| RepositoryRange::from_repository(&id));
-        Ok(Vec::from_iter(BTreeSet::from_iter(different.map(|(range, _)| range).chain(missing))))
-    }
-
-    /// Returns the repositories that a source or this node lacks. Their digests prove nothing.
-    fn list_missing_repositories(
-        &self,
-        occupancies: Vec<Option<Occupancy>>,
-    ) -> impl Iterator<Item = RepositoryId> + use<> {
-        occupancies
-            .into_iter()
-            .chain([self.get_occupancy()])
-            .flatten()
-            .flat_map(|held| held.missing_repositories)
-    }
-
     /// Returns the repositories in which a source differs from this node, and the end of the range that was compared.
     async fn compare_page(
         &self,
         sources: &Sources,
-        ranges: &[RepositoryRange],
         start_after: Option<RepositoryId>,
     ) -> RpcResult<(Vec<RepositoryId>, Option<RepositoryId>)> {
-        let (storage, group, own_ranges, start) =
-            (self.driver.context.storage.clone(), self.task.group, ranges.to_vec(), start_after.clone());
-        let read_page = move || DigestPage::read_page(&storage, group, &own_ranges, start.as_ref());
+        let (storage, group, start) =
+            (self.driver.context.storage.clone(), self.task.group, start_after.clone());
+        let read_page = move || DigestPage::read_page(&storage, group, start.as_ref());
         let permit = self.driver.digest_scan_permits.acquire().await?;
         let own_page = self.driver.context.run_blocking(read_page).await?;
         drop(permit);
         let known_hash = own_page.compute_hash();
-        let build_request = |claim| ListDigests {
-            claim,
-            ranges: ranges.into(),
-            start_after: start_after.clone(),
-            known_hash,
-        };
+        let build_request = |claim| ListDigests { claim, start_after: start_after.clone(), known_hash };
         let (pages, occupancies) = self.driver.call_sources(sources, build_request).await?;
         let end =
             pages.iter().flatten().chain([&own_page]).filter_map(|page| page.end.as_ref()).min().cloned();
@@ -236,7 +196,12 @@ impl<'a> SeatCopier<'a> {
         let own_digests: BTreeMap<_, _> = own_page.digests.into_iter().collect();
         let digests = pages.into_iter().flatten().flat_map(|page| page.digests);
         let different = digests.filter(|(id, digest)| own_digests.get(id) != Some(digest)).map(|(id, _)| id);
-        let missing = self.list_missing_repositories(occupancies);
+        // The digest of a repository that a node lacks proves nothing.
+        let missing = occupancies
+            .into_iter()
+            .chain([self.get_occupancy()])
+            .flatten()
+            .flat_map(|held| held.missing_repositories);
         let is_in_range =
             |id: &RepositoryId| Some(id) > start_after.as_ref() && end.as_ref().is_none_or(|end| id <= end);
         let repositories: BTreeSet<_> = different.chain(missing).filter(is_in_range).collect();

@@ -1,6 +1,5 @@
-//! The source of a seat copy: hashes of ranges, pages of digests, snapshots of repositories, and batches of small packs.
+//! The source of a seat copy: pages of digests, snapshots of repositories, and batches of small packs.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -10,7 +9,7 @@ use bytes::Bytes;
 use refquorum_git::ObjectCache;
 use refquorum_membership::{Occupancy, Phase, SourceClaim};
 use refquorum_replication::SeatCopy;
-use refquorum_storage::{RepositoryRange, Storage};
+use refquorum_storage::Storage;
 use refquorum_types::{GroupId, NodeId, RepositoryId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -39,7 +38,7 @@ pub(crate) struct Export<T> {
     pub revocation_version: u64,
 }
 
-/// Consecutive repositories in some ranges of a group, each with a digest of its registers and votes.
+/// Consecutive repositories of a group, each with a digest of its registers and votes.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct DigestPage {
     pub digests: Vec<(RepositoryId, u128)>,
@@ -52,10 +51,9 @@ impl DigestPage {
     pub fn read_page(
         storage: &Storage,
         group: GroupId,
-        ranges: &[RepositoryRange],
         start_after: Option<&RepositoryId>,
     ) -> io::Result<Self> {
-        let digests = list_seat_digests(storage, group, ranges, start_after, MAX_DIGEST_COUNT)?;
+        let digests = list_seat_digests(storage, group, start_after, MAX_DIGEST_COUNT)?;
         let end = digests.get(MAX_DIGEST_COUNT - 1).map(|(repository, _)| repository.clone());
         Ok(Self {
             digests: digests.into_iter().filter_map(|(id, digest)| Some((id, digest?))).collect(),
@@ -68,40 +66,10 @@ impl DigestPage {
     }
 }
 
-/// Asks for the hash of each range of repositories. The response is `None` if all together have `known_hash`, or the source
-/// has no data.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ListRangeHashes {
-    pub claim: SourceClaim,
-    pub known_hash: u128,
-}
-
-pub(super) fn combine_hashes(hashes: &BTreeMap<RepositoryRange, u128>) -> u128 {
-    xxh3_128(&encode_value(hashes))
-}
-
-impl Rpc for ListRangeHashes {
-    const PATH: &'static str = "/list-range-hashes";
-    const TIMEOUT: Duration = Duration::from_mins(2);
-    type Service = MembershipDriver;
-    type Response = Export<Option<BTreeMap<RepositoryRange, u128>>>;
-
-    async fn execute(self, driver: &Arc<MembershipDriver>, caller: NodeId) -> RpcResult<Self::Response> {
-        let Self { claim, known_hash } = self;
-        let list_hashes = move |driver: &MembershipDriver| {
-            let hashes = driver.context.storage.list_range_hashes(claim.group)?;
-            Ok((combine_hashes(&hashes) != known_hash).then_some(hashes))
-        };
-        let _permit = driver.digest_scan_permits.acquire().await?;
-        driver.export_data(claim, caller, list_hashes).await
-    }
-}
-
 /// Asks for a page of digests. The response is `None` if the page has `known_hash`, or the source has no data.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ListDigests {
     pub claim: SourceClaim,
-    pub ranges: Vec<RepositoryRange>,
     pub start_after: Option<RepositoryId>,
     pub known_hash: u128,
 }
@@ -113,10 +81,9 @@ impl Rpc for ListDigests {
     type Response = Export<Option<DigestPage>>;
 
     async fn execute(self, driver: &Arc<MembershipDriver>, caller: NodeId) -> RpcResult<Self::Response> {
-        let Self { claim, ranges, start_after, known_hash } = self;
+        let Self { claim, start_after, known_hash } = self;
         let read_page = move |driver: &MembershipDriver| {
-            let page =
-                DigestPage::read_page(&driver.context.storage, claim.group, &ranges, start_after.as_ref())?;
+            let page = DigestPage::read_page(&driver.context.storage, claim.group, start_after.as_ref())?;
             Ok((page.compute_hash() != known_hash).then_some(page))
         };
         let _permit = driver.digest_scan_permits.acquire().await?;

@@ -62,7 +62,7 @@ impl Rpc for OfferState {
         let membership = &driver.context.membership;
         let is_foreign = membership.view.load().state.is_foreign_update(&self.0);
         match is_foreign {
-            true => driver.record_foreign_peer(caller),
+            true => membership.record_foreign_peer(caller),
             false => driver.adopt_update(self.0).await,
         }
         Ok(is_foreign)
@@ -127,7 +127,7 @@ impl MembershipDriver {
                     && let Some(update) = view.state.build_update(0, 0)
                     && self.call_node(node, OfferState(update)).await.is_ok_and(|is_foreign| is_foreign)
                 {
-                    self.record_foreign_peer(node);
+                    self.context.membership.record_foreign_peer(node);
                 }
             };
             let nodes = map.nodes.iter().map(|node| node.id);
@@ -196,14 +196,7 @@ impl MembershipDriver {
             let (repository, name) = (repository.clone(), name.clone());
             if self
                 .replicas
-                .swap_register(SwapRegister {
-                    repository,
-                    name,
-                    expected,
-                    new,
-                    removes_descendants: false,
-                    annotation: Default::default(),
-                })
+                .swap_register(SwapRegister { repository, name, expected, new, removes_descendants: false })
                 .await?
             {
                 return Ok(Arc::new(value));

@@ -1,6 +1,6 @@
 //! Races and local decisions of one node whose peers never answer.
 
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,7 +14,7 @@ use super::witness::Witness;
 use crate::Error;
 use crate::encoding::encode_value;
 use crate::node::peer::PeerEndpoint;
-use crate::test_node::{TestNode, wait_until};
+use crate::test_node::TestNode;
 
 const GROUP: GroupId = GroupId(0);
 const REPOSITORY: RepositoryId = RepositoryId {
@@ -25,15 +25,13 @@ const REPOSITORY: RepositoryId = RepositoryId {
 impl TestNode {
     async fn store_register(&self, repository: &RepositoryId, name: &str, data: Vec<u8>) {
         let transaction = TransactionId { proposer: 1, counter: 1 };
-        let register =
-            Register { version: 1, value: Some(Value::Data(data.into())), transaction, origin: None };
+        let register = Register { version: 1, value: Some(Value::Data(data.into())), transaction };
         let copy =
             SeatCopy { registers: vec![(RefName::from_trusted(name), register)], ..SeatCopy::default() };
         let handle = self.cluster.replicas.open_replica(repository).await.unwrap();
         self.cluster.replicas.drive_replica(&handle, |replica| replica.import_seat_copies(&[copy])).unwrap();
         let storage = &self.cluster.context.storage;
         storage.wait_until_indexed(storage.get_last_position()).await;
-        wait_until("the event loop has released the replica", || Arc::strong_count(&handle) == 2).await;
     }
 }
 
@@ -154,26 +152,4 @@ async fn votes_after_a_copy_only_once_its_index_lists_the_repositories() {
     driver.update_state(move |state| state.handle_rollback(storage_id, !storage_id)).await;
     view_changes.wait_for(|()| context.membership.get_voting_group(GROUP).is_some()).await.unwrap();
     assert!(context.storage.list_repositories(GROUP, None, 10).unwrap().contains(&REPOSITORY));
-}
-
-/// The node's log contains the peer's mark, as if the peer had missed all votes after a memory snapshot.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn stopped_clock_ends_the_voting_before_the_next_frame_until_a_merge() {
-    let nodes = TestNode::start_cluster().await;
-    let (context, peer) = (&nodes[0].cluster.context, &nodes[1].cluster);
-    let (membership, storage_id) = (&context.membership, context.membership.get_storage_id());
-    let mut report = membership.build_report(peer.context.node_id);
-    let reading = report.sender_clock.as_mut().unwrap();
-    reading.uptime += Duration::from_secs(3600);
-    let guard = membership.update_lock.lock().await;
-    peer.membership.handle_report(context.node_id, report);
-    // An earlier reading does not lower the peer's bound.
-    peer.membership.handle_report(context.node_id, membership.build_report(peer.context.node_id));
-    let reply = peer.context.membership.build_report(context.node_id);
-    nodes[0].cluster.membership.handle_report(peer.context.node_id, reply);
-    assert_eq!(membership.get_voting_group(GROUP), None);
-    drop(guard);
-    crate::test_node::wait_until("the node votes again", || membership.get_voting_group(GROUP).is_some())
-        .await;
-    assert_ne!(membership.get_storage_id(), storage_id);
 }

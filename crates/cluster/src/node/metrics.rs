@@ -4,18 +4,13 @@ use std::sync::Arc;
 
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
-use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use refquorum_types::NodeId;
 
 use crate::Cluster;
 use crate::replica_host::list_diverged_repositories;
 use crate::repository::audit::count_unclonable_repositories;
-
-/// Bounds the number of series with a repository label.
-const BUSIEST_REPOSITORY_COUNT: usize = 5;
 
 struct ClusterCollector(Arc<Cluster>);
 
@@ -40,48 +35,6 @@ fn encode_metric(
     metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)
 }
 
-impl Cluster {
-    fn encode_peer_metrics(&self, encoder: &mut DescriptorEncoder) -> std::fmt::Result {
-        let Some(map) = self.context.membership.get_map() else { return Ok(()) };
-        let peers = map.nodes.iter().filter(|node| node.id != self.context.node_id);
-        let round_trips: Vec<_> =
-            peers.map(|node| (node.id, self.context.transport.get_mean_round_trip(node.id))).collect();
-        let families: [(_, _, Vec<(NodeId, f64)>); 3] = [
-            (
-                "peer_responsive",
-                "1 if the peer answers heartbeats",
-                round_trips.iter().map(|(peer, time)| (*peer, f64::from(time.is_some()))).collect(),
-            ),
-            (
-                "peer_round_trip_seconds",
-                "Mean round trip of the last 32 heartbeats to a responsive peer",
-                round_trips
-                    .iter()
-                    .filter_map(|(peer, time)| Some((*peer, time.as_ref()?.as_secs_f64())))
-                    .collect(),
-            ),
-            (
-                "peer_lag_seconds",
-                "Time since this node last confirmed that it has all changes of a peer that shares a group",
-                self.anti_entropy
-                    .list_lags()
-                    .into_iter()
-                    .map(|(peer, lag)| (peer, lag.as_secs_f64()))
-                    .collect(),
-            ),
-        ];
-        for (name, help, values) in families {
-            let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
-            for (node, value) in
-                values.into_iter().filter_map(|(peer, value)| Some((map.get_node(peer)?, value)))
-            {
-                ConstGauge::new(value).encode(family.encode_family(&[("peer", node.name.as_str())])?)?;
-            }
-        }
-        Ok(())
-    }
-}
-
 impl Collector for ClusterCollector {
     fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
         let cluster = &self.0;
@@ -94,17 +47,6 @@ impl Collector for ClusterCollector {
                 counters.forwarded_requests.get(),
             ),
             ("validated_packs", "Packs from clients that were validated", counters.validated_packs.get()),
-            ("node_barriers", "Barriers that needed no message of their own", counters.node_barriers.get()),
-            (
-                "repository_barrier_requests",
-                "Barrier requests sent for a single repository",
-                counters.repository_barrier_requests.get(),
-            ),
-            (
-                "scanned_repositories",
-                "Repositories compared with a peer for the baseline of node barriers",
-                counters.scanned_repositories.get(),
-            ),
             ("peer_fetches", "Packs fetched from peers", counters.fetched_packs.get()),
             ("peer_fetch_bytes", "Size of the packs fetched from peers", counters.fetched_bytes.get()),
             ("peer_fetch_failures", "Failed fetches from peers", counters.failed_fetches.get()),
@@ -132,14 +74,6 @@ impl Collector for ClusterCollector {
         for (name, help, value) in totals {
             encode_metric(&mut encoder, name, help, ConstCounter::new(value))?;
         }
-        let help = "CPU seconds per second in the request handlers of this node's busiest repositories";
-        let mut family = encoder.encode_descriptor("repository_cpu_cores", help, None, MetricType::Gauge)?;
-        for ((name, _), load) in cluster.context.load_meter.list_loads().iter().take(BUSIEST_REPOSITORY_COUNT)
-        {
-            let gauge = ConstGauge::new(load.cpu_microseconds as f64 / 1e6);
-            gauge.encode(family.encode_family(&[("repository", name.as_str())])?)?;
-        }
-        cluster.encode_peer_metrics(&mut encoder)?;
         let space = cluster.context.storage.get_disk_space();
         let diverged_count = list_diverged_repositories(&cluster.context.storage).map_or(0, |ids| ids.len());
         let gauges = [
@@ -187,11 +121,6 @@ impl Collector for ClusterCollector {
                 "unclonable_repositories",
                 "Repositories with a ref that Git cannot clone or that fails its fsck",
                 count_unclonable_repositories(&cluster.context.storage) as u64,
-            ),
-            (
-                "last_damage_timestamp_seconds",
-                "When this process last found damaged data, also at its start; else 0",
-                cluster.repairs.get_last_damage_time(),
             ),
             ("loaded_replicas", "Replicas in memory", cluster.replicas.table.count_replicas() as u64),
             ("log_bytes", "Disk space of the log", storage.log_bytes),

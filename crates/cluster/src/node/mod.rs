@@ -7,33 +7,46 @@ use std::path::Path;
 use std::sync::Arc;
 
 use refquorum_config::NodeConfig;
+use refquorum_git::packed::PackSize;
+use refquorum_storage::{PackingOptions, StorageOptions};
 use refquorum_transport::{Credentials, Transport, TransportOptions};
 
 use self::peer::PeerEndpoint;
 use crate::anti_entropy::AntiEntropy;
 use crate::environment::{Environment, PeerNetwork, SystemEnvironment};
-use crate::membership::{build_storage_options, list_quarantine_directories, open_storage};
+use crate::membership::open_storage;
 use crate::object_transfer::ObjectTransfer;
 use crate::object_transfer::repair::RepairQueue;
 use crate::replica_host::ReplicaHost;
 use crate::rpc::{Router, Service};
-use crate::slowness::SlownessDetector;
-use crate::{Divergences, EventFeed, MembershipDriver, NodeContext, Proxy, Repositories, StartError};
+use crate::{Divergences, MembershipDriver, NodeContext, Proxy, Repositories, StartError};
 
 /// One node of the cluster. Each component uses only those before it.
 pub struct Cluster {
     pub context: Arc<NodeContext>,
-    repairs: Arc<RepairQueue>,
     transfer: Arc<ObjectTransfer>,
     pub(crate) replicas: Arc<ReplicaHost>,
     anti_entropy: Arc<AntiEntropy>,
     pub membership: Arc<MembershipDriver>,
     pub repositories: Arc<Repositories>,
     pub divergences: Arc<Divergences>,
-    pub events: Arc<EventFeed>,
     pub proxy: Proxy,
-    pub slowness: SlownessDetector,
     router: Router,
+}
+
+pub(crate) fn build_storage_options(config: &NodeConfig) -> StorageOptions {
+    let (packing, defaults) = (&config.packing, PackingOptions::default());
+    StorageOptions {
+        index_cache_bytes: config.cache.index_size,
+        unreferenced_object_lifetime: config.retention,
+        scrub_interval: config.scrub_interval,
+        packing: PackingOptions {
+            min_size: PackSize { object_count: packing.min_object_count, ..defaults.min_size },
+            max_size: PackSize { object_count: packing.max_object_count, ..defaults.max_size },
+            delay: packing.delay,
+        },
+        ..StorageOptions::new(&config.data_directory)
+    }
 }
 
 fn read_credentials(config: &NodeConfig) -> Result<Credentials, StartError> {
@@ -52,7 +65,7 @@ impl Cluster {
     pub async fn start_node(config: NodeConfig) -> Result<Arc<Self>, StartError> {
         let environment = Arc::new(SystemEnvironment::start_threads(config.worker_threads)?);
         let options = TransportOptions {
-            frame_runtimes: environment.list_peer_runtimes(),
+            frame_runtime: Some(environment.frame_runtime.clone()),
             ..TransportOptions::new(
                 &config.name,
                 config.peer_network.listen_address,
@@ -71,22 +84,17 @@ impl Cluster {
     ) -> Result<Arc<Self>, StartError> {
         let repairs = Arc::new(RepairQueue::default());
         let storage = open_storage(
-            repairs.install_callbacks(build_storage_options(&config), environment.clone()),
+            repairs.install_callbacks(build_storage_options(&config)),
             environment.get_system_time(),
         )?;
-        // Damage to the index or the log ends a process before any scrape, or precedes its first.
-        if !list_quarantine_directories(&config.data_directory)?.is_empty() {
-            repairs.record_damage(environment.get_system_time());
-        }
         let context = NodeContext::begin_run(config, environment, storage, transport).await?;
-        let transfer = Arc::new(ObjectTransfer::new(context.clone(), repairs.clone())?);
+        let transfer = Arc::new(ObjectTransfer::new(context.clone(), repairs)?);
         let replicas = Arc::new(ReplicaHost::new(transfer.clone()));
         let anti_entropy = Arc::new(AntiEntropy::new(replicas.clone()));
         let membership = Arc::new(MembershipDriver::new(replicas.clone()));
         let repositories = Arc::new(Repositories::new(replicas.clone()));
         let proxy = Proxy::new(repositories.claims.clone(), transfer.clone());
         let divergences = Arc::new(Divergences::new(replicas.clone()));
-        let events = Arc::new(EventFeed::new(context.clone()));
         let mut router = Router::default();
         transfer.add_routes(&mut router);
         replicas.add_routes(&mut router);
@@ -94,18 +102,14 @@ impl Cluster {
         membership.add_routes(&mut router);
         repositories.add_routes(&mut router);
         divergences.add_routes(&mut router);
-        events.add_routes(&mut router);
         let cluster = Arc::new(Self {
-            slowness: SlownessDetector::new(context.clone()),
             context,
-            repairs,
             transfer,
             replicas,
             anti_entropy,
             membership,
             repositories,
             divergences,
-            events,
             proxy,
             router,
         });
@@ -115,7 +119,6 @@ impl Cluster {
         cluster.transfer.start_tasks();
         cluster.anti_entropy.start_tasks();
         cluster.repositories.start_tasks();
-        cluster.events.start_tasks();
         Ok(cluster)
     }
 

@@ -1,10 +1,9 @@
 //! Dispatches the frames, heartbeats and requests of peers.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use http::{Request, Response};
+use http::{Request, Response, Uri};
 use refquorum_storage::DiskSpace;
 use refquorum_transport::{Body, BoxFuture, PeerHandler};
 use refquorum_types::{LogPosition, NodeId};
@@ -24,18 +23,13 @@ struct Heartbeat {
     disk_space: DiskSpace,
     membership: Report,
     connectivity: Connectivity,
-    probe_delay: Option<Duration>,
 }
 
 pub(crate) struct PeerEndpoint(pub Arc<Cluster>);
 
 impl PeerHandler for PeerEndpoint {
     fn handle_frame(&self, sender: NodeId, header: Bytes, attachment: Bytes) {
-        let result = match header.is_empty() {
-            true => self.0.replicas.receive_node_frame(sender, &attachment),
-            false => self.0.replicas.receive_frame(sender, &header, attachment),
-        };
-        match result {
+        match self.0.replicas.receive_frame(sender, &header, attachment) {
             Ok(()) => {}
             // The protocol tolerates the loss of any message.
             Err(error) if error.kind() == std::io::ErrorKind::Unsupported => {
@@ -53,7 +47,6 @@ impl PeerHandler for PeerEndpoint {
             connectivity: context.build_connectivity(),
             disk_space: context.storage.get_disk_space(),
             membership: context.membership.build_report(receiver),
-            probe_delay: self.0.slowness.build_report(),
         };
         encode_value(&heartbeat).into()
     }
@@ -64,9 +57,6 @@ impl PeerHandler for PeerEndpoint {
                 self.0.membership.handle_report(sender, heartbeat.membership);
                 if !self.0.context.membership.is_foreign_peer(sender) {
                     self.0.context.ballot_clock.observe_round(heartbeat.ballot_round);
-                    let probe_delay =
-                        heartbeat.probe_delay.filter(|_| !heartbeat.connectivity.lacks_majority);
-                    self.0.slowness.record_report(sender, probe_delay);
                     self.0.context.record_connectivity(sender, heartbeat.connectivity);
                     self.0.anti_entropy.record_position(sender, heartbeat.indexed_position);
                     self.0.transfer.record_disk_space(sender, heartbeat.disk_space);
@@ -87,8 +77,8 @@ impl PeerHandler for PeerEndpoint {
         }
     }
 
-    fn spawn_short_request(&self, task: BoxFuture<'static, ()>) {
-        self.0.proxy.spawn_short_request(task);
+    fn spawn_short_request(&self, uri: &Uri, task: BoxFuture<'static, ()>) {
+        self.0.proxy.spawn_short_request(uri, task);
     }
 }
 

@@ -1,4 +1,4 @@
-//! Fetches objects from another replica: for missed pushes, catch-up and seat copies.
+//! Fetches objects from another replica: for large pushes, missed attachments, catch-up and seat copies.
 
 use std::cell::Cell;
 use std::io::{self, BufRead, Write};
@@ -9,7 +9,7 @@ use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use refquorum_git::{
     CacheKey, IndexedPack, ObjectCache, ObjectReader, ShortagePolicy, charge_peer_pack, list_history,
-    read_peer_pack, write_peer_pack,
+    read_peer_pack, write_peer_pack, write_scanned_peer_pack,
 };
 use refquorum_storage::{Pin, SpaceUse};
 use refquorum_transport::Body;
@@ -30,8 +30,10 @@ pub(crate) const PACK_PATH: &str = "/pack";
 pub(crate) const MAX_PARALLEL_REQUEST_COUNT: usize = 8;
 /// A fetch of at most this many commits needs one round trip.
 const MAX_SHORT_HISTORY_LENGTH: usize = 16;
+/// A scan of the store replaces the walk of a history if it visits at most this many objects per commit.
+const MAX_SCANNED_OBJECTS_PER_NODE: u64 = 64;
 /// A pack up to this size shares the next sync of the log. A larger one needs two syncs for its own file.
-pub(crate) const MAX_LOGGED_PACK_SIZE: usize = 512 << 10;
+const MAX_LOGGED_PACK_SIZE: usize = 512 << 10;
 /// A fetch pauses while the index is this far behind the log.
 const MAX_BACKLOG_BYTES: u64 = 32 << 20;
 /// More oids are looked up on a blocking thread.
@@ -54,7 +56,9 @@ pub(crate) enum Purpose {
 pub(crate) enum Boundary {
     /// The requester lacks every commit between the wants and the haves.
     Exact,
-    /// The pack is empty unless a short history leads from the wants to the haves.
+    /// The requester lacks the whole history of the wants, which has `node_count` commits and tags.
+    Empty { node_count: usize },
+    /// The pack is empty unless a short history, or a push in progress, leads from the wants to the haves.
     Guessed,
     /// The pack omits what the haves reach, and has any size.
     Unknown,
@@ -88,6 +92,14 @@ impl PackRequest {
         haves.retain(|oid| !absent.contains(oid));
         let reader = ObjectReader::new(&*objects, cache, CacheKey::from_repository(&repository))
             .with_reservation(&reservation);
+        if let Boundary::Empty { node_count } = boundary
+            && (cache.min_inventory_object_count..=node_count as u64 * MAX_SCANNED_OBJECTS_PER_NODE)
+                .contains(&storage.get_object_usage(&repository)?.object_count)
+            // A scan sees only the young tier.
+            && objects.offer_packs()?.is_empty()
+        {
+            return Ok(write_scanned_peer_pack(&reader, &wants, output)?);
+        }
         if matches!(boundary, Boundary::Guessed) {
             let nodes = list_history(&reader, &wants, &haves, usize::MAX, MAX_SHORT_HISTORY_LENGTH + 1)?;
             let has_root = nodes.iter().any(|node| node.links.is_empty());
@@ -101,13 +113,14 @@ impl PackRequest {
 
 impl ObjectTransfer {
     /// Fetches from `source` those of `wants` that are absent, and pins those that are present afterwards.
-    /// `haves` are likely ancestors.
+    /// `haves` are likely ancestors. With `is_push`, `source` may still have the pushed pack.
     pub(crate) async fn fetch_and_pin(
         self: &Arc<Self>,
         target: &Arc<TransferTarget>,
         source: NodeId,
         wants: Vec<ObjectId>,
         haves: Vec<ObjectId>,
+        is_push: bool,
     ) -> Option<Pin> {
         let fetch = async {
             let initial_pin = self.pin_objects(target, wants.clone()).await?;
@@ -126,7 +139,7 @@ impl ObjectTransfer {
             let result = if own_wants.is_empty() {
                 Ok(())
             } else {
-                self.fetch_absent_objects(target, source, own_wants, haves).await
+                self.fetch_absent_objects(target, source, own_wants, haves, is_push).await
             };
             drop(own_fetch);
             target.transfers.0.lock().retain(|_, fetch| fetch.has_changed().is_ok());
@@ -146,7 +159,7 @@ impl ObjectTransfer {
         };
         let result = fetch.await.inspect_err(report_error);
         let error = result.as_ref().err().and_then(|error| error.downcast_ref::<io::Error>());
-        if error.is_some_and(|error| error.kind() == io::ErrorKind::StorageFull) {
+        if !is_push && error.is_some_and(|error| error.kind() == io::ErrorKind::StorageFull) {
             tokio::time::sleep(FULL_DISK_RETRY_DELAY).await;
         }
         result.ok()
@@ -180,18 +193,19 @@ impl ObjectTransfer {
         source: NodeId,
         mut wants: Vec<ObjectId>,
         mut haves: Vec<ObjectId>,
+        is_push: bool,
     ) -> RpcResult<()> {
         let _haves_pin = self.retain_stored_objects(target, &mut haves).await?;
         let build_request =
             |wants, haves, boundary| PackRequest { repository: target.id.clone(), wants, haves, boundary };
-        if wants.len() <= MAX_SHORT_HISTORY_LENGTH {
+        if is_push || wants.len() <= MAX_SHORT_HISTORY_LENGTH {
             let request =
                 self.request_pack(source, build_request(wants.clone(), haves.clone(), Boundary::Guessed));
             // A replica runs one fetch for its votes at a time, so it does not wait for a peer that has stopped.
             let body = tokio::select! {
                 biased;
                 body = request => body?,
-                false = self.context.probe_after_delay(source) => return Err("the peer does not answer".into()),
+                false = self.context.probe_after_delay(source), if !is_push => return Err("the peer does not answer".into()),
             };
             self.store_fetched_pack(target, body, Vec::new(), Purpose::CatchUp).await?;
             wants = self.pin_objects(target, wants).await?.get_missing().to_vec();
@@ -226,13 +240,14 @@ impl ObjectTransfer {
                 pack.dependencies.iter().map(|index| receivers[*index].clone()).collect();
             let assigned_source = sources[pack_index % sources.len()];
             async move {
+                let boundary = match pack.boundary.is_empty() {
+                    true => Boundary::Empty { node_count: pack.node_count },
+                    false => Boundary::Exact,
+                };
                 let fetch_pack = |node, wants| {
                     let (repository, haves) = (target.id.clone(), pack.boundary.clone());
-                    self.request_pack(
-                        node,
-                        PackRequest { repository, wants, haves, boundary: Boundary::Exact },
-                    )
-                    .and_then(|body| self.store_fetched_pack(target, body, dependencies.clone(), purpose))
+                    self.request_pack(node, PackRequest { repository, wants, haves, boundary })
+                        .and_then(|body| self.store_fetched_pack(target, body, dependencies.clone(), purpose))
                 };
                 let mut wants = pack.wants.clone();
                 // Only `source` is known to have the wants, so it sends those that another replica does not.
@@ -310,16 +325,15 @@ impl ObjectTransfer {
         Ok(pack)
     }
 
-    pub(super) async fn serve_pack(self: Arc<Self>, caller: NodeId, body: Body) -> RpcResult<Body> {
-        let mut request: PackRequest = read_value(body).await?;
-        // Only the first request of a fetch has a guessed boundary. Later ones ask for parts of the history.
-        if matches!(request.boundary, Boundary::Guessed) {
-            self.pack_streams.omit_streamed_wants(caller, &mut request).await;
-        }
+    pub(super) async fn serve_pack(self: Arc<Self>, body: Body) -> RpcResult<Body> {
+        let request: PackRequest = read_value(body).await?;
         let (environment, repository) = (self.context.environment.clone(), request.repository.clone());
         Ok(environment.produce_body(Box::new(move |writer| {
-            request
-                .write_response(&self.context, &self.object_cache, writer)
+            let result = match self.pushed_packs.find_pack(&request) {
+                Some(pack) => pack.data.write_pack(writer).map_err(Into::into),
+                None => request.write_response(&self.context, &self.object_cache, writer),
+            };
+            result
                 .inspect_err(|error| tracing::warn!(?repository, %error, "cannot send objects to a peer"))
                 .is_ok()
         })))

@@ -1,12 +1,12 @@
-//! Moves objects between replicas: attachments, pack streams, peer fetches and repairs. It knows nothing of refs.
+//! Moves objects between replicas: attachments, peer fetches and repairs. It knows nothing of refs.
 
 pub(crate) mod attachment;
 mod disk_space;
 pub(crate) mod division;
 pub(crate) mod fetch;
 mod pack_copy;
-pub(crate) mod pack_stream;
 mod plan;
+pub(crate) mod pushed_pack;
 pub(crate) mod repair;
 mod throttle;
 
@@ -22,15 +22,13 @@ use tokio::sync::Semaphore;
 
 use self::attachment::{DeferredAttachments, MAX_DEFERRED_BYTES};
 use self::fetch::{PACK_PATH, Transfers};
-use self::pack_stream::PackStreams;
+use self::pushed_pack::PushedPacks;
 use self::repair::RepairQueue;
 use self::throttle::Throttle;
 use crate::NodeContext;
 use crate::rpc::{Router, Service};
 
 const MIN_BASE_PACK_OBJECT_COUNT: usize = 4096;
-/// The first clone of a smaller tree takes less than two seconds of CPU time.
-pub(crate) const MIN_PREBUILT_OBJECT_COUNT: usize = 32_768;
 /// Sources whose round trips differ by less than this share the load evenly.
 pub(crate) const ROUND_TRIP_RESOLUTION: Duration = Duration::from_millis(5);
 /// A seat copy pauses while more bytes than this wait for the index, so that it never causes an overload.
@@ -40,7 +38,7 @@ pub(crate) struct ObjectTransfer {
     pub context: Arc<NodeContext>,
     pub object_cache: ObjectCache,
     pub pack_limits: Limits,
-    pack_streams: PackStreams,
+    pub pushed_packs: PushedPacks,
     pub repairs: Arc<RepairQueue>,
     copy_throttle: Throttle,
     low_disks: disk_space::LowDisks,
@@ -63,7 +61,7 @@ impl Service for ObjectTransfer {
     }
 
     fn add_routes(self: &Arc<Self>, router: &mut Router) {
-        router.add_route(PACK_PATH, self, Self::serve_pack);
+        router.add_route(PACK_PATH, self, |transfer, _caller, body| transfer.serve_pack(body));
         router.add_route(pack_copy::PACK_FILES_PATH, self, |transfer, _caller, body| {
             transfer.serve_pack_files(body)
         });
@@ -89,16 +87,15 @@ impl ObjectTransfer {
             ..Limits::default()
         };
         let base_pack_options = BasePackOptions {
-            directory: pack_limits.temporary_directory.with_file_name("base-packs"),
+            directory: pack_limits.temporary_directory.clone(),
             space_check: create_check(SpaceUse::Cache),
             capacity_bytes: config.cache.clone_disk_size,
             min_object_count: MIN_BASE_PACK_OBJECT_COUNT,
-            min_prebuilt_object_count: MIN_PREBUILT_OBJECT_COUNT,
         };
         Ok(Self {
-            object_cache: ObjectCache::new(config.cache.object_size).enable_base_packs(base_pack_options)?,
+            object_cache: ObjectCache::new(config.cache.object_size).enable_base_packs(base_pack_options),
             pack_limits,
-            pack_streams: PackStreams::default(),
+            pushed_packs: PushedPacks::default(),
             repairs,
             low_disks: Default::default(),
             copy_throttle: Throttle::new(config.copy_rate),

@@ -3,13 +3,11 @@
 use std::io::BufRead;
 use std::sync::Arc;
 
-use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
-use refquorum_storage::{InstalledPacks, OfferedPack, PackPart, Pin, ReceivedPack};
+use refquorum_storage::{InstalledPacks, OfferedPack, Pin, ReceivedPack};
 use refquorum_transport::Body;
 use refquorum_types::{NodeId, RepositoryId};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
 
 use super::fetch::Purpose;
 use super::{ObjectTransfer, TransferTarget};
@@ -17,9 +15,7 @@ use crate::environment::TaskHandle;
 use crate::rpc::{Rpc, RpcResult, Service, read_value};
 
 pub(super) const PACK_FILES_PATH: &str = "/pack-files";
-/// The packs of one copy whose files are open, and the streams of their parts.
-const MAX_INCOMING_PACK_COUNT: usize = 16;
-const MAX_STREAM_COUNT: usize = 8;
+const MAX_PARALLEL_PACK_COUNT: usize = 4;
 /// A replica that has more than 1 in this many of the offered objects fetches only what it lacks.
 const LOCAL_SHARE_DIVISOR: u64 = 4;
 
@@ -60,22 +56,14 @@ impl ObjectTransfer {
         }
         let tips: Vec<_> = offers.iter().filter_map(OfferedPack::get_tip).collect();
         let pin = self.pin_objects(target, tips).await?;
-        let streams = Arc::new(Semaphore::new(MAX_STREAM_COUNT));
-        let downloads =
-            stream::iter(offers).map(|offer| self.download_pack(target, source, offer, purpose, &streams));
+        let downloads = stream::iter(offers).map(|offer| self.download_pack(target, source, offer, purpose));
         let (mut packs, mut installed) =
-            (downloads.buffered(MAX_INCOMING_PACK_COUNT), InstalledPacks::default());
-        let install_packs = async {
-            while let Some(pack) = packs.next().await {
-                let (pack, objects) = (pack?, target.objects.clone());
-                installed = self.context.run_blocking(move || objects.install_pack(pack, installed)).await?;
-                self.context.counters.fetched_packs.inc();
-            }
-            RpcResult::Ok(())
-        };
-        let (result, objects) = (install_packs.await, target.objects.clone());
-        self.context.run_blocking(move || objects.locate_packs()).await?;
-        result?;
+            (downloads.buffered(MAX_PARALLEL_PACK_COUNT), InstalledPacks::default());
+        while let Some(pack) = packs.next().await {
+            let (pack, objects) = (pack?, target.objects.clone());
+            installed = self.context.run_blocking(move || objects.install_pack(pack, installed)).await?;
+            self.context.counters.fetched_packs.inc();
+        }
         tracing::info!(repository = ?target.id, %source, "copied the packs of a repository");
         Ok(Some(pin))
     }
@@ -86,35 +74,22 @@ impl ObjectTransfer {
         source: NodeId,
         offer: OfferedPack,
         purpose: Purpose,
-        streams: &Arc<Semaphore>,
     ) -> RpcResult<ReceivedPack> {
-        let (parts, objects) = (offer.list_parts(), target.objects.clone());
-        let pack = Arc::new(self.context.run_blocking(move || objects.create_incoming_pack(offer)).await?);
-        let download_part = async |part: PackPart| {
-            let permit = streams.clone().acquire_owned().await?;
-            let body =
-                self.context.post_value(source, PACK_FILES_PATH, &(&target.id, &pack.offer, &part)).await?;
-            let (transfer, objects, pack) = (self.clone(), target.objects.clone(), pack.clone());
-            let (sender, result) = TaskHandle::create_channel();
-            let receive_part = move |reader: &mut dyn BufRead| {
-                let result =
-                    objects.receive_pack_part(&pack, &part, &mut transfer.meter_reader(reader, purpose));
-                drop((pack, permit));
-                _ = sender.send(result);
-            };
-            self.context.environment.consume_body(body, Box::new(receive_part));
-            RpcResult::Ok(result.await?)
+        let body = self.context.post_value(source, PACK_FILES_PATH, &(&target.id, &offer)).await?;
+        let (transfer, objects, (sender, pack)) =
+            (self.clone(), target.objects.clone(), TaskHandle::create_channel());
+        let receive_pack = move |reader: &mut dyn BufRead| {
+            _ = sender.send(objects.receive_pack_files(offer, &mut transfer.meter_reader(reader, purpose)));
         };
-        try_join_all(parts.into_iter().map(download_part)).await?;
-        let (pack, objects) = (Arc::into_inner(pack).expect("all parts have ended"), target.objects.clone());
-        Ok(self.context.run_blocking(move || objects.verify_incoming_pack(pack)).await?)
+        self.context.environment.consume_body(body, Box::new(receive_pack));
+        Ok(pack.await?)
     }
 
     pub(super) async fn serve_pack_files(self: Arc<Self>, body: Body) -> RpcResult<Body> {
-        let (repository, offer, part): (RepositoryId, OfferedPack, PackPart) = read_value(body).await?;
+        let (repository, offer): (RepositoryId, OfferedPack) = read_value(body).await?;
         let objects = self.context.storage.open_objects(&repository);
         Ok(self.context.environment.produce_body(Box::new(move |writer| {
-            let result = objects.send_pack_part(&offer, &part, writer);
+            let result = objects.send_pack_files(&offer, writer);
             result
                 .inspect_err(|error| tracing::info!(?repository, %error, "cannot send a pack to a peer"))
                 .is_ok()

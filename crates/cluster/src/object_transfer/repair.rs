@@ -1,9 +1,9 @@
 //! Reacts to damaged or failing storage: replaces a damaged object from a peer, or ends the process.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -16,7 +16,6 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 
 use super::ObjectTransfer;
-use crate::environment::Environment;
 use crate::rpc::{Rpc, RpcResult, Service};
 
 /// Further damaged objects are ignored until a read or the scrub reports them again.
@@ -40,25 +39,10 @@ pub(crate) struct RepairQueue {
     /// Keeps the lock off the path of requests.
     has_objects: AtomicBool,
     additions: Notify,
-    /// In Unix seconds, or 0.
-    last_damage_time: AtomicU64,
 }
 
 impl RepairQueue {
-    pub fn record_damage(&self, time: SystemTime) {
-        let unix_time = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        self.last_damage_time.fetch_max(unix_time.as_secs(), Ordering::Relaxed);
-    }
-
-    pub fn get_last_damage_time(&self) -> u64 {
-        self.last_damage_time.load(Ordering::Relaxed)
-    }
-
-    pub fn install_callbacks(
-        self: &Arc<Self>,
-        options: StorageOptions,
-        environment: Arc<dyn Environment>,
-    ) -> StorageOptions {
+    pub fn install_callbacks(self: &Arc<Self>, options: StorageOptions) -> StorageOptions {
         let (queue, data_directory) = (self.clone(), options.data_directory.clone());
         let on_fatal_error = move |error: &std::io::Error| {
             if !*IS_INDEX_DAMAGED.borrow() {
@@ -71,24 +55,17 @@ impl RepairQueue {
             }
         };
         StorageOptions {
-            on_corruption: Arc::new(move |corruption| {
-                queue.record_damage(environment.get_system_time());
-                queue.handle_corruption(corruption);
-            }),
+            on_corruption: Arc::new(move |corruption| queue.handle_corruption(corruption)),
             on_fatal_error: Arc::new(on_fatal_error),
             ..options
         }
     }
 
     fn handle_corruption(&self, corruption: Corruption) {
-        let (repository, oid) = match corruption.clone() {
-            Corruption::Object { repository, oid } => (repository, oid),
-            Corruption::PackIndex { .. } => return tracing::error!(%corruption, "repairing a pack index"),
-            Corruption::Index { .. } => {
-                tracing::error!(%corruption, "the node must be rebuilt from its peers");
-                IS_INDEX_DAMAGED.send_replace(true);
-                return;
-            }
+        let Corruption::Object { repository, oid } = corruption.clone() else {
+            tracing::error!(%corruption, "the node must be rebuilt from its peers");
+            IS_INDEX_DAMAGED.send_replace(true);
+            return;
         };
         let mut objects = self.objects.lock();
         if objects.len() < MAX_QUEUE_LENGTH && objects.insert((repository, oid)) {
@@ -104,7 +81,7 @@ impl RepairQueue {
         self.has_objects.store(!objects.is_empty(), Ordering::Relaxed);
     }
 
-    fn has_damaged_object(&self, repository: &RepositoryId) -> bool {
+    pub fn is_damaged(&self, repository: &RepositoryId) -> bool {
         self.has_objects.load(Ordering::Relaxed) && {
             let start = (repository.clone(), ObjectId::null(repository.get_object_format().to_hash_kind()));
             self.objects.lock().range(start..).next().is_some_and(|(other, _)| other == repository)
@@ -150,11 +127,6 @@ impl Rpc for ReadEntry {
 }
 
 impl ObjectTransfer {
-    /// Returns whether another replica should serve `repository` until a repair has ended.
-    pub(crate) fn is_damaged(&self, repository: &RepositoryId) -> bool {
-        self.repairs.has_damaged_object(repository) || self.context.storage.has_damaged_pack_index(repository)
-    }
-
     pub(crate) async fn run_repairs(self: Arc<Self>) {
         loop {
             let objects = self.repairs.objects.lock().clone();

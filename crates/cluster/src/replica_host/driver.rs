@@ -1,26 +1,36 @@
 //! Feeds events to a replica, and carries out their effects after its lock is released.
 //!
-//! A thread queues its event, and an [event loop](super::loops) runs the queue in batches.
+//! No thread waits for the lock on a hot path. It queues its event, and runs the queue itself only if no
+//! other thread does. An idle replica thus answers on the calling thread, and a busy one works in batches
+//! that share their system calls. A replica with thousands of writes per second gets a thread of its own.
 //! A large step, and the rest of its batch, moves to a blocking thread, where it delays no other repository.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::MutexGuard;
 use refquorum_replication::{
-    Divergence, FetchKind, MAX_SMALL_WEIGHT, Message, NodeBarrierResult, Priority, ReadError, Registers,
-    Replica, Selector, UpdateOutcome, UpdateRequest,
+    Divergence, FetchKind, MAX_SMALL_WEIGHT, Message, Priority, ReadError, Registers, Replica, Selector,
+    UpdateOutcome, UpdateRequest,
 };
 use refquorum_storage::Pin;
 use refquorum_types::{Epoch, LogPosition, NodeId, RefName};
 use smallvec::SmallVec;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 
 use super::host::{Effect, NodeHost, ReadSender};
+use super::pacing::Pacing;
 use super::{ReplicaHandle, ReplicaHost};
-use crate::environment::TaskHandle;
+use crate::environment::{BlockingPool, Executor, TaskHandle};
 use crate::object_transfer::attachment::PinnedObjects;
 
+/// Batches that a thread runs before it leaves the queue to a task and returns to its own work.
+const MAX_INLINE_BATCH_COUNT: usize = 2;
+/// A longer backlog runs in several batches, so that the peers can work on the messages of the first.
+const MAX_PACED_BATCH_LENGTH: usize = 192;
+/// Batches by which the thread of a replica may be ahead of their effects.
+const MAX_QUEUED_OUTPUT_COUNT: usize = 16;
 /// Messages from peers are dropped while this many events are queued.
 const MAX_QUEUE_LENGTH: usize = 32_768;
 
@@ -42,7 +52,6 @@ pub(crate) enum Event {
     Read { selectors: SmallVec<[Selector; 2]>, options: ReadOptions, sender: ReadSender },
     Update { request: UpdateRequest, sender: oneshot::Sender<UpdateOutcome>, objects: Option<PinnedObjects> },
     HoldBallot(RefName, Priority),
-    NodeBarrierResult(NodeBarrierResult),
     FetchEnd { kind: FetchKind, _pin: Option<Pin> },
     Sync,
     Timeout,
@@ -53,11 +62,12 @@ type ReplicaAction = Box<dyn FnOnce(&mut Replica<NodeHost>) + Send>;
 
 #[derive(Default)]
 pub(super) struct EventQueue {
-    events: VecDeque<Event>,
+    events: Vec<Event>,
+    /// The number of `events` that are writes.
+    write_count: usize,
     /// Set while one thread or task is responsible for `events`.
     is_running: bool,
-    /// Set while a thread runs the queue in cycles.
-    retains_pins: bool,
+    pacing: Pacing,
 }
 
 impl Event {
@@ -73,9 +83,18 @@ impl Event {
             Self::Update { request, .. } => request.compute_weight(),
             Self::Timeout => replica.estimate_timeout_weight(),
             Self::Call { weight, .. } => *weight,
-            Self::HoldBallot(..) | Self::NodeBarrierResult(_) | Self::FetchEnd { .. } | Self::Sync => 0,
+            Self::HoldBallot(..) | Self::FetchEnd { .. } | Self::Sync => 0,
         };
         weight + replica.get_backlog_weight() > MAX_SMALL_WEIGHT
+    }
+
+    /// Each replica sees one such event per update of the repository.
+    fn is_write(&self) -> bool {
+        matches!(
+            self,
+            Self::Update { .. }
+                | Self::Message { message: Message::Accept { .. } | Message::Delegate { .. }, .. }
+        )
     }
 }
 
@@ -101,77 +120,179 @@ impl ReplicaView {
     }
 }
 
-pub(super) struct Batch {
-    pub output: Output,
-    /// The first large event and those after it, for a blocking thread.
-    pub remaining_events: Vec<Event>,
+/// The result of running a batch on a thread that other repositories share.
+struct BatchResult {
+    has_frames: bool,
+    /// Set if a blocking thread is now responsible for the queue.
+    is_moved: bool,
 }
 
 /// What remains to do for a batch once the replica's lock is released.
-#[derive(Default)]
-pub(super) struct Output {
+struct Output {
     effects: Vec<Effect>,
     /// Dropping these takes time.
     _outdated_view: Option<ReplicaView>,
     _expired_pins: Vec<Pin>,
 }
 
-impl ReplicaHandle {
-    pub(super) fn count_events(&self) -> usize {
-        self.queue.lock().events.len()
-    }
-
-    /// Releases the queue if it is empty, and returns whether it is.
-    pub(super) fn release_queue(&self) -> bool {
-        let mut queue = self.queue.lock();
-        queue.is_running = !queue.events.is_empty();
-        !queue.is_running
-    }
-
-    pub(super) fn take_events(&self, max_count: usize) -> Vec<Event> {
-        let events = &mut self.queue.lock().events;
-        if events.len() > max_count {
-            events.drain(..max_count).collect()
-        } else {
-            std::mem::take(events).into()
+impl ReplicaHost {
+    /// Queues `events`, and sends the frames that they cause.
+    pub(crate) fn submit_events(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+        events: impl IntoIterator<Item = Event>,
+    ) {
+        if self.submit_without_flush(handle, events) {
+            self.context.transport.flush();
         }
     }
-}
 
-impl ReplicaHost {
-    /// Queues `events`. An event loop runs them in order, and sends the frames that they cause.
-    pub(crate) fn submit_events(&self, handle: &Arc<ReplicaHandle>, events: impl IntoIterator<Item = Event>) {
+    /// Like [`Self::submit_events`], but may leave frames queued, and returns whether it did.
+    pub(crate) fn submit_without_flush(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+        events: impl IntoIterator<Item = Event>,
+    ) -> bool {
         let mut queue = handle.queue.lock();
         let is_full = queue.events.len() >= MAX_QUEUE_LENGTH;
-        let is_dropped = |event: &Event| is_full && matches!(event, Event::Message { .. });
-        queue.events.extend(events.into_iter().filter(|event| !is_dropped(event)));
-        if !std::mem::replace(&mut queue.is_running, true) {
-            drop(queue);
-            self.loops.schedule_replica(handle.clone());
+        for event in events.into_iter().filter(|event| !(is_full && matches!(event, Event::Message { .. }))) {
+            queue.write_count += usize::from(event.is_write());
+            queue.events.push(event);
+        }
+        if std::mem::replace(&mut queue.is_running, true) {
+            return false;
+        }
+        let inline_batch_count =
+            if queue.pacing.get_interval().is_some() { 0 } else { MAX_INLINE_BATCH_COUNT };
+        drop(queue);
+        let mut has_frames = false;
+        for _ in 0..inline_batch_count {
+            let result = self.run_batch(handle);
+            has_frames |= result.has_frames;
+            if result.is_moved || release_queue(handle) {
+                return has_frames;
+            }
+        }
+        self.context
+            .environment
+            .spawn_task(Executor::Frames, Box::pin(self.clone().run_busy_queue(handle.clone())));
+        has_frames
+    }
+
+    async fn run_busy_queue(self: Arc<Self>, handle: Arc<ReplicaHandle>) {
+        while !self.start_paced_thread(&handle) {
+            let BatchResult { has_frames, is_moved } = self.run_batch(&handle);
+            if has_frames {
+                self.context.transport.flush();
+            }
+            if is_moved {
+                return;
+            }
+            tokio::task::yield_now().await;
+            if release_queue(&handle) {
+                return;
+            }
         }
     }
 
-    /// Runs up to `max_count` queued events, and stops at the first large one.
-    pub(super) fn run_batch(self: &Arc<Self>, handle: &Arc<ReplicaHandle>, max_count: usize) -> Batch {
-        let mut events = handle.take_events(max_count).into_iter();
-        let output = handle.try_lock_replica().map(|replica| {
+    /// Passes the queue to a new thread if its batches are to be spaced, and returns whether it did.
+    #[allow(
+        clippy::disallowed_methods,
+        reason = "a simulation stays below the write rate that starts the thread"
+    )]
+    fn start_paced_thread(self: &Arc<Self>, handle: &Arc<ReplicaHandle>) -> bool {
+        get_batch_interval(handle).is_some() && {
+            let (replicas, handle) = (self.clone(), handle.clone());
+            let builder = std::thread::Builder::new().name("replica".into());
+            builder.spawn(move || replicas.run_paced_queue(handle)).is_ok()
+        }
+    }
+
+    /// The replica's state stays in the caches of one core, and a new event needs no wakeup.
+    /// Encoding, encryption and writes would take a third of this thread's time, so a task does them.
+    #[allow(
+        clippy::disallowed_methods,
+        reason = "a simulation stays below the write rate that starts the thread"
+    )]
+    fn run_paced_queue(self: Arc<Self>, handle: Arc<ReplicaHandle>) {
+        let (sender, receiver) = mpsc::channel(MAX_QUEUED_OUTPUT_COUNT);
+        self.context
+            .environment
+            .spawn_task(Executor::Frames, Box::pin(self.clone().run_output_queue(handle.clone(), receiver)));
+        while let Some(interval) = get_batch_interval(&handle) {
+            let started_at = Instant::now();
+            let (events, is_paced) = self.take_events(&handle);
+            let mut events = events.into_iter();
+            loop {
+                let mut batch = events.by_ref().take(MAX_PACED_BATCH_LENGTH);
+                let output =
+                    self.run_events(&handle, handle.lock_replica(), batch.len(), |_| batch.next(), is_paced);
+                if sender.blocking_send(output).is_err() {
+                    return;
+                } else if events.len() == 0 {
+                    break;
+                }
+            }
+            std::thread::sleep(interval.saturating_sub(started_at.elapsed()));
+        }
+    }
+
+    /// Performs the outputs of the replica's thread in order, and takes over the queue when that ends.
+    async fn run_output_queue(
+        self: Arc<Self>,
+        handle: Arc<ReplicaHandle>,
+        mut receiver: mpsc::Receiver<Output>,
+    ) {
+        while let Some(output) = receiver.recv().await {
+            self.perform_output(&handle, output);
+            if receiver.is_empty() {
+                self.context.transport.flush();
+            }
+        }
+        self.run_busy_queue(handle).await;
+    }
+
+    /// Runs the queued events and their effects, up to the first large one.
+    fn run_batch(self: &Arc<Self>, handle: &Arc<ReplicaHandle>) -> BatchResult {
+        let (events, is_paced) = self.take_events(handle);
+        let mut events = events.into_iter();
+        let has_frames = handle.try_lock_replica().is_some_and(|replica| {
             let event_count = events.len();
             let take_event =
                 |replica: &_| (!events.as_slice().first()?.is_large(replica)).then(|| events.next())?;
-            self.run_events(handle, replica, event_count, take_event, true)
+            self.perform_output(handle, self.run_events(handle, replica, event_count, take_event, is_paced))
         });
-        Batch { output: output.unwrap_or_default(), remaining_events: events.collect() }
+        let is_moved = events.len() > 0;
+        if is_moved {
+            let (replicas, handle) = (self.clone(), handle.clone());
+            self.context.run_in_pool(BlockingPool::NormalPriority, move || {
+                let output = replicas.run_events(
+                    &handle,
+                    handle.lock_replica(),
+                    events.len(),
+                    |_| events.next(),
+                    is_paced,
+                );
+                if replicas.perform_output(&handle, output) {
+                    replicas.context.transport.flush();
+                }
+                if !release_queue(&handle) {
+                    let task = Box::pin(replicas.clone().run_busy_queue(handle));
+                    replicas.context.environment.spawn_task(Executor::Frames, task);
+                }
+            });
+        }
+        BatchResult { has_frames, is_moved }
     }
 
-    /// Blocks. Unless the batch `is_last` on its thread, the replica retains the pins of its events.
-    pub(super) fn run_large_batch(
-        self: &Arc<Self>,
-        handle: &Arc<ReplicaHandle>,
-        events: Vec<Event>,
-        is_last: bool,
-    ) -> Output {
-        let mut events = events.into_iter();
-        self.run_events(handle, handle.lock_replica(), events.len(), |_| events.next(), is_last)
+    /// Returns the queued events, and whether batches are spaced from now on.
+    fn take_events(&self, handle: &ReplicaHandle) -> (Vec<Event>, bool) {
+        let mut queue = handle.queue.lock();
+        let write_count = std::mem::take(&mut queue.write_count);
+        queue.pacing.record_batch(write_count, self.context.started_at.elapsed());
+        let is_paced = queue.pacing.get_interval().is_some();
+        let next_events = Vec::with_capacity(if is_paced { 2 * queue.events.len() } else { 0 });
+        (std::mem::replace(&mut queue.events, next_events), is_paced)
     }
 
     fn run_events(
@@ -180,9 +301,8 @@ impl ReplicaHost {
         replica: MutexGuard<'_, Replica<NodeHost>>,
         event_count: usize,
         mut take_event: impl FnMut(&Replica<NodeHost>) -> Option<Event>,
-        is_last: bool,
+        is_paced: bool,
     ) -> Output {
-        handle.queue.lock().retains_pins = !is_last;
         let handle_events = |replica: &mut Replica<NodeHost>| {
             let (mut has_synced, mut expects_push) = (false, false);
             replica.get_host_mut().effects.reserve(event_count);
@@ -209,7 +329,6 @@ impl ReplicaHost {
                         expects_push = true;
                         replica.hold_ballot(name, priority);
                     }
-                    Event::NodeBarrierResult(result) => replica.handle_node_barrier_result(result),
                     Event::FetchEnd { kind, _pin } => replica.handle_fetch_end(kind),
                     Event::Sync if std::mem::replace(&mut has_synced, true) => {}
                     Event::Call { action, .. } => action(replica),
@@ -229,7 +348,7 @@ impl ReplicaHost {
             if expects_push {
                 replica.expedite_barrier();
             }
-            replica.get_host_mut().recent_pins.take_expired(!is_last)
+            replica.get_host_mut().recent_pins.take_expired(is_paced)
         };
         let (_expired_pins, output) = self.run_locked(handle, replica, handle_events);
         Output { _expired_pins, ..output }
@@ -258,8 +377,9 @@ impl ReplicaHost {
         action: impl FnOnce(&mut Replica<NodeHost>) -> T,
     ) -> T {
         let (result, output) = self.run_locked(handle, handle.lock_replica(), action);
-        self.perform_output(handle, output);
-        self.context.transport.flush();
+        if self.perform_output(handle, output) {
+            self.context.transport.flush();
+        }
         result
     }
 
@@ -282,7 +402,7 @@ impl ReplicaHost {
         let deadline = replica.get_next_deadline();
         let host = replica.get_host_mut();
         // A timer that is too early is harmless, and cheaper than moving it in every step.
-        if deadline.is_some() != host.timer_deadline.is_some() || deadline < host.timer_deadline {
+        if deadline.is_some() && (host.timer_deadline.is_none() || deadline < host.timer_deadline) {
             self.timers.move_deadline(&handle.id, host.timer_deadline, deadline);
             host.timer_deadline = deadline;
         }
@@ -294,9 +414,13 @@ impl ReplicaHost {
         (result, Output { effects, _outdated_view: outdated_view, _expired_pins: Vec::new() })
     }
 
-    /// May leave frames queued.
-    pub(super) fn perform_output(self: &Arc<Self>, handle: &Arc<ReplicaHandle>, output: Output) {
-        output.effects.into_iter().for_each(|effect| self.perform_effect(handle, effect));
+    /// Returns whether it queued frames.
+    fn perform_output(self: &Arc<Self>, handle: &Arc<ReplicaHandle>, output: Output) -> bool {
+        let has_frames = output.effects.iter().any(|effect| matches!(effect, Effect::Send { .. }));
+        for effect in output.effects {
+            self.perform_effect(handle, effect);
+        }
+        has_frames
     }
 
     fn request_sync(self: &Arc<Self>, handle: &Arc<ReplicaHandle>, position: LogPosition) {
@@ -313,12 +437,12 @@ impl ReplicaHost {
             Effect::Send { peers, epoch, message, attachment } => {
                 self.send_message(handle, &peers, epoch, message, attachment)
             }
-            Effect::NodeBarrierActions => _ = self.drive_node_barriers(|_, _| ()),
             Effect::Fetch(request) => {
                 let (replicas, handle) = (self.clone(), handle.clone());
                 self.context.spawn_task(async move {
-                    let _pin =
-                        replicas.fetch_objects(&handle, request.source, request.wants, request.haves).await;
+                    let _pin = replicas
+                        .fetch_objects(&handle, request.source, request.wants, request.haves, false)
+                        .await;
                     replicas.submit_events(&handle, [Event::FetchEnd { kind: request.kind, _pin }]);
                 });
             }
@@ -355,8 +479,7 @@ impl ReplicaHost {
         request: UpdateRequest,
     ) -> UpdateOutcome {
         let (sender, receiver) = oneshot::channel();
-        let retains_pins = handle.queue.lock().retains_pins;
-        let objects = retains_pins.then_some(()).and_then(|()| {
+        let objects = get_batch_interval(handle).and_then(|_| {
             let [command] = &request.commands[..] else { return None };
             let oid = command.new.as_ref()?.get_oid()?;
             let pin = handle.objects.pin_objects(&[oid]).ok().filter(Pin::is_complete)?;
@@ -365,6 +488,17 @@ impl ReplicaHost {
         self.submit_events(handle, [Event::Update { request, sender, objects }]);
         receiver.await.unwrap_or(UpdateOutcome::Unknown)
     }
+}
+
+fn get_batch_interval(handle: &ReplicaHandle) -> Option<Duration> {
+    handle.queue.lock().pacing.get_interval()
+}
+
+/// Releases the queue if it is empty, and returns whether it is.
+fn release_queue(handle: &ReplicaHandle) -> bool {
+    let mut queue = handle.queue.lock();
+    queue.is_running = !queue.events.is_empty();
+    !queue.is_running
 }
 
 #[cfg(test)]

@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use refquorum_membership::RunPosition;
 use refquorum_replication::Message;
 use refquorum_types::{Epoch, NodeId, RepositoryId};
 use serde::{Deserialize, Serialize};
 
 use super::{Event, ReplicaHandle, ReplicaHost};
 use crate::encoding::{decode_value, encode_value};
+use crate::membership::RunPosition;
 use crate::object_transfer::attachment::store_attachment;
 
 /// How long a frame of a newer epoch waits for this node to adopt that epoch.
@@ -81,6 +81,7 @@ impl ReplicaHost {
                         tracing::error!(repository = ?envelope.repository, %error, "cannot load a replica")
                     }
                 }
+                replicas.context.transport.flush();
                 drop(permit);
             });
         }
@@ -104,6 +105,6 @@ impl ReplicaHost {
         } else {
             store_attachment(&handle.transfer, attachment, tokio::time::Instant::now())
         };
-        self.submit_events(handle, [Event::Message { sender, epoch, message, objects }]);
+        self.submit_without_flush(handle, [Event::Message { sender, epoch, message, objects }]);
     }
 }

@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::HashMap;
 use refquorum_replication::{
-    BallotClock, FetchRequest, Host, Message, NodeBarrier, ReadError, Record, Registers, Sequence,
-    StoredState, Summary, Timestamp, UpdateOutcome,
+    BallotClock, FetchRequest, Host, Message, ReadError, Record, Registers, Sequence, StoredState, Timestamp,
+    UpdateOutcome,
 };
 use refquorum_storage::ObjectStore;
 use refquorum_types::{Epoch, Group, LogPosition, NodeId, ObjectId, RefName, RepositoryId, SEAT_COUNT};
@@ -17,7 +17,7 @@ use tokio::sync::{Notify, oneshot};
 
 use super::large_messages::{SendQueues, is_large_message};
 use super::recent_pins::RecentPins;
-use super::records::{changes_default_branch, encode_records, index_divergence};
+use super::records::{encode_records, index_divergence};
 use crate::context::{BALLOT_CEILING_KEY, NodeContext};
 use crate::encoding::encode_value;
 use crate::repository::history::{Horizon, record_history};
@@ -26,7 +26,6 @@ pub(super) type ReadSender = oneshot::Sender<Result<Registers, ReadError>>;
 
 pub(super) enum Effect {
     Send { peers: SmallVec<[NodeId; SEAT_COUNT]>, epoch: Epoch, message: Message, attachment: Bytes },
-    NodeBarrierActions,
     Fetch(FetchRequest),
     CompleteRead(ReadSender, Result<Registers, ReadError>),
     CompleteUpdate(oneshot::Sender<UpdateOutcome>, UpdateOutcome),
@@ -140,9 +139,6 @@ impl Host for NodeHost {
     }
 
     fn send_message(&mut self, peers: &[NodeId], epoch: Epoch, message: Message, attachment: Bytes) {
-        if let Message::Barrier(_) = message {
-            self.context.counters.repository_barrier_requests.inc();
-        }
         self.effects.push(Effect::Send { peers: peers.into(), epoch, message, attachment });
     }
 
@@ -166,26 +162,9 @@ impl Host for NodeHost {
                 }
             }
         }
-        if records.iter().any(changes_default_branch) {
-            self.context.storage.request_packing(&self.repository);
-        }
-        let is_voter = self.get_group().is_some();
-        self.context.record_events(&self.repository, &records, is_voter);
         let mut batch = encode_records(&records, digest, &self.context);
         record_history(&mut batch, &records, &mut self.history_horizon, &self.context);
         self.context.storage.append_batch(&self.repository, batch)
-    }
-
-    fn record_change(&mut self, summary: Summary) {
-        self.context.node_barriers.lock().record_change(&self.repository, summary);
-    }
-
-    fn start_node_barrier(&mut self, barrier: &NodeBarrier) -> bool {
-        let mut barriers = self.context.node_barriers.lock();
-        let is_started = barriers.start_barrier(&self.repository, barrier, self.get_time());
-        self.effects.extend(barriers.has_actions().then_some(Effect::NodeBarrierActions));
-        self.context.counters.node_barriers.inc_by(is_started.into());
-        is_started
     }
 
     fn append_ballot_ceiling(&self, round: u64) -> LogPosition {

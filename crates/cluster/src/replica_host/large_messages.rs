@@ -5,20 +5,18 @@
 //! overtakes another one is discarded.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::convert::Infallible;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::stream;
-use http_body_util::{BodyExt, StreamBody};
+use http::Request;
+use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use refquorum_git::{Reservation, ShortagePolicy};
 use refquorum_replication::Message;
-use refquorum_transport::body::{box_body, create_full_body};
+use refquorum_transport::body::create_full_body;
 use refquorum_transport::{Body, Frame};
 use refquorum_types::{Epoch, NodeId};
-use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::frames::Envelope;
 use super::{ReplicaHandle, ReplicaHost};
@@ -34,32 +32,6 @@ const MAX_FRAME_WEIGHT: usize = 16_384;
 /// Limits on the queue of one replica and peer. Further messages are dropped.
 const MAX_QUEUE_LENGTH: usize = 4096;
 const MAX_QUEUED_LARGE_COUNT: usize = 4;
-
-/// The replies that a node sends at a time may use this fraction of the memory budget, as may those that it receives.
-const MEMORY_BUDGET_DIVISOR: u64 = 8;
-/// The memory of a message per unit of its weight, encoded and decoded.
-const BYTES_PER_WEIGHT: u64 = 256;
-
-/// Bounds the total weight of the barrier replies in one direction, which can list all refs of many repositories.
-/// The coordinators bound the other large messages. A reply above the bound is the only one.
-pub(super) struct ReplyLimit {
-    permits: Semaphore,
-    max_weight: u32,
-}
-
-impl ReplyLimit {
-    pub fn new(memory_budget: u64) -> Self {
-        let max_weight =
-            (memory_budget / MEMORY_BUDGET_DIVISOR / BYTES_PER_WEIGHT).clamp(1, u32::MAX.into()) as u32;
-        Self { permits: Semaphore::new(max_weight as usize), max_weight }
-    }
-
-    async fn acquire_permit(&self, reply_weight: u32) -> Option<SemaphorePermit<'_>> {
-        // Even a request for no permit would wait behind the others.
-        let weight = Some(reply_weight.min(self.max_weight)).filter(|weight| *weight > 0)?;
-        self.permits.acquire_many(weight).await.ok()
-    }
-}
 
 type LazyHeader = Arc<LazyLock<Bytes, Box<dyn FnOnce() -> Bytes + Send>>>;
 
@@ -96,8 +68,8 @@ impl AsRef<[u8]> for ChargedBytes {
 #[derive(Clone)]
 enum QueuedMessage {
     Small(Frame),
-    /// Encoded once for all peers, on a blocking thread. The number is the weight of a barrier reply, or else 0.
-    Large(LazyHeader, u32),
+    /// Encoded once for all peers, on a blocking thread.
+    Large(LazyHeader),
 }
 
 /// Has an entry for each peer to which a large message of one replica is in transit.
@@ -115,27 +87,22 @@ pub(super) fn is_large_message(message: &Message) -> bool {
 }
 
 impl ReplicaHost {
-    /// The body is the reply weight, and the header of a frame. The response means
-    /// that the replica has processed or dropped it.
+    /// The body is the header of a frame. The response means that the replica has processed or dropped it.
     pub(super) async fn receive_large_message(
         self: Arc<Self>,
         sender: NodeId,
         mut body: Body,
     ) -> RpcResult<Body> {
         let mut header = ChargedBytes::new(&self.context, Vec::new());
-        let mut permit = None;
         while let Some(frame) = body.frame().await {
             header.append_chunk(&frame?.into_data().unwrap_or_default());
-            if let Some(weight) = header.bytes.first_chunk().filter(|_| permit.is_none()) {
-                permit = Some(self.received_replies.acquire_permit(u32::from_le_bytes(*weight)).await);
-            }
         }
         let ChargedBytes { bytes, reservation: _reservation } = header;
-        let decode_header =
-            move || decode_value::<Envelope>(bytes.get(size_of::<u32>()..).unwrap_or_default());
+        let decode_header = move || decode_value::<Envelope>(&bytes);
         let envelope = self.context.run_in_pool(BlockingPool::NormalPriority, decode_header).await?;
         let handle = self.open_voting_replica(&envelope.repository).await?;
         self.receive_envelope(sender, envelope, Bytes::new())?;
+        self.context.transport.flush();
         self.call_replica(&handle, 0, |_| ()).await;
         Ok(create_full_body(Bytes::new()))
     }
@@ -155,17 +122,14 @@ impl ReplicaHost {
                 attachment,
             })
         } else {
-            let weight =
-                if matches!(message, Message::BarrierReply(_)) { message.compute_weight() } else { 0 };
-            let reply_weight = u32::try_from(weight).unwrap_or(u32::MAX);
             let (replicas, repository) = (self.clone(), handle.id.clone());
             let encode_header = move || {
                 let bytes = replicas.encode_envelope(&repository, epoch, message).into();
                 Bytes::from_owner(ChargedBytes::new(&replicas.context, bytes))
             };
-            QueuedMessage::Large(Arc::new(LazyLock::new(Box::new(encode_header))), reply_weight)
+            QueuedMessage::Large(Arc::new(LazyLock::new(Box::new(encode_header))))
         };
-        let is_large = |message: &&QueuedMessage| matches!(message, QueuedMessage::Large(..));
+        let is_large = |message: &&QueuedMessage| matches!(message, QueuedMessage::Large(_));
         let mut queues = handle.send_queues.0.lock();
         for &peer in peers {
             if let Some(queue) = queues.get_mut(&peer) {
@@ -183,31 +147,27 @@ impl ReplicaHost {
     }
 
     async fn run_send_queue(self: Arc<Self>, handle: Arc<ReplicaHandle>, peer: NodeId) {
-        while let Some((header, reply_weight)) = self.send_small_messages(&handle, peer) {
-            let _permit = self.sent_replies.acquire_permit(reply_weight).await;
+        while let Some(header) = self.send_small_messages(&handle, peer) {
             let header =
                 self.context.run_in_pool(BlockingPool::NormalPriority, move || Bytes::clone(&header)).await;
             self.context.counters.large_message_bytes.inc_by(header.len() as u64);
-            let chunks = [Bytes::copy_from_slice(&reply_weight.to_le_bytes()), header];
-            let frames = chunks.map(|chunk| Ok::<_, Infallible>(hyper::body::Frame::data(chunk)));
-            let request = self.context.post_body(
-                peer,
-                LARGE_MESSAGE_PATH,
-                box_body(StreamBody::new(stream::iter(frames))),
-            );
-            if !matches!(tokio::time::timeout(SEND_TIMEOUT, request).await, Ok(Ok(_))) {
+            let request =
+                Request::post(LARGE_MESSAGE_PATH).body(create_full_body(header)).expect("the path is valid");
+            let result =
+                tokio::time::timeout(SEND_TIMEOUT, self.context.transport.send_request(peer, request)).await;
+            if !result.is_ok_and(|result| result.is_ok_and(|response| response.status().is_success())) {
                 tracing::debug!(%peer, repository = ?handle.id, "dropped a large message");
             }
         }
     }
 
     /// Sends the queued frames before the next large message and returns that, or else removes the queue.
-    fn send_small_messages(&self, handle: &ReplicaHandle, peer: NodeId) -> Option<(LazyHeader, u32)> {
+    fn send_small_messages(&self, handle: &ReplicaHandle, peer: NodeId) -> Option<LazyHeader> {
         let mut queues = handle.send_queues.0.lock();
         let next = loop {
             match queues.get_mut(&peer).and_then(VecDeque::pop_front) {
                 Some(QueuedMessage::Small(frame)) => _ = self.context.transport.enqueue_frame(peer, frame),
-                Some(QueuedMessage::Large(header, reply_weight)) => break Some((header, reply_weight)),
+                Some(QueuedMessage::Large(header)) => break Some(header),
                 None => {
                     queues.remove(&peer);
                     break None;
@@ -217,24 +177,5 @@ impl ReplicaHost {
         drop(queues);
         self.context.transport.flush();
         next
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use futures_util::FutureExt;
-
-    use super::*;
-
-    #[test]
-    fn admits_replies_up_to_the_bound_and_other_messages_always() {
-        let limit = ReplyLimit::new(100 * MEMORY_BUDGET_DIVISOR * BYTES_PER_WEIGHT);
-        let permits = [60, 40].map(|weight| limit.acquire_permit(weight).now_or_never().unwrap());
-        let mut oversized_reply = Box::pin(limit.acquire_permit(1000));
-        assert!((&mut oversized_reply).now_or_never().is_none());
-        assert!(limit.acquire_permit(0).now_or_never().is_some());
-        drop(permits);
-        let _permit = oversized_reply.now_or_never().unwrap();
-        assert!(limit.acquire_permit(1).now_or_never().is_none());
     }
 }

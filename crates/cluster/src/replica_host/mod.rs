@@ -4,9 +4,8 @@ mod driver;
 pub(crate) mod frames;
 mod host;
 mod large_messages;
-mod loops;
-mod node_barriers;
 mod objects;
+mod pacing;
 mod recent_pins;
 mod records;
 pub(crate) mod register;
@@ -21,12 +20,9 @@ use refquorum_replication::Settings;
 use tokio::sync::Semaphore;
 
 pub(crate) use self::driver::{Event, ReadOptions};
-use self::large_messages::ReplyLimit;
-use self::loops::Loops;
 pub(crate) use self::objects::list_common_tips;
 pub(crate) use self::records::{
-    UNSETTLED_KEY_PREFIXES, list_diverged_repositories, list_seat_digests, read_stored_seat_copy,
-    read_stored_value,
+    list_diverged_repositories, list_seat_digests, read_stored_seat_copy, read_stored_value,
 };
 use self::revocation::RevocationTracker;
 pub(crate) use self::table::{ReplicaHandle, ReplicaTable};
@@ -34,7 +30,6 @@ use self::timers::Timers;
 use crate::NodeContext;
 use crate::admission::growth::compute_size_threshold;
 use crate::object_transfer::ObjectTransfer;
-use crate::object_transfer::pack_stream::PACK_STREAM_PATH;
 use crate::rpc::{Router, Service};
 
 pub(crate) struct ReplicaHost {
@@ -42,12 +37,9 @@ pub(crate) struct ReplicaHost {
     pub transfer: Arc<ObjectTransfer>,
     pub table: ReplicaTable,
     settings: Arc<Settings>,
-    loops: Loops,
     timers: Timers,
     revocations: RevocationTracker,
     waiting_frames: Arc<Semaphore>,
-    sent_replies: ReplyLimit,
-    received_replies: ReplyLimit,
 }
 
 impl Service for ReplicaHost {
@@ -57,8 +49,7 @@ impl Service for ReplicaHost {
 
     fn add_routes(self: &Arc<Self>, router: &mut Router) {
         router.add_route(large_messages::LARGE_MESSAGE_PATH, self, Self::receive_large_message);
-        router.add_route(PACK_STREAM_PATH, self, Self::store_pack_stream);
-        router.add_rpc::<node_barriers::ScanGroup>(self);
+        router.add_rpc::<objects::PullObjects>(self);
         router.add_rpc::<register::ReadRegister>(self);
         router.add_rpc::<register::SwapRegister>(self);
         router.add_rpc::<revocation::CheckToken>(self);
@@ -70,21 +61,17 @@ impl ReplicaHost {
         let max_registers_size = compute_size_threshold(transfer.context.config.limits.max_refs_size);
         Self {
             context: transfer.context.clone(),
-            loops: Loops::new(transfer.context.environment.get_loop_count()),
-            revocations: RevocationTracker::new(&transfer.context),
-            sent_replies: ReplyLimit::new(transfer.context.config.limits.memory_budget),
-            received_replies: ReplyLimit::new(transfer.context.config.limits.memory_budget),
             transfer,
             table: ReplicaTable::default(),
             settings: Arc::new(Settings { max_registers_size, ..Settings::default() }),
             timers: Timers::default(),
+            revocations: RevocationTracker::default(),
             waiting_frames: Arc::new(Semaphore::new(frames::MAX_WAITING_FRAME_COUNT)),
         }
     }
 
     pub fn start_tasks(self: &Arc<Self>) -> io::Result<()> {
         self.context.spawn_task(self.clone().run_eviction());
-        self.start_loops();
         self.start_timer()
     }
 }

@@ -1,71 +1,96 @@
 //! Fetches of objects for a loaded replica, whose refs tell the source what it may omit.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use refquorum_storage::Pin;
-use refquorum_transport::Body;
-use refquorum_transport::body::create_full_body;
-use refquorum_types::{NodeId, ObjectId, RefName};
+use refquorum_types::{NodeId, ObjectId, QUORUM_SIZE, RepositoryId};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::{ReplicaHandle, ReplicaHost};
-use crate::RefSnapshot;
-use crate::encoding::encode_value;
-use crate::object_transfer::attachment::retry_attachments;
-use crate::object_transfer::fetch::Purpose;
-use crate::object_transfer::pack_stream::ReceivedPack;
-use crate::rpc::RpcResult;
+use crate::rpc::{Rpc, RpcResult, Service};
+use crate::{Error, Result};
+
+/// Asks the receiver to fetch from the caller. The response tells whether it has all `wants` afterwards.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct PullObjects {
+    repository: RepositoryId,
+    wants: Vec<ObjectId>,
+    haves: Vec<ObjectId>,
+}
+
+impl Rpc for PullObjects {
+    const PATH: &'static str = "/pull-objects";
+    const TIMEOUT: Duration = Duration::from_hours(2);
+    type Service = ReplicaHost;
+    type Response = bool;
+
+    async fn execute(self, replicas: &Arc<ReplicaHost>, caller: NodeId) -> RpcResult<bool> {
+        let Self { repository, wants, haves } = self;
+        let (task_replicas, handle) = (replicas.clone(), replicas.open_voting_replica(&repository).await?);
+        // The task continues when the caller has enough copies and disconnects.
+        let pin = replicas
+            .context
+            .spawn_task(async move { task_replicas.fetch_objects(&handle, caller, wants, haves, true).await })
+            .await;
+        Ok(pin.is_some_and(|pin| pin.is_complete()))
+    }
+}
 
 impl ReplicaHost {
-    /// Stores the pack of a large push, after any of its prerequisites that this replica lacks.
-    pub(super) async fn store_pack_stream(self: Arc<Self>, caller: NodeId, body: Body) -> RpcResult<Body> {
-        let ReceivedPack { repository, pack, reservation } = self.transfer.receive_pack_stream(body).await?;
-        let handle = self.open_voting_replica(&repository).await?;
-        let pin = self.transfer.pin_objects(&handle.transfer, pack.manifest.prerequisites.clone()).await?;
-        if !pin.is_complete() {
-            // `fetch_objects` would wait for other streams, which may depend on this one.
-            let (wants, haves) = (pin.get_missing(), list_common_tips(&handle));
-            self.transfer.fetch_history(&handle.transfer, caller, wants, haves, Purpose::CatchUp).await?;
+    /// Copies the objects of a large push to a majority before its transaction starts, so that the
+    /// transaction is undecided, and blocks readers, for a round trip only.
+    pub(crate) async fn replicate_objects(
+        self: &Arc<Self>,
+        handle: &ReplicaHandle,
+        wants: Vec<ObjectId>,
+        haves: Vec<ObjectId>,
+    ) -> Result<()> {
+        let request = PullObjects { repository: handle.id.clone(), wants, haves };
+        let peers = self.context.list_responsive_replicas(handle.id.group).into_iter();
+        let mut pulls: FuturesUnordered<_> =
+            peers.map(|peer| self.call_node(peer, request.clone())).collect();
+        let (started_at, mut copy_count) = (Instant::now(), 1);
+        while copy_count < QUORUM_SIZE {
+            let Some(result) = pulls.next().await else {
+                return Err(Error::NoQuorum(format!(
+                    "{copy_count} of the required {QUORUM_SIZE} replicas stored the pack"
+                )));
+            };
+            copy_count += usize::from(matches!(result, Ok(true)));
         }
-        let insert_pack = move || {
-            let result = handle.objects.insert_pack(pack).map(drop);
-            drop((pin, reservation));
-            retry_attachments(&handle.transfer);
-            result
-        };
-        self.context.run_blocking(insert_pack).await?;
-        Ok(create_full_body(encode_value(&())))
+        // A replica that is still fetching at the commit has to delay or proxy its reads of the ref.
+        tokio::time::timeout(started_at.elapsed() / 2, pulls.count()).await.ok();
+        Ok(())
     }
 
     /// Fetches from `source` those of `wants` that are absent, and pins those that are present afterwards.
-    /// `haves` are likely ancestors.
+    /// `haves` are likely ancestors. With `is_push`, `source` may still have the pushed pack.
     pub(crate) async fn fetch_objects(
         &self,
         handle: &ReplicaHandle,
         source: NodeId,
         wants: Vec<ObjectId>,
         mut haves: Vec<ObjectId>,
+        is_push: bool,
     ) -> Option<Pin> {
         haves.extend(list_common_tips(handle));
-        self.transfer.fetch_and_pin(&handle.transfer, source, wants, haves).await
+        self.transfer.fetch_and_pin(&handle.transfer, source, wants, haves, is_push).await
     }
 }
 
 impl ReplicaHandle {
     pub const USUAL_DEFAULT_BRANCHES: [&str; 2] = ["refs/heads/main", "refs/heads/master"];
-
-    /// Returns the default branch by the local replica, if it is known.
-    pub fn find_default_branch(&self) -> Option<RefName> {
-        let settings = RefSnapshot(self.get_registers()).get_settings();
-        settings.default_branch.or_else(|| self.initial_default_branch.get().cloned())
-    }
 }
 
 /// Returns the local tips from which a new branch most likely starts.
 pub(crate) fn list_common_tips(handle: &ReplicaHandle) -> Vec<ObjectId> {
     let registers = handle.get_registers();
     let usual_names = ReplicaHandle::USUAL_DEFAULT_BRANCHES.into_iter();
-    let default_branch = handle.find_default_branch();
-    let names = usual_names.chain(default_branch.as_ref().map(RefName::as_str));
+    let names = usual_names.chain(handle.default_branch.get().map(|name| name.as_str()));
     // A request without haves tells the source that the replica is empty.
     let first_oid = registers.iterate_prefix("refs/").find_map(|(_, register)| register.get_oid());
     names

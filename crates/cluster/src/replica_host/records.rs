@@ -2,10 +2,8 @@
 
 use std::io;
 
-use refquorum_replication::{
-    Record, ScanPage, ScanRequest, SeatCopy, StoredRegister, StoredState, Summary, Value,
-};
-use refquorum_storage::{RepositoryRange, StateBatch, Storage};
+use refquorum_replication::{Record, SeatCopy, StoredRegister, StoredState, Value};
+use refquorum_storage::{StateBatch, Storage};
 use refquorum_types::{GroupId, RefName, RepositoryId};
 use serde::Serialize;
 use smallvec::SmallVec;
@@ -13,8 +11,8 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::NodeContext;
 use crate::encoding::{decode_value, encode_value};
+use crate::repository::catalog::ROOT_NAME;
 use crate::repository::catalog::expiry::record_root_change;
-use crate::repository::catalog::{MutableSettings, ROOT_NAME};
 
 /// Starts every key that a load reads. The second byte is one of the tags below.
 const STATE_PREFIX: u8 = b's';
@@ -24,9 +22,6 @@ const CURSOR_TAG: u8 = b'p';
 /// The cursors of version 0.1.0 are ignored, because they may have passed a diverged register.
 const UNCHECKED_CURSOR_TAG: u8 = b'c';
 const DIVERGENCE_TAG: u8 = b'd';
-/// The keys that a digest does not cover.
-pub(crate) const UNSETTLED_KEY_PREFIXES: [&[u8]; 2] =
-    [&[STATE_PREFIX, DIVERGENCE_TAG], &[STATE_PREFIX, VOTE_TAG]];
 /// The node's metadata has a key with this prefix for each repository that has ever diverged.
 const DIVERGENCE_KEY_PREFIX: &[u8] = b"divergence/";
 
@@ -76,15 +71,6 @@ pub(super) fn encode_records(records: &[Record], digest: Option<u128>, context: 
         batch.set_digest(digest);
     }
     batch
-}
-
-pub(super) fn changes_default_branch(record: &Record) -> bool {
-    let Record::Register { name, old, new } = record else { return false };
-    *name == *ROOT_NAME && {
-        let values = [old, new].map(|stored| stored.as_ref()?.register.value.as_ref());
-        let [old, new] = values.map(|value| MutableSettings::from_root(value).default_branch);
-        new.is_some() && old != new
-    }
 }
 
 /// Reads the state of a replica, or returns `None` if it has `key_limit` keys or more.
@@ -140,31 +126,22 @@ pub(crate) fn read_stored_seat_copy(storage: &Storage, repository: &RepositoryId
     Ok(SeatCopy { registers, votes: state.votes, divergence: state.divergence })
 }
 
-/// Lists repositories in `ranges` of `group`, each with a digest of what [`read_stored_seat_copy`] would return, or `None` if
+/// Lists repositories of `group`, each with a digest of what [`read_stored_seat_copy`] would return, or `None` if
 /// that is empty.
 pub(crate) fn list_seat_digests(
     storage: &Storage,
     group: GroupId,
-    ranges: &[RepositoryRange],
     start_after: Option<&RepositoryId>,
     limit: usize,
 ) -> io::Result<Vec<(RepositoryId, Option<u128>)>> {
-    let digests = storage.summarize_ranges(group, ranges, start_after, limit)?.into_iter().map(|summary| {
-        let state = (summary.entries, summary.digest.unwrap_or(0));
-        (summary.repository, (state != Default::default()).then(|| xxh3_128(&encode_value(&state))))
-    });
+    let key_prefixes: [&[u8]; 2] = [&[STATE_PREFIX, DIVERGENCE_TAG], &[STATE_PREFIX, VOTE_TAG]];
+    let digests = storage.summarize_repositories(group, start_after, limit, &key_prefixes)?.into_iter().map(
+        |summary| {
+            let state = (summary.entries, summary.digest.unwrap_or(0));
+            (summary.repository, (state != Default::default()).then(|| xxh3_128(&encode_value(&state))))
+        },
+    );
     Ok(digests.collect())
-}
-
-pub(super) fn read_scan_page(storage: &Storage, request: &ScanRequest) -> io::Result<ScanPage> {
-    let (start_after, limit) = (request.start_after.as_ref(), request.limit);
-    let stored =
-        storage.summarize_repositories(request.group, start_after, limit, &UNSETTLED_KEY_PREFIXES)?;
-    let next_start = stored.last().filter(|_| stored.len() == limit).map(|last| last.repository.clone());
-    let summaries = stored.into_iter().map(|stored| {
-        (stored.repository, Summary::new(stored.digest.unwrap_or(0), stored.entries.is_empty()))
-    });
-    Ok(ScanPage { summaries: summaries.collect(), next_start })
 }
 
 /// Precedes the batch that records a divergence of `repository`.

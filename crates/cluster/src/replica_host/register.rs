@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 
 use super::{ReadOptions, ReplicaHost};
-use crate::rpc::{CallError, PeerError, Rpc, RpcResult, Service};
+use crate::rpc::{Rpc, RpcResult, Service};
 use crate::{Error, Result};
 
 /// Selects `name` without the registers in its directory. No register name contains a NUL.
@@ -26,22 +26,20 @@ pub(crate) struct ReadRegister {
 impl Rpc for ReadRegister {
     const PATH: &'static str = "/read-register";
     type Service = ReplicaHost;
-    type Response = Option<Bytes>;
+    type Response = Result<Option<Bytes>, String>;
 
     async fn execute(self, replicas: &Arc<ReplicaHost>, _caller: NodeId) -> RpcResult<Self::Response> {
         let handle = replicas.open_voting_replica(&self.repository).await?;
-        let selectors = smallvec![select_register(&self.name)];
-        let read = replicas.read_registers(&handle, selectors, ReadOptions::WAITING, Vec::new());
-        let registers = read.await.map_err(convert_read_error)?;
-        Ok(registers.get_value(self.name.as_str()).and_then(Value::get_data).cloned())
-    }
-}
-
-/// After [`PeerError::NoQuorum`], the caller tries no further coordinator.
-pub(super) fn convert_read_error(error: ReadError) -> PeerError {
-    match error {
-        ReadError::NotVoter => PeerError::Internal(error.to_string()),
-        _ => PeerError::NoQuorum(error.to_string()),
+        let result = replicas
+            .read_registers(&handle, smallvec![select_register(&self.name)], ReadOptions::WAITING, Vec::new())
+            .await;
+        if matches!(result, Err(ReadError::NotVoter)) {
+            return Err(ReadError::NotVoter.into());
+        }
+        let get_data = |registers: refquorum_replication::Registers| {
+            registers.get_value(self.name.as_str())?.get_data().cloned()
+        };
+        Ok(result.map(get_data).map_err(|error| error.to_string()))
     }
 }
 
@@ -54,8 +52,6 @@ pub(crate) struct SwapRegister {
     pub new: Option<Bytes>,
     /// Deletes every register in the directory of `name`.
     pub removes_descendants: bool,
-    /// Empty unless the swap has an event.
-    pub annotation: Bytes,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,7 +84,6 @@ impl Rpc for SwapRegister {
                 new: self.new.map(Value::Data),
             }],
             removes_descendants: self.removes_descendants,
-            annotation: self.annotation,
             ..UpdateRequest::default()
         };
         Ok(match replicas.update_registers(&handle, request).await {
@@ -114,15 +109,11 @@ impl ReplicaHost {
     /// Executes the read `request` on the first voter of `group` that answers.
     pub(super) async fn call_coordinator<T, R>(self: &Arc<Self>, group: GroupId, request: R) -> Result<T>
     where
-        R: Rpc<Service = Self, Response = T> + Clone + Sync,
+        R: Rpc<Service = Self, Response = Result<T, String>> + Clone + Sync,
     {
         for node in self.context.list_coordinators(group) {
-            match self.call_node(node, request.clone()).await {
-                Ok(response) => return Ok(response),
-                Err(CallError::Peer { error: PeerError::NoQuorum(cause), .. }) => {
-                    return Err(self.context.build_no_quorum_error(cause));
-                }
-                Err(_) => {}
+            if let Ok(result) = self.call_node(node, request.clone()).await {
+                return result.map_err(|cause| self.context.build_no_quorum_error(cause));
             }
         }
         Err(self.context.build_no_quorum_error(NO_REPLICA_MESSAGE))
@@ -137,7 +128,9 @@ impl ReplicaHost {
                 Ok(SwapOutcome::NotVoter) => {}
                 Ok(SwapOutcome::Refused) => return Err(Error::from_refused_update()),
                 Ok(SwapOutcome::Unknown) => return Err(Error::from_unknown_update()),
-                Err(error) if error.may_have_had_effect() => return Err(error.into_write_error()),
+                Err(error) if error.may_have_been_sent() => {
+                    return Err(Error::OutcomeUnknown(error.to_string()));
+                }
                 Err(_) => {}
             }
         }

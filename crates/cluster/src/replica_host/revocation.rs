@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -16,45 +16,14 @@ use refquorum_types::{GroupId, NodeId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 
-use super::register::convert_read_error;
 use super::register::select_register;
 use super::{ReadOptions, ReplicaHandle, ReplicaHost};
 use crate::rpc::{Rpc, RpcResult};
-use crate::{Error, NodeContext, Result};
+use crate::{Error, Result};
 
 pub(crate) const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(2);
 /// How long a read waits for a revocation list that its barrier has revealed.
 const ADOPTION_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// The time of day may gain this much on the monotonic clock before all confirmations end.
-const MAX_CLOCK_GAIN: Duration = Duration::from_millis(100);
-
-/// Detects a stop of the monotonic clock, as in a suspension of the machine, by the time of day.
-struct SuspensionDetector {
-    /// The least difference between the time of day and the monotonic clock since `detected_at`.
-    start_time: SystemTime,
-    detected_at: Option<Timestamp>,
-}
-
-impl SuspensionDetector {
-    /// Returns how long a confirmation that is valid until `valid_until` remains so.
-    fn get_remaining_time(
-        &mut self,
-        valid_until: Timestamp,
-        now: Timestamp,
-        system_time: SystemTime,
-    ) -> Duration {
-        let start_time = system_time - now;
-        if start_time > self.start_time + MAX_CLOCK_GAIN {
-            (self.start_time, self.detected_at) = (start_time, Some(now));
-        }
-        self.start_time = self.start_time.min(start_time);
-        match self.detected_at.is_some_and(|time| valid_until <= time + CONFIRMATION_LIFETIME) {
-            true => Duration::ZERO,
-            false => valid_until.saturating_sub(now),
-        }
-    }
-}
 
 /// Times at which barriers of one group began, in milliseconds since the start of the node.
 #[derive(Default)]
@@ -65,8 +34,8 @@ pub(super) struct Confirmation {
     renewed_for: AtomicU64,
 }
 
+#[derive(Default)]
 pub(super) struct RevocationTracker {
-    suspensions: Mutex<SuspensionDetector>,
     confirmations: Mutex<HashMap<GroupId, Arc<Confirmation>>>,
     /// The highest version in any frame.
     announced_version: AtomicU64,
@@ -75,16 +44,6 @@ pub(super) struct RevocationTracker {
 }
 
 impl RevocationTracker {
-    pub fn new(context: &NodeContext) -> Self {
-        let start_time = context.get_system_time() - context.started_at.elapsed();
-        Self {
-            suspensions: Mutex::new(SuspensionDetector { start_time, detected_at: None }),
-            confirmations: Mutex::default(),
-            announced_version: AtomicU64::new(0),
-            last_announcement: Mutex::default(),
-        }
-    }
-
     pub fn get_confirmation(&self, group: GroupId) -> Arc<Confirmation> {
         self.confirmations.lock().entry(group).or_default().clone()
     }
@@ -100,12 +59,14 @@ pub(super) struct CheckToken {
 impl Rpc for CheckToken {
     const PATH: &'static str = "/check-token";
     type Service = ReplicaHost;
-    type Response = bool;
+    type Response = Result<bool, String>;
 
     async fn execute(self, replicas: &Arc<ReplicaHost>, _caller: NodeId) -> RpcResult<Self::Response> {
-        let handle = replicas.open_voting_replica(&self.repository).await?;
-        replicas.confirm_revocations(&handle).await.map_err(convert_read_error)?;
-        Ok(replicas.context.is_token_revoked(self.token_id))
+        match replicas.confirm_revocations(&replicas.open_voting_replica(&self.repository).await?).await {
+            Ok(()) => Ok(Ok(replicas.context.is_token_revoked(self.token_id))),
+            Err(ReadError::NotVoter) => Err(ReadError::NotVoter.into()),
+            Err(error) => Ok(Err(error.to_string())),
+        }
     }
 }
 
@@ -149,11 +110,8 @@ impl ReplicaHost {
         handle: &Arc<ReplicaHandle>,
     ) -> Result<(), ReadError> {
         let valid_until = handle.confirmation.valid_until.load(Acquire);
-        let remaining_time = self.revocations.suspensions.lock().get_remaining_time(
-            Duration::from_millis(valid_until),
-            self.context.started_at.elapsed(),
-            self.context.get_system_time(),
-        );
+        let remaining_time =
+            Duration::from_millis(valid_until).saturating_sub(self.context.started_at.elapsed());
         if remaining_time.is_zero() {
             return Box::pin(self.clone().renew_confirmation(handle.clone())).await;
         }
@@ -182,28 +140,6 @@ impl ReplicaHost {
         match self.call_coordinator(repository.group, CheckToken { repository, token_id }).await? {
             true => Err(Error::RevokedToken),
             false => Ok(()),
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn ends_the_confirmations_that_precede_a_stop_of_the_monotonic_clock() {
-        let mut detector = SuspensionDetector { start_time: SystemTime::UNIX_EPOCH, detected_at: None };
-        // Milliseconds: valid_until, the monotonic clock, the time of day, and the expected result.
-        let steps = [
-            [3000, 1500, 1550, 1500],
-            [3000, 1600, 9000, 0],
-            [3000, 1700, 9100, 0],
-            [3700, 1800, 9200, 1900],
-        ];
-        for step in steps {
-            let [valid_until, now, time_of_day, expected] = step.map(Duration::from_millis);
-            let actual = detector.get_remaining_time(valid_until, now, SystemTime::UNIX_EPOCH + time_of_day);
-            assert_eq!(actual, expected, "step={step:?}");
         }
     }
 }

@@ -29,6 +29,7 @@ const SHARD_COUNT: usize = 64;
 const SHORT_LOCK_TIMEOUT: Duration = Duration::from_millis(1);
 /// A replica with fewer state keys loads on the calling thread.
 const MAX_INLINE_KEY_COUNT: usize = 256;
+const MAX_BASE_PACK_IDLE_TIME: Duration = Duration::from_hours(1);
 const EVICTION_INTERVAL: Duration = Duration::from_millis(500);
 /// Eviction passes without a use after which a replica is unloaded.
 const MAX_IDLE_PASSES: u32 = 120;
@@ -42,7 +43,7 @@ pub(crate) struct ReplicaHandle {
     pub admission: Admission,
     pub transfer: Arc<TransferTarget>,
     /// Known once a client has opened the repository on this node.
-    pub initial_default_branch: OnceLock<RefName>,
+    pub default_branch: OnceLock<RefName>,
     pub caller_cache: OnceLock<Box<dyn Any + Send + Sync>>,
     pub(super) confirmation: Arc<Confirmation>,
     pub(super) queue: SpinningMutex<EventQueue>,
@@ -139,9 +140,9 @@ impl ReplicaHost {
             let create_handle = || ReplicaHandle {
                 id: repository.clone(),
                 objects: self.context.storage.open_objects(repository),
-                admission: Admission::new(),
+                admission: Admission::new(self.context.config.worker_threads),
                 transfer: self.transfer.create_target(repository),
-                initial_default_branch: OnceLock::new(),
+                default_branch: OnceLock::new(),
                 caller_cache: OnceLock::new(),
                 confirmation: self.revocations.get_confirmation(repository.group),
                 queue: SpinningMutex::default(),
@@ -227,6 +228,14 @@ impl ReplicaHost {
     pub(super) async fn run_eviction(self: Arc<Self>) {
         loop {
             tokio::time::sleep(EVICTION_INTERVAL).await;
+            if self.transfer.object_cache.get_base_pack_bytes() > 0 {
+                let replicas = self.clone();
+                self.context
+                    .run_blocking(move || {
+                        replicas.transfer.object_cache.remove_idle_base_packs(MAX_BASE_PACK_IDLE_TIME)
+                    })
+                    .await;
+            }
             let replica_count = self.table.count_replicas();
             if replica_count > 0 {
                 let replicas = self.clone();

@@ -9,13 +9,12 @@ use refquorum_replication::Timestamp;
 use refquorum_types::RepositoryId;
 
 use super::{Event, ReplicaHost};
-use crate::environment::{Executor, LoopKind};
+use crate::environment::TimerWaker;
 
 #[derive(Default)]
 pub(crate) struct Timers {
-    /// The timer is set under this lock, and expires no later than the first deadline.
     deadlines: Mutex<BTreeSet<(Timestamp, RepositoryId)>>,
-    set_timer: OnceLock<Box<dyn Fn(Timestamp) + Send + Sync>>,
+    waker: OnceLock<TimerWaker>,
 }
 
 impl Timers {
@@ -27,44 +26,37 @@ impl Timers {
         new: Option<Timestamp>,
     ) {
         let mut deadlines = self.deadlines.lock();
-        let earliest = new.filter(|new| deadlines.first().is_none_or(|(first, _)| new < first));
+        let is_earliest = new.is_some_and(|new| deadlines.first().is_none_or(|(first, _)| new < *first));
         if let Some(old) = old {
             deadlines.remove(&(old, repository.clone()));
         }
         deadlines.extend(new.map(|new| (new, repository.clone())));
-        if let Some((deadline, set_timer)) = earliest.zip(self.set_timer.get()) {
-            set_timer(deadline);
+        drop(deadlines);
+        if is_earliest && let Some(wake_timer) = self.waker.get() {
+            wake_timer();
         }
-    }
-
-    /// Removes a deadline that has expired at `now`. If there is none, it sets the timer for the next.
-    fn pop_expired(&self, now: Timestamp) -> Option<RepositoryId> {
-        let mut deadlines = self.deadlines.lock();
-        let (deadline, _) = deadlines.first()?;
-        if *deadline > now {
-            self.set_timer.get()?(*deadline);
-            return None;
-        }
-        deadlines.pop_first().map(|(_, repository)| repository)
     }
 }
 
 impl ReplicaHost {
     pub(super) fn start_timer(self: &Arc<Self>) -> io::Result<()> {
-        let (replicas, started_at) = (self.clone(), self.context.started_at);
-        let callback = move || replicas.handle_expired_deadlines();
-        let set_timer = self
-            .context
-            .environment
-            .start_timer(Executor::EventLoop(LoopKind::Peers, 0), Box::new(callback))?;
-        self.timers.set_timer.get_or_init(|| Box::new(move |deadline| set_timer(started_at + deadline)));
+        let replicas = self.clone();
+        let callback = move || Some(replicas.context.started_at + replicas.handle_expired_deadlines()?);
+        let waker = self.context.environment.start_timer(Box::new(callback))?;
+        self.timers.waker.get_or_init(|| waker);
         Ok(())
     }
 
-    /// Deadlines that expire meanwhile wait for the next call, so that the event loop polls its sockets.
-    fn handle_expired_deadlines(self: &Arc<Self>) {
-        let now = self.context.started_at.elapsed();
-        while let Some(repository) = self.timers.pop_expired(now) {
+    /// Returns the next deadline.
+    fn handle_expired_deadlines(self: &Arc<Self>) -> Option<Timestamp> {
+        loop {
+            let mut deadlines = self.timers.deadlines.lock();
+            let (deadline, _) = deadlines.first()?;
+            if *deadline > self.context.started_at.elapsed() {
+                return Some(*deadline);
+            }
+            let (_, repository) = deadlines.pop_first()?;
+            drop(deadlines);
             if let Some(handle) = self.table.find_replica(&repository) {
                 self.submit_events(&handle, [Event::Timeout]);
             }

@@ -1,7 +1,6 @@
 //! Checks for revocations where no read of the request does.
 
 use refquorum_replication::ReadError;
-use refquorum_scheduler::{Phase, start_phase};
 use refquorum_types::{RepositoryId, RepositoryName};
 
 use super::{Repositories, Repository};
@@ -17,25 +16,18 @@ impl Repositories {
 }
 
 impl Repository {
-    /// Makes updates fail once a revocation of either id is acknowledged.
-    pub fn set_token_ids(&mut self, token_ids: [Option<u128>; 2]) {
-        self.token_ids = token_ids;
+    /// Makes updates and long polls fail once a revocation of the token is acknowledged.
+    pub fn set_token_id(&mut self, token_id: u128) {
+        self.token_id = Some(token_id);
     }
 
     /// Returns once this node's revocation list is current, and fails if it has the token.
     pub async fn check_token(&self) -> Result<()> {
-        self.confirm_revocations().await?;
-        match self.repositories.context.is_any_token_revoked(self.token_ids) {
-            true => Err(Error::RevokedToken),
-            false => Ok(()),
-        }
-    }
-
-    /// Returns once this node's revocation list is current. Readers with different tokens can share `self`, so each
-    /// checks its own token afterwards.
-    pub(crate) async fn confirm_revocations(&self) -> Result<()> {
-        let _timer = start_phase(Phase::Barrier);
-        match self.repositories.replicas.confirm_revocations(&self.handle).await {
+        let Repositories { context, replicas, .. } = &*self.repositories;
+        match replicas.confirm_revocations(&self.handle).await {
+            Ok(()) if self.token_id.is_some_and(|id| context.is_token_revoked(id)) => {
+                Err(Error::RevokedToken)
+            }
             Ok(()) => Ok(()),
             Err(ReadError::NotVoter) => Err(Error::Moved),
             Err(error) => Err(Error::NoQuorum(error.to_string())),

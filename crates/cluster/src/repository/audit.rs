@@ -12,7 +12,6 @@ use refquorum_types::{ObjectId, RefName, RepositoryId, RepositoryKey};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::catalog::{ROOT_NAME, find_stored_name, needs_deep_tree_flag};
 use crate::context::{read_metadata, write_metadata};
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::BlockingPool;
@@ -119,19 +118,6 @@ impl Repositories {
         self.audit_refs(self.replicas.open_replica(repository).await?).await.map(drop)
     }
 
-    /// Makes every replica check the depth of the stored trees that a push uses. They outlive their refs.
-    async fn record_deep_trees(self: &Arc<Self>, repository: &RepositoryId) -> Result<()> {
-        let root = read_stored_value(&self.context.storage, repository, &ROOT_NAME)?;
-        if !needs_deep_tree_flag(root.as_ref())? {
-            return Ok(());
-        }
-        let (storage, id) = (self.context.storage.clone(), repository.clone());
-        if let Some(name) = self.context.run_blocking(move || find_stored_name(&storage, &id)).await? {
-            self.update_settings(&name, |settings| settings.has_deep_trees = true).await?;
-        }
-        Ok(())
-    }
-
     pub(super) async fn run_audits(self: Arc<Self>) {
         loop {
             match self.run_audit_round().await {
@@ -155,11 +141,7 @@ impl Repositories {
                 let value = read_stored_value(storage, &repository, &finding.name);
                 value.is_ok_and(|value| value.and_then(|value| value.get_oid()) != Some(finding.oid))
             };
-            let findings: Vec<UnclonableRef> = decode_value(&value)?;
-            if findings.iter().any(|finding| finding.reason.contains("max_tree_depth")) {
-                run_paced_step(&repository, self.record_deep_trees(&repository)).await;
-            }
-            if findings.iter().any(has_changed) {
+            if decode_value::<Vec<UnclonableRef>>(&value)?.iter().any(has_changed) {
                 run_paced_step(&repository, self.audit_replica(&repository)).await;
             }
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use rand::RngExt;
-use refquorum_storage::{DueCollection, RootSource, StateBatch};
+use refquorum_storage::{DueCollection, StateBatch};
 use refquorum_types::{ObjectId, RepositoryId};
 use tokio::time::Instant;
 
@@ -70,56 +70,6 @@ pub(super) struct Collector {
     pub replicas: Arc<ReplicaHost>,
 }
 
-/// The votes, the registers and the ref history of one replica. A listing also prunes the history.
-#[derive(Clone, Copy)]
-struct ReplicaRoots<'a> {
-    collector: &'a Collector,
-    handle: &'a ReplicaHandle,
-    retention: Duration,
-}
-
-impl RootSource for ReplicaRoots<'_> {
-    /// Runs while the store tracks new pins, so an object that becomes a root later is traced as well.
-    fn list_current_roots(&self) -> io::Result<Vec<ObjectId>> {
-        let (Self { collector, handle, .. }, context) = (*self, &self.collector.context);
-        let replica = handle.lock_replica();
-        let (registers, mut roots) = (replica.get_registers().clone(), replica.collect_vote_oids());
-        let last_position = replica.get_last_position();
-        drop(replica);
-        if !roots.is_empty() {
-            // The objects of a vote become garbage if its transaction fails.
-            collector.schedule_collection(&handle.id, context.get_system_time() + context.config.retention);
-        }
-        roots.extend(registers.iterate_prefix("").filter_map(|(_, register)| register.get_oid()));
-        context.storage.block_until_indexed(last_position)?;
-        if let Some((name, _)) = collector.find_default_branch(&handle.id)?
-            && let Some(tip) = registers.get_register(name.as_str()).and_then(|register| register.get_oid())
-        {
-            roots.insert(0, tip);
-        }
-        Ok(roots)
-    }
-
-    fn visit_retained_roots(
-        &self,
-        visit_page: &mut dyn FnMut(&[ObjectId]) -> io::Result<()>,
-    ) -> io::Result<()> {
-        let (Self { collector, handle, retention }, context) = (*self, &self.collector.context);
-        let (keeps_history, now) =
-            (!retention.is_zero() && !collector.is_repository_deleted(&handle.id), context.get_system_time());
-        let is_expired = |time| !keeps_history || now.duration_since(time).is_ok_and(|age| age >= retention);
-        if let Some(oldest_time) = prune_history(&context.storage, &handle.id, is_expired, visit_page)? {
-            collector.schedule_collection(&handle.id, oldest_time + context.config.retention);
-        }
-        if let Some(expiry_time) = read_expiry_time(context, &handle.id)? {
-            // The interval between the attempts of an overdue expiry doubles.
-            let overdue_time = now.duration_since(expiry_time).unwrap_or_default();
-            collector.schedule_collection(&handle.id, expiry_time + 2 * overdue_time);
-        }
-        Ok(())
-    }
-}
-
 impl Collector {
     pub fn new(replicas: Arc<ReplicaHost>) -> Self {
         Self { context: replicas.context.clone(), replicas }
@@ -133,14 +83,14 @@ impl Collector {
     ) -> io::Result<u64> {
         let collector = self.clone();
         let collect = move || {
-            let (storage, roots) = (
-                &collector.context.storage,
-                ReplicaRoots { collector: &collector, handle: &handle, retention },
-            );
+            let (storage, get_roots) =
+                (&collector.context.storage, || collector.list_roots(&handle, retention));
             let removed_count = match mode {
-                CollectionMode::Compacting => storage.collect_and_compact_garbage(&handle.id, roots)?,
-                CollectionMode::Background => storage.collect_garbage(&handle.id, roots)?,
-                CollectionMode::Exhaustive => storage.collect_all_garbage(&handle.id, roots, PIN_TIMEOUT)?,
+                CollectionMode::Compacting => storage.collect_and_compact_garbage(&handle.id, get_roots)?,
+                CollectionMode::Background => storage.collect_garbage(&handle.id, get_roots)?,
+                CollectionMode::Exhaustive => {
+                    storage.collect_all_garbage(&handle.id, get_roots, PIN_TIMEOUT)?
+                }
             };
             collector.context.counters.collections.inc();
             // A request still pins objects, or the deletion happened during the collection.
@@ -158,6 +108,41 @@ impl Collector {
         let mut batch = StateBatch::new();
         batch.schedule_collection(due_time);
         self.context.storage.append_batch(repository, batch);
+    }
+
+    /// Runs while the store tracks new pins, so an object that becomes a root later is traced as well.
+    fn list_roots(&self, handle: &ReplicaHandle, retention: Duration) -> io::Result<Vec<ObjectId>> {
+        let replica = handle.lock_replica();
+        let (registers, mut roots) = (replica.get_registers().clone(), replica.collect_vote_oids());
+        let (last_position, now) = (replica.get_last_position(), self.context.get_system_time());
+        drop(replica);
+        // The objects of a vote become garbage if its transaction fails.
+        let vote_time = (!roots.is_empty()).then_some(now);
+        roots.extend(registers.iterate_prefix("").filter_map(|(_, register)| register.get_oid()));
+
+        let storage = &self.context.storage;
+        storage.block_until_indexed(last_position)?;
+        let keeps_history =
+            !retention.is_zero() && !is_deletion_marker(&ROOT_NAME, registers.get_value(ROOT_NAME.as_str()));
+        let is_expired = |time| !keeps_history || now.duration_since(time).is_ok_and(|age| age >= retention);
+        let history = prune_history(storage, &handle.id, is_expired)?;
+        if let Some(oldest_time) = history.oldest_time.or(vote_time) {
+            self.schedule_collection(&handle.id, oldest_time + self.context.config.retention);
+        }
+        if let Some(expiry_time) = read_expiry_time(&self.context, &handle.id)? {
+            // The interval between the attempts of an overdue expiry doubles.
+            self.schedule_collection(
+                &handle.id,
+                expiry_time + 2 * now.duration_since(expiry_time).unwrap_or_default(),
+            );
+        }
+        if let Some((_, tip)) = self.find_default_branch(&handle.id)?
+            && let Some(index) = roots.iter().position(|root| *root == tip)
+        {
+            roots.swap(0, index);
+        }
+        roots.extend(history.oids);
+        Ok(roots)
     }
 
     pub(crate) async fn run_collections(self: Arc<Self>, repositories: Arc<Repositories>) {

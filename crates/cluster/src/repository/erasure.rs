@@ -8,6 +8,7 @@ use futures_util::future::join_all;
 use refquorum_git::CacheKey;
 use refquorum_placement::{ClusterMap, INITIAL_EPOCH, Node};
 use refquorum_replication::Selector;
+use refquorum_transport::RequestError;
 use refquorum_types::{GroupId, NodeId, RepositoryId};
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
@@ -17,7 +18,7 @@ use super::collection::{CollectionMode, Collector};
 use crate::environment::BlockingPool;
 use crate::membership::list_quarantine_directories;
 use crate::replica_host::ReadOptions;
-use crate::rpc::{CallError, Router, Rpc, RpcResult, Service};
+use crate::rpc::{Router, Rpc, RpcResult, Service};
 use crate::{Error, NodeContext, Repository, Result};
 
 /// How long a node waits to vote in a group whose data it holds, or to have removed that data.
@@ -152,7 +153,7 @@ impl Collector {
         let call_node = async |node: NodeId| {
             let result = match self.context.is_node_responsive(node) {
                 true => self.call_node(node, request.clone()).await.map_err(|error| match error {
-                    CallError::Peer { error, .. } => error.to_string(),
+                    RequestError::MaybeSent { reason, .. } => reason,
                     error => error.to_string(),
                 }),
                 false => Err("unreachable".into()),
@@ -197,7 +198,7 @@ impl Collector {
     fn erase_local_bytes(&self, repositories: &[RepositoryId]) -> RpcResult<()> {
         self.context.storage.erase_dead_bytes(repositories)?;
         for repository in repositories {
-            self.replicas.transfer.object_cache.remove_repository(CacheKey::from_repository(repository))?;
+            self.replicas.transfer.object_cache.remove_repository(CacheKey::from_repository(repository));
         }
         match list_quarantine_directories(&self.context.config.data_directory)?.first() {
             Some(path) => Err(format!("the damaged data in {} may contain them", path.display()).into()),

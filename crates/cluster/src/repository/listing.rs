@@ -70,7 +70,6 @@ impl Repositories {
         start_after: Option<RepositoryName>,
         limit: usize,
     ) -> Result<RepositoryPage> {
-        self.context.membership.check_cluster_conflict()?;
         let map = self.context.require_map()?;
         let request = ListNames { prefix: prefix.into(), start_after, limit };
         let nodes =

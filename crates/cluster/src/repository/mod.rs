@@ -2,7 +2,6 @@
 
 mod access;
 pub(crate) mod audit;
-mod base_packs;
 pub(crate) mod catalog;
 pub(crate) mod claims;
 mod clone_tips;
@@ -10,7 +9,6 @@ mod collection;
 mod erasure;
 pub(crate) mod history;
 mod inspection;
-pub(crate) mod landing;
 mod listing;
 mod packing;
 mod push;
@@ -19,6 +17,7 @@ mod receipts;
 mod snapshot;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 pub use self::audit::UnclonableRef;
 use self::catalog::NameCache;
@@ -32,7 +31,7 @@ pub use self::erasure::ReplicaErasure;
 pub use self::history::{HistoryCursor, HistoryPage, RefChange};
 pub use self::inspection::{ReplicaDescription, ReplicaState};
 pub use self::listing::RepositoryPage;
-pub use self::push::{MAX_INLINE_PACK_SIZE, PushedPack, RefError, RefUpdate};
+pub use self::push::{MAX_INLINE_PACK_SIZE, RefError, RefUpdate};
 pub use self::reads::Repository;
 pub use self::receipts::{Receipt, RequestDigest};
 pub use self::snapshot::RefSnapshot;
@@ -50,8 +49,9 @@ pub struct Repositories {
     collector: Arc<Collector>,
     names: NameCache,
     clone_tips: CloneTips,
-    sequence_samples: landing::SequenceSamples,
     large_update_bytes: tokio::sync::Semaphore,
+    /// Set by the server while one repository has hot writes and another one has requests.
+    pub has_contention: Arc<AtomicBool>,
 }
 
 impl Service for Repositories {
@@ -65,7 +65,6 @@ impl Service for Repositories {
         router.add_rpc::<catalog::expiry::CheckExpiry>(self);
         router.add_rpc::<clone_tips::RecordCloneTips>(self);
         router.add_rpc::<inspection::InspectReplica>(self);
-        router.add_rpc::<landing::LandChange>(self);
         router.add_rpc::<listing::ListNames>(self);
         router.add_rpc::<history::FindObjects>(self);
         router.add_rpc::<history::ListEntries>(self);
@@ -82,16 +81,14 @@ impl Repositories {
             names: NameCache::default(),
             large_update_bytes: tokio::sync::Semaphore::new(push::MAX_LARGE_SIZE_IN_FLIGHT),
             clone_tips: CloneTips::default(),
-            sequence_samples: landing::SequenceSamples::new(&replicas.context),
+            has_contention: Arc::default(),
             replicas,
         }
     }
 
     pub(crate) fn start_tasks(self: &Arc<Self>) {
         self.context.spawn_task(self.clone().run_audits());
-        let (sender, packed_repositories) = tokio::sync::mpsc::unbounded_channel();
-        self.context.spawn_task(self.collector.clone().run_packing(sender));
-        self.context.spawn_task(self.collector.clone().run_base_pack_updates(packed_repositories));
+        self.context.spawn_task(self.collector.clone().run_packing());
         self.context.spawn_task(self.collector.clone().run_collections(self.clone()));
     }
 }

@@ -5,9 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use refquorum_types::{ObjectId, RefName, RepositoryId};
-use tokio::sync::mpsc::UnboundedSender;
 
-use super::catalog::{MutableSettings, ROOT_NAME};
 use super::collection::Collector;
 use crate::environment::BlockingPool;
 use crate::replica_host::{ReplicaHandle, read_stored_value};
@@ -15,43 +13,38 @@ use crate::replica_host::{ReplicaHandle, read_stored_value};
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Collector {
-    pub(super) async fn run_packing(self: Arc<Self>, packed_repositories: UnboundedSender<RepositoryId>) {
+    pub(super) async fn run_packing(self: Arc<Self>) {
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
             for repository in self.context.storage.list_due_packings() {
                 // During a seat copy, the objects arrive before the refs.
-                let is_voter = self.context.membership.get_voting_group(repository.group).is_some();
-                if !is_voter && !self.context.storage.has_damaged_pack_index(&repository) {
+                if self.context.membership.get_voting_group(repository.group).is_none() {
                     continue;
                 }
                 let (collector, id) = (self.clone(), repository.clone());
-                let pack_objects = move || match collector.context.storage.open_objects(&id) {
-                    objects if is_voter => objects.run_due_packing(collector.find_default_branch(&id)?),
-                    objects => objects.run_due_repairs(),
+                let pack_objects = move || {
+                    collector
+                        .context
+                        .storage
+                        .open_objects(&id)
+                        .run_due_packing(collector.find_default_branch(&id)?)
                 };
                 if let Err(error) = self.context.run_in_pool(BlockingPool::NormalPriority, pack_objects).await
                 {
                     tracing::warn!(?repository, %error, "cannot pack objects");
                 }
-                _ = packed_repositories.send(repository);
             }
         }
     }
 
-    /// Returns the name and the indexed value of the default branch. The initial name is in the catalog, so it is a guess
-    /// until this node has served a request for the repository. A wrong guess costs only time.
+    /// Returns the name and the indexed value of the default branch. The name is in the catalog, so it is a guess until
+    /// this node has served a request for the repository. A wrong guess costs only time.
     pub(super) fn find_default_branch(
         &self,
         repository: &RepositoryId,
     ) -> io::Result<Option<(RefName, ObjectId)>> {
         let (storage, handle) = (&self.context.storage, self.replicas.table.find_replica(repository));
-        let known_name = match handle {
-            Some(handle) => handle.find_default_branch(),
-            None => {
-                let root = read_stored_value(storage, repository, &ROOT_NAME)?;
-                MutableSettings::from_root(root.as_ref()).default_branch
-            }
-        };
+        let known_name = handle.and_then(|handle| handle.default_branch.get().cloned());
         let names = match known_name.or(storage.open_objects(repository).get_packed_branch()?) {
             Some(name) => vec![name],
             None => ReplicaHandle::USUAL_DEFAULT_BRANCHES.map(RefName::from_trusted).into(),

@@ -1,21 +1,17 @@
 //! Reads of one repository.
 
 use std::any::Any;
-use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use refquorum_git::ObjectReader;
-use refquorum_replication::{Priority, ReadError, Registers, Selector};
-use refquorum_scheduler::{Phase, start_phase};
+use refquorum_replication::{Priority, ReadError, Registers, Selector, Value};
 use refquorum_storage::Pin;
 use refquorum_types::{NodeId, ObjectFormat, ObjectId, RefName, RefTarget, RepositoryId, RepositoryName};
 use smallvec::SmallVec;
 
 use super::Repositories;
-use super::catalog::{CatalogEntry, OpenedRoot, ROOT_NAME};
-use crate::event_feed::{Annotation, EventKind};
+use super::catalog::{CatalogEntry, ROOT_NAME};
 use crate::replica_host::register::select_register;
 use crate::replica_host::{Event, ReadOptions, ReplicaHandle};
 use crate::{Error, ProxiedWrite, RefSnapshot, Result};
@@ -31,18 +27,15 @@ pub struct Repository {
     pub(crate) repositories: Arc<Repositories>,
     pub(crate) handle: Arc<ReplicaHandle>,
     pub(crate) entry: Arc<CatalogEntry>,
-    pub(crate) root: Arc<OpenedRoot>,
     pub(crate) hop_count: u8,
     pub(crate) proxied_write: Option<ProxiedWrite>,
-    pub(crate) token_ids: [Option<u128>; 2],
-    /// Recorded in the history and the events of updates.
-    pub subject: Option<Arc<str>>,
+    pub(crate) token_id: Option<u128>,
     /// See [`Self::set_write_prefixes`].
     pub(crate) limited_prefixes: smallvec::SmallVec<[Arc<str>; 1]>,
+    /// Set by [`Self::confirm_all_refs`].
+    pub(crate) has_full_barrier: bool,
     /// Set for an administrator's import. See [`refquorum_git::Limits::allows_unordered_trees`].
     pub allows_unordered_trees: bool,
-    /// Lets updates rewrite and delete protected refs.
-    pub ignores_protection: bool,
 }
 
 impl Repository {
@@ -56,12 +49,6 @@ impl Repository {
         self.hop_count
     }
 
-    /// Returns the annotation of a transaction that changes refs. Without it, the change has no event.
-    pub(crate) fn build_annotation(&self) -> Bytes {
-        let annotation = Annotation::new(&self.repositories.context, EventKind::Ref, self.get_name());
-        Annotation { subject: self.subject.clone(), ..annotation }.encode_bytes()
-    }
-
     pub fn get_name(&self) -> &RepositoryName {
         &self.entry.name
     }
@@ -70,9 +57,8 @@ impl Repository {
         &self.entry.repository
     }
 
-    /// A read or an update fails with [`Error::Moved`] if it finds another default branch.
     pub fn get_default_branch(&self) -> &RefName {
-        self.root.settings.default_branch.as_ref().unwrap_or(&self.entry.default_branch)
+        &self.entry.default_branch
     }
 
     pub fn get_object_format(&self) -> ObjectFormat {
@@ -128,10 +114,13 @@ impl Repository {
         self.hop_count >= 2
     }
 
+    pub(crate) fn has_valid_root(&self) -> bool {
+        self.check_root(&self.handle.get_registers()).is_ok()
+    }
+
     pub(crate) fn check_root(&self, registers: &Registers) -> Result<()> {
-        let root = self.decode_root(registers);
-        let default_branch = root.settings.default_branch.as_ref().unwrap_or(&self.entry.default_branch);
-        if root.is_valid && default_branch == self.get_default_branch() { Ok(()) } else { Err(Error::Moved) }
+        let root = registers.get_value(ROOT_NAME.as_str()).and_then(Value::get_data);
+        if self.entry.is_valid(root) { Ok(()) } else { Err(Error::Moved) }
     }
 
     /// Returns a snapshot in which the selected refs are at least as new as every update that was
@@ -145,16 +134,16 @@ impl Repository {
         self.run_read(selectors, &[], ReadOptions { is_deferrable: true, ..self.get_read_options() }).await
     }
 
-    /// Proves that the repository still has its name. Unlike a read, it tolerates a new default branch.
-    pub async fn confirm_name(&self) -> Result<()> {
-        match self.read_refs([]).await {
-            Err(Error::Moved) if self.decode_root(&self.handle.get_registers()).is_valid => Ok(()),
-            result => result.map(drop),
-        }
-    }
-
     pub async fn read_all_refs(&self) -> Result<RefSnapshot> {
         self.read_refs([Selector::Prefix("".into())]).await
+    }
+
+    /// Reads all refs after a write's request has arrived, so that the write needs no barrier of its own,
+    /// and does not fail with [`Error::Elsewhere`].
+    pub async fn confirm_all_refs(&mut self) -> Result<()> {
+        self.read_all_refs().await?;
+        self.has_full_barrier = true;
+        Ok(())
     }
 
     /// Like [`Self::read_refs`], and meanwhile prepares a ballot for each of `scopes`, so that the push that
@@ -178,7 +167,6 @@ impl Repository {
         scopes: &[RefName],
         options: ReadOptions,
     ) -> Result<RefSnapshot> {
-        let _timer = start_phase(Phase::Barrier);
         // Each remaining selector covers the root register.
         selectors.retain(|selector| match selector {
             Selector::Name(name) => ROOT_NAME.covers_name(name.as_str()),
@@ -220,32 +208,13 @@ impl Repository {
     }
 
     /// Waits until the ref differs from `known_oid` or `timeout` has passed, and returns its current value.
-    /// The caller must check its token afterwards.
     pub async fn wait_for_change(
         &self,
         name: &RefName,
         known_oid: Option<ObjectId>,
         timeout: Duration,
     ) -> Result<Option<RefTarget>> {
-        let (deadline, mut repository) = (tokio::time::Instant::now() + timeout, self.clone());
-        loop {
-            match repository.wait_until_deadline(name, known_oid, deadline).await {
-                // A new default branch must not restart the timeout.
-                Err(Error::Moved) => match repository.decode_root(&self.handle.get_registers()) {
-                    Cow::Owned(root) if root.is_valid => repository.root = root,
-                    _ => return Err(Error::Moved),
-                },
-                result => return result,
-            }
-        }
-    }
-
-    async fn wait_until_deadline(
-        &self,
-        name: &RefName,
-        known_oid: Option<ObjectId>,
-        deadline: tokio::time::Instant,
-    ) -> Result<Option<RefTarget>> {
+        let deadline = tokio::time::Instant::now() + timeout;
         loop {
             let signal = self.watch_register(name).await;
             let change = signal.notified();
@@ -272,7 +241,7 @@ impl Repository {
                 && target.map(|target| target.oid) != known_oid
                 && self.check_root(&local.0).is_ok()
             {
-                return self.confirm_revocations().await.map(|()| target);
+                return self.check_token().await.map(|()| target);
             }
         }
     }

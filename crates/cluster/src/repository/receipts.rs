@@ -23,7 +23,7 @@ const RECEIPT_RETENTION: Duration = Duration::from_hours(24);
 const SWEPT_REGISTER_COUNT: usize = 8;
 
 /// Identifies a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RequestDigest([u8; 16]);
 
 impl RequestDigest {
@@ -168,9 +168,7 @@ impl Repository {
             let guard =
                 Guard { expected: registers.get_value(hashed_name.as_str()).cloned(), name: hashed_name };
             let (updates, pack) = (std::slice::from_ref(update), Some(PackData::Memory(pack.clone())));
-            let results = self
-                .update_refs_and_registers(updates, commands, Some(guard), true, pack.map(Into::into))
-                .await?;
+            let results = self.update_refs_and_registers(updates, commands, Some(guard), true, pack).await?;
             if let Some(result) = find_final_result(results) {
                 return Ok(result);
             }

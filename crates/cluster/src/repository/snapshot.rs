@@ -3,8 +3,6 @@
 use refquorum_replication::{Register, Registers, Value};
 use refquorum_types::{RefName, RefTarget};
 
-use super::catalog::{MutableSettings, ROOT_NAME};
-
 /// An immutable view that shows each atomic update entirely or not at all. Cloning it is cheap.
 /// It is current only for the refs that its read selected.
 #[derive(Clone, Debug, Default)]
@@ -15,10 +13,6 @@ fn select_ref<'a>((name, register): (&'a RefName, &'a Register)) -> Option<(&'a 
 }
 
 impl RefSnapshot {
-    pub fn get_settings(&self) -> MutableSettings {
-        MutableSettings::from_root(self.0.get_value(ROOT_NAME.as_str()))
-    }
-
     pub fn get_ref(&self, name: &str) -> Option<RefTarget> {
         self.0.get_value(name).and_then(Value::get_target)
     }

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mio::event::Event;
@@ -10,7 +9,6 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use refquorum_types::NodeId;
 
-use super::degradation::DegradedLink;
 use super::pipe::Pipe;
 use super::socket::configure_socket;
 use crate::Partition;
@@ -70,12 +68,6 @@ impl Connection {
 
     pub fn apply_partition(&mut self, partition: &Partition) {
         self.is_partitioned = partition.separates_nodes(self.route.source, self.route.destination);
-    }
-
-    pub fn apply_link_fault(&mut self, link: &Arc<DegradedLink>) {
-        let Route { source, destination, round_trip, .. } = self.route;
-        self.forward_pipe.degradation = link.create_degradation(source, destination, round_trip);
-        self.backward_pipe.degradation = link.create_degradation(destination, source, round_trip);
     }
 
     pub fn record_readiness(&mut self, event: &Event) {

@@ -5,7 +5,6 @@
 //! `journal/delay-proxy.md` has the measured accuracy.
 
 mod connection;
-mod degradation;
 mod pipe;
 pub(crate) mod shards;
 mod socket;
@@ -14,7 +13,6 @@ mod tests;
 mod worker;
 
 use std::collections::HashMap;
-use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -28,11 +26,10 @@ use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use self::connection::{Connection, Route};
-use self::degradation::DegradedLink;
 use self::worker::{Command, WorkerHandle};
+use crate::Partition;
 use crate::node_config::get_core_count;
 use crate::up::report_event;
-use crate::{LinkFault, Partition};
 
 /// The site that is `far_rtt` away from every other site.
 const FAR_SITE: &str = "far";
@@ -103,20 +100,9 @@ impl DelayProxy {
     /// Holds all traffic across `partition`, and releases any other held traffic.
     /// No byte crosses the partition after this returns.
     pub fn set_partition(&self, partition: &Partition) -> io::Result<()> {
-        self.run_on_workers(|guard| Command::SetPartition(partition.clone(), guard))
-    }
-
-    /// Replaces any earlier link fault, for the bytes that arrive from now on.
-    pub fn set_link_fault(&self, fault: &LinkFault) -> io::Result<()> {
-        let link = DegradedLink::new(fault.clone());
-        self.run_on_workers(|guard| Command::SetLinkFault(link.clone(), guard))
-    }
-
-    /// Returns when every worker has dropped the sender in its command.
-    fn run_on_workers(&self, create_command: impl Fn(mpsc::Sender<Infallible>) -> Command) -> io::Result<()> {
         let (completion_guard, completion) = mpsc::channel();
         for worker in self.0.frame_pool.workers.iter().chain(&self.0.http_pool.workers) {
-            worker.send_command(create_command(completion_guard.clone()))?;
+            worker.send_command(Command::SetPartition(partition.clone(), completion_guard.clone()))?;
         }
         drop(completion_guard);
         let Err(mpsc::RecvError) = completion.recv();

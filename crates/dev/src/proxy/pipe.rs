@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
 
-use super::degradation::{Degradation, MAX_CHUNK_SIZE};
 use super::socket::read_with_age;
 
 /// The time that the proxy itself adds to a delayed message: a timer wake-up and a write.
@@ -23,14 +22,11 @@ const MAX_CAPACITY: usize = 64 * 1024 * 1024;
 struct Chunk {
     deadline: Instant,
     length: usize,
-    /// Whether it is lost, and no later chunk has shown that to the sender.
-    awaits_timeout: bool,
 }
 
 pub(super) struct Pipe {
     delay: Duration,
     capacity: usize,
-    pub degradation: Option<Degradation>,
     bytes: VecDeque<u8>,
     /// The chunks that are not yet due. They cover `bytes[due_length..]`.
     chunks: VecDeque<Chunk>,
@@ -49,7 +45,6 @@ impl Pipe {
             delay: one_way_delay.saturating_sub(HOP_COST),
             capacity: ((one_way_delay.as_secs_f64() * MAX_BYTES_PER_SECOND) as usize)
                 .clamp(MIN_CAPACITY, MAX_CAPACITY),
-            degradation: None,
             bytes: VecDeque::new(),
             chunks: VecDeque::new(),
             due_length: 0,
@@ -62,24 +57,9 @@ impl Pipe {
     }
 
     /// Queues `bytes`, or the end of the stream if `bytes` is empty.
-    pub fn push_chunk(&mut self, bytes: &[u8], mut send_time: Instant) {
-        let mut awaits_timeout = false;
-        if let Some(degradation) = &mut self.degradation {
-            let transmission = degradation.transmit_chunk(bytes.len(), send_time);
-            (send_time, awaits_timeout) = (transmission.send_time, transmission.awaits_timeout);
-            let lost_chunks =
-                self.chunks.iter_mut().rev().take_while(|chunk| chunk.awaits_timeout && !awaits_timeout);
-            for chunk in lost_chunks {
-                chunk.deadline = chunk.deadline.min(transmission.earlier_retransmission_time + self.delay);
-                chunk.awaits_timeout = false;
-            }
-        }
+    pub fn push_chunk(&mut self, bytes: &[u8], send_time: Instant) {
         self.bytes.extend(bytes);
-        self.chunks.push_back(Chunk {
-            deadline: send_time + self.delay,
-            length: bytes.len(),
-            awaits_timeout,
-        });
+        self.chunks.push_back(Chunk { deadline: send_time + self.delay, length: bytes.len() });
         self.has_read_end |= bytes.is_empty();
     }
 
@@ -102,9 +82,7 @@ impl Pipe {
 
     pub fn can_read(&self) -> bool {
         let used_size = self.bytes.len() + self.chunks.len() * size_of::<Chunk>();
-        let capacity =
-            self.degradation.as_ref().map_or(usize::MAX, Degradation::get_capacity).min(self.capacity);
-        self.is_readable && !self.has_read_end && !self.is_finished && used_size < capacity
+        self.is_readable && !self.has_read_end && !self.is_finished && used_size < self.capacity
     }
 
     /// Returns the deadline of the next chunk, unless delivery is waiting for the destination.
@@ -117,7 +95,6 @@ impl Pipe {
         if !self.can_read() {
             return;
         }
-        let buffer = if self.degradation.is_some() { &mut buffer[..MAX_CHUNK_SIZE] } else { buffer };
         match read_with_age(source, buffer) {
             Ok((length, age)) => {
                 self.is_readable = length == buffer.len() || self.is_source_closing;

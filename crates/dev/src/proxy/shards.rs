@@ -14,8 +14,8 @@ use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
 use super::DelayProxy;
+use crate::Partition;
 use crate::process::spawn_dependent_process;
-use crate::{LinkFault, Partition};
 
 /// Two sockets for each of one frame connection and three HTTP connections.
 const DESCRIPTORS_PER_ORDERED_PAIR: u64 = 8;
@@ -31,7 +31,6 @@ enum Request {
     SetSite { node_name: String, site: String },
     AddListener { node_name: String, listen_address: SocketAddr, node_address: SocketAddr },
     SetPartition(Partition),
-    SetLinkFault(LinkFault),
 }
 
 impl Request {
@@ -42,7 +41,6 @@ impl Request {
                 proxy.add_listener(node_name, *listen_address, *node_address)?;
             }
             Self::SetPartition(partition) => proxy.set_partition(partition)?,
-            Self::SetLinkFault(fault) => proxy.set_link_fault(fault)?,
         }
         Ok(())
     }
@@ -125,10 +123,6 @@ impl ShardedProxy {
         self.broadcast_request(&Request::SetPartition(partition))
     }
 
-    pub fn set_link_fault(&mut self, fault: LinkFault) -> Result<()> {
-        self.broadcast_request(&Request::SetLinkFault(fault))
-    }
-
     fn broadcast_request(&mut self, request: &Request) -> Result<()> {
         self.shards.iter_mut().try_for_each(|shard| shard.execute_request(request))
     }
@@ -136,7 +130,7 @@ impl ShardedProxy {
 
 /// Runs `dev proxy` until its standard input ends.
 pub(crate) fn run_shard(near_rtt: Duration, far_rtt: Duration) -> Result<()> {
-    refquorum_config::raise_descriptor_limit()?;
+    crate::raise_descriptor_limit()?;
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let _guard = runtime.enter();
     let proxy = DelayProxy::start_threads(near_rtt, far_rtt)?;

@@ -174,19 +174,3 @@ fn closes_connections_to_stopped_nodes_and_from_unknown_nodes() {
     let proxy_address = fixture.nodes.remove("far-1").unwrap().0;
     assert_eq!(read_to_end(&mut open_connection("east-1", proxy_address)), b"");
 }
-
-#[test]
-fn delivers_every_byte_over_a_degraded_link_no_faster_than_its_limit() {
-    let fixture = Fixture::new();
-    let (mut client, mut server) = fixture.connect_nodes("east-1", "west-1");
-    let (nodes, peers) = (vec!["west-1".into()], vec!["east-1".into()]);
-    let fault = LinkFault { nodes, peers, loss_percent: 2.0, megabits_per_second: Some(8.0) };
-    fixture.proxy.set_link_fault(&fault).unwrap();
-    let (start_time, mut expected) = (Instant::now(), vec![0; 300_000]);
-    SmallRng::seed_from_u64(1).fill_bytes(&mut expected);
-    std::thread::scope(|scope| {
-        scope.spawn(|| client.write_all(&expected).and_then(|()| client.shutdown(Shutdown::Write)).unwrap());
-        assert!(read_to_end(&mut server) == expected);
-    });
-    assert!(start_time.elapsed() >= Duration::from_millis(295), "{:?}", start_time.elapsed());
-}

@@ -16,7 +16,6 @@ use rustix::time::{
 use slab::Slab;
 
 use super::connection::{Connection, get_connection_index};
-use super::degradation::DegradedLink;
 use crate::Partition;
 
 const COMMAND_TOKEN: Token = Token(usize::MAX);
@@ -32,7 +31,6 @@ pub(super) enum Command {
     AddConnection(Box<Connection>),
     /// The worker drops the sender when it has applied the partition.
     SetPartition(Partition, Sender<Infallible>),
-    SetLinkFault(Arc<DegradedLink>, Sender<Infallible>),
     Exit,
 }
 
@@ -57,7 +55,6 @@ impl WorkerHandle {
             timer_deadline: None,
             commands,
             partition: Partition::default(),
-            degraded_link: Arc::default(),
             entries: Slab::new(),
             deadlines: BTreeSet::new(),
             ready_indexes: Vec::new(),
@@ -98,7 +95,6 @@ struct Worker {
     timer_deadline: Option<Instant>,
     commands: Receiver<Command>,
     partition: Partition,
-    degraded_link: Arc<DegradedLink>,
     entries: Slab<Entry>,
     deadlines: BTreeSet<(Instant, usize)>,
     /// Connections to serve in the next iteration.
@@ -174,7 +170,6 @@ impl Worker {
             match self.commands.try_recv() {
                 Ok(Command::AddConnection(mut connection)) => {
                     connection.apply_partition(&self.partition);
-                    connection.apply_link_fault(&self.degraded_link);
                     let vacant_entry = self.entries.vacant_entry();
                     if connection.register_source(self.poll.registry(), vacant_entry.key()).is_ok() {
                         self.ready_indexes.push(vacant_entry.key());
@@ -187,13 +182,6 @@ impl Worker {
                         self.ready_indexes.push(index);
                     }
                     self.partition = partition;
-                }
-                Ok(Command::SetLinkFault(link, _completion_guard)) => {
-                    for (index, entry) in &mut self.entries {
-                        entry.connection.apply_link_fault(&link);
-                        self.ready_indexes.push(index);
-                    }
-                    self.degraded_link = link;
                 }
                 Err(TryRecvError::Empty) => return true,
                 Ok(Command::Exit) | Err(TryRecvError::Disconnected) => return false,

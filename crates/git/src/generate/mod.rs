@@ -1,46 +1,46 @@
 //! Generates packs.
 //!
-//! 1. The commit graph selects the commits that the receiver lacks.
+//! 1. `commits` selects the commits that the receiver lacks.
 //! 2. `objects` lists their new trees and blobs, from the cached tree diffs of `changes`.
 //! 3. `writer` copies stored entries, and encodes an entry only if its base cannot be used.
 //!
-//! A pack with packed commits starts with a `history_prefix`, and a shallow clone with a
-//! `base_pack`. These steps then produce only the rest.
+//! A clone starts with a `history_prefix`, or without history packs with an `inventory`, and a depth-1 clone with a
+//! cached `base_pack`. These steps then produce only the rest.
 
+mod base_cache;
 mod base_pack;
 mod changes;
+mod commits;
 mod entries;
 mod filter;
 mod history_prefix;
+mod inventory;
 mod objects;
 mod peer;
 mod sharing;
 mod writer;
 
-use std::cell::Cell;
 use std::io::Write;
-use std::sync::Arc;
 
-pub use base_pack::BasePackOptions;
-use base_pack::TreeClosure;
-pub(crate) use base_pack::{BasePackCache, Difference};
+pub(crate) use base_cache::BasePackCache;
+pub use base_cache::BasePackOptions;
 pub(crate) use changes::CommitChanges;
+pub(crate) use commits::CommitGraph;
 pub(crate) use entries::{EntryVariant, LoadedEntry, cache_stored_entry};
 pub use filter::Filter;
 use history_prefix::HistoryPrefix;
+use inventory::{Inventory, WorkBudget};
 use objects::{ObjectList, list_objects};
 pub use peer::{
-    HistoryNode, SpooledEntries, charge_peer_pack, list_history, read_peer_pack, write_peer_pack,
+    HistoryNode, SpooledEntries, SpooledPeerPack, charge_peer_pack, list_history, read_peer_pack,
+    write_peer_pack, write_scanned_peer_pack,
 };
-pub(crate) use peer::{copy_stream, encode_header, encode_record, read_bytes, read_record};
 use refquorum_types::ObjectId;
 pub(crate) use sharing::{SharedPack, find_shared_pack, write_shared_pack};
 use writer::{EntryFormat, PackOutput, write_entries};
 
-use crate::graph::CommitSelection;
 use crate::pack::encode_pack_header;
-use crate::upload_pack::TagIndex;
-use crate::{CommitGraph, Error, ObjectKind, ObjectReader, OidSet, Result};
+use crate::{Error, ObjectKind, ObjectReader, OidSet, Result};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct PackOptions {
@@ -66,45 +66,22 @@ pub(crate) struct PackSpecification {
     pub(crate) has_exact_boundary: bool,
     /// Commits whose parents are followed neither from wants nor from haves.
     pub(crate) shallow_commits: Vec<ObjectId>,
-    /// A tag is included if its target is.
-    pub(crate) optional_tags: Option<Arc<TagIndex>>,
+    /// Annotated tags and their peeled targets. A tag is included if its target is.
+    pub(crate) optional_tags: Vec<(ObjectId, ObjectId)>,
     pub(crate) options: PackOptions,
 }
 
 impl PackSpecification {
-    fn select_commits<'a>(
-        &self,
-        reader: &'a ObjectReader<'a>,
-        output: &mut PackOutput<'_>,
-    ) -> Result<(CommitGraph<'a>, CommitSelection)> {
-        let (wants, haves) = (peel_to_commits(reader, &self.wants)?, peel_to_commits(reader, &self.haves)?);
-        let mut graph = CommitGraph::with_shallow_commits(reader, &self.shallow_commits);
-        let selection = match self.has_exact_boundary {
-            true => graph.select_until_boundary(&wants, &haves, &mut || output.keep_alive())?,
-            false => graph.select_commits(&wants, &haves, &mut || output.keep_alive())?,
-        };
-        Ok((graph, selection))
+    fn is_full_clone(&self) -> bool {
+        self.haves.is_empty() && self.shallow_commits.is_empty() && self.options.filter == Filter::NONE
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Holder {
-    Pack,
-    Receiver,
-}
-
-/// Entries that start a pack. With the receiver's objects, they are closed under delta bases, and under the links that
-/// the filter keeps.
+/// Entries that start a pack. Their objects are closed under delta bases, and under the links that the filter keeps.
 trait PackPrefix {
     fn count_objects(&self) -> usize;
 
-    fn count_copied_bytes(&self) -> u64;
-
-    fn find_object(&self, oid: &ObjectId) -> Result<Option<Holder>>;
-
-    fn visit_commits(&self, _visit_commit: &mut dyn FnMut(ObjectId)) -> Result<()> {
-        Ok(())
-    }
+    fn has_object(&self, oid: &ObjectId) -> Result<bool>;
 
     fn copy_entries(&self, output: &mut PackOutput<'_>) -> Result<()>;
 }
@@ -124,49 +101,42 @@ pub fn write_pack(
         options: *options,
         ..PackSpecification::default()
     };
-    generate_pack(reader, &specification, &Cell::default(), output)
+    generate_pack(reader, &specification, output)
 }
 
-/// Sets `min_size` before the first byte, if part of the pack's size is known.
 fn generate_pack(
     reader: &ObjectReader<'_>,
     specification: &PackSpecification,
-    min_size: &Cell<u64>,
     output: &mut dyn Write,
 ) -> Result<()> {
     let reader = &ObjectReader { caches_entries: true, ..*reader };
-    let mut output = PackOutput::new(Some(reader.get_object_format()), output);
-    let (mut graph, mut selection) = specification.select_commits(reader, &mut output)?;
-    if specification.haves.is_empty()
-        && specification.shallow_commits.is_empty()
-        && graph.open_stored_graph()?.is_none()
-    {
-        reader.source.report_unpacked_clone();
+    let base_pack =
+        reader.cache.base_packs.as_ref().map(|cache| cache.load_pack(reader, specification, output));
+    let (options, mut output) =
+        (&specification.options, PackOutput::new(Some(reader.get_object_format()), output));
+    if let Some(base_pack) = base_pack.transpose()?.flatten() {
+        let list = list_objects(reader, specification, Some(&*base_pack), &mut || output.keep_alive())?;
+        base_pack.record_increment(list.objects.len());
+        return write_listed_pack(reader, &list, options, output);
     }
-    let prefix: Option<Box<dyn PackPrefix>> =
-        match HistoryPrefix::from_runs(reader, &mut graph, &mut selection.packed, specification)? {
-            Some(history) => Some(Box::new(history)),
-            None => load_shallow_closure(reader, specification, &graph, &selection, &mut output)?
-                .map(|closure| Box::new(closure) as _),
-        };
-    min_size.set(prefix.as_ref().map_or(0, |prefix| prefix.count_copied_bytes()));
-    let list = list_objects(reader, specification, (graph, selection), prefix.as_deref(), &mut output)?;
-    write_listed_pack(reader, &list, &specification.options, output)
-}
-
-/// Returns the closure of the first tree of a shallow clone.
-fn load_shallow_closure<'a>(
-    reader: &ObjectReader<'a>,
-    specification: &PackSpecification,
-    graph: &CommitGraph<'_>,
-    selection: &CommitSelection,
-    output: &mut PackOutput<'_>,
-) -> Result<Option<TreeClosure<'a>>> {
-    let commit = selection.nodes.iter().map(|index| graph.get_node(*index)).find(|node| node.is_shallow);
-    let cache = reader.cache.base_packs.as_ref().filter(|_| specification.haves.is_empty());
-    let Some((cache, commit)) = cache.zip(commit) else { return Ok(None) };
-    let tree = reader.load_commit(&commit.oid, |commit| commit.tree)?;
-    cache.load_closure(reader, tree, specification.options.filter, output)
+    if let Some((prefix, rest)) = HistoryPrefix::select_prefix(reader, specification, &mut output)? {
+        let list = list_objects(reader, &rest, Some(&prefix), &mut || output.keep_alive())?;
+        return write_listed_pack(reader, &list, options, output);
+    }
+    let budget =
+        if specification.is_full_clone() { WorkBudget::from_store(reader)? } else { WorkBudget::UNLIMITED };
+    let list_all =
+        |count_work: &mut dyn FnMut() -> Result<()>| list_objects(reader, specification, None, count_work);
+    if budget.covers_count(specification.wants.len())
+        && let Some(list) = budget.run_limited(&mut output, list_all)?
+    {
+        return write_listed_pack(reader, &list, options, output);
+    }
+    let inventory =
+        Inventory::scan_store(reader, &specification.wants, options.use_offset_deltas, &mut output)?;
+    let tags = PackSpecification { optional_tags: specification.optional_tags.clone(), ..Default::default() };
+    let list = list_objects(reader, &tags, Some(&inventory), &mut || output.keep_alive())?;
+    write_listed_pack(reader, &list, options, output)
 }
 
 fn write_listed_pack(

@@ -9,19 +9,14 @@ use refquorum_types::ObjectId;
 
 use super::changes::{Change, CommitChanges, compute_changes, load_changes};
 use super::entries::{LoadedEntry, load_object_size, load_whole_entry};
-use super::writer::PackOutput;
-use super::{Filter, Holder, PackPrefix, PackSpecification, TypedOid, peel_to_commits};
+use super::{CommitGraph, Filter, PackPrefix, PackSpecification, TypedOid, peel_to_commits};
 use crate::cache::HeapSize;
-use crate::graph::{CommitGraph, CommitSelection};
 use crate::memory::PeakSize;
 use crate::object::TreeIterator;
-use crate::upload_pack::TagIndex;
 use crate::{BYTES_PER_OID, Error, ObjectKind, ObjectReader, OidMap, OidSet, Result};
 
 /// Number of the receiver's commits that replace the parents of a shallow commit.
 const MAX_REFERENCE_COMMIT_COUNT: usize = 2;
-/// More targets of tags are not looked up in a prefix.
-const MAX_PROBED_TARGET_COUNT: usize = 1024;
 /// The memory of a listed object, with its index and its state in the writer.
 const BYTES_PER_OBJECT: usize = 2 * size_of::<PackObject>() + BYTES_PER_OID;
 
@@ -51,12 +46,8 @@ impl ObjectList<'_> {
         }
     }
 
-    fn find_in_base(&self, oid: &ObjectId) -> Result<Option<Holder>> {
-        self.base.map_or(Ok(None), |base| base.find_object(oid))
-    }
-
     pub(super) fn is_in_base(&self, oid: &ObjectId) -> Result<bool> {
-        Ok(self.find_in_base(oid)?.is_some())
+        self.base.map_or(Ok(false), |base| base.has_object(oid))
     }
 
     /// Records an object of a parent commit. Parents are listed first, so it is in the pack or at the receiver.
@@ -83,15 +74,19 @@ struct Lister<'a, 'b> {
 pub(super) fn list_objects<'b>(
     reader: &ObjectReader<'_>,
     specification: &PackSpecification,
-    (mut graph, selection): (CommitGraph<'_>, CommitSelection),
     base: Option<&'b dyn PackPrefix>,
-    output: &mut PackOutput<'_>,
+    keep_alive: &mut dyn FnMut() -> Result<()>,
 ) -> Result<ObjectList<'b>> {
-    let (filter, keep_alive) = (specification.options.filter, &mut || output.keep_alive());
+    let filter = specification.options.filter;
     let have_commits = peel_to_commits(reader, &specification.haves)?;
-    let commits = graph.expand_selection(selection, keep_alive)?;
-    let has_earlier_objects = !have_commits.is_empty() || base.is_some();
-    let tracks_receiver_objects = has_earlier_objects && filter.depth_limit.is_none();
+    let want_commits = peel_to_commits(reader, &specification.wants)?;
+    let mut graph = CommitGraph::new(reader, &specification.shallow_commits);
+    let commits = match specification.has_exact_boundary {
+        true => graph.select_until_boundary(&want_commits, &have_commits, keep_alive)?,
+        false => graph.select_commits(&want_commits, &have_commits, None, keep_alive)?,
+    };
+
+    let tracks_receiver_objects = !have_commits.is_empty() && filter.depth_limit.is_none();
     let mut lister = Lister {
         reader,
         filter,
@@ -106,15 +101,17 @@ pub(super) fn list_objects<'b>(
     let requested_commits: OidSet = if filter.includes_kind(ObjectKind::Commit) {
         OidSet::default()
     } else {
-        peel_to_commits(reader, &specification.wants)?.into_iter().collect()
+        want_commits.into_iter().collect()
     };
     for node in commits.iter().map(|index| graph.get_node(*index)) {
         if filter.includes_kind(ObjectKind::Commit) || requested_commits.contains(&node.oid) {
             lister.list.add_object(node.oid, None);
         }
-        node.parents
-            .iter()
-            .for_each(|parent| _ = lister.list.add_receiver_object(graph.get_node(*parent).oid));
+        let parents = node.parents.iter().map(|parent| graph.get_node(*parent));
+        lister
+            .list
+            .receiver_oids
+            .extend(parents.filter(|parent| parent.is_excluded).map(|parent| parent.oid));
     }
     for (oid, kind) in specification.wants.iter().filter(|(_, kind)| *kind != ObjectKind::Commit) {
         lister.add_requested_object(*oid, *kind)?;
@@ -135,7 +132,7 @@ pub(super) fn list_objects<'b>(
             }
         }
     }
-    specification.optional_tags.iter().try_for_each(|index| lister.add_optional_tags(index))?;
+    lister.add_optional_tags(&specification.optional_tags)?;
     Ok(lister.list)
 }
 
@@ -235,33 +232,19 @@ impl Lister<'_, '_> {
         self.reader.charge_bytes(self.peak_size.record_size(size))
     }
 
-    /// Returns the tags of the objects in the pack. It looks up the smaller of the two sets in the other.
-    fn list_optional_tags(&self, index: &TagIndex) -> Result<Vec<ObjectId>> {
-        let (list, target_count, mut tags) = (&self.list, index.count_targets(), Vec::new());
-        if target_count > if list.base.is_some() { MAX_PROBED_TARGET_COUNT } else { list.objects.len() } {
-            // This omits the tags of the prefix's trees and blobs, which Git then asks for.
-            list.base
-                .map_or(Ok(()), |base| base.visit_commits(&mut |oid| tags.extend(index.find_tags(&oid))))?;
-            tags.extend(list.objects.iter().flat_map(|object| index.find_tags(&object.oid)));
-            return Ok(tags);
-        }
-        for target in index.list_targets() {
-            if list.indexes.contains_key(&target) || list.find_in_base(&target)? == Some(Holder::Pack) {
-                tags.extend(index.find_tags(&target));
-            }
-        }
-        tags.sort_unstable();
-        Ok(tags)
-    }
-
-    fn add_optional_tags(&mut self, index: &TagIndex) -> Result<()> {
-        for tag in &self.list_optional_tags(index)? {
-            if self.list.indexes.contains_key(tag) {
+    fn add_optional_tags(&mut self, tags: &[(ObjectId, ObjectId)]) -> Result<()> {
+        for (tag, target) in tags {
+            if self.list.indexes.contains_key(tag)
+                || !(self.list.indexes.contains_key(target) || self.list.is_in_base(target)?)
+            {
                 continue;
             }
             let mut chain = Vec::new();
             let entries =
                 self.reader.peel_tags(*tag, ObjectKind::Tag, |tag| chain.push(tag)).and_then(|_| {
+                    while chain.last().map_or(Ok(false), |tag| self.list.is_in_base(tag))? {
+                        chain.pop();
+                    }
                     chain.iter().map(|tag| load_whole_entry(self.reader, tag)).collect::<Result<Vec<_>>>()
                 });
             let entries = match entries {

@@ -22,13 +22,15 @@ use smallvec::{SmallVec, smallvec};
 use tempfile::NamedTempFile;
 
 use super::writer::{EntryFormat, PackOutput, write_entries};
-use super::{PackOptions, PackSpecification, list_objects, look_up_haves, look_up_wants};
+use super::{
+    Inventory, PackOptions, PackPrefix, PackSpecification, list_objects, look_up_haves, look_up_wants,
+};
 use crate::content::Content;
 use crate::ingest::BYTES_PER_ENTRY;
 use crate::object::visit_links;
 use crate::{
-    BYTES_PER_OID, CommitGraph, EntryHeader, Error, IndexedPack, ObjectKind, ObjectReader, OidSet, PackData,
-    PackEntry, PackManifest, Reservation, Result, StoredEntry,
+    BYTES_PER_OID, EntryHeader, Error, IndexedPack, ObjectKind, ObjectReader, OidSet, PackData, PackEntry,
+    PackManifest, Reservation, Result, StoredEntry,
 };
 
 const FILE_BUFFER_SIZE: usize = 256 << 10;
@@ -60,19 +62,19 @@ pub fn list_history(
     let mut seen_oids: OidSet = boundary.iter().copied().collect();
     let mut level = look_up_haves(reader, tips)?;
     level.retain(|(oid, _)| seen_oids.insert(*oid));
-    let (mut nodes, mut graph) = (Vec::new(), CommitGraph::new(reader));
+    let mut nodes = Vec::new();
     for _ in 0..max_depth {
         for (oid, kind) in std::mem::take(&mut level).into_iter().take(max_count - nodes.len()) {
             let mut links = smallvec![];
-            let mut add_link = |link, link_kind| {
-                links.push(link);
-                level.extend(seen_oids.insert(link).then_some((link, link_kind)));
-            };
-            if kind == ObjectKind::Commit {
-                graph.list_parents(&oid)?.into_iter().for_each(|parent| add_link(parent, kind));
-            } else if kind == ObjectKind::Tag {
-                visit_links(reader.get_object_format(), kind, &reader.load_data(&oid, kind)?, add_link)
-                    .map_err(|error| error.attach_object(&oid, kind))?;
+            if matches!(kind, ObjectKind::Commit | ObjectKind::Tag) {
+                let data = reader.load_data(&oid, kind)?;
+                visit_links(reader.get_object_format(), kind, &data, |link, link_kind| {
+                    if kind == ObjectKind::Tag || link_kind == ObjectKind::Commit {
+                        links.push(link);
+                        level.extend(seen_oids.insert(link).then_some((link, link_kind)));
+                    }
+                })
+                .map_err(|error| error.attach_object(&oid, kind))?;
             }
             let StoredEntry { header, file, offset, .. } = reader.get_entry(&oid)?;
             reader.charge_bytes(2 * size_of::<HistoryNode>() + BYTES_PER_OID * links.len())?;
@@ -103,11 +105,25 @@ pub fn write_peer_pack(
         ..PackSpecification::default()
     };
     let mut output = PackOutput::new(None, output);
-    let commits = specification.select_commits(reader, &mut output)?;
-    let list = list_objects(reader, &specification, commits, None, &mut output)?;
+    let list = list_objects(reader, &specification, None, &mut || output.keep_alive())?;
     let prerequisites: Vec<_> = specification.haves.iter().map(|(oid, _)| *oid).collect();
     output.write_bytes(&encode_header(&prerequisites, list.objects.len()))?;
     write_entries(reader, &list, &specification.options, EntryFormat::Peer, &mut output)?;
+    output.finish_pack()
+}
+
+/// Writes a peer pack of all that the pinned `wants` reach, from a scan of the store, which needs a scanner.
+/// The cost follows the size of the store, and is far lower per object than that of [`write_peer_pack`].
+pub fn write_scanned_peer_pack(
+    reader: &ObjectReader<'_>,
+    wants: &[ObjectId],
+    output: &mut dyn Write,
+) -> Result<()> {
+    let mut output = PackOutput::new(None, output);
+    let inventory =
+        Inventory::scan_store(reader, &look_up_wants(reader, wants, |_| None)?, true, &mut output)?;
+    output.write_bytes(&encode_header(&[], inventory.count_objects()))?;
+    inventory.write_peer_entries(&mut output)?;
     output.finish_pack()
 }
 
@@ -139,7 +155,40 @@ impl SpooledEntries {
     }
 }
 
-pub(crate) fn encode_header(prerequisites: &[ObjectId], entry_count: usize) -> Vec<u8> {
+/// A validated pack that several replicas download.
+pub struct SpooledPeerPack {
+    header: Vec<u8>,
+    entries: SpooledEntries,
+    data: Content,
+}
+
+impl SpooledPeerPack {
+    pub fn from_pack(pack: &IndexedPack, temporary_directory: &Path) -> Result<Self> {
+        let PackManifest { entries, prerequisites } = &pack.manifest;
+        Ok(Self {
+            header: encode_header(prerequisites, entries.len()),
+            entries: SpooledEntries::from_entries(entries, temporary_directory)?,
+            data: Content::open_pack(&pack.data)?,
+        })
+    }
+
+    /// Writes the input of [`read_peer_pack`], which verifies each CRC.
+    pub fn write_pack(&self, output: &mut dyn Write) -> Result<()> {
+        output.write_all(&self.header)?;
+        let mut record = Vec::new();
+        for entry in self.entries.iterate_entries() {
+            let PackEntry { oid, header, offset } = entry?;
+            record.clear();
+            encode_entry_record(&mut record, &oid, &header);
+            output.write_all(&record)?;
+            self.data
+                .visit_chunks(offset..offset + header.compressed_size, |chunk| output.write_all(chunk))?;
+        }
+        Ok(())
+    }
+}
+
+fn encode_header(prerequisites: &[ObjectId], entry_count: usize) -> Vec<u8> {
     let mut header = [prerequisites.len(), entry_count].map(|count| (count as u32).to_be_bytes()).concat();
     prerequisites.iter().for_each(|oid| encode_record(&mut header, oid));
     header
@@ -149,20 +198,20 @@ pub(super) fn encode_entry_record(output: &mut Vec<u8>, oid: &ObjectId, header: 
     encode_record(output, &(oid, header));
 }
 
-pub(crate) fn encode_record(output: &mut Vec<u8>, value: &impl Serialize) {
+fn encode_record(output: &mut Vec<u8>, value: &impl Serialize) {
     let start = output.len();
     output.push(0);
     encode_into(value, output);
     output[start] = u8::try_from(output.len() - start - 1).expect("a record has less than 256 bytes");
 }
 
-pub(crate) fn read_bytes<const N: usize>(input: &mut impl BufRead) -> Result<[u8; N]> {
+fn read_bytes<const N: usize>(input: &mut impl BufRead) -> Result<[u8; N]> {
     let mut bytes = [0; N];
     input.read_exact(&mut bytes)?;
     Ok(bytes)
 }
 
-pub(crate) fn read_record<T: DeserializeOwned>(input: &mut impl BufRead) -> Result<T> {
+fn read_record<T: DeserializeOwned>(input: &mut impl BufRead) -> Result<T> {
     let ([length], mut buffer) = (read_bytes(input)?, [0; u8::MAX as usize]);
     let record = &mut buffer[..length.into()];
     input.read_exact(record)?;
@@ -225,7 +274,7 @@ fn reserve_entries<T>(entries: &mut Vec<T>, declared_count: u32) {
 }
 
 /// Copies exactly `size` bytes and returns their CRC-32.
-pub(crate) fn copy_stream(input: &mut impl BufRead, mut size: u64, output: &mut dyn Write) -> Result<u32> {
+fn copy_stream(input: &mut impl BufRead, mut size: u64, output: &mut dyn Write) -> Result<u32> {
     let mut crc = crc32fast::Hasher::new();
     while size > 0 {
         let buffer = input.fill_buf()?;

@@ -1,6 +1,5 @@
 //! Shares one generated pack between identical requests.
 
-use std::cell::Cell;
 use std::hash::Hash;
 use std::io::{self, Write};
 use std::sync::Arc;
@@ -62,7 +61,6 @@ struct PackCapture<'a, F> {
     reader: &'a ObjectReader<'a>,
     output: &'a mut dyn Write,
     pack: SharedPack,
-    min_size: &'a Cell<u64>,
     max_size: usize,
     /// Passes the result to the waiting requests. `None` once that has happened.
     publish_pack: Option<F>,
@@ -71,8 +69,7 @@ struct PackCapture<'a, F> {
 impl<F: FnOnce(Option<Arc<SharedPack>>)> Write for PackCapture<'_, F> {
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
         let is_too_large = |_: &mut F| {
-            (self.pack.size + data.len()).max(self.min_size.get() as usize) > self.max_size
-                || self.reader.charge_bytes(data.len()).is_err()
+            self.pack.size + data.len() > self.max_size || self.reader.charge_bytes(data.len()).is_err()
         };
         if let Some(publish_pack) = self.publish_pack.take_if(is_too_large) {
             publish_pack(None);
@@ -109,7 +106,7 @@ pub(crate) fn write_shared_pack(
     specification: &PackSpecification,
     output: &mut dyn Write,
 ) -> Result<()> {
-    let (key, min_size) = (compute_key(reader, specification)?, &Cell::default());
+    let key = compute_key(reader, specification)?;
     let guard = loop {
         match reader.cache.packs.get_value_or_guard(&key, Some(WAITING_KEEPALIVE_INTERVAL)) {
             GuardResult::Value(Some(pack)) => {
@@ -117,7 +114,7 @@ pub(crate) fn write_shared_pack(
                 reader.charge_bytes(pack.size)?;
                 return Ok(pack.write_chunks(output)?);
             }
-            GuardResult::Value(None) => return generate_pack(reader, specification, min_size, output),
+            GuardResult::Value(None) => return generate_pack(reader, specification, output),
             GuardResult::Guard(guard) => break guard,
             GuardResult::Timeout => output.flush()?,
         }
@@ -127,11 +124,10 @@ pub(crate) fn write_shared_pack(
         reader,
         output,
         pack: SharedPack::default(),
-        min_size,
         max_size: reader.cache.max_shared_pack_size,
         publish_pack,
     };
-    generate_pack(reader, specification, min_size, &mut capture)?;
+    generate_pack(reader, specification, &mut capture)?;
     if let Some(publish_pack) = capture.publish_pack {
         capture.pack.chunks.iter_mut().for_each(Vec::shrink_to_fit);
         let pack = Arc::new(capture.pack);

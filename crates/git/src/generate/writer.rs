@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use gix_zlib::Compression;
 use refquorum_types::{ObjectFormat, ObjectId};
-use sha1::{Digest, Sha1};
 
 use super::PackOptions;
 use super::entries::{LoadedEntry, load_new_delta, load_stored_entry, load_whole_entry};
@@ -36,36 +35,10 @@ pub(super) enum EntryFormat {
     Peer,
 }
 
-/// The trailer of a generated pack names no object, so it omits the collision detection, which costs a third of SHA-1.
-enum ChecksumHasher {
-    Sha1(Sha1),
-    Other(Hasher),
-}
-
-impl ChecksumHasher {
-    fn new(format: ObjectFormat) -> Self {
-        if format == ObjectFormat::Sha1 { Self::Sha1(Sha1::new()) } else { Self::Other(Hasher::new(format)) }
-    }
-
-    fn update(&mut self, data: &[u8]) {
-        match self {
-            Self::Sha1(hasher) => hasher.update(data),
-            Self::Other(hasher) => hasher.update(data),
-        }
-    }
-
-    fn finish_hash(self) -> Result<ObjectId> {
-        match self {
-            Self::Sha1(hasher) => Ok(ObjectId::from_bytes_or_panic(&hasher.finalize())),
-            Self::Other(hasher) => hasher.finish_hash(),
-        }
-    }
-}
-
 /// Buffers and hashes the bytes of a pack.
 pub(super) struct PackOutput<'a> {
     output: &'a mut dyn Write,
-    hasher: Option<ChecksumHasher>,
+    hasher: Option<Hasher>,
     buffer: Vec<u8>,
     written_size: u64,
     work_count: u32,
@@ -77,7 +50,7 @@ impl<'a> PackOutput<'a> {
     pub(super) fn new(checksum_format: Option<ObjectFormat>, output: &'a mut dyn Write) -> Self {
         Self {
             output,
-            hasher: checksum_format.map(ChecksumHasher::new),
+            hasher: checksum_format.map(Hasher::new),
             buffer: Vec::new(),
             written_size: 0,
             work_count: 0,
@@ -91,14 +64,10 @@ impl<'a> PackOutput<'a> {
         if self.work_count.is_multiple_of(CLOCK_CHECK_INTERVAL)
             && self.last_flush.elapsed() >= KEEPALIVE_INTERVAL
         {
-            self.send_keepalive()?;
+            self.output.flush()?;
+            self.last_flush = Instant::now();
         }
         Ok(())
-    }
-
-    pub(super) fn send_keepalive(&mut self) -> Result<()> {
-        self.last_flush = Instant::now();
-        Ok(self.output.flush()?)
     }
 
     pub(super) fn get_offset(&self) -> u64 {
@@ -213,27 +182,6 @@ pub(super) fn write_entries(
         }
     }
     Ok(())
-}
-
-/// Writes the Git entry of a whole object of any size.
-pub(super) fn write_whole_entry(
-    reader: &ObjectReader<'_>,
-    oid: &ObjectId,
-    output: &mut PackOutput<'_>,
-) -> Result<()> {
-    let mut entry = load_stored_entry(reader, oid)?;
-    if entry.stream.is_none()
-        && let stored = reader.get_entry(oid)?
-        && stored.header.delta.is_none()
-    {
-        let mut stream = reader.open_stream(&stored)?;
-        output.write_entry_header(EntryType::Whole(stored.header.kind), stored.header.size);
-        return output.copy_stream(&mut stream);
-    } else if entry.stream.is_none() || entry.header.delta.is_some() {
-        entry = load_whole_entry(reader, oid)?;
-    }
-    output.write_entry_header(EntryType::Whole(entry.header.kind), entry.header.size);
-    output.write_bytes(entry.stream.as_deref().unwrap_or_default())
 }
 
 impl EntryWriter<'_, '_> {

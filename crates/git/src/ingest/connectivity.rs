@@ -16,9 +16,7 @@ use super::tree_depth::TreeGraph;
 use crate::content::Content;
 use crate::error::check_kind;
 use crate::object::{Commit, TreeDiff, TreeEntry, visit_links};
-use crate::{
-    BYTES_PER_OID, EntrySource, ObjectCache, ObjectKind, ObjectReader, OidMap, OidSet, Result, StoredEntry,
-};
+use crate::{BYTES_PER_OID, EntrySource, ObjectKind, ObjectReader, OidMap, OidSet, Result, StoredEntry};
 
 /// Up to this many open links to trees and blobs, lookups cost less than reading the parent's trees.
 const MAX_DIRECT_LOOKUP_COUNT: usize = 2;
@@ -27,7 +25,6 @@ const MAX_PAIRED_PARENT_COUNT: usize = 4;
 /// Above these counts, pairing trees for the depth check costs more than reading the stored subtrees.
 const MAX_PAIRED_OBJECT_COUNT: usize = 10_000;
 const MAX_PAIRED_ROOT_COUNT: usize = 64;
-const TREE_CACHE_SIZE: usize = 32 << 20;
 
 /// The lookup and the read of an entry take as long as inflating this many bytes.
 const READ_COST: u64 = 4096;
@@ -136,16 +133,7 @@ fn check_links(
     // A link of the wrong kind stays open, and fails at its lookup.
     open_links.retain(|oid, kind| *kind != ObjectKind::Commit && implied_objects.get(oid) != Some(kind));
     if open_links.len() > MAX_DIRECT_LOOKUP_COUNT {
-        // In a long history, each tree is a delta against one that was just read.
-        let is_large = entries.as_slice().len() > MAX_PAIRED_OBJECT_COUNT;
-        reader.charge_bytes(if is_large { TREE_CACHE_SIZE } else { 0 })?;
-        let tree_cache = is_large.then(|| ObjectCache::for_objects(TREE_CACHE_SIZE as u64));
-        let reader = tree_cache.as_ref().map_or(reader, |cache| ObjectReader {
-            cache,
-            caches_delta_results: true,
-            ..reader
-        });
-        let mut visited = VisitedTrees::default();
+        let mut queued_trees = OidSet::default();
         for root_trees in pair_root_trees(&reader, entries, external_trees.clone())? {
             if open_links.is_empty() {
                 break;
@@ -154,7 +142,7 @@ fn check_links(
                 &reader,
                 entries,
                 root_trees,
-                &mut visited,
+                &mut queued_trees,
                 |_, (oid, kind), is_replaced| {
                     let is_open = open_links.get(&oid) == Some(&kind) && open_links.remove(&oid).is_some();
                     if is_open || is_replaced && implied_objects.len() < MAX_IMPLIED_OBJECT_COUNT {
@@ -177,12 +165,6 @@ fn check_links(
         prerequisites.push(oid);
     }
     special_files.drain().try_for_each(|(oid, file)| check_special_file(&reader, &oid, file))?;
-    if limits.has_deep_stored_trees {
-        let mut exact_graph = TreeGraph::default();
-        for root in root_trees.iter() {
-            exact_graph.check_depth(&reader, *root, limits.max_tree_depth, &mut |_| Ok(()))?;
-        }
-    }
     check_tree_depths(&reader, entries, tree_graph, root_trees, external_trees, limits.max_tree_depth)?;
     prerequisites.sort_unstable();
     Ok(prerequisites)
@@ -221,36 +203,28 @@ fn pair_root_trees(
     Ok(pairs)
 }
 
-#[derive(Default)]
-struct VisitedTrees {
-    new_trees: OidSet,
-    old_trees: OidSet,
-}
-
 /// Visits the links of the stored trees at the paths where the pack has new trees, below `root_trees`, a new
 /// and a stored tree. `visit_link` gets the stored tree and each link, and with `true` again each link that the new
-/// tree replaces. It returns whether to continue after the current tree. The `visited` trees are skipped, or
+/// tree replaces. It returns whether to continue after the current tree. The new trees in `queued_trees` are skipped, or
 /// each commit of a long history would visit the changes of all earlier ones.
 fn visit_replaced_trees(
     reader: &ObjectReader<'_>,
     entries: &EntryList,
     root_trees: (ObjectId, ObjectId),
-    visited: &mut VisitedTrees,
+    queued_trees: &mut OidSet,
     mut visit_link: impl FnMut(ObjectId, (ObjectId, ObjectKind), bool) -> bool,
 ) -> Result<()> {
     let format = reader.get_object_format();
     let mut continues = true;
     let mut queue_tree =
-        |(oid, _): &(ObjectId, _)| entries.find_entry(oid).is_some() && visited.new_trees.insert(*oid);
+        |(oid, _): &(ObjectId, _)| entries.find_entry(oid).is_some() && queued_trees.insert(*oid);
     let mut pending = Vec::from_iter(Some(root_trees).filter(&mut queue_tree));
     while let Some((new_oid, old_oid)) = pending.pop().filter(|_| continues) {
         let old_data = reader.load_data(&old_oid, ObjectKind::Tree)?;
-        if visited.old_trees.insert(old_oid) {
-            visit_links(format, ObjectKind::Tree, &old_data, |oid, kind| {
-                continues = visit_link(old_oid, (oid, kind), false);
-            })
-            .map_err(|error| error.attach_object(&old_oid, ObjectKind::Tree))?;
-        }
+        visit_links(format, ObjectKind::Tree, &old_data, |oid, kind| {
+            continues = visit_link(old_oid, (oid, kind), false);
+        })
+        .map_err(|error| error.attach_object(&old_oid, ObjectKind::Tree))?;
         for change in TreeDiff::new(format, &old_data, &reader.load_data(&new_oid, ObjectKind::Tree)?) {
             let change = change.map_err(|error| error.attach_object(&new_oid, ObjectKind::Tree))?;
             let Some(link) = change.old.and_then(TreeEntry::get_link) else { continue };
@@ -277,9 +251,9 @@ fn check_tree_depths(
     let mut add_stored_links = |graph: &mut TreeGraph| {
         let Some(external_trees) = external_trees.take() else { return Ok(()) };
         let pairs = pair_root_trees(reader, entries, external_trees)?;
-        let mut visited = VisitedTrees::default();
+        let mut queued_trees = OidSet::default();
         pairs.into_iter().take(MAX_PAIRED_ROOT_COUNT).try_for_each(|pair| {
-            visit_replaced_trees(reader, entries, pair, &mut visited, |parent, (oid, kind), _| {
+            visit_replaced_trees(reader, entries, pair, &mut queued_trees, |parent, (oid, kind), _| {
                 if kind == ObjectKind::Tree {
                     graph.add_stored_link(parent, oid);
                 }

@@ -46,13 +46,11 @@ pub struct Limits {
     /// Maximum nesting of trees, stored ones included. The default is Git's `core.maxTreeDepth`.
     /// Version 0.1.0 stored deeper trees, so no traversal may rely on this limit.
     pub max_tree_depth: u32,
-    /// Reads every tree of each new commit for its depth, instead of assuming that the stored ones obey the limit.
-    pub has_deep_stored_trees: bool,
     /// Accepts unsorted and duplicate tree entries, which the old history of some repositories has.
     pub allows_unordered_trees: bool,
     /// A delta at a greater depth is accepted, and stored as a whole object.
     pub max_delta_depth: u16,
-    /// Replaces `max_delta_depth` for the small objects of small packs, which are the bases of the next push.
+    /// Replaces `max_delta_depth` in packs of a few objects, whose entries are the bases of the next push.
     /// See `journal/delta-depth.md`.
     pub max_small_pack_delta_depth: u16,
     /// Number of threads that resolve the deltas of a large pack.
@@ -81,7 +79,6 @@ impl Default for Limits {
             max_inflated_size: u64::MAX,
             max_external_link_count: 1_500_000,
             max_tree_depth: MAX_TREE_DEPTH,
-            has_deep_stored_trees: false,
             allows_unordered_trees: false,
             max_delta_depth: MAX_DELTA_DEPTH,
             max_small_pack_delta_depth: 4,
@@ -103,17 +100,6 @@ pub struct IncompletePack {
 }
 
 impl IncompletePack {
-    /// Describes the data of an [`IndexedPack`] whose prerequisites `oids` were collected after its validation.
-    /// `pack_size` is the size before that validation.
-    pub fn from_collected_prerequisites(
-        mut data: PackData,
-        pack_size: u64,
-        oids: Vec<ObjectId>,
-    ) -> Result<Self> {
-        data.truncate_to(pack_size)?;
-        Ok(Self { data, missing_oid: oids[0], commit_oids: Vec::new(), other_oids: oids })
-    }
-
     fn new(data: PackData, missing_oid: ObjectId, table: table::PackTable) -> Self {
         let (mut commit_oids, mut other_oids) = (Vec::new(), table.unresolved_bases);
         for (oid, kind) in table.open_links {
@@ -141,7 +127,7 @@ pub fn try_index_pack(
     reader: &ObjectReader<'_>,
     limits: &Limits,
 ) -> Result<Result<IndexedPack, IncompletePack>> {
-    // No push is likely to need the earlier versions in the chain of a base.
+    // The pack supersedes its bases, so another push is unlikely to need them.
     let reader = &ObjectReader { caches_delta_results: false, ..*reader };
     if let PackData::Memory(bytes) = &data {
         // A base that is cached but not stored fails the final check, although the pack may contain it.
@@ -176,7 +162,11 @@ fn validate_pack(
             Ok(Ok(IndexedPack { manifest, data }))
         }
         Err(Error::MissingObject { oid }) => {
-            data.truncate_to(pack.get_size())?;
+            // The next validation expects the trailer at the end, so the appendix is removed.
+            match &mut data {
+                PackData::Memory(bytes) => bytes.truncate(pack.get_size() as usize),
+                PackData::File(file) => file.as_file().set_len(pack.get_size())?,
+            }
             Ok(Err(IncompletePack::new(data, oid, table)))
         }
         Err(error) => Err(error),

@@ -31,9 +31,6 @@ use crate::{
 
 /// A pack of at most this many objects is an ordinary push: its objects are cached and its chains kept short.
 const MAX_SMALL_PACK_OBJECT_COUNT: usize = 256;
-/// Compressing and replicating this many bytes of a whole copy takes as long as reading one more delta. The chain
-/// of a large object in a small pack may therefore be longer.
-const BYTES_PER_DELTA_LEVEL: u64 = 1024;
 const MIN_PARALLEL_OBJECT_COUNT: usize = 10_000;
 /// Memory per thread for bases that wait for more deltas. Further bases wait in files.
 const MAX_WAITING_BASE_SIZE: usize = 16 << 20;
@@ -196,19 +193,14 @@ impl Resolver<'_> {
             None => {
                 let Some(entry) = self.reader.source.find_entry(oid)? else { return Ok(None) };
                 self.count_inflated_size(entry.header.size)?;
-                let result = if entry.header.size <= MAX_BUFFERED_OBJECT_SIZE {
-                    self.reader.resolve_uncached_entry(&entry).map(split_cached)
+                if entry.header.size <= MAX_BUFFERED_OBJECT_SIZE {
+                    split_cached(self.reader.resolve_uncached_entry(&entry)?)
                 } else {
-                    let content = self.spool_content(|output| self.reader.stream_object(oid, output));
-                    content.map(|content| (entry.header.kind, 0, content))
-                };
-                match result {
-                    // The base is not pinned, so a collection can remove it after the lookup.
-                    Err(Error::MissingObject { .. }) => return Ok(None),
-                    Err(Error::Io(error)) if error.kind() == crate::STALE_ENTRY_ERROR_KIND => {
-                        return Ok(None);
-                    }
-                    result => result?,
+                    (
+                        entry.header.kind,
+                        0,
+                        self.spool_content(|output| self.reader.stream_object(oid, output))?,
+                    )
                 }
             }
         };
@@ -268,11 +260,10 @@ impl Resolver<'_> {
         let (oid, content) =
             self.apply_instructions(base, &self.inflate_range(delta.stream.clone(), delta.size)?)?;
         let size = content.get_size();
-        let Limits { max_delta_depth, max_small_pack_delta_depth, .. } = *self.limits;
-        let max_depth = match self.is_small_pack {
-            true => ((size / BYTES_PER_DELTA_LEVEL).min(max_delta_depth.into()) as u16)
-                .max(max_small_pack_delta_depth),
-            false => max_delta_depth,
+        let max_depth = if self.is_small_pack {
+            self.limits.max_small_pack_delta_depth
+        } else {
+            self.limits.max_delta_depth
         };
         let is_stored_whole = base.depth >= max_depth
             || delta.size < MIN_DELTA_SIZE

@@ -69,12 +69,6 @@ impl<'a> Commit<'a> {
         digits.fold(0i64, |time, digit| time.saturating_mul(10).saturating_add(i64::from(digit - b'0')))
     }
 
-    /// Returns the name of the encoding of the identities and the message, if the commit declares one.
-    pub fn get_encoding(&self) -> Option<&'a [u8]> {
-        let mut headers = self.remainder.split(|byte| *byte == b'\n').take_while(|line| !line.is_empty());
-        headers.find_map(|line| line.strip_prefix(b"encoding "))
-    }
-
     pub fn get_message(&self) -> &'a [u8] {
         let find_message = || Some(&self.remainder[memchr::memmem::find(self.remainder, b"\n\n")? + 2..]);
         self.remainder.strip_prefix(b"\n").or_else(find_message).unwrap_or_default()

@@ -115,10 +115,7 @@ pub fn encode_tree(entries: &mut [TreeEntry<'_>]) -> Vec<u8> {
     entries.sort_by(|left, right| left.compare_order(right));
     let mut data = Vec::with_capacity(entries.len() * 48);
     for entry in entries {
-        match entry.mode {
-            FileMode::FILE => data.extend_from_slice(b"100644 "),
-            FileMode(mode) => write!(data, "{mode:o} ").expect("writing to a Vec cannot fail"),
-        }
+        write!(data, "{:o} ", entry.mode.0).expect("writing to a Vec cannot fail");
         data.extend_from_slice(entry.name);
         data.push(0);
         data.extend_from_slice(entry.oid.as_slice());
@@ -137,17 +134,44 @@ pub(crate) struct TreeChange<'a> {
 pub(crate) struct TreeDiff<'a> {
     old: TreeIterator<'a>,
     new: TreeIterator<'a>,
+    boundaries: Option<EntryBoundaries<'a>>,
+}
+
+/// The boundary of an entry is the number of bytes that follow it in its tree. Known boundaries of the old tree
+/// give those of the identical entries, which then need no parsing.
+struct EntryBoundaries<'a> {
+    old: &'a [u32],
+    new: &'a mut Vec<u32>,
+}
+
+impl EntryBoundaries<'_> {
+    /// Returns the length of the entries within the next `common_length` bytes of both remainders.
+    fn skip_entries(&mut self, old_length: usize, new_length: usize, common_length: usize) -> usize {
+        let start = self.old.partition_point(|boundary| *boundary as usize >= old_length);
+        let end = self.old.partition_point(|boundary| *boundary as usize >= old_length - common_length);
+        let skipped = &self.old[start..end];
+        self.new.extend(skipped.iter().map(|boundary| new_length as u32 - (old_length as u32 - boundary)));
+        skipped.last().map_or(0, |boundary| old_length - *boundary as usize)
+    }
 }
 
 impl<'a> TreeDiff<'a> {
     pub(crate) fn new(format: ObjectFormat, old: &'a [u8], new: &'a [u8]) -> Self {
-        Self { old: TreeIterator::new(format, old), new: TreeIterator::new(format, new) }
+        Self { old: TreeIterator::new(format, old), new: TreeIterator::new(format, new), boundaries: None }
+    }
+
+    /// Appends the boundaries of the entries of the new tree to `new`. `old` is that output for the old tree.
+    /// If it is incomplete, the identical entries after its end are reported too.
+    pub(crate) fn track_boundaries(self, old: &'a [u32], new: &'a mut Vec<u32>) -> Self {
+        Self { boundaries: Some(EntryBoundaries { old, new }), ..self }
     }
 
     fn skip_identical_entries(&mut self) {
         let common_length = measure_common_prefix(self.old.data, self.new.data);
         let mut skipped_length = common_length;
-        if common_length < self.old.data.len().max(self.new.data.len()) {
+        if let Some(boundaries) = &mut self.boundaries {
+            skipped_length = boundaries.skip_entries(self.old.data.len(), self.new.data.len(), common_length);
+        } else if common_length < self.old.data.len().max(self.new.data.len()) {
             let mut common = TreeIterator { data: &self.new.data[..common_length], ..self.new };
             while let Some(length) = common.get_entry_length() {
                 common.data = &common.data[length..];
@@ -171,6 +195,9 @@ impl<'a> TreeDiff<'a> {
             },
             _ => {}
         }
+        if let Some(boundaries) = self.boundaries.as_mut().filter(|_| change.new.is_some()) {
+            boundaries.new.push(self.new.data.len() as u32);
+        }
         Ok(Some(change))
     }
 }
@@ -180,5 +207,37 @@ impl<'a> Iterator for TreeDiff<'a> {
 
     fn next(&mut self) -> Option<Self::Item> {
         self.find_change().inspect_err(|_| (self.old.data, self.new.data) = (&[], &[])).transpose()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn reports_the_same_changes_with_known_boundaries() {
+        let (mut random, format) = (SmallRng::seed_from_u64(1), ObjectFormat::Sha1);
+        let names: Vec<_> = (0..40).map(|index| "n".repeat(index + 1)).collect();
+        let (mut old, mut old_boundaries) = (Vec::new(), Vec::new());
+        for round in 0..500 {
+            let create_entry = |name| {
+                let oid = ObjectId::from([random.random_bool(0.05).into(); 20]);
+                random.random_bool(0.9).then_some(TreeEntry { mode: FileMode::FILE, name, oid })
+            };
+            let mut entries: Vec<_> = names.iter().map(String::as_bytes).filter_map(create_entry).collect();
+            let (new, mut new_boundaries) = (encode_tree(&mut entries), Vec::new());
+            let list_changes = |diff: TreeDiff<'_>| -> Vec<_> {
+                let describe_change = |change: TreeChange<'_>| format!("{:?}", (change.old, change.new));
+                diff.map(|change| describe_change(change.unwrap())).collect()
+            };
+            let diff =
+                TreeDiff::new(format, &old, &new).track_boundaries(&old_boundaries, &mut new_boundaries);
+            assert_eq!(list_changes(diff), list_changes(TreeDiff::new(format, &old, &new)), "round={round}");
+            assert_eq!(new_boundaries.len(), entries.len(), "round={round}");
+            (old, old_boundaries) = (new, new_boundaries);
+        }
     }
 }

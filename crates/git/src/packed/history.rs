@@ -6,7 +6,7 @@ use std::ops::Range;
 use refquorum_types::ObjectId;
 use serde::{Deserialize, Serialize};
 
-use super::{GraphBlock, SampledCommit};
+use super::SampledCommit;
 use crate::{ObjectKind, Result, StoredEntry};
 
 /// The entries of one kind in a pack file.
@@ -32,8 +32,7 @@ impl PackRanges {
 
 /// A pack of exactly the objects that `tip` reaches and the tip of the previous segment, an ancestor, does not.
 ///
-/// Each commit follows its parents, and the trees and blobs are in the order of the commits that add them.
-/// A delta is an offset delta within its range, or a ref delta against an object of
+/// Each commit follows its parents. A delta is an offset delta within its range, or a ref delta against an object of
 /// the same kind in an earlier segment. No chain is deeper than [`crate::MAX_DELTA_DEPTH`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Segment {
@@ -54,22 +53,11 @@ pub trait PackedHistory: Send + Sync {
     /// Returns the index of the segment that has `oid`, and its entry there.
     fn find_entry(&self, oid: &ObjectId) -> io::Result<Option<(usize, StoredEntry)>>;
 
-    /// Visits the entries in ascending `spans` of a segment's pack, in no particular order. It scans the whole index.
-    fn visit_entries(
-        &self,
-        segment_index: usize,
-        spans: &[Range<u64>],
-        visit_entry: &mut dyn FnMut(&StoredEntry),
-    ) -> io::Result<()>;
-
-    /// Returns a verified element of the segment's [`super::WrittenPack::graph`].
-    fn read_graph_block(&self, segment_index: usize, block_index: u64) -> io::Result<GraphBlock>;
-
-    /// Passes `bytes` of a segment's pack to `consume_chunk`. Each chunk has passed its checksum.
+    /// Passes the pack entries of one range to `consume_chunk`. Each chunk has passed its checksum.
     fn copy_range(
         &self,
         segment_index: usize,
-        bytes: Range<u64>,
+        kind: ObjectKind,
         consume_chunk: &mut dyn FnMut(&[u8]) -> Result<()>,
     ) -> Result<()>;
 }

@@ -1,17 +1,11 @@
 //! The contents of a store's immutable packs. See `docs/packs.md`.
 
-mod graph;
 mod history;
 mod plan;
 mod sample;
-mod scan;
-mod similar;
 mod writer;
 
-pub(crate) use graph::{Boundary, GraphCommit, GraphReader};
-pub use graph::{GRAPH_BLOCK_SIZE, GraphBlock};
 pub use history::{EntryRange, PackRanges, PackedHistory, Segment};
 pub use plan::{PackPlan, PackSize, UnpackedCommits};
 pub use sample::{SampleSpacing, SampledCommit};
-pub use scan::scan_stored_pack;
 pub use writer::{MAX_DELTIFIED_SIZE, WrittenPack, write_planned_pack};

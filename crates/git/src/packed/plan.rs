@@ -2,19 +2,18 @@
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
-use std::io;
-use std::ops::Range;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use refquorum_types::{ObjectFormat, ObjectId};
+use refquorum_types::ObjectId;
 use serde::{Deserialize, Serialize};
 
-use super::graph::GraphLinks;
-use super::similar::SimilarObjects;
-use super::{GraphCommit, GraphReader, PackedHistory, SampleSpacing, SampledCommit};
+use super::{PackedHistory, SampleSpacing, SampledCommit};
 use crate::object::{TreeDiff, TreeEntry};
-use crate::{CommitGraph, Error, ObjectKind, ObjectReader, OidMap, OidSet, Result, StoredEntry};
+use crate::{ObjectKind, ObjectReader, OidSet, Result, StoredEntry};
+
+/// Outside the history, a smaller whole tree is not worth a delta.
+const MIN_SIMILAR_TREE_SIZE: u64 = 2048;
 
 /// The size of a pack, or a limit of it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,22 +56,20 @@ pub struct PackPlan {
     indexes: HashTable<usize>,
     hasher: RandomState,
     stored_bytes: u64,
-    /// For a segment, its commits, each with the number of objects of each kind that it adds.
-    pub(super) commits: Vec<(GraphCommit, [u32; 3])>,
     /// For a new segment, the commits from which its sample is selected.
     pub sample_candidates: Vec<SampledCommit>,
 }
 
 impl PackPlan {
-    /// Orders `entries` by their locations, with each base before its deltas, and pairs large whole objects with
-    /// earlier versions.
+    /// Orders `entries` by their locations, with each base before its deltas, and pairs the whole versions of each
+    /// large directory.
     pub fn from_unordered_entries(reader: &ObjectReader<'_>, mut entries: Vec<StoredEntry>) -> Result<Self> {
         entries.sort_unstable_by_key(|entry| entry.oid);
         let mut order: Vec<_> = (0..entries.len()).collect();
         order.sort_unstable_by_key(|index| (entries[*index].file, entries[*index].offset));
         let (mut plan, mut is_visited, mut chain) = (Self::default(), vec![false; entries.len()], Vec::new());
         plan.objects.reserve_exact(entries.len());
-        let mut similar_objects = SimilarObjects::default();
+        let mut trees_by_first_name = foldhash::HashMap::default();
         for index in order {
             let mut next_index = Some(index);
             while let Some(index) = next_index.filter(|index| !is_visited[*index]) {
@@ -82,8 +79,17 @@ impl PackPlan {
                 next_index =
                     base.and_then(|base| entries.binary_search_by_key(&base, |entry| entry.oid).ok());
             }
-            while let Some(entry) = chain.pop() {
-                plan.add_object(entry, similar_objects.find_similar_oid(reader, &entry)?);
+            while let Some(entry @ StoredEntry { oid, header, .. }) = chain.pop() {
+                let mut similar_oid = None;
+                if header.kind == ObjectKind::Tree
+                    && header.delta.is_none()
+                    && header.size >= MIN_SIMILAR_TREE_SIZE
+                {
+                    let data = reader.resolve_entry(&entry)?.object.data;
+                    let first_name = &data[..memchr::memchr(0, &data).unwrap_or(0)];
+                    similar_oid = trees_by_first_name.insert((first_name.to_vec(), data.len().ilog2()), oid);
+                }
+                plan.add_object(entry, similar_oid);
             }
         }
         Ok(plan)
@@ -96,32 +102,12 @@ impl PackPlan {
         }
     }
 
-    /// Takes over the commit graph of `segments`, whose entries the plan must have in their stored order.
-    pub fn copy_graph(
-        &mut self,
-        format: ObjectFormat,
-        history: &dyn PackedHistory,
-        segments: Range<usize>,
-    ) -> io::Result<()> {
-        let mut graph = GraphReader::new(history, format);
-        for segment_index in segments {
-            let mut previous_counts = [0; 3];
-            for position in graph.get_positions(segment_index) {
-                let (commit, end) = graph.read_commit(position)?;
-                self.commits
-                    .push((commit, [0, 1, 2].map(|kind| (end.counts[kind] - previous_counts[kind]) as u32)));
-                previous_counts = end.counts;
-            }
-        }
-        Ok(())
-    }
-
     /// Counts the bytes of the stored entries.
     pub fn get_size(&self) -> PackSize {
         PackSize { object_count: self.objects.len() as u64, byte_count: self.stored_bytes }
     }
 
-    pub fn iterate_entries(&self) -> impl Iterator<Item = &StoredEntry> + Clone {
+    pub fn iterate_entries(&self) -> impl Iterator<Item = &StoredEntry> {
         self.objects.iter().map(|object| &object.entry)
     }
 
@@ -141,14 +127,13 @@ impl PackPlan {
         self.indexes.insert_unique(hash_index(&index), index, hash_index);
     }
 
-    /// Adds `commit` and what it reaches, and returns the count of each kind. All that its parents reach must be planned or in `history`.
+    /// Adds `commit` and what it reaches. All that its parents reach must be planned or in `history`.
     fn add_commit(
         &mut self,
         reader: &ObjectReader<'_>,
         history: &dyn PackedHistory,
         commit: &ObjectId,
-    ) -> Result<[u32; 3]> {
-        let mut counts = [1, 0, 0];
+    ) -> Result<()> {
         self.add_object(reader.get_entry(commit)?, None);
         let (tree, parent) =
             reader.load_commit(commit, |commit| (commit.tree, commit.parents.first().copied()))?;
@@ -161,7 +146,6 @@ impl PackPlan {
             }
             let entry = reader.get_entry(&oid)?;
             self.add_object(entry, previous_oid);
-            counts[entry.header.kind as usize] += 1;
             if entry.header.kind != ObjectKind::Tree {
                 continue;
             }
@@ -174,7 +158,7 @@ impl PackPlan {
                 pending.extend(new_oid.map(|new_oid| (new_oid, old_oid)));
             }
         }
-        Ok(counts)
+        Ok(())
     }
 }
 
@@ -193,9 +177,9 @@ impl UnpackedCommits {
         history: &dyn PackedHistory,
         tip: ObjectId,
     ) -> Result<Self> {
-        let (mut segment_count, mut graph) = (history.get_segments().len(), CommitGraph::new(reader));
+        let mut segment_count = history.get_segments().len();
         loop {
-            let result = Self::walk_commits(&mut graph, history, segment_count, tip)?;
+            let result = Self::walk_commits(reader, history, segment_count, tip)?;
             if result.segment_count == segment_count {
                 return Ok(result);
             }
@@ -206,7 +190,7 @@ impl UnpackedCommits {
     /// Stops at the first `segment_count` segments. If `tip` does not reach the tip of the last, the result has only
     /// a lower `segment_count` to try.
     fn walk_commits(
-        graph: &mut CommitGraph<'_>,
+        reader: &ObjectReader<'_>,
         history: &dyn PackedHistory,
         segment_count: usize,
         tip: ObjectId,
@@ -227,30 +211,14 @@ impl UnpackedCommits {
                 result.segment_count = result.segment_count.max(index + usize::from(is_segment_tip));
             } else {
                 stack.push((oid, is_first_parent_ancestor, true));
-                let parents = graph.list_parents(&oid)?.into_iter().enumerate().rev();
+                let parents =
+                    reader.load_commit(&oid, |commit| commit.parents)?.into_iter().enumerate().rev();
                 stack.extend(
                     parents.map(|(index, parent)| (parent, is_first_parent_ancestor && index == 0, false)),
                 );
             }
         }
         Ok(result)
-    }
-
-    /// Keeps the order of `commits`, which were those of the segment after `history`, and thus their positions.
-    pub fn from_lost_segment(
-        reader: &ObjectReader<'_>,
-        history: &dyn PackedHistory,
-        commits: impl Iterator<Item = ObjectId>,
-    ) -> Result<Self> {
-        let segments = history.get_segments();
-        let mut childless_oids: OidSet = segments.last().map(|segment| segment.tip).into_iter().collect();
-        let mark_commit = |oid| {
-            let parents = reader.load_commit(&oid, |commit| commit.parents)?;
-            parents.iter().for_each(|parent| _ = childless_oids.remove(parent));
-            childless_oids.insert(oid);
-            Ok((oid, childless_oids.len() == 1))
-        };
-        Ok(Self { segment_count: segments.len(), commits: commits.map(mark_commit).collect::<Result<_>>()? })
     }
 
     pub fn count_commits(&self) -> usize {
@@ -266,20 +234,11 @@ impl UnpackedCommits {
         limit: PackSize,
     ) -> Result<Option<(ObjectId, PackPlan)>> {
         let mut plan = PackPlan::default();
-        let mut graph = GraphReader::new(history, reader.get_object_format());
-        let (mut position, mut positions) = (graph.count_commits(), OidMap::default());
+        let segments = history.get_segments().iter();
+        let mut position =
+            segments.map(|segment| segment.ranges.get_range(ObjectKind::Commit).object_count).sum();
         while let Some((commit, can_end_segment)) = self.commits.pop_front() {
-            let counts = plan.add_commit(reader, history, &commit)?;
-            let (time, parents) =
-                reader.load_commit(&commit, |commit| (commit.get_commit_time(), commit.parents))?;
-            let find_position = |parent: &ObjectId| match positions.get(parent) {
-                Some(position) => Ok(*position),
-                None => graph.find_position(parent)?.ok_or(Error::MissingObject { oid: *parent }),
-            };
-            let parent_positions: Vec<_> = parents.iter().map(find_position).collect::<Result<_>>()?;
-            let links = GraphLinks::try_new(time, position, &parent_positions);
-            plan.commits.push((GraphCommit { oid: commit, is_cut: can_end_segment, links }, counts));
-            positions.insert(commit, position);
+            plan.add_commit(reader, history, &commit)?;
             // A commit of a merged branch does not reach all earlier ones, so it only fills a gap.
             let ends_gap = |last: &SampledCommit| position >= last.position + SampleSpacing::STORED.min_gap;
             if can_end_segment || plan.sample_candidates.last().is_none_or(ends_gap) {

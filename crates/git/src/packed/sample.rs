@@ -10,24 +10,23 @@ pub struct SampledCommit {
     pub oid: ObjectId,
 }
 
-/// Allows a gap of `min_gap` positions, or if that is more, of its distance from the tip beyond `dense_distance`
-/// divided by `gap_divisor`. The size of a sample is therefore logarithmic in the number of commits.
+/// Allows a gap of `min_gap` positions, or if that is more, of its distance from the tip divided by `gap_divisor`.
+/// The size of a sample is therefore logarithmic in the number of commits.
 #[derive(Clone, Copy)]
 pub struct SampleSpacing {
     pub min_gap: u64,
-    pub dense_distance: u64,
     pub gap_divisor: u64,
 }
 
 impl SampleSpacing {
-    pub const STORED: Self = Self { min_gap: 128, dense_distance: 0, gap_divisor: 512 };
+    pub const STORED: Self = Self { min_gap: 128, gap_divisor: 512 };
 
     /// Returns the first and the last of `commits`, and those whose removal would leave too large a gap.
     pub fn select_commits(self, commits: &[SampledCommit], tip_position: u64) -> Vec<SampledCommit> {
         let mut selected = Vec::<SampledCommit>::new();
         for (index, commit) in commits.iter().enumerate() {
             if selected.last().zip(commits.get(index + 1)).is_none_or(|(previous, next)| {
-                let distance = tip_position.saturating_sub(next.position + self.dense_distance);
+                let distance = tip_position.saturating_sub(next.position);
                 next.position > previous.position + self.min_gap.max(distance / self.gap_divisor)
             }) {
                 selected.push(*commit);

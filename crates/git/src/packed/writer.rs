@@ -5,8 +5,7 @@ use std::io::{self, Read, Write};
 use flate2::{Compress, Compression, FlushCompress, Status};
 use refquorum_types::ObjectId;
 
-use super::graph::encode_graph;
-use super::{EntryRange, GraphBlock, PackPlan, PackRanges};
+use super::{EntryRange, PackPlan, PackRanges};
 use crate::delta::{apply_delta, create_delta};
 use crate::object::Hasher;
 use crate::pack::{EntryType, encode_entry_header, encode_pack_header};
@@ -17,8 +16,6 @@ use crate::{Delta, EntryHeader, Error, MAX_DELTA_DEPTH, ObjectKind, ObjectReader
 pub const MAX_DELTIFIED_SIZE: u64 = 32 << 20;
 /// A smaller object gains nothing from a delta.
 const MIN_DELTIFIED_SIZE: u64 = 64;
-/// A smaller stream of a stored delta is kept even if its base is not the previous version of its path.
-const MIN_REPLACED_DELTA_SIZE: u64 = 256;
 /// A cold push or path lookup reads the chain of each tree on its path.
 const MAX_TREE_DELTA_DEPTH: u16 = 16;
 /// The bytes that a delta needs to name its base, in the pack and in its index.
@@ -31,8 +28,6 @@ pub struct WrittenPack {
     pub ranges: PackRanges,
     /// Each entry has the header and the offset of its zlib stream in the new pack.
     pub plan: PackPlan,
-    /// The commit graph, if the plan is that of a segment.
-    pub graph: Vec<GraphBlock>,
 }
 
 /// A written or older object.
@@ -89,9 +84,7 @@ pub fn write_planned_pack(
         ranges.0[kind as usize] = range;
     }
     writer.output.write_all(writer.hasher.finish_hash()?.as_slice())?;
-    let plan = writer.plan;
-    let graph = encode_graph(reader.get_object_format(), &plan.commits, &ranges, plan.iterate_entries());
-    Ok(WrittenPack { ranges, plan, graph })
+    Ok(WrittenPack { ranges, plan: writer.plan })
 }
 
 fn get_max_depth(kind: ObjectKind) -> u16 {
@@ -113,28 +106,25 @@ impl Writer<'_> {
     fn write_object(&mut self, index: usize) -> Result<()> {
         let (stored, similar_oid) = (self.plan.objects[index].entry, self.plan.objects[index].similar_oid);
         let header = stored.header;
-        let stored_base = header.delta.map_or(Ok(None), |delta| self.find_base(delta.base))?;
-        let reusable_base = stored_base
-            .filter(|base| base.header.get_depth() < get_max_depth(header.kind) && !header.is_short_delta());
-        if let Some(base) = reusable_base
-            && (header.compressed_size < MIN_REPLACED_DELTA_SIZE
-                || similar_oid.is_none_or(|oid| oid == base.oid))
+        let mut base = header.delta.map_or(Ok(None), |delta| self.find_base(delta.base))?;
+        if base.is_some_and(|base| base.header.get_depth() < get_max_depth(header.kind))
+            && !header.is_short_delta()
         {
-            return self.copy_entry(index, &stored, reusable_base);
+            return self.copy_entry(index, &stored, base);
         }
-        let is_reusable = header.delta.is_none() || reusable_base.is_some();
-        if (MIN_DELTIFIED_SIZE..=MAX_DELTIFIED_SIZE).contains(&header.size) {
-            let similar_base = similar_oid.map_or(Ok(None), |oid| self.find_base(oid))?;
-            let base = similar_base.filter(|base| base.header.kind == header.kind).or(stored_base);
-            let base = base.map_or(Ok(None), |base| self.limit_depth(base))?;
-            if let Some(base) = base.filter(|base| base.header.size <= MAX_DELTIFIED_SIZE)
-                && self.write_new_delta(index, &stored, base, is_reusable)?
-            {
-                return Ok(());
-            }
+        if !(MIN_DELTIFIED_SIZE..=MAX_DELTIFIED_SIZE).contains(&header.size) {
+            base = None;
+        } else if let (None, Some(similar_oid)) = (base, similar_oid) {
+            base = self.find_base(similar_oid)?.filter(|base| base.header.kind == header.kind);
         }
-        if is_reusable {
-            return self.copy_entry(index, &stored, reusable_base);
+        let base = base.map_or(Ok(None), |base| self.limit_depth(base))?;
+        if let Some(base) = base.filter(|base| base.header.size <= MAX_DELTIFIED_SIZE)
+            && self.write_new_delta(index, &stored, base)?
+        {
+            return Ok(());
+        }
+        if header.delta.is_none() {
+            return self.copy_entry(index, &stored, None);
         }
         let data = self.reader.resolve_entry(&stored)?.object.data;
         let stream = self.compress_bytes(&data);
@@ -169,14 +159,8 @@ impl Writer<'_> {
         Ok(best_base.filter(|_| best_cost < compute_cost(whole_bytes, max_depth + 1)))
     }
 
-    /// Returns false if the delta would not be smaller than a whole entry, or than `stored` if that `is_reusable`.
-    fn write_new_delta(
-        &mut self,
-        index: usize,
-        stored: &StoredEntry,
-        base: Base,
-        is_reusable: bool,
-    ) -> Result<bool> {
+    /// Returns false if the delta would not be smaller than a whole entry.
+    fn write_new_delta(&mut self, index: usize, stored: &StoredEntry, base: Base) -> Result<bool> {
         let (base_data, data) =
             (self.reader.load_object(&base.oid)?.data, self.reader.resolve_entry(stored)?.object.data);
         let instructions = create_delta(&base_data, &data);
@@ -184,7 +168,9 @@ impl Writer<'_> {
             return Ok(false);
         }
         let stream = self.compress_bytes(&instructions);
-        if is_reusable && stream.len() as u64 + BASE_REFERENCE_BYTES >= stored.header.compressed_size {
+        if stored.header.delta.is_none()
+            && stream.len() as u64 + BASE_REFERENCE_BYTES >= stored.header.compressed_size
+        {
             return Ok(false);
         }
         // Every replica replaces its only copy of the object with the same computation.

@@ -3,6 +3,7 @@
 //! A client omits only what advertised commits reach, and only if it has those commits. A full clone has
 //! every ancestor of its base, so a sample of the history suffices. A depth-1 clone has just its base.
 
+use std::collections::BinaryHeap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,15 +12,15 @@ use refquorum_types::ObjectId;
 use crate::advertisement::encode_ref_line;
 use crate::error::check_kind;
 use crate::packed::SampleSpacing;
-use crate::{CommitGraph, ObjectKind, ObjectReader, Result};
+use crate::{ObjectKind, ObjectReader, OidSet, Result};
 
 /// Number of recent commits that the dense lines list.
 const DENSE_COMMIT_COUNT: usize = 4096;
 /// The sparse lines skip at most one commit per this many commits of distance from the tip.
 const SPARSE_GAP_DIVISOR: usize = 12;
-/// The sparse lines of the commits that are older than the dense ones. They take 26 KB up to `dense_distance`.
+/// The sparse lines of the commits that are older than the dense ones.
 const PACKED_SPARSE_SPACING: SampleSpacing =
-    SampleSpacing { min_gap: 256, dense_distance: 1 << 17, gap_divisor: 4 };
+    SampleSpacing { min_gap: DENSE_COMMIT_COUNT as u64 / 4, gap_divisor: 4 };
 /// A tip that adds more commits than this gets a new list instead of an extended one.
 const MAX_EXTENSION_COMMIT_COUNT: usize = 128;
 
@@ -60,7 +61,7 @@ impl HaveList {
     /// Prepends the commits that `tip` adds. Returns `None` if they are many, or do not reach `self.tip`.
     fn extend_lines(&self, reader: &ObjectReader<'_>, tip: &ObjectId) -> Result<Option<Vec<u8>>> {
         let mut lines = Vec::new();
-        let (mut oids, mut graph) = (vec![*tip], CommitGraph::new(reader));
+        let mut oids = vec![*tip];
         for index in 0..MAX_EXTENSION_COMMIT_COUNT {
             let Some(oid) = oids.get(index) else {
                 return Ok(oids.contains(&self.tip).then(|| [&lines[..], &self.dense_lines].concat()));
@@ -68,7 +69,7 @@ impl HaveList {
             let line = encode_have_line(oid);
             if !self.dense_lines.chunks(line.len()).any(|known_line| known_line == line) {
                 lines.extend_from_slice(&line);
-                for parent in graph.list_parents(oid)? {
+                for parent in reader.load_commit(oid, |commit| commit.parents)? {
                     if !oids.contains(&parent) {
                         oids.push(parent);
                     }
@@ -125,6 +126,8 @@ pub struct PackedHaveList {
     pub dense_lines: Vec<u8>,
     /// Accompanies [`HaveList::get_sparse_lines`].
     pub sparse_lines: Vec<u8>,
+    /// Replaces both kinds of sparse lines while no [`HaveList`] is available.
+    pub fallback_lines: Vec<u8>,
 }
 
 impl PackedHaveList {
@@ -147,6 +150,10 @@ impl PackedHaveList {
             last_segment_id: last_segment.id,
             dense_lines: encode_lines(SampleSpacing::STORED),
             sparse_lines: encode_lines(PACKED_SPARSE_SPACING),
+            fallback_lines: encode_lines(SampleSpacing {
+                min_gap: 1,
+                gap_divisor: SPARSE_GAP_DIVISOR as u64,
+            }),
         })))
     }
 }
@@ -160,8 +167,16 @@ pub fn encode_have_line(oid: &ObjectId) -> Vec<u8> {
 /// Follows all parents, because an earlier tip of the branch can be the second parent of a merge.
 fn encode_recent_commits(reader: &ObjectReader<'_>, tip: &ObjectId) -> Result<Vec<u8>> {
     let mut lines = Vec::new();
-    for oid in CommitGraph::new(reader).iterate_history(tip).take(DENSE_COMMIT_COUNT) {
-        lines.extend_from_slice(&encode_have_line(&oid?));
+    let mut queued_oids = OidSet::from_iter([*tip]);
+    let mut queue = BinaryHeap::from([(0, *tip)]);
+    for _ in 0..DENSE_COMMIT_COUNT {
+        let Some((_, oid)) = queue.pop() else { break };
+        lines.extend_from_slice(&encode_have_line(&oid));
+        for parent in reader.load_commit(&oid, |commit| commit.parents)? {
+            if queued_oids.insert(parent) {
+                queue.push((reader.load_commit(&parent, |commit| commit.get_commit_time())?, parent));
+            }
+        }
     }
     Ok(lines)
 }

@@ -5,12 +5,13 @@ use refquorum_types::{ObjectId, RefTarget};
 use super::negotiation::is_ready;
 use super::refs::{ALL_REFS_PREFIX, HEAD};
 use super::shallow::{Deepen, ShallowUpdate};
-use super::{FetchResponse, ProtocolVersion, RefSelection, RefSnapshot, TAGS_PREFIX, TagIndex};
+use super::{FetchResponse, ProtocolVersion, RefSelection, RefSnapshot};
 use crate::advertisement::append_oid;
 use crate::generate::{PackSpecification, TypedOid, look_up_haves, look_up_wants, peel_to_commits};
 use crate::pkt_line::{encode_delimiter, encode_flush, encode_line, encode_packet};
 use crate::{Error, ObjectKind, ObjectReader, OidMap, OidSet, PackOptions, Result};
 
+const TAGS_PREFIX: &str = "refs/tags/";
 /// With more wants, one pass over the branches costs less than looking up each want in the store.
 const MAX_LOOKED_UP_WANT_COUNT: usize = 256;
 const MAX_CHEAP_OID_COUNT: usize = 32;
@@ -61,10 +62,6 @@ impl FetchRequest {
         !self.wants.is_empty() && self.has_negotiation && (self.is_done || self.allows_pack_without_done)
     }
 
-    pub fn can_send_tags(&self) -> bool {
-        self.includes_tags && self.can_send_pack()
-    }
-
     fn list_ref_names(&self) -> impl Iterator<Item = String> {
         self.deepen.excluded_names.iter().flat_map(|name| expand_ref_name(name))
     }
@@ -74,7 +71,7 @@ impl FetchRequest {
         let prefix = if self.wants.len() > MAX_LOOKED_UP_WANT_COUNT {
             Some(ALL_REFS_PREFIX)
         } else {
-            self.can_send_tags().then_some(TAGS_PREFIX)
+            (self.includes_tags && self.can_send_pack()).then_some(TAGS_PREFIX)
         };
         RefSelection {
             includes_head: !head_names.is_empty(),
@@ -117,7 +114,7 @@ impl FetchRequest {
                 || !(self.can_send_pack() || self.reports_readiness()))
     }
 
-    /// Returns the response if that costs a few object lookups and the copy of a small
+    /// Returns the response if that costs a few object lookups, a pass over the tags, and the copy of a small
     /// cached pack. [`Self::prepare_response`] reports any error.
     pub fn find_cached_response(&self, reader: &ObjectReader<'_>, refs: &dyn RefSnapshot) -> Option<Vec<u8>> {
         // The search for a common commit follows first parents first, so it ends at once.
@@ -188,7 +185,7 @@ impl FetchRequest {
                 haves,
                 has_exact_boundary: false,
                 shallow_commits: client_shallow,
-                optional_tags: None,
+                optional_tags: Vec::new(),
                 options: self.options,
             };
             pack = Some(self.complete_specification(reader, refs, specification, update)?);
@@ -238,8 +235,9 @@ impl FetchRequest {
         }
         specification.shallow_commits.extend(update.shallow);
         if self.includes_tags && !is_up_to_date(&specification.wants, &specification.haves) {
-            specification.optional_tags =
-                refs.get_tag_index().or_else(|| Some(TagIndex::from_refs(refs).into()));
+            refs.visit_refs(TAGS_PREFIX, &mut |_, target| {
+                specification.optional_tags.extend(target.peeled.map(|peeled| (target.oid, peeled)))
+            });
         }
         Ok(specification)
     }

@@ -8,7 +8,6 @@ mod refs;
 mod request;
 mod response;
 mod shallow;
-mod tags;
 
 pub use fetch::FetchRequest;
 pub use refs::{
@@ -17,7 +16,6 @@ pub use refs::{
 };
 pub use request::{Request, parse_request};
 pub use response::FetchResponse;
-pub use tags::{TAGS_PREFIX, TagIndex};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ProtocolVersion {

@@ -2,7 +2,8 @@
 
 use refquorum_types::ObjectId;
 
-use crate::{CommitGraph, ObjectReader, Result};
+use crate::generate::CommitGraph;
+use crate::{ObjectReader, Result};
 
 /// Returns whether each of `wants` reaches a commit that the client has. As in Git, the search ends at
 /// commits older than every have. A wrong `false` only costs another round.
@@ -10,7 +11,7 @@ pub(super) fn is_ready(reader: &ObjectReader<'_>, wants: &[ObjectId], haves: &[O
     if haves.is_empty() {
         return Ok(false);
     }
-    let mut graph = CommitGraph::new(reader);
+    let mut graph = CommitGraph::new(reader, &[]);
     let mut reaches_have = foldhash::HashMap::default();
     let mut min_time = i64::MAX;
     for have in graph.add_nodes(haves) {

@@ -1,10 +1,7 @@
 //! Ref discovery: the advertisements and `ls-refs`.
 
-use std::sync::Arc;
-
 use refquorum_types::{ObjectFormat, RefTarget};
 
-use super::TagIndex;
 use crate::advertisement::{AGENT, append_oid, encode_first_ref_line, encode_ref_line, encode_service_line};
 use crate::pkt_line::{encode_flush, encode_line, encode_packet};
 
@@ -20,11 +17,6 @@ pub trait RefSnapshot {
     fn find_ref(&self, name: &str) -> Option<RefTarget>;
     /// Visits the refs whose name starts with the byte prefix `prefix`, in byte order.
     fn visit_refs(&self, prefix: &str, visit_ref: &mut dyn FnMut(&str, &RefTarget));
-
-    /// Returns an index of these or later tags, if one is kept.
-    fn get_tag_index(&self) -> Option<Arc<TagIndex>> {
-        None
-    }
 }
 
 /// The refs that a request reads.

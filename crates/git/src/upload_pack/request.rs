@@ -97,25 +97,13 @@ fn parse_v0_fetch(format: ObjectFormat, mut input: &[u8]) -> Result<FetchRequest
     check_fetch(request)
 }
 
-/// Unlike version 0, version 2 permits only the capabilities that were advertised.
-fn check_v2_capability(format: ObjectFormat, line: &[u8]) -> Result<()> {
-    match line.split(|byte| *byte == b'=').next() {
-        Some(b"agent" | b"server-option") => Ok(()),
-        _ if line.starts_with(b"object-format=") => check_format_capability(format, line),
-        _ => Err(Error::InvalidRequest(format!("unknown capability {}", quote_bytes(line)))),
-    }
-}
-
 fn parse_v2_command(format: ObjectFormat, mut input: &[u8]) -> Result<Request> {
     let mut command = None;
     let has_arguments = loop {
         match read_packet(&mut input)? {
             Packet::Data(data) => match trim_line(data).strip_prefix(b"command=") {
-                Some(name) if command.is_some() => {
-                    return Err(Error::InvalidRequest(format!("a second command {}", quote_bytes(name))));
-                }
                 Some(name) => command = Some(name),
-                None => check_v2_capability(format, trim_line(data))?,
+                None => check_format_capability(format, trim_line(data))?,
             },
             packet => break packet == Packet::Delimiter,
         }
@@ -202,31 +190,4 @@ fn check_fetch(request: FetchRequest) -> Result<FetchRequest> {
         return Err(reject_request("deepen cannot be combined with deepen-since or deepen-not"));
     }
     Ok(request)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::pkt_line::encode_line;
-
-    #[test]
-    fn accepts_only_advertised_capabilities_in_version_2() {
-        let cases = [
-            ("agent=git/2.47", true),
-            ("server-option=a=b", true),
-            ("object-format=sha1", true),
-            ("object-format", false),
-            ("agents=git", false),
-            ("peel", false),
-            ("session-id=1", false),
-            ("command=ls-refs", false),
-        ];
-        for (line, expected) in cases {
-            let mut body = Vec::new();
-            ["command=ls-refs", line].iter().for_each(|line| encode_line(&mut body, line));
-            body.extend(b"0000");
-            let result = parse_request(ProtocolVersion::V2, ObjectFormat::Sha1, &body);
-            assert_eq!(result.is_ok(), expected, "line={line}");
-        }
-    }
 }

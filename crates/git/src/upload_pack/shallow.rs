@@ -2,7 +2,8 @@
 
 use refquorum_types::ObjectId;
 
-use crate::{CommitGraph, Error, ObjectReader, OidSet, Result};
+use crate::generate::CommitGraph;
+use crate::{Error, ObjectReader, OidSet, Result};
 
 /// The depth that `git fetch --unshallow` sends.
 const INFINITE_DEPTH: u32 = i32::MAX as u32;
@@ -37,7 +38,7 @@ impl Deepen {
         client_shallow: &[ObjectId],
         excluded_commits: &[ObjectId],
     ) -> Result<ShallowUpdate> {
-        let mut graph = CommitGraph::new(reader);
+        let mut graph = CommitGraph::new(reader, &[]);
         let (boundary, interior) = match self.depth {
             Some(INFINITE_DEPTH..) => (Vec::new(), client_shallow.iter().copied().collect()),
             Some(depth) if self.is_relative => {
@@ -45,8 +46,8 @@ impl Deepen {
             }
             Some(depth) => find_boundary(&mut graph, wants, |_, _, level| level >= depth)?,
             None => {
-                let min_time = self.min_time.unwrap_or(i64::MIN);
-                let selected = graph.select_recent_commits(wants, excluded_commits, min_time)?;
+                let min_time = Some(self.min_time.unwrap_or(i64::MIN));
+                let selected = graph.select_commits(wants, excluded_commits, min_time, &mut || Ok(()))?;
                 if selected.is_empty() {
                     return Err(Error::InvalidRequest("no commits selected for shallow requests".into()));
                 }

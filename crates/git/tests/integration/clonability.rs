@@ -181,13 +181,17 @@ fn set_ref(server: &Server, name: &str, oid: ObjectId) {
     server.repository.refs.write().insert(name.into(), target);
 }
 
-/// Copies what `tip` reaches with a peer pack, and checks that Git accepts a pack from the copy.
-fn check_peer_copy(source: &Repository, tip: ObjectId) {
-    let (mut pack, replica) = (Vec::new(), Repository::new(SHA1));
-    write_peer_pack(&source.get_reader(), &[tip], &[], false, &mut pack).unwrap();
-    replica.source.insert_pack(&read_peer_pack(&pack[..], usize::MAX, "".as_ref()).unwrap()).unwrap();
-    let pack = replica.generate_pack(&[tip], &[]);
-    GitDirectory::init_repository(SHA1).pipe_git("index-pack --stdin --strict", &pack);
+/// Copies what `tip` reaches with each kind of peer pack, and checks that Git accepts a pack from each copy.
+fn check_peer_copies(source: &Repository, tip: ObjectId) {
+    let (mut listed_pack, mut scanned_pack) = (Vec::new(), Vec::new());
+    write_peer_pack(&source.get_reader(), &[tip], &[], false, &mut listed_pack).unwrap();
+    write_scanned_peer_pack(&source.get_reader(), &[tip], &mut scanned_pack).unwrap();
+    for pack in [listed_pack, scanned_pack] {
+        let replica = Repository::new(SHA1);
+        replica.source.insert_pack(&read_peer_pack(&pack[..], usize::MAX, "".as_ref()).unwrap()).unwrap();
+        let pack = replica.generate_pack(&[tip], &[]);
+        GitDirectory::init_repository(SHA1).pipe_git("index-pack --stdin --strict", &pack);
+    }
 }
 
 /// The pushes nest and move earlier trees, repeat objects, and choose delta bases at random.
@@ -241,7 +245,7 @@ fn accepts_exactly_the_pushes_within_the_total_tree_depth() {
         assert!((1..140).contains(&rejected_count), "seed={seed}, rejected_count={rejected_count}");
         set_ref(&server, "refs/heads/main", tip.unwrap());
         GitDirectory::new().run_git(&format!("-c core.maxTreeDepth={MAX_DEPTH} clone -q {} .", server.url));
-        check_peer_copy(&server.repository, tip.unwrap());
+        check_peer_copies(&server.repository, tip.unwrap());
     }
 }
 
@@ -255,7 +259,7 @@ fn reads_no_unchanged_subtree_for_the_depth_check() {
     let (mut writer, root) = (PackWriter::new(SHA1), create_tree(&[(FileMode::TREE, "renamed", subtree)]));
     writer.add_object(Tree, &root);
     add_commit(&mut writer, compute_oid(Tree, &root), Some(parent));
-    repository.cache.remove_repository(CacheKey::from_repository(&repository.get_id())).unwrap();
+    repository.cache.remove_repository(CacheKey(1));
     repository.take_lookup_count();
     repository.validate_pack(writer.finish_pack().unwrap()).unwrap();
     assert_eq!(repository.take_lookup_count(), 3, "the parent, its root tree and the subtree");

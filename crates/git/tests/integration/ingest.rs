@@ -112,21 +112,6 @@ fn bounds_delta_chains_across_pushes() {
 }
 
 #[test]
-fn keeps_a_wide_directory_as_a_delta_up_to_the_general_limit() {
-    let repository = Repository::new(SHA1);
-    let paths: Vec<_> = (0..2000).map(|index| format!("wide/file{index}")).collect();
-    let files: Vec<_> = paths.iter().map(|path| (path.as_str(), "content")).collect();
-    let (mut parent, _) = repository.commit_files(None, &files);
-    for index in 1..=MAX_DELTA_DEPTH + 2 {
-        let (commit, manifest) = repository.commit_files(Some(parent), &[(&paths[0], &index.to_string())]);
-        let wide_tree = manifest.entries.iter().max_by_key(|entry| entry.header.size).unwrap();
-        assert_eq!(wide_tree.header.get_depth(), index % (MAX_DELTA_DEPTH + 1), "index={index}");
-        parent = commit;
-    }
-    assert_objects_match_oids(&repository);
-}
-
-#[test]
 fn never_takes_a_cached_object_as_stored() {
     let repository = Repository::new(SHA1);
     let blob = repository.source.insert_object(Blob, b"").unwrap();

@@ -3,10 +3,9 @@
 mod base_pack;
 mod clonability;
 mod fetch;
-mod full_clone;
 mod fuzz;
 mod ingest;
-mod landing;
+mod inventory;
 mod peer;
 mod push;
 mod reader;

@@ -11,7 +11,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use refquorum_git::object::{FileMode, Signature, TreeEntry, encode_tree};
 use refquorum_git::*;
-use refquorum_types::{GroupId, ObjectFormat, ObjectId, RefTarget, RepositoryId, RepositoryKey};
+use refquorum_types::{ObjectFormat, ObjectId, RefTarget};
 use tempfile::TempDir;
 
 pub const SHA1: ObjectFormat = ObjectFormat::Sha1;
@@ -25,10 +25,6 @@ pub struct Repository {
 }
 
 impl EntrySource for Repository {
-    fn get_repository(&self) -> Option<RepositoryId> {
-        Some(self.get_id())
-    }
-
     fn get_object_format(&self) -> ObjectFormat {
         self.source.get_object_format()
     }
@@ -45,21 +41,21 @@ impl EntrySource for Repository {
     fn report_corruption(&self, entry: &StoredEntry) {
         self.source.report_corruption(entry);
     }
+
+    fn get_scanner(&self) -> Option<&dyn EntryScanner> {
+        Some(&self.source)
+    }
 }
 
 impl Repository {
     pub fn new(format: ObjectFormat) -> Self {
-        let cache = ObjectCache::new(64 << 20);
+        let mut cache = ObjectCache::new(64 << 20);
+        cache.min_inventory_object_count = 0;
         Self { source: MemorySource::new(format), cache, refs: RwLock::default(), lookup_count: 0.into() }
     }
 
     pub fn get_reader(&self) -> ObjectReader<'_> {
-        ObjectReader::new(self, &self.cache, CacheKey::from_repository(&self.get_id()))
-    }
-
-    pub fn get_id(&self) -> RepositoryId {
-        let key = RepositoryKey::Git { object_format: self.get_object_format(), serial: [1; 12] };
-        RepositoryId { group: GroupId(1), key }
+        ObjectReader::new(self, &self.cache, CacheKey(1))
     }
 
     pub fn take_lookup_count(&self) -> usize {

@@ -1,5 +1,7 @@
 //! Creation and encoding.
 
+use std::collections::BTreeSet;
+
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -59,6 +61,14 @@ fn divides_seats_by_weight_with_at_most_one_per_group() {
             "weights={weights:?}"
         );
     }
+}
+
+#[test]
+fn shares_the_groups_of_a_node_with_most_other_nodes() {
+    let map = ClusterMap::create_initial(describe_nodes(&[40, 40, 20]), 4096).unwrap();
+    let groups = map.iterate_groups_of_node(get_node_id(0, 0));
+    let peers: BTreeSet<_> = groups.flat_map(|(_, group)| group.seats.map(|seat| seat.node)).collect();
+    assert!(peers.len() >= 95, "peer_count={}", peers.len());
 }
 
 /// Nodes of different releases must compute the same first map and the same group for a name.

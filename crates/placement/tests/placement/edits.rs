@@ -40,10 +40,8 @@ fn moves_close_to_the_minimum_number_of_seats() {
         for (index, edited) in edits.into_iter().enumerate() {
             let (after, steps) = complete_moves(edited.unwrap(), MoveLimits::default());
             let (actual, minimum) = (steps.concat().len(), compute_minimum_moves(&before, &after));
-            // A repair spreads evenly over the site, from where some seats return to their cell.
-            let max_percent = if index == 3 && node_counts[0] > 4 { 125 } else { 105 };
             assert!(
-                minimum > 0 && actual <= minimum * max_percent / 100,
+                minimum > 0 && actual <= minimum * 105 / 100,
                 "index={index}, actual={actual}, minimum={minimum}"
             );
         }

@@ -1,10 +1,7 @@
 //! Builds clusters and runs their moves to completion.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use rand::SeedableRng;
-use rand::rngs::StdRng;
-use rand::seq::SliceRandom;
 use refquorum_placement::{ClusterMap, Move, MoveLimits, NodeDescription};
 use refquorum_types::NodeId;
 
@@ -59,41 +56,4 @@ pub fn complete_moves(mut map: ClusterMap, limits: MoveLimits) -> (ClusterMap, V
         steps.push(moves);
         assert!(steps.len() < 2000, "the moves do not converge");
     }
-}
-
-/// Returns a map as version 0.1.0 creates it: in balance, without cells, and with random occupants.
-pub fn create_scattered_map(node_counts: &[usize; 3], group_count: u32) -> ClusterMap {
-    let mut map = ClusterMap::create_initial(describe_nodes(&[2, 2, 1]), group_count).unwrap();
-    for node in describe_nodes(node_counts) {
-        map = map.add_node(node, 0).unwrap_or(map);
-    }
-    let mut random = StdRng::seed_from_u64(0);
-    for (site_index, seat_indexes) in [0..2, 2..4, 4..5].into_iter().enumerate() {
-        let mut nodes: Vec<_> =
-            (0..node_counts[site_index]).map(|index| get_node_id(site_index, index)).collect();
-        for groups in map.groups.chunks_mut(nodes.len() / seat_indexes.len()) {
-            nodes.shuffle(&mut random);
-            let seats = groups.iter_mut().flat_map(|group| &mut group.seats[seat_indexes.clone()]);
-            seats.zip(&nodes).for_each(|(seat, node)| seat.node = *node);
-        }
-    }
-    map
-}
-
-/// Returns the number of nodes with which each node shares a group, sorted.
-pub fn list_peer_counts(map: &ClusterMap) -> Vec<usize> {
-    let count_peers = |node| {
-        let seats = map.iterate_groups_of_node(node).flat_map(|(_, group)| group.seats);
-        seats.map(|seat| seat.node).filter(|peer| *peer != node).collect::<BTreeSet<_>>().len()
-    };
-    let mut counts: Vec<_> = map.nodes.iter().map(|node| count_peers(node.id)).collect();
-    counts.sort_unstable();
-    counts
-}
-
-/// Returns the number of groups with seats in several cells.
-pub fn count_spanning_groups(map: &ClusterMap) -> usize {
-    let cells = map.list_cells();
-    let is_spanning = |nodes: &[NodeId; 5]| nodes.iter().any(|node| cells.get(node) != cells.get(&nodes[0]));
-    map.groups.iter().map(|group| group.seats.map(|seat| seat.node)).filter(is_spanning).count()
 }

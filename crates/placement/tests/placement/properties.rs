@@ -98,19 +98,12 @@ fn keeps_invariants_and_converges_under_random_edits() {
         }
         map = complete_moves(map, MoveLimits::default()).0;
         let counts = count_seats(&map);
-        let has_one_cell = map.list_cells().values().all(|&cell| cell == 0);
         for (left, right) in
             map.nodes.iter().flat_map(|left| map.nodes.iter().map(move |right| (left, right)))
         {
-            if max_weight_factor == 1 && has_one_cell && left.site == right.site {
+            if max_weight_factor == 1 && left.site == right.site {
                 assert!(counts[&left.id] <= counts[&right.id] + 1, "seed={seed}, counts={counts:?}");
             }
-        }
-        for node in map.nodes.iter().filter(|_| max_weight_factor == 1) {
-            let site_nodes = || map.nodes.iter().filter(|other| other.site == node.site);
-            let mean = site_nodes().map(|other| counts[&other.id]).sum::<usize>() as f64
-                / site_nodes().count() as f64;
-            assert!(counts[&node.id] as f64 <= mean.ceil().max(1.1 * mean), "seed={seed}, counts={counts:?}");
         }
     }
 }

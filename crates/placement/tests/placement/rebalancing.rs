@@ -83,23 +83,16 @@ fn unresponsive_node_keeps_its_seats() {
 }
 
 #[test]
-fn moves_few_more_seats_than_the_minimum_to_ten_new_nodes() {
+fn moves_the_minimum_number_of_seats_to_ten_new_nodes() {
     let before = ClusterMap::create_initial(describe_nodes(&[40, 40, 20]), 4096).unwrap();
-    // The first nodes form a new cell. The others enlarge four cells, which then take whole groups.
-    for (site_indexes, max_percent) in
-        [([0, 0, 0, 0, 1, 1, 1, 1, 2, 2], 110), ([0, 0, 0, 0, 1, 1, 1, 2, 2, 2], 130)]
-    {
-        let add_node = |map: ClusterMap, index: usize| {
-            map.add_node(describe_node(site_indexes[index], 100 + index, 100), 1).unwrap()
-        };
-        let mut map = (0..10).fold(before.clone(), add_node);
-        while let Some(next) = advance_moves(&map, PREPARED) {
-            map = next;
-        }
-        let actual: u64 = map.groups.iter().map(|group| group.epoch.0 - 1).sum();
-        let minimum = compute_minimum_moves(&before, &map) as u64;
-        assert!(actual * 100 <= minimum * max_percent, "actual={actual}, minimum={minimum}");
+    let add_node =
+        |map: ClusterMap, index: usize| map.add_node(describe_node(index % 3, 100 + index, 100), 1).unwrap();
+    let mut map = (0..10).fold(before.clone(), add_node);
+    while let Some(next) = advance_moves(&map, PREPARED) {
+        map = next;
     }
+    let actual: u64 = map.groups.iter().map(|group| group.epoch.0 - 1).sum();
+    assert_eq!(actual, compute_minimum_moves(&before, &map) as u64);
 }
 
 #[test]

@@ -15,13 +15,6 @@ struct MapChange {
     map_version: u64,
 }
 
-#[derive(Serialize, ToSchema)]
-struct RoutingTable {
-    map_version: u64,
-    /// The node names of each group. A repository's index is the XXH3-64 of `OWNER/NAME` modulo the length.
-    groups: Vec<Vec<String>>,
-}
-
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct Dedication {
@@ -52,46 +45,12 @@ fn build_change_response(map_version: u64) -> Response {
     build_json_response(StatusCode::OK, &MapChange { map_version })
 }
 
-#[derive(Serialize, ToSchema)]
-struct ClusterIdentity {
-    cluster_id: String,
-}
-
-/// Create an empty cluster of the initialized nodes of `peers`, unless they have one. Needs an admin token.
-#[utoipa::path(post, path = "/cluster", responses(
-    (status = 200, description = "The new or existing cluster", body = ClusterIdentity),
-))]
-pub(crate) async fn create_cluster(call: &Call<'_>) -> Result<Response> {
-    let cluster_id = format!("{:016x}", call.server.cluster.membership.create_cluster().await?);
-    Ok(build_json_response(StatusCode::OK, &ClusterIdentity { cluster_id }))
-}
-
 /// Describe the nodes, their seats and the progress of copies. Needs an admin token.
 #[utoipa::path(get, path = "/cluster", responses(
     (status = 200, description = "The status by the called node's map", body = Object),
 ))]
 pub(crate) async fn describe_cluster(call: &Call<'_>) -> Result<Response> {
     Ok(build_json_response(StatusCode::OK, &call.server.cluster.membership.describe_cluster().await?))
-}
-
-/// List the 100 repositories whose requests have taken most CPU time in the last 10 to 20 s. Needs an admin token.
-#[utoipa::path(get, path = "/cluster/load", responses(
-    (status = 200, description = "The `repositories`, and the `unreachable_nodes`", body = Object),
-))]
-pub(crate) async fn describe_load(call: &Call<'_>) -> Result<Response> {
-    Ok(build_json_response(
-        StatusCode::OK,
-        &call.server.cluster.membership.list_busiest_repositories().await?,
-    ))
-}
-
-/// List the replicas of each placement group, for a load balancer. Needs an admin token.
-#[utoipa::path(get, path = "/cluster/routes", responses(
-    (status = 200, description = "The table by the called node's map", body = RoutingTable),
-))]
-pub(crate) fn describe_routes(call: &Call<'_>) -> Result<Response> {
-    let (map_version, groups) = call.server.cluster.membership.list_routes()?;
-    Ok(build_json_response(StatusCode::OK, &RoutingTable { map_version, groups }))
 }
 
 /// Move the seats of a live node to other nodes. Needs an admin token.

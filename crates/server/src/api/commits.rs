@@ -18,9 +18,8 @@ use refquorum_types::{ObjectId, RefName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::contents::load_commit;
+use super::contents::{load_commit, pin_object};
 use super::refs::apply_transaction;
-use super::revisions::pin_object;
 use super::{confirm_error, parse_oid_field, parse_ref_name};
 use crate::call::Call;
 use crate::error::{Error, Result};
@@ -113,16 +112,6 @@ impl Change {
     }
 }
 
-pub(super) fn check_idempotency_key(key: &str) -> Result<()> {
-    let is_valid =
-        (1..=MAX_KEY_LENGTH).contains(&key.len()) && key.bytes().all(|byte| byte.is_ascii_graphic());
-    is_valid.then_some(()).ok_or_else(|| {
-        Error::from_invalid(format_args!(
-            "idempotency_key: expected 1 to {MAX_KEY_LENGTH} visible ASCII characters"
-        ))
-    })
-}
-
 impl CreateCommitRequest {
     fn into_commit_request(
         self,
@@ -131,7 +120,12 @@ impl CreateCommitRequest {
     ) -> Result<CommitRequest> {
         let mut message = format!("{}\n", self.message.trim_end());
         if let Some(key) = &self.idempotency_key {
-            check_idempotency_key(key)?;
+            if !(1..=MAX_KEY_LENGTH).contains(&key.len()) || !key.bytes().all(|byte| byte.is_ascii_graphic())
+            {
+                return Err(Error::from_invalid(format_args!(
+                    "idempotency_key: expected 1 to {MAX_KEY_LENGTH} visible ASCII characters"
+                )));
+            }
             message += &format!("\nIdempotency-Key: {key}\n");
         }
         let unix_seconds = (get_unix_milliseconds() / 1000).cast_signed();

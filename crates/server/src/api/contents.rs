@@ -1,55 +1,111 @@
-//! Reads commits and trees.
+//! Reads commits, trees and files.
 
-use encoding_rs::{Encoding, UTF_8};
-use refquorum_cluster::Repository;
-use refquorum_git::object::{Commit, FileMode, TreeIterator};
-use refquorum_git::{Error as GitError, ObjectKind, ObjectReader, TreeComparison};
-use refquorum_types::ObjectId;
+use http::header::{CONTENT_LENGTH, ETAG, X_CONTENT_TYPE_OPTIONS};
+use http::{HeaderValue, StatusCode};
+use refquorum_cluster::{Pin, Repository, Selector};
+use refquorum_git::object::{Commit, FileMode, TreeIterator, parse_oid};
+use refquorum_git::{Error as GitError, ObjectKind, ObjectReader};
+use refquorum_types::{ObjectId, RefName};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::revisions::{Cursor, apply_cursor, describe_at_revisions, get_revision_parameter};
+use super::confirm_error;
+use super::refs::build_missing_ref_error;
 use crate::call::{Call, decode_component};
 use crate::error::{Error, Result};
-use crate::response::Response;
+use crate::response::{JSON_TYPE, Response, build_ok_response, build_response};
 use crate::route::find_parameter;
 
 /// The memory of the fields and the JSON of a commit or tree, per byte of the object.
 const MEMORY_PER_DESCRIBED_BYTE: usize = 12;
-/// A page ends once its objects, paths or patches have this many bytes.
-pub(super) const MAX_PAGE_SIZE: usize = 4 << 20;
-const DEFAULT_ENTRY_COUNT: usize = 10_000;
-const MAX_ENTRY_COUNT: usize = 100_000;
 
-/// Charges the memory for the description of `size` bytes, and returns `size`.
-pub(super) fn charge_description(reader: ObjectReader<'_>, size: usize) -> Result<usize> {
-    Ok(reader.charge_bytes(MEMORY_PER_DESCRIBED_BYTE * size).map(|()| size)?)
+/// Pins `oid`, or returns `None` if no replica retains it.
+pub(super) async fn pin_object(repository: &Repository, oid: ObjectId) -> Result<Option<Pin>> {
+    let pin = repository.pin_objects(vec![oid]).await?;
+    if pin.is_complete() {
+        return Ok(Some(pin));
+    }
+    repository.read_all_refs().await?;
+    Ok(Some(Box::pin(repository.pin_retained_objects(&[oid])).await?).filter(Pin::is_complete))
 }
 
-/// Returns the size of the stored object `oid`, which must be of the `expected` kind.
-pub(super) fn get_object_size(
-    reader: ObjectReader<'_>,
-    oid: ObjectId,
-    expected: ObjectKind,
-) -> Result<usize> {
-    match reader.find_header(&oid)?.ok_or(GitError::MissingObject { oid })? {
-        header if header.kind == expected => Ok(header.size as usize),
-        header => Err(GitError::WrongKind { oid, expected, actual: header.kind }.into()),
+/// Returns the current value of a ref with a pin on it.
+async fn pin_ref(repository: &Repository, name: &RefName) -> Result<Option<(ObjectId, Pin)>> {
+    let snapshot = repository.read_refs([Selector::Name(name.clone())]).await?;
+    let Some(target) = snapshot.get_ref(name.as_str()) else { return Ok(None) };
+    let pin = repository.pin_objects(vec![target.oid]).await?;
+    match pin.is_complete() {
+        true => Ok(Some((target.oid, pin))),
+        false => {
+            Err(Error::from_overload(format_args!("{name} was rewritten and collected during the request")))
+        }
     }
 }
 
-/// Returns the commit that `oid` is or tags.
-pub(super) fn peel_commit(reader: ObjectReader<'_>, oid: &ObjectId) -> Result<ObjectId> {
-    let oid = reader.peel_object(oid)?.1.peeled.unwrap_or(*oid);
-    get_object_size(reader, oid, ObjectKind::Commit).map(|_| oid)
+/// `revision` is percent-encoded, and is `HEAD`, a full ref name or a full oid.
+async fn resolve_revision(repository: &Repository, revision: &str) -> Result<(ObjectId, Pin)> {
+    let revision = decode_component(revision);
+    if let Some(oid) = parse_oid(repository.get_object_format(), &revision) {
+        // This node may have missed the deletion of the repository.
+        repository.read_refs([]).await?;
+        let build_error =
+            || Error::from_not_found("object_not_found", format_args!("object {oid} not found"));
+        return Ok((oid, pin_object(repository, oid).await?.ok_or_else(build_error)?));
+    }
+    let name = match RefName::parse_bytes(&revision) {
+        Ok(name) => name,
+        Err(_) if *revision == *b"HEAD" => repository.get_default_branch().clone(),
+        Err(error) => {
+            let message = format!("revision={:?}, expected HEAD, a full ref name or a full oid", error.name);
+            return Err(confirm_error(repository, Error::from_invalid(message)).await);
+        }
+    };
+    pin_ref(repository, &name).await?.ok_or_else(|| build_missing_ref_error(&name))
 }
 
-pub(super) fn find_path(
-    reader: ObjectReader<'_>,
-    root: &ObjectId,
-    path: &[u8],
-    kind: ObjectKind,
-) -> Result<ObjectId> {
+/// Runs `read_objects` on a blocking thread, with the oid that `revision` resolves to.
+async fn read_at_revision<T: Send + 'static>(
+    call: &Call<'_>,
+    repository: &Repository,
+    revision: &str,
+    read_objects: impl FnOnce(ObjectReader<'_>, ObjectId) -> Result<T> + Send + 'static,
+) -> Result<(T, Pin)> {
+    let (oid, pin) = resolve_revision(repository, revision).await?;
+    let (id, repository) = (repository.get_id(), repository.clone());
+    call.server
+        .blocking_tasks
+        .run_read_task(id, move |reservation| {
+            Ok((read_objects(repository.get_reader().with_reservation(reservation), oid)?, pin))
+        })
+        .await
+}
+
+/// Answers with the JSON of what `describe_object` returns for the oid that `revision` resolves to.
+async fn describe_at_revision<T: Serialize>(
+    call: &Call<'_>,
+    repository: &Repository,
+    revision: &str,
+    describe_object: impl FnOnce(ObjectReader<'_>, ObjectId) -> Result<T> + Send + 'static,
+) -> Result<Response> {
+    let encode_json = move |reader: ObjectReader<'_>, oid| {
+        Ok(serde_json::to_vec(&describe_object(reader, oid)?).expect("a description is serializable"))
+    };
+    let (content, _pin) = read_at_revision(call, repository, revision, encode_json).await?;
+    let content = call.server.budgets.request_memory.reserve_response(content.into())?;
+    Ok(build_ok_response(JSON_TYPE, content))
+}
+
+/// Charges the memory for the description of `oid`.
+fn charge_description(reader: ObjectReader<'_>, oid: &ObjectId) -> Result<()> {
+    let header = reader.find_header(oid)?.filter(|header| header.kind != ObjectKind::Blob);
+    Ok(reader.charge_bytes(MEMORY_PER_DESCRIBED_BYTE * header.map_or(0, |header| header.size as usize))?)
+}
+
+fn get_revision_parameter<'a>(call: &Call<'a>) -> &'a str {
+    find_parameter(call.head.uri.query(), "revision").unwrap_or("HEAD")
+}
+
+fn find_path(reader: ObjectReader<'_>, root: &ObjectId, path: &[u8], kind: ObjectKind) -> Result<ObjectId> {
     let quoted_path = format!("{:?}", String::from_utf8_lossy(path));
     let (mode, oid) = reader.find_path(root, path)?.ok_or_else(|| {
         Error::from_not_found("path_not_found", format_args!("path {quoted_path} not found in {root}"))
@@ -67,32 +123,24 @@ fn get_entry_type(mode: FileMode) -> &'static str {
     mode.get_link_kind().unwrap_or(ObjectKind::Commit).as_str()
 }
 
-/// Returns `name` with U+FFFD for bytes that are not UTF-8, and if it has such bytes, also percent-encoded.
-pub(super) fn describe_name(name: &[u8]) -> (String, Option<String>) {
-    let encode_name =
-        |_| percent_encoding::percent_encode(name, percent_encoding::NON_ALPHANUMERIC).to_string();
-    (String::from_utf8_lossy(name).into(), str::from_utf8(name).err().map(encode_name))
-}
-
-pub(super) fn format_mode(mode: FileMode) -> String {
-    format!("{:06o}", mode.normalize_mode().unwrap_or(mode).0)
-}
-
 /// Passes the parsed commit `oid` to `extract_fields`.
 pub(super) fn load_commit<T>(
     reader: ObjectReader<'_>,
     oid: ObjectId,
     extract_fields: impl FnOnce(Commit<'_>) -> T,
 ) -> Result<T> {
-    get_object_size(reader, oid, ObjectKind::Commit)?;
+    let actual = reader.find_header(&oid)?.ok_or(GitError::MissingObject { oid })?.kind;
+    if actual != ObjectKind::Commit {
+        return Err(GitError::WrongKind { oid, expected: ObjectKind::Commit, actual }.into());
+    }
     let object = reader.read_object(&oid)?;
     let commit = Commit::parse_bytes(reader.get_object_format(), &object.data);
-    Ok(extract_fields(commit.map_err(|error| error.attach_object(&oid, ObjectKind::Commit))?))
+    Ok(extract_fields(commit.map_err(|error| error.attach_object(&oid, actual))?))
 }
 
-/// The text fields are converted from the commit's `encoding`, by default UTF-8. U+FFFD replaces invalid bytes.
+/// In the text fields, U+FFFD replaces bytes that are not UTF-8.
 #[derive(Serialize, ToSchema)]
-pub(super) struct CommitDescription {
+struct CommitDescription {
     oid: String,
     tree: String,
     parents: Vec<String>,
@@ -100,21 +148,6 @@ pub(super) struct CommitDescription {
     author: String,
     committer: String,
     message: String,
-}
-
-/// Returns the description and the size of a commit.
-pub(super) fn describe_commit(reader: ObjectReader<'_>, oid: ObjectId) -> Result<(CommitDescription, usize)> {
-    let size = charge_description(reader, get_object_size(reader, oid, ObjectKind::Commit)?)?;
-    load_commit(reader, oid, |commit| {
-        // The headers are ASCII, so the object cannot be in UTF-16.
-        let encoding =
-            commit.get_encoding().and_then(Encoding::for_label).map_or(UTF_8, Encoding::output_encoding);
-        let [author, committer, message] = [commit.author, commit.committer, commit.get_message()]
-            .map(|bytes| encoding.decode_without_bom_handling(bytes).0.into());
-        let (tree, parents) =
-            (commit.tree.to_string(), commit.parents.iter().map(ToString::to_string).collect());
-        (CommitDescription { oid: oid.to_string(), tree, parents, author, committer, message }, size)
-    })
 }
 
 /// Read a commit. An annotated tag stands for its target.
@@ -126,25 +159,31 @@ pub(crate) async fn read_commit(
     repository: &Repository,
     revision: &str,
 ) -> Result<Response> {
-    describe_at_revisions(call, repository, &[revision.into()], |reader, oids| {
-        Ok(describe_commit(reader, peel_commit(reader, &oids[0])?)?.0)
-    })
-    .await
+    let describe_commit = |reader: ObjectReader<'_>, oid| {
+        let oid = reader.peel_object(&oid)?.1.peeled.unwrap_or(oid);
+        charge_description(reader, &oid)?;
+        load_commit(reader, oid, |commit| CommitDescription {
+            oid: oid.to_string(),
+            tree: commit.tree.to_string(),
+            parents: commit.parents.iter().map(ToString::to_string).collect(),
+            author: String::from_utf8_lossy(commit.author).into(),
+            committer: String::from_utf8_lossy(commit.committer).into(),
+            message: String::from_utf8_lossy(commit.get_message()).into(),
+        })
+    };
+    describe_at_revision(call, repository, revision, describe_commit).await
 }
 
 #[derive(Serialize, ToSchema)]
 struct TreeDescription {
     oid: String,
-    /// In Git's tree order. In a recursive listing, each directory precedes its contents.
+    /// In Git's tree order.
     entries: Vec<TreeEntryDescription>,
-    /// Present if a recursive listing continues.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    next_cursor: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
 struct TreeEntryDescription {
-    /// A relative path in a recursive listing. U+FFFD replaces bytes that are not UTF-8.
+    /// U+FFFD replaces bytes that are not UTF-8.
     name: String,
     /// The exact name, percent-encoded. Present only if the name is not UTF-8.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -156,63 +195,62 @@ struct TreeEntryDescription {
     oid: String,
 }
 
-impl TreeEntryDescription {
-    fn new(name: &[u8], mode: FileMode, oid: ObjectId) -> Self {
-        let (name, encoded_name) = describe_name(name);
-        Self {
-            name,
-            encoded_name,
-            mode: format_mode(mode),
-            r#type: get_entry_type(mode),
-            oid: oid.to_string(),
-        }
-    }
-}
-
 /// List a directory. An empty path is the root.
 #[utoipa::path(get, path = "/repos/{owner}/{name}/trees/{path}", params(
     ("revision" = Option<String>, Query, description = "`HEAD`, which is the default, a full ref name or a full oid"),
-    ("recursive" = Option<bool>, Query, description = "Also list the contents of the subdirectories, in pages"),
-    ("limit" = Option<u32>, Query, description = "With `recursive`: 1 to 100,000; the default is 10,000"),
-    ("cursor" = Option<String>, Query, description = "With `recursive`: the `next_cursor` of the previous page"),
 ), responses((status = 200, description = "The directory", body = TreeDescription)))]
 pub(crate) async fn read_tree(call: &Call<'_>, repository: &Repository, path: &str) -> Result<Response> {
-    let (path, mut revisions) =
-        (decode_component(path).into_owned(), [get_revision_parameter(call, "revision")]);
-    let is_recursive = call.parse_parameter("recursive")?.unwrap_or(false);
-    if !is_recursive
-        && ["limit", "cursor"].iter().any(|name| find_parameter(call.head.uri.query(), name).is_some())
-    {
-        return Err(Error::from_invalid("the query parameters limit and cursor need recursive=true"));
-    }
-    let limit = call.parse_limit(DEFAULT_ENTRY_COUNT, MAX_ENTRY_COUNT)?;
-    let start_after: Vec<u8> = apply_cursor(call, &mut revisions)?.unwrap_or_default();
-    describe_at_revisions(call, repository, &revisions, move |reader, roots| {
-        let oid = find_path(reader, &roots[0], &path, ObjectKind::Tree)?;
-        let mut tree = TreeDescription { oid: oid.to_string(), entries: Vec::new(), next_cursor: None };
-        if !is_recursive {
-            charge_description(reader, get_object_size(reader, oid, ObjectKind::Tree)?)?;
-            for entry in TreeIterator::new(reader.get_object_format(), &reader.read_object(&oid)?.data) {
-                let entry = entry.map_err(|error| error.attach_object(&oid, ObjectKind::Tree))?;
-                tree.entries.push(TreeEntryDescription::new(entry.name, entry.mode, entry.oid));
-            }
-            return Ok(tree);
+    let path = decode_component(path).into_owned();
+    let describe_tree = move |reader: ObjectReader<'_>, root| {
+        let oid = find_path(reader, &root, &path, ObjectKind::Tree)?;
+        charge_description(reader, &oid)?;
+        let mut entries = Vec::new();
+        for entry in TreeIterator::new(reader.get_object_format(), &reader.read_object(&oid)?.data) {
+            let entry = entry.map_err(|error| error.attach_object(&oid, ObjectKind::Tree))?;
+            let encode_name =
+                |_| percent_encoding::percent_encode(entry.name, percent_encoding::NON_ALPHANUMERIC);
+            entries.push(TreeEntryDescription {
+                name: String::from_utf8_lossy(entry.name).into(),
+                encoded_name: str::from_utf8(entry.name).err().map(encode_name).map(|name| name.to_string()),
+                mode: format!("{:06o}", entry.mode.normalize_mode().unwrap_or(entry.mode).0),
+                r#type: get_entry_type(entry.mode),
+                oid: entry.oid.to_string(),
+            });
         }
-        let (mut position, mut page_size) = (Vec::new(), 0);
-        for change in TreeComparison::new(reader, None, oid, &start_after) {
-            let change = change?;
-            // The cursor cannot separate the duplicate entries of an old tree.
-            if (tree.entries.len() >= limit || page_size >= MAX_PAGE_SIZE) && change.path > position {
-                tree.next_cursor = Some(Cursor { oids: roots.into(), position }.to_string());
-                break;
-            }
-            let (mode, oid) = change.new.expect("the old tree is empty");
-            let name = &change.path[..change.path.len() - usize::from(change.is_directory())];
-            page_size += charge_description(reader, name.len() + oid.as_bytes().len())?;
-            tree.entries.push(TreeEntryDescription::new(name, mode, oid));
-            position = change.path;
-        }
-        Ok(tree)
-    })
-    .await
+        Ok(TreeDescription { oid: oid.to_string(), entries })
+    };
+    describe_at_revision(call, repository, get_revision_parameter(call), describe_tree).await
+}
+
+/// Read a file of any size, or the target of a symbolic link.
+#[utoipa::path(get, path = "/repos/{owner}/{name}/files/{path}", params(
+    ("revision" = Option<String>, Query, description = "`HEAD`, which is the default, a full ref name or a full oid"),
+), responses((
+    status = 200,
+    description = "The bytes of the file",
+    content_type = "application/octet-stream",
+    headers(("ETag" = String, description = "The oid of the blob, in double quotes")),
+)))]
+pub(crate) async fn read_file(call: &Call<'_>, repository: &Repository, path: &str) -> Result<Response> {
+    let path = decode_component(path).into_owned();
+    let find_blob = move |reader: ObjectReader<'_>, root| {
+        let oid = find_path(reader, &root, &path, ObjectKind::Blob)?;
+        Ok((oid, reader.find_header(&oid)?.ok_or(GitError::MissingObject { oid })?.size))
+    };
+    let ((oid, size), pin) =
+        read_at_revision(call, repository, get_revision_parameter(call), find_blob).await?;
+    let (id, repository) = (repository.get_id(), repository.clone());
+    let body =
+        call.server.blocking_tasks.stream_output(id, call.request_id.as_str(), move |reservation, output| {
+            let _pin = pin;
+            Ok(repository.get_reader().with_reservation(reservation).stream_object(&oid, output)?)
+        });
+    let mut response =
+        build_response(StatusCode::OK, HeaderValue::from_static("application/octet-stream"), body.await?);
+    response.headers_mut().extend([
+        (CONTENT_LENGTH, size.into()),
+        (ETAG, format!("\"{oid}\"").try_into().expect("an oid is hexadecimal")),
+        (X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff")),
+    ]);
+    Ok(response)
 }

@@ -5,40 +5,18 @@
 pub(crate) mod audit;
 pub(crate) mod cluster;
 pub(crate) mod commits;
-pub(crate) mod comparison;
 pub(crate) mod contents;
 pub(crate) mod divergences;
-pub(crate) mod events;
-pub(crate) mod files;
-pub(crate) mod log;
-pub(crate) mod lookups;
-pub(crate) mod merges;
 pub(crate) mod openapi;
 pub(crate) mod refs;
 pub(crate) mod repositories;
-mod revisions;
 pub(crate) mod tokens;
-
-use std::time::Duration;
 
 use refquorum_cluster::Repository;
 use refquorum_git::object::parse_oid;
 use refquorum_types::{ObjectFormat, ObjectId, RefName};
 
-use crate::call::Call;
 use crate::error::{Error, Result};
-
-const MAX_WAIT_SECONDS: u64 = 300;
-
-/// Parses the parameter `wait_seconds`.
-fn parse_wait_time(call: &Call<'_>) -> Result<Option<Duration>> {
-    match call.parse_parameter("wait_seconds")? {
-        Some(seconds) if seconds > MAX_WAIT_SECONDS => {
-            Err(Error::from_invalid(format_args!("wait_seconds={seconds} exceeds {MAX_WAIT_SECONDS}")))
-        }
-        seconds => Ok(seconds.map(Duration::from_secs)),
-    }
-}
 
 fn parse_ref_name(name: &str) -> Result<RefName> {
     RefName::parse_bytes(name.as_bytes()).map_err(Error::from_invalid)

@@ -5,10 +5,7 @@ use std::sync::LazyLock;
 use serde_json::{Value, json};
 use utoipa::OpenApi;
 
-use super::{
-    audit, cluster, commits, comparison, contents, divergences, events, files, log, lookups, merges, refs,
-    repositories, tokens,
-};
+use super::{audit, cluster, commits, contents, divergences, refs, repositories, tokens};
 use crate::response::{ErrorResponse, JSON_TYPE, Response, build_ok_response};
 
 #[derive(OpenApi)]
@@ -30,31 +27,20 @@ use crate::response::{ErrorResponse, JSON_TYPE, Response, build_ok_response};
         repositories::collect_garbage,
         refs::list_refs,
         refs::read_ref,
-        lookups::look_up_refs,
         refs::update_refs,
         refs::list_history,
-        events::read_cluster_events,
-        events::read_repository_events,
         contents::read_commit,
         contents::read_tree,
-        files::read_file,
-        log::list_commits,
-        log::find_merge_bases,
-        comparison::compare_revisions,
+        contents::read_file,
         commits::create_commit,
-        merges::create_merge,
         tokens::issue_token,
-        tokens::issue_service_token,
         tokens::revoke_token,
         cluster::describe_cluster,
-        cluster::describe_load,
-        cluster::describe_routes,
         cluster::drain_node,
         cluster::replace_node,
         cluster::declare_node_lost,
         cluster::activate_node,
         cluster::remove_node,
-        cluster::create_cluster,
         cluster::recover_groups,
         divergences::list_divergences,
         divergences::resolve_divergence,

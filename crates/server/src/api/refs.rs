@@ -3,21 +3,20 @@
 use std::time::{Duration, SystemTime};
 
 use http::StatusCode;
-use refquorum_cluster::{RefError, RefSnapshot, RefUpdate, Repository, Selector};
+use refquorum_cluster::{RefError, RefUpdate, Repository, Selector};
 use refquorum_git::PackData;
 use refquorum_types::{ObjectId, RefName, RefTarget};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{confirm_error, parse_oid_field, parse_ref_name, parse_wait_time};
+use super::{confirm_error, parse_oid_field, parse_ref_name};
 use crate::call::{Call, decode_component};
 use crate::error::{Error, Result};
 use crate::listing::{LineFormat, ListingWriter, encode_json_ref};
 use crate::read_batch::ReadBatch;
 use crate::response::{JSON_TYPE, Response, build_json_response, build_ok_response};
 
-const DEFAULT_PAGE_LENGTH: usize = 1000;
-const MAX_PAGE_LENGTH: usize = 10_000;
+const MAX_WAIT_SECONDS: u64 = 300;
 const DEFAULT_HISTORY_LENGTH: usize = 50;
 const MAX_HISTORY_LENGTH: usize = 250;
 
@@ -33,8 +32,6 @@ struct Ref {
 #[expect(dead_code, reason = "only the schema is used")]
 struct RefList {
     refs: Vec<Ref>,
-    /// Only in a page: the `start_after` of the next page, or null after the last one.
-    next_start_after: Option<String>,
 }
 
 pub(super) fn build_missing_ref_error(name: &RefName) -> Error {
@@ -55,12 +52,12 @@ async fn parse_ref_path(repository: &Repository, component: &str) -> Result<RefN
 ), responses((status = 200, description = "The current value", body = Ref)))]
 pub(crate) async fn read_ref(call: &Call<'_>, repository: &ReadBatch, name: &str) -> Result<Response> {
     let name = parse_ref_path(repository, name).await?;
-    let target = match parse_wait_time(call)? {
+    let target = match call.parse_parameter("wait_seconds")? {
         None if call.parse_parameter::<String>("known_oid")?.is_some() => {
             return Err(Error::from_invalid("query parameter known_oid needs wait_seconds"));
         }
         None => repository.read_shared_refs(&[Selector::Name(name.clone())]).await?.get_ref(name.as_str()),
-        Some(timeout) => Box::pin(wait_for_ref(call, repository, &name, timeout)).await?,
+        Some(wait_seconds) => Box::pin(wait_for_ref(call, repository, &name, wait_seconds)).await?,
     };
     let mut output = Vec::with_capacity(name.as_str().len() + 96);
     encode_json_ref(&mut output, name.as_str(), &target.ok_or_else(|| build_missing_ref_error(&name))?);
@@ -71,13 +68,18 @@ async fn wait_for_ref(
     call: &Call<'_>,
     repository: &Repository,
     name: &RefName,
-    timeout: Duration,
+    wait_seconds: u64,
 ) -> Result<Option<RefTarget>> {
+    if wait_seconds > MAX_WAIT_SECONDS {
+        return Err(Error::from_invalid(format_args!(
+            "wait_seconds={wait_seconds} exceeds {MAX_WAIT_SECONDS}"
+        )));
+    }
     let known_oid = call.parse_parameter::<String>("known_oid")?;
     let known_oid = parse_oid_field(repository.get_object_format(), "known_oid", known_oid.as_deref())?;
     if let Some(mut guard) = call.server.shutdown.create_guard() {
         tokio::select! {
-            target = repository.wait_for_change(name, known_oid, timeout) => {
+            target = repository.wait_for_change(name, known_oid, Duration::from_secs(wait_seconds)) => {
                 return Ok(target?);
             }
             () = guard.wait_for_shutdown() => {}
@@ -86,44 +88,19 @@ async fn wait_for_ref(
     Ok(repository.wait_for_change(name, known_oid, Duration::ZERO).await?)
 }
 
-/// List refs in byte order. Each response is one atomic view.
+/// List refs in byte order, as one atomic view.
 #[utoipa::path(get, path = "/repos/{owner}/{name}/refs", params(
     ("prefix" = Option<String>, Query, description = "A byte prefix of the full names"),
-    ("limit" = Option<u32>, Query, description = "1 to 10000. The default is 1000 with `start_after`, and otherwise all refs"),
-    ("start_after" = Option<String>, Query, description = "`next_start_after` of the previous page"),
 ), responses((status = 200, description = "The refs", body = RefList)))]
 pub(crate) async fn list_refs(call: &Call<'_>, repository: &Repository) -> Result<Response> {
     let prefix = call.parse_parameter::<String>("prefix")?.unwrap_or_default();
     let prefix = if "refs/".starts_with(&prefix) { "refs/" } else { &prefix };
-    let start_after = call.parse_parameter::<String>("start_after")?;
-    let is_paged = start_after.is_some() || call.parse_parameter::<String>("limit")?.is_some();
-    let limit = call.parse_limit(DEFAULT_PAGE_LENGTH, MAX_PAGE_LENGTH)?;
     let snapshot = &repository.read_refs([Selector::Prefix(prefix.into())]).await?;
-    if is_paged {
-        return Ok(build_ok_response(
-            JSON_TYPE,
-            encode_page(snapshot, prefix, &start_after.unwrap_or_default(), limit),
-        ));
-    }
     let mut writer = ListingWriter::new(call, repository, snapshot, LineFormat::Json);
     writer.buffer.extend_from_slice(b"{\"refs\":[");
     writer.append_refs(prefix, encode_json_ref).await?;
     writer.buffer.extend_from_slice(b"]}");
     Ok(writer.finish_response(JSON_TYPE))
-}
-
-fn encode_page(snapshot: &RefSnapshot, prefix: &str, start_after: &str, limit: usize) -> Vec<u8> {
-    let refs =
-        snapshot.iterate_from(prefix.max(start_after)).skip_while(|(name, _)| name.as_str() == start_after);
-    let mut refs = refs.take_while(|(name, _)| name.as_str().starts_with(prefix));
-    let (mut output, mut last_name) = (b"{\"refs\":[".to_vec(), None);
-    for (name, target) in refs.by_ref().take(limit) {
-        output.extend(last_name.replace(name.as_str()).map(|_| b','));
-        encode_json_ref(&mut output, name.as_str(), &target);
-    }
-    let next_start_after = serde_json::json!(refs.next().and(last_name));
-    output.extend_from_slice(format!("],\"next_start_after\":{next_start_after}}}").as_bytes());
-    output
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -187,7 +164,7 @@ pub(super) async fn apply_transaction(
     updates: &[RefUpdate],
     pack: Option<PackData>,
 ) -> Result<()> {
-    let results = repository.update_refs(updates, true, pack.map(Into::into)).await?;
+    let results = repository.update_refs(updates, true, pack).await?;
     let failures =
         updates.iter().zip(&results).filter_map(|(update, result)| Some((update, result.as_ref().err()?)));
     match failures.min_by_key(|(_, error)| **error == RefError::AtomicFailure) {
@@ -211,9 +188,6 @@ struct RefChange {
     new_oid: Option<String>,
     /// When a replica first applied the change.
     unix_milliseconds: u64,
-    /// That of the token that made the change.
-    #[schema(required)]
-    subject: Option<String>,
 }
 
 /// List the changes of a ref within the retention period.
@@ -229,7 +203,6 @@ pub(crate) async fn list_history(call: &Call<'_>, repository: &Repository, name:
     let convert_entry = |entry: refquorum_cluster::RefChange| RefChange {
         old_oid: format_oid(entry.old_oid),
         new_oid: format_oid(entry.new_oid),
-        subject: entry.subject.as_deref().map(String::from),
         unix_milliseconds: entry.time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis()
             as u64,
     };

@@ -15,7 +15,6 @@ use super::parse_branch_name;
 use crate::call::{Call, parse_repository_name};
 use crate::error::{Error, Result};
 use crate::response::{Response, build_empty_response, build_json_response};
-use crate::token::{Operation, parse_patterns};
 
 const DEFAULT_PAGE_SIZE: usize = 100;
 const MAX_PAGE_SIZE: usize = 1000;
@@ -46,14 +45,11 @@ struct SettingsDescription {
     summary: RepositorySummary,
     /// In bytes, or null without a limit.
     max_stored_size: Option<u64>,
-    /// Patterns of the refs that only an admin token can rewrite or delete.
-    protected_refs: Vec<String>,
 }
 
 impl SettingsDescription {
-    fn new(summary: RepositorySummary, settings: MutableSettings) -> Self {
-        let protected_refs = settings.protected_refs.iter().map(ToString::to_string).collect();
-        Self { summary, max_stored_size: settings.max_stored_size, protected_refs }
+    fn new(summary: RepositorySummary, MutableSettings { max_stored_size }: MutableSettings) -> Self {
+        Self { summary, max_stored_size }
     }
 }
 
@@ -76,7 +72,7 @@ fn build_summary(name: &RepositoryName, default_branch: &RefName, format: Object
     }
 }
 
-/// Create a repository. Needs the operation `create`.
+/// Create a repository. Needs an admin token.
 #[utoipa::path(put, path = "/repos/{owner}/{name}", request_body = Option<CreateRepositoryRequest>, responses(
     (status = 201, description = "Created", body = RepositorySummary),
 ))]
@@ -97,11 +93,11 @@ pub(crate) async fn create_repository(call: &Call<'_>, name: &str) -> Result<Res
     (status = 200, description = "The repository", body = RepositoryDescription),
 ))]
 pub(crate) async fn describe_repository(repository: &Repository) -> Result<Response> {
-    let settings = repository.read_refs([]).await?.get_settings();
+    repository.read_refs([]).await?;
     let summary =
         build_summary(repository.get_name(), repository.get_default_branch(), repository.get_object_format());
     let description = RepositoryDescription {
-        settings: SettingsDescription::new(summary, settings),
+        settings: SettingsDescription::new(summary, repository.get_settings()),
         stored_bytes: repository.read_stored_bytes().await?,
         replicas: repository.list_replica_names(),
     };
@@ -112,14 +108,6 @@ pub(crate) async fn describe_repository(repository: &Repository) -> Result<Respo
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct UpdateRepositoryRequest {
-    /// The branch of `HEAD`. It need not exist yet.
-    #[serde(default, deserialize_with = "deserialize_present")]
-    #[schema(value_type = String, required = false)]
-    default_branch: Option<String>,
-    /// Full ref names, or prefixes that end in `*`. They replace the earlier ones.
-    #[serde(default, deserialize_with = "deserialize_present")]
-    #[schema(value_type = Vec<String>, required = false)]
-    protected_refs: Option<Vec<String>>,
     /// The limit of `stored_bytes`, or null to remove the limit.
     #[serde(default, deserialize_with = "deserialize_present")]
     #[schema(value_type = Option<u64>)]
@@ -133,31 +121,24 @@ fn deserialize_present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     T::deserialize(deserializer).map(Some)
 }
 
-/// Change the settings of a repository. Needs the operation `configure`.
+/// Change the settings of a repository. Needs an admin token.
 #[utoipa::path(patch, path = "/repos/{owner}/{name}", request_body = UpdateRepositoryRequest, responses(
     (status = 200, description = "The new settings", body = SettingsDescription),
 ))]
 pub(crate) async fn update_repository(call: &Call<'_>, name: &str) -> Result<Response> {
     let name = parse_repository_name(name)?;
     let request: UpdateRepositoryRequest = call.parse_json().await?;
-    let default_branch = request.default_branch.as_deref().map(parse_branch_name).transpose()?;
-    let protected_refs =
-        request.protected_refs.map(|patterns| parse_patterns("protected_refs", &patterns)).transpose()?;
     let edit_settings = |settings: &mut MutableSettings| {
-        settings.default_branch = default_branch.clone().or(settings.default_branch.take());
-        if let Some(patterns) = &protected_refs {
-            settings.protected_refs.clone_from(patterns);
-        }
         settings.max_stored_size = request.max_stored_size.unwrap_or(settings.max_stored_size);
     };
-    let (current, mutable) = call.server.cluster.repositories.update_settings(&name, edit_settings).await?;
-    let summary = build_summary(&name, &current.default_branch, current.object_format);
+    let (fixed, mutable) = call.server.cluster.repositories.update_settings(&name, edit_settings).await?;
+    let summary = build_summary(&name, &fixed.default_branch, fixed.object_format);
     Ok(build_json_response(StatusCode::OK, &SettingsDescription::new(summary, mutable)))
 }
 
-/// Delete a repository. It can be undeleted for `retention`, unless it is purged. Needs the operation `delete`.
+/// Delete a repository. It can be undeleted for `retention`, unless it is purged. Needs an admin token.
 #[utoipa::path(delete, path = "/repos/{owner}/{name}", params(
-    ("purge" = Option<bool>, Query, description = "Needs an admin token. Permanently delete the repository and all that were \
+    ("purge" = Option<bool>, Query, description = "Permanently delete the repository and all that were \
         deleted under its name, and erase their objects from every node"),
     ("deleted_only" = Option<bool>, Query, description = "With `purge`: keep the repository that has the name now"),
 ), responses((status = 204, description = "Deleted")))]
@@ -165,9 +146,6 @@ pub(crate) async fn delete_repository(call: &Call<'_>, name: &str) -> Result<Res
     let (name, repositories) = (parse_repository_name(name)?, &call.server.cluster.repositories);
     let parse_flag = |name| call.parse_parameter(name).map(Option::unwrap_or_default);
     match (parse_flag("purge")?, parse_flag("deleted_only")?) {
-        (true, _) if !call.claims.is_admin() => {
-            return Err(Error::from_forbidden("a purge needs an admin token"));
-        }
         (false, false) => repositories.delete_repository(&name).await?,
         (false, true) => return Err(Error::from_invalid("deleted_only=true needs purge=true")),
         (true, false) => repositories.purge_repositories(&name, PurgeScope::All).await?,
@@ -176,7 +154,7 @@ pub(crate) async fn delete_repository(call: &Call<'_>, name: &str) -> Result<Res
     Ok(build_empty_response())
 }
 
-/// Restore the repository that was last deleted under a name. Its earlier tokens stay invalid. Needs the operation `delete`.
+/// Restore the repository that was last deleted under a name. Its earlier tokens stay invalid. Needs an admin token.
 #[utoipa::path(post, path = "/repos/{owner}/{name}/undelete", responses(
     (status = 200, description = "Restored", body = RepositorySummary),
 ))]
@@ -194,14 +172,13 @@ struct NewRepositoryName {
     name: String,
 }
 
-/// Rename a repository atomically. Needs the operation `rename`.
+/// Rename a repository atomically. Needs an admin token.
 #[utoipa::path(post, path = "/repos/{owner}/{name}/rename", request_body = NewRepositoryName, responses(
     (status = 200, description = "Renamed", body = NewRepositoryName),
 ))]
 pub(crate) async fn rename_repository(call: &Call<'_>, name: &str) -> Result<Response> {
     let request: NewRepositoryName = call.parse_json().await?;
     let new_name = RepositoryName::parse_str(&request.name).map_err(Error::from_invalid)?;
-    call.claims.check_operation(Operation::Rename, Some(new_name.get_owner()))?;
     call.server.cluster.repositories.rename_repository(&parse_repository_name(name)?, &new_name).await?;
     Ok(build_json_response(StatusCode::OK, &request))
 }
@@ -214,19 +191,19 @@ struct RepositoryList {
     next_start_after: Option<String>,
 }
 
-/// List the repositories of an owner. Needs the operation `read`.
+/// List the repositories of an owner. Needs an admin token.
 #[utoipa::path(get, path = "/repos/{owner}", params(
     ("start_after" = Option<String>, Query, description = "`next_start_after` of the previous page"),
     ("limit" = Option<u32>, Query, description = "1 to 1000; the default is 100"),
 ), responses((status = 200, description = "One page", body = RepositoryList)))]
 pub(crate) async fn list_repositories(call: &Call<'_>, owner: &str) -> Result<Response> {
-    if !RepositoryName::is_valid_owner(owner) {
+    if !RepositoryName::is_valid_component(owner) {
         return Err(Error::from_invalid(format_args!("invalid owner {owner:?}")));
     }
     list_page(call, &format!("{owner}/")).await
 }
 
-/// List the repositories of all owners. Needs the operation `read`.
+/// List the repositories of all owners. Needs an admin token.
 #[utoipa::path(get, path = "/repos", params(
     ("start_after" = Option<String>, Query, description = "`next_start_after` of the previous page"),
     ("limit" = Option<u32>, Query, description = "1 to 1000; the default is 100"),

@@ -33,14 +33,7 @@ impl<'a, S: Unpin> ClientStream<'a, S> {
             return Poll::Ready(result);
         }
         let timer = self.write_timer.get_or_insert_with(|| Box::pin(tokio::time::sleep(self.write_timeout)));
-        // A full socket accepts a byte only after it has sent megabytes, which takes a slow client longer.
-        loop {
-            ready!(timer.as_mut().poll(context));
-            match self.write_timeout.checked_sub(self.state.read_socket_status()?.time_since_sending) {
-                Some(remaining_time) => timer.set(tokio::time::sleep(remaining_time)),
-                None => break,
-            }
-        }
+        ready!(timer.as_mut().poll(context));
         let message = format!("the client received nothing for slow_client_timeout={:?}", self.write_timeout);
         Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, message)))
     }

@@ -17,11 +17,9 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::Service;
 use hyper_util::rt::TokioIo;
-use refquorum_scheduler::is_flow_held;
 use refquorum_transport::body::box_body;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::task::JoinSet;
 
 use super::ConnectionState;
 use super::client_stream::ClientStream;
@@ -37,37 +35,23 @@ const LISTEN_BACKLOG: u32 = 4096;
 const MAX_BUFFER_SIZE: usize = 128 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-fn bind_socket(address: SocketAddr, shares_port: bool) -> io::Result<TcpSocket> {
+pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
-    socket.set_reuseport(shares_port)?;
     // Accepted sockets inherit this option.
     socket.set_nodelay(true)?;
     socket.bind(address)?;
-    Ok(socket)
+    socket.listen(LISTEN_BACKLOG)
 }
 
-/// Accepts connections on several event loops, until the result is dropped. The kernel spreads them evenly.
-pub(crate) fn start_listeners(server: &Arc<Server>, address: SocketAddr) -> io::Result<JoinSet<()>> {
-    // This fails if another node has the port, which the shared sockets would join.
-    let address = bind_socket(address, false)?.local_addr()?;
-    let mut acceptors = JoinSet::new();
-    for (index, runtime) in server.executors.get_accepting_runtimes().iter().enumerate() {
-        let _context = runtime.enter();
-        let listener = bind_socket(address, true)?.listen(LISTEN_BACKLOG)?;
-        acceptors.spawn(accept_connections(server.clone(), listener, index));
-    }
-    Ok(acceptors)
-}
-
-async fn accept_connections(server: Arc<Server>, listener: TcpListener, loop_index: usize) {
+pub(crate) async fn accept_connections(server: Arc<Server>, listener: TcpListener) {
     loop {
+        let permit = server.connections.acquire_permit().await;
         match listener.accept().await {
             Ok((stream, _)) => {
-                let registration =
-                    server.connections.register_connection(server.connections.acquire_permit().await);
+                let registration = server.connections.register_connection(permit);
                 let exchange = serve_socket(server.clone(), registration.state.clone(), stream).boxed();
-                spawn_connection(server.clone(), registration, exchange, loop_index);
+                spawn_connection(server.clone(), registration, exchange);
             }
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {
@@ -78,45 +62,39 @@ async fn accept_connections(server: Arc<Server>, listener: TcpListener, loop_ind
     }
 }
 
-/// Runs `exchange` on an event loop, until it ends or belongs on another one.
+/// Runs `exchange` on the executor that suits its requests, until it ends or belongs on another one.
 fn spawn_connection(
     server: Arc<Server>,
     registration: Registration,
     mut exchange: BoxFuture<'static, io::Result<()>>,
-    loop_index: usize,
 ) {
-    let executor = server.executors.loop_executors[loop_index].clone();
+    let kind = registration.state.select_executor_kind();
+    let task_server = server.clone();
     let task = async move {
         let state = &registration.state;
-        let next_index = poll_fn(|context| {
+        let result = poll_fn(|context| {
             state.waker.register(context.waker());
-            if let Poll::Ready(result) = exchange.poll_unpin(context) {
-                result.unwrap_or_else(|error| tracing::debug!(%error, "client connection failed"));
-                return Poll::Ready(None);
-            }
-            // Neither a TLS handshake nor incomplete first headers end by themselves.
-            if state.is_closing.load(Relaxed) && state.request_count.load(Relaxed) == 0 {
-                return Poll::Ready(None);
-            }
-            // A request belongs to the task in which it has entered its flow.
-            if state.should_select_loop.load(Relaxed) && !is_flow_held() {
-                state.should_select_loop.store(false, Relaxed);
-                let index = server.executors.select_next_loop(loop_index);
-                if index != loop_index {
-                    return Poll::Ready(Some(index));
+            match exchange.poll_unpin(context) {
+                Poll::Ready(result) => Poll::Ready(Some(result)),
+                // Neither a TLS handshake nor incomplete first headers end by themselves.
+                _ if state.is_closing.load(Relaxed) && !state.has_received_request.load(Relaxed) => {
+                    Poll::Ready(Some(Ok(())))
                 }
+                _ if state.select_executor_kind() != kind => Poll::Ready(None),
+                Poll::Pending => Poll::Pending,
             }
-            Poll::Pending
         });
-        if let Some(index) = next_index.await {
-            spawn_connection(server, registration, exchange, index);
+        match result.await {
+            None => spawn_connection(task_server, registration, exchange),
+            Some(Err(error)) => tracing::debug!(%error, "client connection failed"),
+            Some(Ok(())) => {}
         }
     };
-    executor.spawn_task(task.boxed());
+    server.executors.spawn_task(kind, task.boxed());
 }
 
 async fn serve_socket(server: Arc<Server>, state: Arc<ConnectionState>, stream: TcpStream) -> io::Result<()> {
-    let socket = MovableSocket::new(stream, state.clone());
+    let socket = MovableSocket::new(stream);
     let Some(handshake) = server.tls_acceptor.as_ref().map(|acceptor| acceptor.read().clone()) else {
         return serve_connection(&server, &state, socket).await;
     };

@@ -1,29 +1,28 @@
 //! Client connections: their admission, the threads that serve them, and their timeouts.
 
-mod abandonment;
 mod client_stream;
 mod executors;
 mod listener;
 mod movable_socket;
+mod queue_delay;
 mod table;
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
-use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-pub(crate) use executors::{Executors, get_loop_index};
+pub(crate) use executors::{ExecutorKind, Executors, get_executor_kind};
 use futures_util::task::AtomicWaker;
-pub(crate) use listener::start_listeners;
-use parking_lot::Mutex;
+pub(crate) use listener::{accept_connections, bind_listener};
 pub(crate) use table::ConnectionTable;
-use tokio::net::tcp::OwnedWriteHalf;
 use tokio::sync::Notify;
 
-/// A connection is lasting after this many requests. One `git fetch` or `git push` usually has three.
-const MIN_LASTING_REQUEST_COUNT: u32 = 4;
-/// A lasting connection selects its event loop again after this many requests.
-const REQUESTS_PER_SELECTION: u32 = 64;
+/// A connection moves to a reader thread after this many consecutive reads. One `git fetch` usually has three.
+const MIN_READER_READ_COUNT: u32 = 4;
+/// A connection that has served another repository becomes hot after this many consecutive hot requests.
+/// One that a load balancer shares among repositories thus rarely takes the others to the hot executors.
+const MIN_HOT_REQUEST_COUNT: u32 = 16;
 
 /// What a connection shares with its requests and with the [`ConnectionTable`].
 pub(crate) struct ConnectionState {
@@ -34,11 +33,11 @@ pub(crate) struct ConnectionState {
     opened_at: Instant,
     /// From `opened_at` to the last write.
     last_write_milliseconds: AtomicU64,
-    socket: Mutex<Weak<OwnedWriteHalf>>,
-    request_count: AtomicU32,
-    should_select_loop: AtomicBool,
+    has_received_request: AtomicBool,
     is_handling_request: AtomicBool,
     consecutive_read_count: AtomicU32,
+    /// The further hot requests after which the connection is hot.
+    remaining_hot_count: AtomicU32,
     is_closing: AtomicBool,
     /// Wakes the connection's task when `is_closing` is set.
     waker: AtomicWaker,
@@ -51,21 +50,17 @@ impl ConnectionState {
             exceeds_limit,
             opened_at,
             last_write_milliseconds: AtomicU64::new(0),
-            socket: Mutex::default(),
-            request_count: AtomicU32::new(0),
-            should_select_loop: AtomicBool::new(false),
+            has_received_request: AtomicBool::new(false),
             is_handling_request: AtomicBool::new(false),
             consecutive_read_count: AtomicU32::new(0),
+            remaining_hot_count: AtomicU32::new(1),
             is_closing: AtomicBool::new(false),
             waker: AtomicWaker::new(),
         }
     }
 
     pub fn begin_request(&self, is_read: bool) {
-        let request_count = self.request_count.fetch_add(1, Relaxed).wrapping_add(1);
-        if request_count % REQUESTS_PER_SELECTION == MIN_LASTING_REQUEST_COUNT {
-            self.should_select_loop.store(true, Relaxed);
-        }
+        self.has_received_request.store(true, Relaxed);
         self.is_handling_request.store(true, Relaxed);
         let read_count =
             if is_read { self.consecutive_read_count.load(Relaxed).saturating_add(1) } else { 0 };
@@ -77,8 +72,22 @@ impl ConnectionState {
         self.is_handling_request.store(false, Relaxed);
     }
 
+    /// Call it once the current request is authorized.
+    pub fn classify_request(&self, is_hot: bool) {
+        let count = if is_hot {
+            self.remaining_hot_count.load(Relaxed).saturating_sub(1)
+        } else {
+            MIN_HOT_REQUEST_COUNT
+        };
+        self.remaining_hot_count.store(count, Relaxed);
+    }
+
+    fn select_executor_kind(&self) -> ExecutorKind {
+        ExecutorKind { is_reader: self.is_reader(), is_hot: self.remaining_hot_count.load(Relaxed) == 0 }
+    }
+
     fn is_reader(&self) -> bool {
-        self.consecutive_read_count.load(Relaxed) >= MIN_LASTING_REQUEST_COUNT
+        self.consecutive_read_count.load(Relaxed) >= MIN_READER_READ_COUNT
     }
 
     fn record_write(&self) {
@@ -99,5 +108,27 @@ impl ConnectionState {
     fn start_closing(&self) {
         self.is_closing.store(true, Relaxed);
         self.waker.wake();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn becomes_hot_at_once_only_if_it_has_served_no_other_request() {
+        let state = ConnectionState::new(Instant::now(), false);
+        // Each step has a number of requests, and whether they are hot.
+        let steps = [
+            (0, false, false),
+            (1, true, true),
+            (1, false, false),
+            (MIN_HOT_REQUEST_COUNT - 1, true, false),
+            (1, true, true),
+        ];
+        for (index, (request_count, is_hot, expected)) in steps.into_iter().enumerate() {
+            (0..request_count).for_each(|_| state.classify_request(is_hot));
+            assert_eq!(state.select_executor_kind().is_hot, expected, "index={index}");
+        }
     }
 }

@@ -116,7 +116,7 @@ impl ConnectionTable {
 
 #[cfg(test)]
 mod tests {
-    use super::super::MIN_LASTING_REQUEST_COUNT;
+    use super::super::MIN_READER_READ_COUNT;
     use super::*;
 
     #[test]
@@ -126,8 +126,8 @@ mod tests {
             (60_000, 0, false),
             (5000, 0, false),
             (1000, 0, false),
-            (10, MIN_LASTING_REQUEST_COUNT, false),
-            (999, MIN_LASTING_REQUEST_COUNT - 1, false),
+            (10, MIN_READER_READ_COUNT, false),
+            (999, MIN_READER_READ_COUNT - 1, false),
             (90_000, 1, true),
         ];
         for (max_connection_count, expected_count) in [(100, 1), (5, 2), (4, 3), (1, 4)] {

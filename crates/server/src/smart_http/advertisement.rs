@@ -7,7 +7,7 @@ use refquorum_git::receive_pack::encode_advertisement_start;
 use refquorum_git::upload_pack::{ProtocolVersion, encode_v0_advertisement_start, encode_v2_advertisement};
 use refquorum_types::RefTarget;
 
-use super::haves::{KnownBase, append_base_line, append_history_lines};
+use super::haves::{append_base_line, append_history_lines};
 use super::{FetchRefs, get_protocol_version};
 use crate::call::Call;
 use crate::error::Result;
@@ -28,7 +28,7 @@ pub(crate) async fn advertise_fetch(call: &Call<'_>, repository: &Repository) ->
     }
     let snapshot = &repository.read_all_refs().await?;
     let encode_start = |output: &mut Vec<u8>, first_ref: Option<(&str, &RefTarget)>| {
-        encode_v0_advertisement_start(output, format, &FetchRefs::new(repository, snapshot), first_ref);
+        encode_v0_advertisement_start(output, format, &FetchRefs { repository, snapshot }, first_ref);
     };
     let mut writer = ListingWriter::new(call, repository, snapshot, LineFormat::PeeledV0);
     let mut has_refs = false;
@@ -48,16 +48,8 @@ pub(crate) async fn advertise_fetch(call: &Call<'_>, repository: &Repository) ->
 pub(crate) async fn advertise_push(call: &Call<'_>, repository: &Repository) -> Result<Response> {
     call.claims.check_push()?;
     let (write_scope, default_branch) = (call.claims.get_write_scope(), repository.get_default_branch());
-    let land_names = call
-        .claims
-        .extension
-        .land_scope
-        .get_patterns()
-        .iter()
-        .filter(|pattern| matches!(pattern, RefPattern::Name(_)));
-    let listed_patterns = write_scope.get_patterns().iter().chain(land_names).cloned();
     let listed_scope =
-        WriteScope::new(listed_patterns.chain([RefPattern::Name(default_branch.clone())]).collect());
+        WriteScope::new([write_scope.get_patterns(), &[RefPattern::Name(default_branch.clone())]].concat());
     let selectors = listed_scope.get_patterns().iter().map(|pattern| match pattern {
         RefPattern::Name(name) => Selector::Name(name.clone()),
         RefPattern::Prefix(prefix) => Selector::Prefix(prefix.clone()),
@@ -88,14 +80,11 @@ pub(crate) async fn advertise_push(call: &Call<'_>, repository: &Repository) -> 
     if !has_refs {
         encode_advertisement_start(&mut writer.buffer, format, None);
     }
-    let mut known_base = if has_writable_ref { KnownBase::WritableRef } else { KnownBase::None };
-    if let Some(base_oid) = call.claims.extension.base_oid
-        && append_base_line(&mut writer.buffer, repository, base_oid).await?
-    {
-        known_base = KnownBase::BaseOid;
-    }
     if let Some(tip) = snapshot.get_ref(default_branch.as_str()) {
-        append_history_lines(&mut writer.buffer, call, repository, tip.oid, known_base).await?;
+        append_history_lines(&mut writer.buffer, call, repository, tip.oid, has_writable_ref).await?;
+    }
+    if let Some(base_oid) = call.claims.base_oid {
+        append_base_line(&mut writer.buffer, repository, base_oid).await?;
     }
     encode_flush(&mut writer.buffer);
     Ok(writer.finish_response(PUSH_TYPE))

@@ -14,7 +14,6 @@ use refquorum_types::{RefName, RefTarget};
 use smallvec::SmallVec;
 
 use super::haves::record_received_tip;
-use super::tags::load_tag_index;
 use super::{FetchRefs, get_protocol_version};
 use crate::call::Call;
 use crate::error::{Error, Result};
@@ -25,6 +24,8 @@ use crate::response::{Response, build_ok_response, build_response};
 const RESULT_TYPE: HeaderValue = HeaderValue::from_static("application/x-git-upload-pack-result");
 /// A request that names more refs and prefixes reads all refs.
 const MAX_SELECTOR_COUNT: usize = 64;
+/// The key of a cached pack can cover every tag. With more tags, a blocking thread computes it.
+const MAX_INLINE_TAG_COUNT: usize = 512;
 
 pub(crate) async fn serve_upload_pack(call: &Call<'_>, repository: &ReadBatch) -> Result<Response> {
     match serve_command(call, repository).await {
@@ -72,7 +73,7 @@ async fn list_refs(call: &Call<'_>, repository: &ReadBatch, request: &ListRefsRe
     let snapshot = &*repository.read_shared_refs(&build_selectors(repository, &selection)).await?;
     let format = if request.includes_peeled() { LineFormat::PeeledV2 } else { LineFormat::Plain };
     let mut writer = ListingWriter::new(call, repository, snapshot, format);
-    request.encode_head(&mut writer.buffer, &FetchRefs::new(repository, snapshot));
+    request.encode_head(&mut writer.buffer, &FetchRefs { repository, snapshot });
     for prefix in &selection.prefixes {
         let encode_ref =
             |output: &mut Vec<u8>, name: &str, target: &RefTarget| format.encode_ref(output, name, target);
@@ -108,36 +109,27 @@ async fn generate_body(
     snapshot: RefSnapshot,
 ) -> Result<Body> {
     let (pin_oids, is_cheap) = {
-        let refs = FetchRefs::new(repository, &snapshot);
+        let refs = FetchRefs { repository, snapshot: &snapshot };
         record_received_tip(call, &request, &refs);
         (request.list_pin_oids(&refs), request.is_cheap())
-    };
-    let tag_index = match request.can_send_tags() && !is_cheap {
-        true => Some(load_tag_index(call.server, repository).await?),
-        false => None,
     };
     let (pin, id, repository) =
         (repository.pin_objects(pin_oids).await?, repository.get_id(), repository.clone());
     // The handover to a blocking thread and back costs more than the rest of a small fetch.
     if !is_cheap
-        && let refs =
-            (FetchRefs { repository: &repository, snapshot: &snapshot, tag_index: tag_index.as_ref() })
+        && snapshot.iterate_prefix("refs/tags/").nth(MAX_INLINE_TAG_COUNT).is_none()
+        && let refs = (FetchRefs { repository: &repository, snapshot: &snapshot })
         && let Some(response) = request.find_cached_response(&repository.get_reader(), &refs)
     {
         return Ok(create_full_body(response));
     }
-    let is_clone = request.find_clone_tip().is_some();
     let write_response = move |reservation: &Reservation, output: &mut dyn Write| {
         let (_pin, reader) = (pin, repository.get_reader().with_reservation(reservation));
-        let refs = FetchRefs { repository: &repository, snapshot: &snapshot, tag_index: tag_index.as_ref() };
+        let refs = FetchRefs { repository: &repository, snapshot: &snapshot };
         Ok(request.prepare_response(&reader, &refs)?.write_response(&reader, output)?)
     };
     if !is_cheap {
-        return call
-            .server
-            .blocking_tasks
-            .stream_sized_output(id, call.request_id.as_str(), is_clone, write_response)
-            .await;
+        return call.server.blocking_tasks.stream_output(id, call.request_id.as_str(), write_response).await;
     }
     let mut output = Vec::with_capacity(256);
     write_response(

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use refquorum_cluster::{ReceivedTip, Repository};
+use refquorum_git::ObjectKind;
+use refquorum_git::object::Commit;
 use refquorum_git::receive_pack::{HaveList, PackedHaveList, encode_have_line};
 use refquorum_git::upload_pack::FetchRequest;
-use refquorum_git::{CommitGraph, ObjectKind};
 use refquorum_types::ObjectId;
 
 use super::{FetchRefs, RepositoryCache};
@@ -18,6 +19,8 @@ use crate::node::Server;
 
 /// The list follows this many new commits without a blocking thread.
 const MAX_INLINE_COMMIT_COUNT: usize = 16;
+/// The wait of an advertisement with a writable ref for the first walk of the recent commits.
+const FIRST_WALK_TIMEOUT: Duration = Duration::from_millis(100);
 /// The wait for a `base_oid` that this replica lacks.
 const BASE_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -25,12 +28,12 @@ fn get_cache(repository: &Repository) -> &HaveCache {
     &repository.get_cache::<RepositoryCache>().haves
 }
 
-/// Appends the line of a token's `base_oid` if that is a commit of the repository, and returns whether it is.
+/// Appends the line of a token's `base_oid`, if that is a commit of the repository.
 pub(super) async fn append_base_line(
     output: &mut Vec<u8>,
     repository: &Repository,
     base_oid: ObjectId,
-) -> Result<bool> {
+) -> Result<()> {
     let mut header = repository.get_reader().find_header(&base_oid)?;
     if header.is_none() {
         // Without the line, the push is only larger.
@@ -40,20 +43,10 @@ pub(super) async fn append_base_line(
         );
         header = repository.get_reader().find_header(&base_oid)?;
     }
-    let is_commit = header.is_some_and(|header| header.kind == ObjectKind::Commit);
-    if is_commit {
+    if header.is_some_and(|header| header.kind == ObjectKind::Commit) {
         output.extend(encode_have_line(&base_oid));
     }
-    Ok(is_commit)
-}
-
-/// What the rest of an advertisement offers the client.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum KnownBase {
-    None,
-    /// The client may lack it.
-    WritableRef,
-    BaseOid,
+    Ok(())
 }
 
 /// Appends the lines for the history of `tip`, the value of the default branch.
@@ -62,23 +55,39 @@ pub(super) async fn append_history_lines(
     call: &Call<'_>,
     repository: &Repository,
     tip: ObjectId,
-    known_base: KnownBase,
+    is_sparse: bool,
 ) -> Result<()> {
-    let (cache, is_sparse) = (get_cache(repository), known_base != KnownBase::None);
-    let Some(list) = cache.get_list(call.server, repository, tip).await? else { return Ok(()) };
+    let cache = get_cache(repository);
+    let packed_list = cache.get_packed_list(call.server, repository)?;
     let received_tips =
         is_sparse.then(|| repository.find_clone_tips(call.claims.get_write_scope().compute_hash())).flatten();
+    let list = if let Some(packed_list) = &packed_list
+        && is_sparse
+        && received_tips.is_none()
+        && cache.get_cached_list().is_none()
+    {
+        let (server, repository) = (call.server.clone(), repository.clone());
+        let mut walk =
+            Box::pin(async move { get_cache(&repository).get_list(&server, &repository, tip).await });
+        let Ok(result) = tokio::time::timeout(FIRST_WALK_TIMEOUT, &mut walk).await else {
+            tokio::spawn(walk);
+            output.extend_from_slice(&packed_list.fallback_lines);
+            return Ok(());
+        };
+        result?
+    } else {
+        cache.get_list(call.server, repository, tip).await?
+    };
+    let Some(list) = list else { return Ok(()) };
     for received_tip in received_tips.as_deref().unwrap_or_default() {
         list.append_recent_line(output, &received_tip.get_oid());
     }
     let recent_lines = if is_sparse { list.get_sparse_lines() } else { list.get_dense_lines() };
-    let packed_list = match list.is_truncated() && known_base != KnownBase::BaseOid {
-        true => cache.get_packed_list(call.server, repository)?,
-        false => None,
+    let older_lines = match packed_list.as_ref().filter(|_| list.is_truncated()) {
+        Some(packed_list) if is_sparse => &packed_list.sparse_lines[..],
+        Some(packed_list) => &packed_list.dense_lines,
+        None => &[],
     };
-    let older_lines = packed_list
-        .as_ref()
-        .map_or(&[][..], |list| if is_sparse { &list.sparse_lines } else { &list.dense_lines });
     // A flush packet of 4 bytes follows.
     output.reserve(recent_lines.len() + older_lines.len() + 4);
     output.extend_from_slice(&recent_lines);
@@ -132,7 +141,7 @@ impl HaveCache {
         if list.as_ref().map(Arc::as_ptr) != previous.as_ref().map(Arc::as_ptr) {
             *self.packed_list.lock() = list.clone().and_then(|list| {
                 let mut reservation = server.budgets.response_cache.create_reservation();
-                let size = list.dense_lines.len() + list.sparse_lines.len();
+                let size = list.dense_lines.len() + list.sparse_lines.len() + list.fallback_lines.len();
                 reservation.set_size(size).ok().map(|()| (list, reservation))
             });
         }
@@ -182,15 +191,14 @@ impl HaveCache {
 
 /// Returns whether a short chain of commits without a merge leads from `tip` to `ancestor`.
 fn is_near_descendant(repository: &Repository, tip: ObjectId, ancestor: ObjectId) -> bool {
-    let reader = repository.get_reader();
-    let mut graph = CommitGraph::new(&reader);
-    let mut find_parent = |oid: &ObjectId| {
-        let parents = graph.list_parents(oid).ok()?;
+    let find_parent = |oid: &ObjectId| {
+        let object = repository.get_reader().read_object(oid).ok()?;
+        let parents = Commit::parse_bytes(repository.get_object_format(), &object.data).ok()?.parents;
         parents.first().copied().filter(|_| parents.len() == 1)
     };
     let mut oid = Some(tip);
     (0..MAX_INLINE_COMMIT_COUNT).any(|_| {
-        oid = oid.as_ref().and_then(&mut find_parent);
+        oid = oid.as_ref().and_then(find_parent);
         oid == Some(ancestor)
     })
 }

@@ -3,17 +3,12 @@
 pub(crate) mod advertisement;
 pub(crate) mod fetch;
 mod haves;
-mod landing;
 pub(crate) mod push;
-mod tags;
-mod unchanged_refs;
 mod upload;
-
-use std::sync::Arc;
 
 use http::HeaderName;
 use refquorum_cluster::{RefSnapshot, Repository};
-use refquorum_git::upload_pack::{self, ProtocolVersion, TagIndex};
+use refquorum_git::upload_pack::{self, ProtocolVersion};
 use refquorum_types::RefTarget;
 
 use crate::call::Call;
@@ -26,7 +21,6 @@ pub(crate) const GIT_PROTOCOL_HEADER: HeaderName = HeaderName::from_static("git-
 pub(crate) struct RepositoryCache {
     pub listings: ListingCache,
     haves: haves::HaveCache,
-    tags: tags::TagCache,
 }
 
 fn get_protocol_version(call: &Call<'_>) -> ProtocolVersion {
@@ -37,13 +31,6 @@ fn get_protocol_version(call: &Call<'_>) -> ProtocolVersion {
 struct FetchRefs<'a> {
     repository: &'a Repository,
     snapshot: &'a RefSnapshot,
-    tag_index: Option<&'a Arc<TagIndex>>,
-}
-
-impl<'a> FetchRefs<'a> {
-    fn new(repository: &'a Repository, snapshot: &'a RefSnapshot) -> Self {
-        Self { repository, snapshot, tag_index: None }
-    }
 }
 
 impl upload_pack::RefSnapshot for FetchRefs<'_> {
@@ -53,10 +40,6 @@ impl upload_pack::RefSnapshot for FetchRefs<'_> {
 
     fn find_ref(&self, name: &str) -> Option<RefTarget> {
         self.snapshot.get_ref(name)
-    }
-
-    fn get_tag_index(&self) -> Option<Arc<TagIndex>> {
-        self.tag_index.cloned()
     }
 
     fn visit_refs(&self, prefix: &str, visit_ref: &mut dyn FnMut(&str, &RefTarget)) {

@@ -14,7 +14,7 @@ use futures_util::{FutureExt, stream};
 use http::{HeaderValue, StatusCode};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
-use refquorum_cluster::{Error as ClusterError, Forwarded, RefError, RefUpdate, Repository, UnclaimedWrite};
+use refquorum_cluster::{Error as ClusterError, Forwarded, RefError, RefUpdate, Repository};
 use refquorum_git::pkt_line::KEEPALIVE_PACKET;
 use refquorum_git::receive_pack::{Capabilities, Command, PushRequest, encode_fatal_message, encode_report};
 use refquorum_transport::Body;
@@ -22,8 +22,6 @@ use refquorum_transport::body::box_body;
 use refquorum_types::{NodeId, RefName, RepositoryName};
 use tokio::sync::Notify;
 
-use super::landing::{is_landing, land_push};
-use super::unchanged_refs::find_unchanged_refs;
 use super::upload::{CommandSection, Upload};
 use crate::body::RequestBody;
 use crate::call::{Call, Origin};
@@ -47,8 +45,7 @@ pub(crate) async fn serve_push(
 ) -> Result<Response> {
     call.claims.check_push()?;
     let open_result = match call.open_repository(name).await {
-        Ok(repository) => Ok(Some(repository)),
-        Err(Error::Cluster(ClusterError::Elsewhere(_) | ClusterError::Moved)) => Ok(None),
+        Ok(_) | Err(Error::Cluster(ClusterError::Elsewhere(_) | ClusterError::Moved)) => Ok(()),
         // Git shows the reason of a refusal only in a report. A second attempt would double the time to it.
         Err(error) if error.classify_error().0 == StatusCode::SERVICE_UNAVAILABLE => Err(error),
         Err(error) => return Err(error),
@@ -77,13 +74,9 @@ pub(crate) async fn serve_push(
     let upload = match call
         .check_token()
         .and(open_result)
-        .and_then(|repository| check_command_count(call, &section.request).map(|()| repository))
+        .and_then(|()| check_command_count(call, &section.request))
     {
-        Ok(repository) => {
-            let get_target =
-                |request: &_| repository.filter(|repository| is_likely_to_commit(call, repository, request));
-            section.read_pack(call.server, body, get_target).await
-        }
+        Ok(()) => section.read_pack(call.server, body).await,
         Err(error) => Err(error),
     };
     let upload = match upload {
@@ -101,13 +94,13 @@ pub(crate) async fn serve_push(
 
     let sends_keepalives = section.request.capabilities.side_band;
     let (server, head, claims) = (call.server.clone(), call.head.clone(), call.claims.clone());
-    let (name, request_id) = (name.clone(), call.request_id.clone());
+    let (name, request_id) = (name.clone(), call.request_id);
     let report = async move {
         let call = Call {
             server: &server,
             head: &head,
             claims: &claims,
-            request_id: &request_id,
+            request_id,
             hop_count: 0,
             body: Bytes::new(),
         };
@@ -145,16 +138,6 @@ fn create_report_body(
     box_body(StreamBody::new(frames))
 }
 
-/// Returns whether the first command of `request` passes the checks that need neither its pack nor a peer.
-fn is_likely_to_commit(call: &Call<'_>, repository: &Repository, request: &PushRequest) -> bool {
-    let Command { name, old_oid, .. } = &request.commands[0];
-    RefName::parse_bytes(name).is_ok_and(|name| {
-        call.claims.check_write(&name).is_ok()
-            && repository.check_current().is_ok()
-            && repository.get_local_refs().get_ref(name.as_str()).map(|target| target.oid) == *old_oid
-    })
-}
-
 fn check_command_count(call: &Call<'_>, request: &PushRequest) -> Result<()> {
     let max_count = call.server.get_limits().max_refs_per_push;
     match request.commands.len() > max_count {
@@ -174,27 +157,27 @@ async fn complete_push(
     let mut attempt_count = 0;
     let error = loop {
         attempt_count += 1;
-        let result = match open_current_repository(call, name, section).await {
-            Ok(repository) if is_landing(call, request) => {
-                Box::pin(land_push(call, &repository, request, &mut upload)).await
-            }
+        let is_spooled = upload.is_spooled();
+        let result = match open_current_repository(call, name, section, is_spooled).await {
             Ok(repository) => apply_commands(call, &repository, request, &mut upload).await,
             Err(error) => Err(error),
         };
         match result {
-            Ok((is_acknowledged, report)) => {
+            Ok(results) => {
+                let is_acknowledged = results.iter().all(Result::is_ok);
                 let outcome = if is_acknowledged { PushOutcome::Acknowledged } else { PushOutcome::Rejected };
                 call.server.metrics.record_push(outcome, started_at.elapsed());
-                return report;
+                let results = results.iter().map(|result| result.as_ref().copied().map_err(String::as_str));
+                return build_report(request, Ok(()), results);
             }
-            Err(Error::Cluster(ClusterError::Elsewhere(nodes))) => {
-                upload.cancel_streams();
+            Err(Error::Cluster(ClusterError::Elsewhere(nodes))) if upload.is_spooled() == is_spooled => {
                 match Box::pin(forward_push(call, &nodes, request, &upload)).await {
                     Ok(report) => return report,
                     Err(error) => break error,
                 }
             }
-            Err(Error::Cluster(ClusterError::Moved)) if attempt_count < MAX_ATTEMPT_COUNT => {}
+            Err(Error::Cluster(ClusterError::Moved))
+                if attempt_count < MAX_ATTEMPT_COUNT && upload.is_spooled() == is_spooled => {}
             Err(error) => break error,
         }
     };
@@ -205,6 +188,7 @@ async fn open_current_repository(
     call: &Call<'_>,
     name: &RepositoryName,
     section: &CommandSection,
+    is_spooled: bool,
 ) -> Result<Repository> {
     let mut repository = call.open_repository(name).await?;
     repository.check_current()?;
@@ -212,9 +196,11 @@ async fn open_current_repository(
         section.request.push_options.iter().any(|option| option[..] == *b"import")
             && call.claims.check_admin().is_ok();
     let format = repository.get_object_format();
+    // Neither a rejection nor a pack that can be used only once may go to an earlier owner of the name.
+    if is_spooled || format != section.format {
+        Box::pin(repository.confirm_all_refs()).await?;
+    }
     if format != section.format {
-        // The rejection must not be that of an earlier owner of the name.
-        Box::pin(repository.read_refs([])).await?;
         return Err(Error::from_invalid(format_args!(
             "the client uses object format {}, and the repository uses {}",
             section.format.as_str(),
@@ -224,46 +210,32 @@ async fn open_current_repository(
     Ok(repository)
 }
 
-/// Returns whether every command has succeeded, and the response body.
 async fn apply_commands(
     call: &Call<'_>,
     repository: &Repository,
     request: &PushRequest,
     upload: &mut Upload,
-) -> Result<(bool, Bytes)> {
+) -> Result<Vec<CommandResult>> {
     let mut updates = Vec::with_capacity(request.commands.len());
-    let unchanged_indexes = find_unchanged_refs(call, repository, &request.commands).await?;
-    let mut add_update = |(index, command): (usize, &Command)| {
-        if unchanged_indexes.contains(&index) {
-            return Ok(());
-        }
+    let mut add_update = |command: &Command| {
         let name = RefName::parse_bytes(&command.name)
             .map_err(|error| format!("invalid ref name: {}", error.reason))?;
         call.claims.check_write(&name).map_err(|error| error.to_string())?;
         updates.push(RefUpdate { name, old_oid: command.old_oid, new_oid: command.new_oid });
         Ok(())
     };
-    let mut results: Vec<CommandResult> = request.commands.iter().enumerate().map(&mut add_update).collect();
+    let mut results: Vec<CommandResult> = request.commands.iter().map(&mut add_update).collect();
     let is_atomic = request.capabilities.atomic;
-    let update_results = if updates.is_empty() || (is_atomic && results.iter().any(Result::is_err)) {
+    let update_results = if updates.is_empty() || (is_atomic && updates.len() < results.len()) {
         vec![Err(RefError::AtomicFailure); updates.len()]
     } else {
-        let pack = match updates.iter().any(|update| update.new_oid.is_some()) {
-            true => Some(upload.take_pack(call.server).await?),
-            false => None,
-        };
+        let pack = updates.iter().any(|update| update.new_oid.is_some()).then(|| upload.take_pack());
         repository.update_refs(&updates, is_atomic, pack).await?
     };
-    let pending = results.iter_mut().enumerate();
-    let pending = pending.filter(|(index, result)| result.is_ok() && !unchanged_indexes.contains(index));
-    for (((_, result), update), update_result) in pending.zip(&updates).zip(update_results) {
-        *result = update_result.map_err(|error| error.format_git_reason(&update.name));
+    for (result, update_result) in results.iter_mut().filter(|result| result.is_ok()).zip(update_results) {
+        *result = update_result.map_err(|error| error.to_string());
     }
-    if is_atomic && results.iter().any(Result::is_err) {
-        unchanged_indexes.iter().for_each(|index| results[*index] = Err(RefError::AtomicFailure.to_string()));
-    }
-    let lines = results.iter().map(|result| result.as_ref().copied().map_err(String::as_str));
-    Ok((results.iter().all(Result::is_ok), build_report(request, Ok(()), lines)))
+    Ok(results)
 }
 
 async fn forward_push(
@@ -272,26 +244,22 @@ async fn forward_push(
     request: &PushRequest,
     upload: &Upload,
 ) -> Result<Bytes> {
-    let create_request = || {
-        let mut http_request = http::Request::new(upload.create_body(call.server));
-        if is_landing(call, request) {
-            http_request.extensions_mut().insert(UnclaimedWrite);
-        }
-        Ok(http_request)
-    };
-    let response = match forward_call(call, nodes, true, create_request).await? {
-        Forwarded::Response(response) => response,
-        Forwarded::Committed(names) => {
-            let names: HashSet<_> = names.iter().map(|name| name.as_str().as_bytes()).collect();
-            let get_result = |command: &Command| match names.contains(&command.name[..]) {
-                true => Ok(()),
-                false => {
-                    Err("overloaded: the replica stopped before it reported why it left this ref unchanged")
-                }
-            };
-            return Ok(build_report(request, Ok(()), request.commands.iter().map(get_result)));
-        }
-    };
+    let response =
+        match forward_call(call, nodes, true, || upload.create_body(call.server).map(http::Request::new))
+            .await?
+        {
+            Forwarded::Response(response) => response,
+            Forwarded::Committed(names) => {
+                let names: HashSet<_> = names.iter().map(|name| name.as_str().as_bytes()).collect();
+                let get_result = |command: &Command| match names.contains(&command.name[..]) {
+                    true => Ok(()),
+                    false => Err(
+                        "overloaded: the replica stopped before it reported why it left this ref unchanged",
+                    ),
+                };
+                return Ok(build_report(request, Ok(()), request.commands.iter().map(get_result)));
+            }
+        };
     let (status, content) = (response.status(), response.into_body().collect().await);
     let content = content.map_err(|error| ClusterError::OutcomeUnknown(error.to_string()))?.to_bytes();
     match status {

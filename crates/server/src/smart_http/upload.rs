@@ -4,10 +4,9 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use refquorum_cluster::{MAX_INLINE_PACK_SIZE, PackStream, PushedPack, Repository};
+use refquorum_cluster::MAX_INLINE_PACK_SIZE;
+use refquorum_git::PackData;
 use refquorum_git::receive_pack::{Capabilities, PushParser, PushRequest};
-use refquorum_git::{Content, PackData};
-use refquorum_scheduler::{Phase, start_phase};
 use refquorum_transport::Body;
 use refquorum_transport::body::{create_channel_body, create_full_body};
 use refquorum_types::ObjectFormat;
@@ -31,19 +30,11 @@ pub(super) struct CommandSection {
 
 /// A complete request body.
 pub(super) struct Upload {
-    /// The command section, followed by the pack unless that is in `spool`.
+    /// The command section, followed by the pack unless that is in `spool_file`.
     bytes: Bytes,
     pack_offset: usize,
-    spool: Option<Spool>,
+    spool_file: Option<NamedTempFile>,
     _spool_reservation: Option<Reservation>,
-}
-
-/// A pack in a file.
-struct Spool {
-    /// The bytes of the upload. The first attempt to store them may append to the file.
-    content: Arc<Content>,
-    /// The file itself, until that attempt.
-    unused_pack: Option<PushedPack>,
 }
 
 /// A node that proxies the push does not know the repository, so the first oid tells the format.
@@ -96,15 +87,8 @@ impl CommandSection {
         }
     }
 
-    /// Reads the rest of the body. Call it once. A large pack is meanwhile sent to the other replicas of the
-    /// repository that `get_target` returns.
-    pub async fn read_pack(
-        &mut self,
-        server: &Server,
-        body: &mut RequestBody,
-        get_target: impl FnOnce(&PushRequest) -> Option<Repository>,
-    ) -> Result<Upload> {
-        let _timer = start_phase(Phase::Upload);
+    /// Reads the rest of the body. Call it once.
+    pub async fn read_pack(&mut self, server: &Server, body: &mut RequestBody) -> Result<Upload> {
         let memory_budget = &server.budgets.request_memory;
         let mut buffer = std::mem::replace(&mut self.buffer, Buffer::new(memory_budget));
         let (pack_offset, max_size) = (self.request.pack_offset, server.get_limits().max_pack_size);
@@ -118,7 +102,7 @@ impl CommandSection {
             check_size(buffer.as_ref().len() - pack_offset)?;
             let Some(chunk) = body.read_chunk().await? else {
                 let bytes = Bytes::from_owner(buffer);
-                return Ok(Upload { bytes, pack_offset, spool: None, _spool_reservation: None });
+                return Ok(Upload { bytes, pack_offset, spool_file: None, _spool_reservation: None });
             };
             buffer.append_bytes(&chunk)?;
         }
@@ -128,74 +112,53 @@ impl CommandSection {
         let mut file =
             server.cluster.context.run_blocking(move || cluster.context.create_spool_file()).await?;
         let mut next_chunk = Some(Bytes::from(buffer.split_off(memory_budget, pack_offset)?));
-        let (mut get_target, mut stream) = (Some(get_target), None::<PackStream>);
         while let Some(chunk) = next_chunk {
             size += chunk.len();
             check_size(size)?;
             reservation.set_size(size)?;
             server.cluster.context.check_spool_space(chunk.len())?;
             file = server.cluster.context.run_blocking(move || file.write_all(&chunk).map(|()| file)).await?;
-            if let Some(get_target) = get_target.take_if(|_| size > MAX_INLINE_PACK_SIZE)
-                && let Some(repository) = get_target(&self.request)
-            {
-                stream = repository.stream_upload(file.as_file().try_clone()?);
-            }
-            stream.iter().for_each(|stream| stream.set_uploaded_size(size as u64));
             next_chunk = body.read_chunk().await?;
         }
-        let spool = if size <= MAX_INLINE_PACK_SIZE {
+        let spool_file = if size <= MAX_INLINE_PACK_SIZE {
             buffer.append_bytes(&server.cluster.context.run_blocking(move || std::fs::read(file)).await?)?;
             None
         } else {
-            stream.iter_mut().for_each(PackStream::end_upload);
-            let content = Arc::new(Content::File { file: file.as_file().try_clone()?, size: size as u64 });
-            Some(Spool { content, unused_pack: Some(PushedPack { data: PackData::File(file), stream }) })
+            Some(file)
         };
         Ok(Upload {
             bytes: Bytes::from_owner(buffer),
             pack_offset,
-            spool,
+            spool_file,
             _spool_reservation: Some(reservation),
         })
     }
 }
 
 impl Upload {
-    /// Returns the pack for one attempt to store it. Each attempt after the first copies a spooled pack.
-    pub async fn take_pack(&mut self, server: &Server) -> Result<PushedPack> {
-        let Some(Spool { content, unused_pack }) = &mut self.spool else {
-            return Ok(PackData::Memory(self.bytes.slice(self.pack_offset..)).into());
-        };
-        if let Some(pack) = unused_pack.take() {
-            return Ok(pack);
-        }
-        let (content, context) = (content.clone(), server.cluster.context.clone());
-        let copy_pack = move || -> io::Result<NamedTempFile> {
-            context.check_spool_space(content.get_size() as usize)?;
-            let mut file = context.create_spool_file()?;
-            content.visit_chunks(0..content.get_size(), |chunk| file.write_all(chunk))?;
-            Ok(file)
-        };
-        Ok(PackData::File(server.cluster.context.run_blocking(copy_pack).await?).into())
+    pub fn is_spooled(&self) -> bool {
+        self.spool_file.is_some()
     }
 
-    /// Ends the streams of the pack, which this node will not store.
-    pub fn cancel_streams(&mut self) {
-        self.spool.iter_mut().for_each(|spool| spool.unused_pack = None);
+    /// A spool file can be taken only once.
+    pub fn take_pack(&mut self) -> PackData {
+        self.spool_file
+            .take()
+            .map_or_else(|| PackData::Memory(self.bytes.slice(self.pack_offset..)), PackData::File)
     }
 
     /// Returns the whole request body again, for a peer.
-    pub fn create_body(&self, server: &Arc<Server>) -> Body {
-        let Some(spool) = &self.spool else { return create_full_body(self.bytes.clone()) };
-        let (commands, content) = (self.bytes.clone(), spool.content.clone());
+    pub fn create_body(&self, server: &Arc<Server>) -> Result<Body> {
+        let Some(spool_file) = &self.spool_file else { return Ok(create_full_body(self.bytes.clone())) };
+        let (commands, mut file) = (self.bytes.clone(), spool_file.reopen()?);
         let (mut writer, body) = create_channel_body();
         // A failure leaves the body unfinished, which fails the request.
         drop(server.cluster.context.run_blocking(move || {
             writer.write_all(&commands)?;
-            content.visit_chunks(0..content.get_size(), |chunk| writer.write_all(chunk))?;
+            io::copy(&mut file, &mut writer)?;
             writer.finish()
         }));
-        body
+        Ok(body)
     }
 }
 

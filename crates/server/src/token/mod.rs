@@ -2,7 +2,6 @@
 
 mod claims;
 mod scope;
-mod service;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,28 +9,24 @@ use std::time::Duration;
 use aws_lc_rs::{digest, hmac};
 use base64::Engine;
 use base64::engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD};
-pub(crate) use claims::{Claims, Grant, LAND_PREFIX, get_unix_milliseconds};
+pub(crate) use claims::{Claims, Grant, get_unix_milliseconds};
 use http::{HeaderValue, StatusCode};
 use parking_lot::RwLock;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use refquorum_config::{TokenKey, TokenKeys};
-pub(crate) use refquorum_types::RefPattern;
-pub(crate) use scope::{WriteScope, parse_patterns};
-pub(crate) use service::{ALL_OWNERS, Operation, ServiceScope};
+pub(crate) use scope::{RefPattern, WriteScope};
 
 use crate::error::{Error, Result};
 
-pub(crate) const TOKEN_PREFIX: &str = "rq1.";
+const TOKEN_PREFIX: &str = "rq1.";
 const CACHE_SIZE: u64 = 32 << 20;
 /// Approximate memory of a cache entry without its patterns.
 const CACHE_ENTRY_SIZE: u64 = 256;
 
 /// Returns an admin token that is valid for `ttl` on every node that has the signing key of `keys`.
-pub fn sign_admin_token(keys: &TokenKeys, ttl: Duration, subject: Option<&str>) -> Result<String, String> {
-    let mut claims = Claims::new(Grant::Admin, ttl);
-    claims.set_subject(subject).map_err(|error| error.to_string())?;
-    Ok(sign_claims(keys, &claims))
+pub fn sign_admin_token(keys: &TokenKeys, ttl: Duration) -> String {
+    sign_claims(keys, &Claims::new(Grant::Admin, ttl))
 }
 
 fn create_mac_key(key: &TokenKey) -> hmac::Key {
@@ -41,8 +36,8 @@ fn create_mac_key(key: &TokenKey) -> hmac::Key {
 fn sign_claims(keys: &TokenKeys, claims: &Claims) -> String {
     let mut payload = Vec::new();
     postcard::to_extend(claims, &mut payload).expect("encoding into a vector cannot fail");
-    if claims.extension != Default::default() {
-        postcard::to_extend(&claims.extension, &mut payload).expect("encoding into a vector cannot fail");
+    if let Some(base_oid) = &claims.base_oid {
+        postcard::to_extend(base_oid, &mut payload).expect("encoding into a vector cannot fail");
     }
     let key = keys.get_signing_key();
     let message = format!("{TOKEN_PREFIX}{}.{}", key.id, URL_SAFE_NO_PAD.encode(payload));
@@ -57,8 +52,8 @@ fn verify_token(keys: &TokenKeys, token: &str) -> Option<Claims> {
     hmac::verify(&mac_key, message.as_bytes(), &URL_SAFE_NO_PAD.decode(mac).ok()?).ok()?;
     let payload = URL_SAFE_NO_PAD.decode(payload).ok()?;
     postcard::from_bytes_exact(&payload).ok().or_else(|| {
-        let (mut claims, extension): (Claims, _) = postcard::from_bytes_exact(&payload).ok()?;
-        claims.extension = extension;
+        let (mut claims, base_oid): (Claims, _) = postcard::from_bytes_exact(&payload).ok()?;
+        claims.base_oid = Some(base_oid);
         Some(claims)
     })
 }
@@ -93,7 +88,7 @@ struct ClaimsWeighter;
 
 impl Weighter<HeaderDigest, Arc<Claims>> for ClaimsWeighter {
     fn weight(&self, _digest: &HeaderDigest, claims: &Arc<Claims>) -> u64 {
-        CACHE_ENTRY_SIZE + claims.estimate_size() as u64
+        CACHE_ENTRY_SIZE + claims.get_write_scope().estimate_size() as u64
     }
 }
 
@@ -166,7 +161,7 @@ mod tests {
     #[test]
     fn accepts_bearer_and_basic_credentials() {
         let keys = TokenKeys::generate_new();
-        let (token, authority) = (sign_admin_token(&keys, TTL, None).unwrap(), TokenAuthority::new(keys));
+        let (token, authority) = (sign_admin_token(&keys, TTL), TokenAuthority::new(keys));
         let cases = [
             (format!("Bearer {token}"), true),
             (format!("bearer  {token}"), true),
@@ -185,11 +180,11 @@ mod tests {
     fn rejects_expired_tokens_and_removed_keys_even_when_cached() {
         let mut keys = TokenKeys::generate_new();
         let authority = TokenAuthority::new(keys.clone());
-        let expired_header = format!("Bearer {}", sign_admin_token(&keys, Duration::ZERO, None).unwrap());
+        let expired_header = format!("Bearer {}", sign_admin_token(&keys, Duration::ZERO));
         for _ in 0..2 {
             assert_eq!(verify_text(&authority, &expired_header).unwrap_err(), "the token has expired");
         }
-        let header = format!("Bearer {}", sign_admin_token(&keys, Duration::MAX, None).unwrap());
+        let header = format!("Bearer {}", sign_admin_token(&keys, Duration::MAX));
         let (old_id, new_id) = (keys.get_signing_key().id.clone(), keys.add_key().id.clone());
         keys.promote_key(&new_id).unwrap();
         authority.replace_keys(keys.clone());
@@ -202,7 +197,7 @@ mod tests {
     #[test]
     fn rejects_every_mutation_of_a_token() {
         let (keys, mut rng) = (TokenKeys::generate_new(), StdRng::seed_from_u64(1));
-        let token = sign_admin_token(&keys, TTL, None).unwrap();
+        let token = sign_admin_token(&keys, TTL);
         for _ in 0..20_000 {
             let (mut mutant, index) = (token.clone(), rng.random_range(0..token.len()));
             let character = char::from(rng.random_range(b'!'..=b'~'));

@@ -3,37 +3,52 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
-use refquorum_types::{RefName, RefPattern};
+use refquorum_types::RefName;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
 
-const MAX_PATTERN_COUNT: usize = 64;
-/// Keeps a token within the header limits of common clients and proxies.
-const MAX_TOTAL_PATTERN_LENGTH: usize = 4096;
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum RefPattern {
+    Name(RefName),
+    /// Matches every name that starts with these bytes.
+    Prefix(Arc<str>),
+}
 
-/// Parses the value of the request field `field`.
-pub(crate) fn parse_patterns(field: &str, texts: &[String]) -> Result<Vec<RefPattern>> {
-    if texts.len() > MAX_PATTERN_COUNT
-        || texts.iter().map(String::len).sum::<usize>() > MAX_TOTAL_PATTERN_LENGTH
-    {
-        return Err(Error::from_invalid(format_args!(
-            "{field} exceeds {MAX_PATTERN_COUNT} patterns or {MAX_TOTAL_PATTERN_LENGTH} bytes"
-        )));
-    }
-    let parse_pattern = |text: &String| {
-        RefPattern::parse_str(text).map_err(|error| {
+impl RefPattern {
+    /// Parses a full ref name, or a prefix of at least `refs/` followed by `*`.
+    pub fn parse_str(text: &str) -> Result<Self> {
+        let pattern = match text.strip_suffix('*') {
+            Some(prefix) => {
+                RefName::parse_bytes(format!("{prefix}x/x").as_bytes()).map(|_| Self::Prefix(prefix.into()))
+            }
+            None => RefName::parse_bytes(text.as_bytes()).map(Self::Name),
+        };
+        pattern.map_err(|error| {
             Error::from_invalid(format_args!(
-                "invalid {field} pattern {text:?}, expected a full ref name or a prefix with one final *: {}",
+                "invalid write pattern {text:?}, expected a full ref name or a prefix with one final *: {}",
                 error.reason
             ))
         })
-    };
-    texts.iter().map(parse_pattern).collect()
+    }
+
+    fn as_str(&self) -> &str {
+        match self {
+            Self::Name(name) => name.as_str(),
+            Self::Prefix(prefix) => prefix,
+        }
+    }
+
+    fn is_match(&self, name: &str) -> bool {
+        match self {
+            Self::Name(own_name) => own_name.as_str() == name,
+            Self::Prefix(prefix) => name.starts_with(&**prefix),
+        }
+    }
 }
 
 /// Sorted and disjoint patterns, so that their matches follow each other in byte order.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct WriteScope(Vec<RefPattern>);
 
 impl WriteScope {

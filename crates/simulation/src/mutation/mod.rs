@@ -1,7 +1,6 @@
 //! Shows that the simulation can fail: it builds a copy of the source with one fault and runs the result.
 
 mod faults;
-mod node_barriers;
 mod rules;
 
 use std::fs;
@@ -10,8 +9,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
 
-pub const PROTOCOL_MUTATIONS: &[&[Mutation]] =
-    &[faults::MUTATIONS, rules::MUTATIONS, node_barriers::MUTATIONS];
+pub const PROTOCOL_MUTATIONS: &[&[Mutation]] = &[faults::MUTATIONS, rules::MUTATIONS];
 
 /// How the simulation must respond to a mutation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

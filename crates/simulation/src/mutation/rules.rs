@@ -318,33 +318,10 @@ pub(super) const MUTATIONS: &[Mutation] = &[
     Mutation {
         name: "purge-skips-own-directory",
         expectation: Stuck,
-        substitutions: &[["replication/purge", ".chain([first.as_str()])", ""]],
-    },
-    Mutation {
-        name: "absent-name-ignores-ranges",
-        expectation: Unsafe,
         substitutions: &[[
-            "replication/registers",
-            "self.find_registers(self.1.ranges.iterate_covering_names(name));",
-            "self.find_registers(refquorum_types::iterate_ancestors(name));",
-        ]],
-    },
-    Mutation {
-        name: "promises-ignore-ranges",
-        expectation: Unsafe,
-        substitutions: &[[
-            "replication/name_index",
-            ".filter_map(|other| self.get_key_value(&other))",
-            ".filter(|other| !other.ends_with('*')).filter_map(|other| self.get_key_value(&other))",
-        ]],
-    },
-    Mutation {
-        name: "prefix-read-ignores-ranges",
-        expectation: Unsafe,
-        substitutions: &[[
-            "replication/registers",
-            "self.1.ranges.iterate_enclosing_names(prefix)",
-            "refquorum_types::iterate_ancestors(prefix)",
+            "replication/maintenance",
+            "iterate_covering_names(first.as_str())",
+            "refquorum_types::iterate_ancestors(first.as_str())",
         ]],
     },
 ];

@@ -22,8 +22,6 @@ pub enum Table {
     Existence = b'e',
     /// File -> [`FileUsage`].
     File = b'f',
-    /// Group, range -> [hash](super::range_hashes), unless it is zero. Nothing -> the prefixes that the hashes cover.
-    RangeHash = b'g',
     /// Position -> repository and digest.
     Change = b'h',
     /// Repository -> [`crate::packs::Manifest`], if it has a pack.

@@ -1,5 +1,6 @@
 //! A memtable of the tree with two accelerators: a Bloom filter, and a separate buffer for object keys.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -97,6 +98,28 @@ impl BufferedMemtable {
             drop(exposed_entries);
             pacer.pace_task();
         }
+    }
+
+    /// Passes the current object keys of the repository with `prefix` and their values to `visit_item`,
+    /// which runs without the lock. It may miss keys that are written meanwhile.
+    pub fn visit_objects(
+        &self,
+        prefix: &[u8],
+        mut visit_item: impl FnMut(&[u8], &[u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (mut next_index, mut bytes) = (self.objects.read().find_last_entry(prefix), Vec::new());
+        while let Some(index) = next_index {
+            let objects = self.objects.read();
+            next_index = objects.get_previous_entry(index);
+            let Some((key, value)) = objects.find_current_item(index) else { continue };
+            bytes.clear();
+            bytes.extend_from_slice(key);
+            bytes.extend_from_slice(value);
+            let key_length = key.len();
+            drop(objects);
+            visit_item(&bytes[..key_length], &bytes[key_length..])?;
+        }
+        Ok(())
     }
 
     /// Passes the latest item of each key, in order, to `consume_items`. The memtable must be sealed.

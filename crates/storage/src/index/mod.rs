@@ -9,7 +9,7 @@ mod indexer;
 pub mod keys;
 mod memtable;
 mod object_buffer;
-pub mod range_hashes;
+mod object_scan;
 mod verify;
 mod view;
 mod writeback;
@@ -42,8 +42,7 @@ use self::keys::{Key, Location, RepositoryUsage, Table};
 use self::memtable::{BufferedMemtable, is_object_key};
 use self::view::{Tables, View};
 use self::writeback::TableWriteback;
-pub use self::writer::IndexWriter;
-use crate::StorageOptions;
+use self::writer::IndexWriter;
 use crate::directory::sync_directory;
 use crate::error::create_corruption_error;
 use crate::health::Health;
@@ -70,14 +69,13 @@ pub struct Index {
     write_lock: Mutex<()>,
     pub writeback: TableWriteback,
     pacing: CompactionPacing,
-    summarized_prefixes: &'static [&'static [u8]],
 }
 
 impl Index {
     pub fn open_directory(
         path: &Path,
         is_new: bool,
-        options: &StorageOptions,
+        cache_bytes: u64,
         health: Arc<Health>,
         write_load: WriteLoad,
     ) -> io::Result<Self> {
@@ -90,7 +88,7 @@ impl Index {
         let bloom_filter = |bits| FilterPolicyEntry::Bloom(BloomConstructionPolicy::BitsPerKey(bits));
         let pacing = CompactionPacing { write_load, is_behind: Arc::default() };
         let tree = Config::new(path, next_seqno.clone(), SequenceNumberCounter::default())
-            .use_cache(Arc::new(Cache::with_capacity_bytes(options.index_cache_bytes)))
+            .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
             .use_descriptor_table(Some(Arc::new(DescriptorTable::new(MAX_OPEN_TABLE_COUNT))))
             .with_compaction_filter_factory(Some(Arc::new(pacing.clone())))
             // Levels 0 to 2 hold about 700 MiB, and keep 4% of that in memory. Larger levels use the cache.
@@ -122,7 +120,6 @@ impl Index {
             write_lock: Mutex::default(),
             writeback: TableWriteback::default(),
             pacing,
-            summarized_prefixes: options.summarized_key_prefixes,
         })
     }
 
@@ -310,28 +307,12 @@ impl Index {
 
 fn convert_error(error: lsm_tree::Error) -> io::Error {
     match error {
-        // A missing file, an invalid offset, or an error that does not come from the operating system, means damage.
+        // A missing file, or an error that does not come from the operating system, means damage.
         lsm_tree::Error::Io(error)
-            if error.raw_os_error().is_some()
-                && !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidInput) =>
+            if error.raw_os_error().is_some() && error.kind() != io::ErrorKind::NotFound =>
         {
             error
         }
         error => create_corruption_error(format!("cannot read the index: {error}")),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::io::{Seek, SeekFrom};
-
-    use super::*;
-
-    #[test]
-    fn counts_a_seek_to_an_invalid_offset_as_damage_but_not_a_full_disk() {
-        let seek_error = tempfile::tempfile().unwrap().seek(SeekFrom::Start(u64::MAX)).unwrap_err();
-        assert_eq!(convert_error(seek_error.into()).kind(), io::ErrorKind::InvalidData);
-        let write_error = io::Error::from(rustix::io::Errno::NOSPC);
-        assert_eq!(convert_error(write_error.into()).kind(), io::ErrorKind::StorageFull);
     }
 }

@@ -4,7 +4,7 @@
 //! sorted only for a flush or a scan.
 
 use foldhash::HashMap;
-use hashbrown::HashTable;
+use hashbrown::{HashTable, hash_table};
 use lsm_tree::{InternalValue, SeqNo, ValueType};
 
 /// Enough for a full memtable, because growth would block lookups.
@@ -28,6 +28,8 @@ pub struct ObjectBuffer {
     bytes: Vec<u8>,
     /// The latest entry of each key, with the low bits of its hash.
     latest: HashTable<(u32, EntryIndex)>,
+    /// For each entry, whether its key has a later one.
+    is_replaced: Vec<bool>,
     /// The latest entry of each repository, by its key prefix.
     repositories: HashMap<Box<[u8]>, EntryIndex>,
 }
@@ -43,6 +45,7 @@ impl ObjectBuffer {
             entries: Vec::with_capacity(RESERVED_ENTRY_COUNT),
             bytes: Vec::with_capacity(RESERVED_BYTES),
             latest: HashTable::with_capacity(RESERVED_ENTRY_COUNT),
+            is_replaced: Vec::with_capacity(RESERVED_ENTRY_COUNT),
             repositories: HashMap::default(),
         }
     }
@@ -67,7 +70,11 @@ impl ObjectBuffer {
         let has_key =
             |slot: &(u32, EntryIndex)| slot.0 == hash && entries[slot.1 as usize].get_key(bytes) == key;
         let slot = self.latest.entry(expand_hash(hash), has_key, |slot| expand_hash(slot.0));
+        if let hash_table::Entry::Occupied(slot) = &slot {
+            self.is_replaced[slot.get().1 as usize] = true;
+        }
         slot.insert((hash, index));
+        self.is_replaced.push(false);
     }
 
     /// Returns the latest value of `key`, which is empty for a tombstone.
@@ -75,6 +82,13 @@ impl ObjectBuffer {
         let has_key = |slot: &(u32, EntryIndex)| slot.0 == hash as u32 && self.get_key(slot.1) == key;
         let (_, index) = self.latest.find(expand_hash(hash as u32), has_key)?;
         Some(self.entries[*index as usize].get_value(&self.bytes))
+    }
+
+    /// Returns the key and the value of an entry, unless it is a tombstone or has been replaced.
+    pub fn find_current_item(&self, index: EntryIndex) -> Option<(&[u8], &[u8])> {
+        let entry = &self.entries[index as usize];
+        (!self.is_replaced[index as usize] && entry.value_length > 0)
+            .then(|| (entry.get_key(&self.bytes), entry.get_value(&self.bytes)))
     }
 
     pub fn find_last_entry(&self, prefix: &[u8]) -> Option<EntryIndex> {
@@ -144,6 +158,9 @@ mod tests {
         let items: Vec<_> =
             buffer.iterate_sorted().map(|item| (item.key.seqno, item.is_tombstone())).collect();
         assert_eq!(items, [(4, false), (2, false), (3, true), (1, false), (0, false)]);
+        let current_values: Vec<_> =
+            (0..5).filter_map(|index| Some(buffer.find_current_item(index)?.1)).collect();
+        assert_eq!(current_values, [b"a", b"d"]);
         assert_eq!(buffer.find_value(&create_key(1, 3), 0), Some(&b"d"[..]));
         assert_eq!(buffer.find_value(&create_key(1, 9), 0), Some(&b""[..]));
         assert_eq!(buffer.find_value(&create_key(2, 9), 0), None);

@@ -13,7 +13,6 @@ use serde::de::DeserializeOwned;
 use super::Index;
 use super::keys::{Key, Location};
 use super::memtable::BufferedMemtable;
-use super::range_hashes::SummarizedKey;
 use crate::record::{decode_value, encode_into, encode_value};
 
 pub struct IndexWriter<'a> {
@@ -80,24 +79,13 @@ impl<'a> IndexWriter<'a> {
     /// Makes the writes so far visible to snapshots, all at once.
     pub fn publish_writes(&mut self) -> io::Result<()> {
         let view = self.index.get_view();
-        let read_old_value = |key: &Key| view.get_value(key).map_err(|error| self.index.report_error(error));
-        let mut hash_changes = BTreeMap::<Key, u128>::new();
         for (key, PendingWrite { value, has_put }) in std::mem::take(&mut self.pending) {
-            let is_transient = has_put && value.is_none() && read_old_value(&key)?.is_none();
-            if is_transient {
-                continue;
+            let is_transient = has_put
+                && value.is_none()
+                && view.get_value(&key).map_err(|error| self.index.report_error(error))?.is_none();
+            if !is_transient {
+                self.memtable.write_value(&key, value, self.index.next_seqno.next());
             }
-            if let Some(summarized) = SummarizedKey::from_key(&key, self.index.summarized_prefixes)? {
-                let change = summarized.hash_value(&key, read_old_value(&key)?.as_deref())?
-                    ^ summarized.hash_value(&key, value.as_deref())?;
-                *hash_changes.entry(summarized.hash_key).or_default() ^= change;
-            }
-            self.memtable.write_value(&key, value, self.index.next_seqno.next());
-        }
-        for (key, change) in hash_changes.into_iter().filter(|(_, change)| *change != 0) {
-            let hash = self.index.get_latest(&key)?.unwrap_or(0) ^ change;
-            let value = (hash != 0).then(|| Slice::from(&encode_value(&hash)[..]));
-            self.memtable.write_value(&key, value, self.index.next_seqno.next());
         }
         *self.index.visible_seqno.write() = self.index.next_seqno.get();
         Ok(())

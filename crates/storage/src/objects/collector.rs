@@ -11,10 +11,10 @@ use refquorum_git::{
 };
 use refquorum_types::{ObjectFormat, ObjectId};
 
+use super::census::{Census, Marks, Rank};
 use super::garbage::Garbage;
-use super::object_table::{Marks, ObjectTable, Rank};
 use super::pin::{Roots, SupersededStreams};
-use super::{ObjectStore, OidSet, RootSource, convert_git_error, select_base};
+use super::{ObjectStore, OidSet, convert_git_error, select_base};
 use crate::batch::to_unix_ms;
 use crate::pacing::{Pacer, Urgency};
 use crate::record::Header;
@@ -44,12 +44,12 @@ pub(crate) struct CollectionResult {
     pub pinned_garbage: OidSet,
 }
 
-/// Looks up entries in the object table and then in the index, so that a trace does not evict the entry cache.
+/// Looks up entries in the census and then in the index, so that a trace does not evict the entry cache.
 struct IndexedSource<'a> {
     store: &'a ObjectStore,
-    object_table: &'a ObjectTable,
-    /// Set before the first rewrite or deletion, after which a delta of the object table may have lost its base.
-    is_object_table_outdated: AtomicBool,
+    census: &'a Census,
+    /// Set before the first rewrite or deletion, after which a delta of the census may have lost its base.
+    is_census_outdated: AtomicBool,
     pacer: &'a Pacer,
     lookup_count: AtomicUsize,
     /// The result of `shrink_untraced_roots`.
@@ -57,12 +57,12 @@ struct IndexedSource<'a> {
 }
 
 impl IndexedSource<'_> {
-    /// Reduces the untraced roots to the distinct ones that may be in the object table. They would otherwise grow
+    /// Reduces the untraced roots to the distinct ones that may be in the census. They would otherwise grow
     /// with every request during a trace.
     fn shrink_untraced_roots(&self) {
         let roots = self.store.take_untraced_roots();
         let oids = roots.iter().flat_map(|roots| roots.iter().copied());
-        self.old_roots.lock().extend(oids.filter(|oid| !self.object_table.find_candidates(oid).is_empty()));
+        self.old_roots.lock().extend(oids.filter(|oid| !self.census.find_candidates(oid).is_empty()));
     }
 
     fn find_young_entry(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
@@ -70,9 +70,8 @@ impl IndexedSource<'_> {
         if self.lookup_count.fetch_add(1, Ordering::Relaxed).is_multiple_of(LOOKUPS_PER_ROOT_SHRINK) {
             self.shrink_untraced_roots();
         }
-        if !self.is_object_table_outdated.load(Ordering::Relaxed)
-            && let Some((_, entry)) =
-                self.object_table.find_entry(oid, self.object_table.find_candidates(oid))?
+        if !self.is_census_outdated.load(Ordering::Relaxed)
+            && let Some((_, entry)) = self.census.find_entry(oid, self.census.find_candidates(oid))?
         {
             return Ok(Some(entry));
         }
@@ -123,23 +122,30 @@ impl ObjectStore {
     pub(crate) fn collect_garbage(
         &self,
         urgency: Urgency,
-        roots: &dyn RootSource,
+        get_roots: impl FnOnce() -> io::Result<Vec<ObjectId>>,
     ) -> io::Result<CollectionResult> {
-        let (_collection_guard, mut guard) =
-            (self.collection_lock.lock(), self.maintenance_lock.lock_yieldable());
+        let _guard = self.maintenance_lock.lock();
+        let has_packs = self.load_packs()?.count_packs() > 0;
         let start_ms = to_unix_ms(get_system_time());
         let start_position =
             self.engine.append_header(&Header::BeginCollection { repository: self.repository.clone() });
         self.is_collection_scheduled.store(false, Ordering::SeqCst);
-        let mut result = self.track_pins_during(|| self.run_collection(roots, urgency))?;
-        if self.load_packs()?.count_packs() > 0 {
-            // A reader may use the young duplicate of a live packed object.
-            self.retain_files_for_pins(result.files.iter().copied());
-            let outcome =
-                self.track_pins_during(|| self.collect_packs(roots, urgency, &mut guard, &mut result));
-            self.collected_packs.lock().clear();
-            outcome?;
-        }
+        let mut table = self.pins.lock();
+        table.untraced_roots = Some(table.pins.values().cloned().collect());
+        table.untraced_pack_roots = has_packs.then(|| table.pins.values().cloned().collect());
+        drop(table);
+        let result = get_roots().and_then(|roots| Ok((self.run_collection(&roots, urgency)?, roots)));
+        self.pins.lock().untraced_roots = None;
+        let result = result.and_then(|(mut result, roots)| {
+            if has_packs {
+                // A reader may use the young duplicate of a live packed object.
+                self.retain_files_for_pins(result.files.iter().copied());
+                self.collect_packs(&roots, urgency, &mut result)?;
+            }
+            Ok(result)
+        });
+        self.pins.lock().untraced_pack_roots = None;
+        let result = result?;
         if result.has_pinned_garbage {
             self.schedule_collection();
         }
@@ -163,21 +169,19 @@ impl ObjectStore {
         }
     }
 
-    /// Collects the young tier. The trace stops at packed objects, which are not in the object table.
-    fn run_collection(&self, roots: &dyn RootSource, urgency: Urgency) -> io::Result<CollectionResult> {
-        // The trace stops at an object that is newer than the object table, so the roots come first.
-        let current_roots = roots.list_current_roots()?;
+    /// Collects the young tier. The trace stops at packed objects, which are not in the census.
+    fn run_collection(&self, roots: &[ObjectId], urgency: Urgency) -> io::Result<CollectionResult> {
         self.engine.block_until_all_indexed()?;
         let object_count = self.engine.index.get_object_usage(&self.repository)?.object_count;
         let pacer =
             &self.engine.write_load.create_pacer(urgency).expire_after(object_count / PACED_GROWTH_DIVISOR);
-        let object_table = ObjectTable::scan_store(self, pacer)?;
-        let cache_bytes = (object_table.count_objects() as u64 + 1) * OBJECT_CACHE_BYTES_PER_OBJECT;
+        let census = Census::scan_store(self, pacer)?;
+        let cache_bytes = (census.count_objects() as u64 + 1) * OBJECT_CACHE_BYTES_PER_OBJECT;
         let cache = ObjectCache::new(cache_bytes.min(MAX_OBJECT_CACHE_BYTES));
         let source = IndexedSource {
             store: self,
-            object_table: &object_table,
-            is_object_table_outdated: false.into(),
+            census: &census,
+            is_census_outdated: false.into(),
             pacer,
             lookup_count: 0.into(),
             old_roots: Mutex::default(),
@@ -186,19 +190,18 @@ impl ObjectStore {
             store: self,
             source: &source,
             reader: ObjectReader::new(&source, &cache, CacheKey::from_repository(&self.repository)),
-            reachable: ReachableSet::from_marks(Marks::new(&object_table)),
+            reachable: ReachableSet::from_marks(Marks::new(&census)),
             garbage: Garbage::default(),
             needs_rewrite: true,
             urgency,
             result: CollectionResult::default(),
         };
-        collection.mark_roots(&current_roots)?;
-        roots.visit_retained_roots(&mut |page| {
-            pacer.pace_task();
-            source.shrink_untraced_roots();
-            collection.mark_roots(page)
-        })?;
+        collection.mark_roots(roots)?;
         collection.delete_garbage()
+    }
+
+    fn take_untraced_roots(&self) -> Vec<Roots> {
+        self.pins.lock().untraced_roots.as_mut().map(std::mem::take).unwrap_or_default()
     }
 }
 
@@ -209,7 +212,7 @@ impl Collection<'_> {
     }
 
     /// Traces the untraced roots that are garbage, and returns whether there were any. Any other root is either
-    /// marked, or newer than the object table; the pin of its insertion then covers everything old that it reaches.
+    /// marked, or newer than the census; the pin of its insertion then covers everything old that it reaches.
     fn revive_roots(&mut self) -> io::Result<bool> {
         self.source.shrink_untraced_roots();
         let old_roots = std::mem::take(&mut *self.source.old_roots.lock());
@@ -222,7 +225,7 @@ impl Collection<'_> {
         self.reachable.get_marks_mut().journal = (self.urgency != Urgency::Background).then(Vec::new);
         self.mark_roots(&revived)?;
         for rank in self.reachable.get_marks_mut().journal.take().into_iter().flatten() {
-            self.result.pinned_garbage.insert(self.source.object_table.read_oid(rank)?);
+            self.result.pinned_garbage.insert(self.source.census.read_oid(rank)?);
         }
         Ok(true)
     }
@@ -238,7 +241,7 @@ impl Collection<'_> {
 
     /// The remaining objects are closed under links and delta bases after each batch.
     fn delete_garbage(mut self) -> io::Result<CollectionResult> {
-        // The pins are traced after the object table, because an insertion pins its objects before they are stored.
+        // The pins are traced after the census, because an insertion pins its objects before they are stored.
         self.revive_roots()?;
         let marks = self.reachable.get_marks();
         if marks.iterate_unmarked().next().is_none() {
@@ -247,7 +250,7 @@ impl Collection<'_> {
         self.garbage = Garbage::from_marks(marks, self.source.pacer)?;
         let batch_length = self.store.engine.options.deletion_batch_length;
         let batches = self.garbage.split_into_batches(&self.reader, marks, batch_length);
-        self.source.is_object_table_outdated.store(true, Ordering::Relaxed);
+        self.source.is_census_outdated.store(true, Ordering::Relaxed);
         let _guard = (batches.len() > 1).then(|| self.store.engine.data_files.deletion_lock.lock_shared());
         for batch in batches.into_iter().rev() {
             self.delete_batch(batch)?;
@@ -265,18 +268,17 @@ impl Collection<'_> {
                 return Ok(());
             }
             self.rewrite_deltas_on_garbage()?;
-            let object_table = self.source.object_table;
-            let oids: OidSet =
-                batch.iter().map(|rank| object_table.read_oid(*rank)).collect::<io::Result<_>>()?;
+            let census = self.source.census;
+            let oids: OidSet = batch.iter().map(|rank| census.read_oid(*rank)).collect::<io::Result<_>>()?;
             let record = store.encode_deletion(&oids);
             loop {
                 let mut overlay = store.overlay.write();
                 let mut table = store.pins.lock();
                 let roots = table.untraced_roots.get_or_insert_default();
                 if self.are_roots_marked(roots) {
-                    object_table.check_lookups()?;
+                    census.check_lookups()?;
                     roots.clear();
-                    // The record follows every state record that the roots came from, so those are durable first.
+                    // The record follows every state record that `get_roots` saw, so those are durable first.
                     break 'attempt store.delete_entries(&mut overlay, oids, record);
                 }
                 drop((table, overlay));
@@ -303,7 +305,7 @@ impl Collection<'_> {
         let deltas = self.garbage.deltas.extract_if(.., |(delta, _)| marks.is_marked(*delta));
         let live_deltas = deltas.filter(|(_, base)| !marks.is_marked(*base));
         let oids: Vec<_> =
-            live_deltas.map(|(delta, _)| marks.object_table.read_oid(delta)).collect::<io::Result<_>>()?;
+            live_deltas.map(|(delta, _)| marks.census.read_oid(delta)).collect::<io::Result<_>>()?;
         store.rewrite_deltas(&self.reader, &oids, self.source.pacer)
     }
 }

@@ -131,12 +131,6 @@ impl DataFiles {
         Ok(file)
     }
 
-    /// Adds a hard link to a durable file. It is deleted at the next start unless a record names it.
-    pub fn link_file(&self, path: &Path) -> io::Result<u64> {
-        let file = self.allocate_file();
-        fs::hard_link(path, self.get_path(file)).map(|()| file)
-    }
-
     pub fn open_file(&self, file: u64) -> io::Result<Arc<File>> {
         let result =
             self.descriptors.get_or_insert_with(&file, || File::open(self.get_path(file)).map(Arc::new));

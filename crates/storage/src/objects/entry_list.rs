@@ -1,4 +1,4 @@
-//! The entries of an object table, by rank. A lookup costs a fraction of one in the index, and
+//! The entries of a census, by rank. A lookup costs a fraction of one in the index, and
 //! evicts nothing from the index's cache.
 
 use std::fs::File;

@@ -1,4 +1,4 @@
-//! Describes the unmarked objects of an object table, and splits them into batches that can be deleted one by one.
+//! Describes the unmarked objects of a census, and splits them into batches that can be deleted one by one.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -6,7 +6,7 @@ use std::io;
 use refquorum_git::object::Commit;
 use refquorum_git::{ObjectKind, ObjectReader, ReachableSet};
 
-use super::object_table::{Marks, Rank};
+use super::census::{Marks, Rank};
 use crate::pacing::Pacer;
 
 #[derive(Default)]
@@ -21,7 +21,7 @@ pub struct Garbage {
 impl Garbage {
     pub fn from_marks(marks: &Marks<'_>, pacer: &Pacer) -> io::Result<Self> {
         let mut garbage = Self::default();
-        marks.object_table.entries.visit_entries(|index, entry| {
+        marks.census.entries.visit_entries(|index, entry| {
             let rank = index as Rank;
             pacer.pace_task();
             if !marks.is_marked(rank) {
@@ -68,7 +68,7 @@ impl Garbage {
         // The oldest commit goes first, so that each root adds one commit and not a whole history.
         let mut commits = Vec::with_capacity(self.commits.len());
         for &rank in &self.commits {
-            let data = reader.read_object(&marks.object_table.read_oid(rank)?)?.data;
+            let data = reader.read_object(&marks.census.read_oid(rank)?)?.data;
             let commit = Commit::parse_bytes(reader.get_object_format(), &data);
             commits.push((commit.map_or(0, |commit| commit.get_commit_time()), rank));
         }
@@ -80,7 +80,7 @@ impl Garbage {
             while !roots.is_empty() {
                 let unassigned = roots.drain(..).filter(|rank| !assigned.get_marks().is_marked(*rank));
                 let oids: Vec<_> =
-                    unassigned.map(|rank| marks.object_table.read_oid(rank)).collect::<io::Result<_>>()?;
+                    unassigned.map(|rank| marks.census.read_oid(rank)).collect::<io::Result<_>>()?;
                 assigned.add_roots(reader, oids)?;
                 let batch = assigned.get_marks_mut().journal.get_or_insert_default();
                 roots.extend(batch[traced_count..].iter().filter_map(|rank| self.find_base(*rank)));

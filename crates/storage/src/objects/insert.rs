@@ -296,7 +296,10 @@ impl ObjectStore {
 
 /// Checks what the storage itself relies on, because a manifest may come from a peer.
 pub(super) fn check_manifest(pack: &IndexedPack) -> Result<(), InsertError> {
-    let length = pack.data.get_size()?;
+    let length = match &pack.data {
+        PackData::Memory(bytes) => bytes.len() as u64,
+        PackData::File(file) => file.as_file().metadata()?.len(),
+    };
     let entries = &pack.manifest.entries;
     if let Some(entry) = entries.iter().find(|entry| {
         entry.header.compressed_size == 0

@@ -1,16 +1,15 @@
 //! The objects of one repository: lookups through the overlay, the entry cache, the index and the packs.
 //!
-//! Locks are taken in this order: `collection_lock`, `maintenance_lock`, `removal_lock`, `bulk_insert_lock`, `overlay` or
-//! `packs`, others.
+//! Locks are taken in this order: `maintenance_lock`, `removal_lock`, `bulk_insert_lock`, `overlay` or `packs`, others.
 
 mod admission;
+mod census;
 mod collector;
 mod compaction;
 mod data_files;
 mod entry_list;
 mod garbage;
 mod insert;
-mod object_table;
 mod overlay;
 mod packed;
 mod pin;
@@ -18,12 +17,10 @@ mod reencoding;
 mod registry;
 mod removal;
 mod repair;
-mod roots;
 mod shared_file;
 mod spool_writeback;
 mod spooled_bitmap;
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
@@ -35,21 +32,20 @@ pub(crate) use compaction::{
 };
 pub(crate) use data_files::{DataFiles, DataWriter};
 pub use insert::MAX_LOGGED_PACK_BYTES;
-pub use packed::{IncomingPack, InstalledPacks, OfferedPack, PackPart, ReceivedPack};
+pub use packed::{InstalledPacks, OfferedPack, ReceivedPack};
 pub use pin::Pin;
 use refquorum_git::packed::PackedHistory;
-use refquorum_git::{EntrySource, ObjectReader, STALE_ENTRY_ERROR_KIND, StoredEntry};
+use refquorum_git::{EntryScanner, EntrySource, ObjectReader, STALE_ENTRY_ERROR_KIND, StoredEntry};
 use refquorum_types::{ObjectFormat, ObjectId, RepositoryId};
 pub(crate) use registry::StoreRegistry;
-pub use roots::RootSource;
 pub(crate) use shared_file::ExternalDataWriter;
-pub(crate) use spool_writeback::write_back_gradually;
 
 use self::admission::UnindexedBytes;
 use self::overlay::Overlay;
 use self::pin::PinTable;
 use crate::Corruption;
 use crate::engine::Engine;
+use crate::pacing::Urgency;
 use crate::packs::PackSet;
 use crate::scheduler::BlockingLock;
 use crate::spinning_lock::{SpinningLock, SpinningMutex};
@@ -67,10 +63,7 @@ pub struct ObjectStore {
     pins: SpinningMutex<PinTable>,
     /// `None` until the first use.
     packs: parking_lot::RwLock<Option<Arc<PackSet>>>,
-    collection_lock: BlockingLock,
-    /// The data files of the packs that a collection in progress has marks for. No merge replaces them.
-    collected_packs: parking_lot::Mutex<BTreeSet<u64>>,
-    /// Held by a step of a collection or of packing, a repair or a removal.
+    /// Held by a collection, a step of packing, a repair or a removal.
     maintenance_lock: BlockingLock,
     /// Shared by insertions and moves, so that no removal comes between their lookups and their record.
     removal_lock: BlockingLock,
@@ -89,8 +82,6 @@ impl ObjectStore {
                 overlay: SpinningLock::default(),
                 pins: SpinningMutex::default(),
                 packs: parking_lot::RwLock::default(),
-                collection_lock: BlockingLock::default(),
-                collected_packs: parking_lot::Mutex::default(),
                 maintenance_lock: BlockingLock::default(),
                 removal_lock: BlockingLock::default(),
                 bulk_insert_lock: BlockingLock::default(),
@@ -203,10 +194,6 @@ impl ObjectStore {
 }
 
 impl EntrySource for ObjectStore {
-    fn get_repository(&self) -> Option<RepositoryId> {
-        Some(self.repository.clone())
-    }
-
     fn get_object_format(&self) -> ObjectFormat {
         self.repository.get_object_format()
     }
@@ -257,15 +244,26 @@ impl EntrySource for ObjectStore {
         self.engine.health.report_corruption(corruption);
     }
 
-    fn report_unpacked_clone(&self) {
-        // After a restart, a repository without writes would otherwise wait for the scrub.
-        if let Ok(usage) = self.engine.index.get_object_usage(&self.repository) {
-            self.engine.packing_queue.record_change(&self.repository, usage.get_young_size(), false);
-        }
-    }
-
     fn report_deep_chain(&self) {
         self.engine.stores.reencoding_requests.lock().insert(self.repository.clone());
+    }
+
+    fn get_scanner(&self) -> Option<&dyn EntryScanner> {
+        Some(self)
+    }
+}
+
+impl EntryScanner for ObjectStore {
+    fn count_entries(&self) -> io::Result<u64> {
+        Ok(self.engine.index.get_object_usage(&self.repository)?.object_count)
+    }
+
+    fn scan_entries(&self, visit_entry: &mut dyn FnMut(StoredEntry)) -> io::Result<()> {
+        self.scan_unordered_entries(&self.engine.write_load.create_pacer(Urgency::Immediate), visit_entry)
+    }
+
+    fn read_file(&self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        std::os::unix::fs::FileExt::read_at(&*self.engine.data_files.open_file(file)?, buffer, offset)
     }
 }
 

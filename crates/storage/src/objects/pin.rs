@@ -10,7 +10,7 @@ use std::{fmt, io};
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use refquorum_git::{EntrySource, IncompletePack, IndexedPack};
+use refquorum_git::EntrySource;
 use refquorum_types::ObjectId;
 
 use super::ObjectStore;
@@ -26,6 +26,8 @@ pub(super) struct PinTable {
     pub next_pin_id: u64,
     /// The roots that a collection in progress has yet to see.
     pub untraced_roots: Option<Vec<Roots>>,
+    /// The same for the collection of the packs, which follows that of the young tier.
+    pub untraced_pack_roots: Option<Vec<Roots>>,
     pub superseded: Vec<SupersededStreams>,
     /// Descriptors of replaced files, each until no pin has an id below its bound.
     retained_files: Vec<(u64, Arc<File>)>,
@@ -43,10 +45,9 @@ impl PinTable {
         self.pins.keys().next().copied().unwrap_or(self.next_pin_id)
     }
 
-    pub fn track_roots(&mut self, create_roots: impl FnOnce() -> Roots) {
-        if let Some(untraced_roots) = &mut self.untraced_roots {
-            untraced_roots.push(create_roots());
-        }
+    fn track_roots(&mut self, create_roots: impl Fn() -> Roots) {
+        let lists = [&mut self.untraced_roots, &mut self.untraced_pack_roots];
+        lists.into_iter().flatten().for_each(|list| list.push(create_roots()));
     }
 
     pub fn drop_unused_streams(&mut self) {
@@ -96,40 +97,11 @@ impl Drop for Pin {
 }
 
 impl ObjectStore {
-    /// Runs one tier's collection, which must trace the current pins and all later ones.
-    pub(super) fn track_pins_during<T>(&self, collect_tier: impl FnOnce() -> T) -> T {
-        let mut table = self.pins.lock();
-        table.untraced_roots = Some(table.pins.values().cloned().collect());
-        drop(table);
-        let result = collect_tier();
-        let _untraced_roots = self.pins.lock().untraced_roots.take();
-        result
-    }
-
-    pub(super) fn take_untraced_roots(&self) -> Vec<Roots> {
-        self.pins.lock().untraced_roots.as_mut().map(std::mem::take).unwrap_or_default()
-    }
-
     /// Pins `oids` and reports which of them are absent.
     pub fn pin_objects(&self, oids: &[ObjectId]) -> io::Result<Pin> {
         let mut pin = self.register_pin(oids.into());
         pin.missing = self.find_missing(oids)?;
         Ok(pin)
-    }
-
-    /// Lets a validated `pack` await its insertion. If a prerequisite has been collected since its lookup, the pack needs
-    /// another validation. `pack_size` is its size before the first.
-    pub fn pin_prerequisites(
-        &self,
-        pack: IndexedPack,
-        pack_size: u64,
-    ) -> refquorum_git::Result<Result<(IndexedPack, Pin), IncompletePack>> {
-        let mut pin = self.pin_objects(&pack.manifest.prerequisites)?;
-        if pin.is_complete() {
-            return Ok(Ok((pack, pin)));
-        }
-        IncompletePack::from_collected_prerequisites(pack.data, pack_size, std::mem::take(&mut pin.missing))
-            .map(Err)
     }
 
     /// Returns whether all `oids` are present. A collection in progress treats them as roots.

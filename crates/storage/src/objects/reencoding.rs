@@ -9,7 +9,7 @@ use refquorum_git::{CacheKey, MAX_DELTA_DEPTH, ObjectCache, ObjectReader};
 use refquorum_types::{ObjectId, RepositoryId};
 
 use super::ObjectStore;
-use super::object_table::{ObjectTable, Rank};
+use super::census::{Census, Rank};
 use crate::Storage;
 use crate::pacing::{Pacer, Urgency};
 
@@ -29,7 +29,7 @@ impl ObjectStore {
         let _guard = self.maintenance_lock.lock();
         self.engine.block_until_all_indexed()?;
         let pacer = self.engine.write_load.create_pacer(Urgency::Background);
-        let oids = select_deltas(&ObjectTable::scan_store(self, &pacer)?, &pacer)?;
+        let oids = select_deltas(&Census::scan_store(self, &pacer)?, &pacer)?;
         let cache = ObjectCache::new(OBJECT_CACHE_BYTES);
         let reader = ObjectReader::new(self, &cache, CacheKey::from_repository(&self.repository));
         self.rewrite_deltas(&reader, &oids, &pacer)?;
@@ -38,19 +38,19 @@ impl ObjectStore {
 }
 
 /// Lists each delta after those that it depends on, so that no rewrite reads a deep chain.
-fn select_deltas(object_table: &ObjectTable, pacer: &Pacer) -> io::Result<Vec<ObjectId>> {
-    let (mut depths, mut oids) = (vec![UNKNOWN_DEPTH; object_table.count_objects()], Vec::new());
+fn select_deltas(census: &Census, pacer: &Pacer) -> io::Result<Vec<ObjectId>> {
+    let (mut depths, mut oids) = (vec![UNKNOWN_DEPTH; census.count_objects()], Vec::new());
     let mut chain = Vec::new();
-    for mut rank in 0..object_table.count_objects() as Rank {
-        let mut header = object_table.entries.read_entry(rank as usize)?.header;
+    for mut rank in 0..census.count_objects() as Rank {
+        let mut header = census.entries.read_entry(rank as usize)?.header;
         while depths[rank as usize] == UNKNOWN_DEPTH {
             pacer.pace_task();
             depths[rank as usize] = 0;
             let Some(delta) = header.delta else { break };
             chain.push((rank, header.is_short_delta()));
-            // The object table can miss a base that was stored during its scan.
+            // The census can miss a base that was stored during its scan.
             if let Some((base_rank, base)) =
-                object_table.find_entry(&delta.base, object_table.find_candidates(&delta.base))?
+                census.find_entry(&delta.base, census.find_candidates(&delta.base))?
             {
                 (rank, header) = (base_rank, base.header);
             }
@@ -59,7 +59,7 @@ fn select_deltas(object_table: &ObjectTable, pacer: &Pacer) -> io::Result<Vec<Ob
         while let Some((rank, is_short)) = chain.pop() {
             depth += 1;
             if is_short || u16::from(depth) > MAX_DELTA_DEPTH {
-                oids.push(object_table.read_oid(rank)?);
+                oids.push(census.read_oid(rank)?);
                 depth = 0;
             }
             depths[rank as usize] = depth;

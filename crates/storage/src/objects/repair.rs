@@ -22,8 +22,6 @@ impl ObjectStore {
     pub fn repair_pack(&self, pack: IndexedPack) -> io::Result<u64> {
         check_manifest(&pack).map_err(io::Error::other)?;
         let _guard = self.maintenance_lock.lock();
-        // A collection in progress must keep the links of a copy that enters the young tier.
-        let _pin = self.register_pin(pack.manifest.entries.iter().map(|entry| entry.oid).collect());
         let entries = pack.manifest.entries.iter().map(|entry| (entry.oid, entry)).collect();
         let source = PackSource { store: self, entries, data: &pack.data };
         let cache = ObjectCache::new(OBJECT_CACHE_BYTES);

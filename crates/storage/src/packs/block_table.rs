@@ -5,8 +5,6 @@
 
 use std::io::{self, Read, Write};
 
-use refquorum_git::packed::GraphBlock;
-
 use super::manifest::BlockTable;
 use crate::background::RateLimiter;
 use crate::error::create_corruption_error;
@@ -17,7 +15,6 @@ const CHECKSUM_BYTES: usize = 4;
 const BLOCK_HEADER_BYTES: usize = CHECKSUM_BYTES + 8;
 /// The mean bytes of records per home block.
 const TARGET_BLOCK_BYTES: u64 = 1850;
-const BLOCKS_PER_SCAN_READ: usize = 64;
 
 type Block = [u8; BLOCK_BYTES];
 
@@ -38,7 +35,7 @@ impl BlockTable {
     }
 
     /// Fails at the first block of `input` that fails its checksum.
-    pub fn verify_copy(&self, input: &mut dyn Read) -> io::Result<()> {
+    pub fn copy_blocks(&self, input: &mut dyn Read, output: &mut dyn Write) -> io::Result<()> {
         let mut block = [0; BLOCK_BYTES];
         (0..self.block_count).try_for_each(|block_index| {
             input.read_exact(&mut block)?;
@@ -47,27 +44,8 @@ impl BlockTable {
                     "block {block_index} of a copied index failed its checksum"
                 )));
             }
-            Ok(())
+            output.write_all(&block)
         })
-    }
-
-    /// Reads many blocks at a time.
-    pub fn visit_records(
-        &self,
-        files: &DataFiles,
-        file: u64,
-        mut visit_record: impl FnMut(&[u8]) -> io::Result<()>,
-    ) -> io::Result<()> {
-        let mut buffer = vec![[0; BLOCK_BYTES]; BLOCKS_PER_SCAN_READ];
-        for first_index in (0..self.block_count).step_by(BLOCKS_PER_SCAN_READ) {
-            let blocks = &mut buffer[..BLOCKS_PER_SCAN_READ.min((self.block_count - first_index) as usize)];
-            files.read_data(file, first_index * BLOCK_BYTES as u64, blocks.as_flattened_mut())?;
-            for (block_index, block) in (first_index..).zip(&*blocks) {
-                check_block(file, block_index, block)?;
-                iterate_records(block).try_for_each(&mut visit_record)?;
-            }
-        }
-        Ok(())
     }
 
     fn select_home_block(&self, hash: u64) -> u64 {
@@ -104,29 +82,12 @@ fn compute_checksum(block_index: u64, block: &[u8]) -> [u8; CHECKSUM_BYTES] {
 pub fn read_block(files: &DataFiles, file: u64, block_index: u64) -> io::Result<Block> {
     let mut block = [0; BLOCK_BYTES];
     files.read_data(file, block_index * BLOCK_BYTES as u64, &mut block)?;
-    check_block(file, block_index, &block).map(|()| block)
-}
-
-fn check_block(file: u64, block_index: u64, block: &Block) -> io::Result<()> {
-    if block[..CHECKSUM_BYTES] != compute_checksum(block_index, block) {
+    if block[..CHECKSUM_BYTES] != compute_checksum(block_index, &block) {
         return Err(create_corruption_error(format!(
             "block {block_index} of data file {file} failed its checksum"
         )));
     }
-    Ok(())
-}
-
-/// Appends `content` as the block at `block_index`, outside any table.
-pub fn write_raw_block(output: &mut dyn Write, block_index: u64, content: &GraphBlock) -> io::Result<()> {
-    let mut block = [0; BLOCK_BYTES];
-    block[CHECKSUM_BYTES..].copy_from_slice(content);
-    output.write_all(&compute_checksum(block_index, &block))?;
-    output.write_all(content)
-}
-
-pub fn read_raw_block(files: &DataFiles, file: u64, block_index: u64) -> io::Result<GraphBlock> {
-    let [_, _, _, _, content @ ..] = read_block(files, file, block_index)?;
-    Ok(content)
+    Ok(block)
 }
 
 pub fn iterate_records(block: &Block) -> impl Iterator<Item = &[u8]> {

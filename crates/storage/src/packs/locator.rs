@@ -5,11 +5,11 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::collections::binary_heap::PeekMut;
 use std::io::{self, Write};
 
 use super::block_table::BlockTableWriter;
 use super::manifest::{BlockTable, LocatorRecord, Manifest};
+use super::pack_file::hash_oid;
 use super::pack_set::PackSet;
 use crate::objects::DataFiles;
 
@@ -18,18 +18,21 @@ const MAX_UNLOCATED_PACK_COUNT: usize = 5;
 const RECORD_BYTES: usize = 8;
 
 impl LocatorRecord {
-    /// Returns the data file of each pack that may have an oid with `hash`.
-    pub(super) fn list_candidates(&self, files: &DataFiles, hash: u64) -> io::Result<Vec<u64>> {
-        let mut candidates = Vec::new();
+    /// Passes the data file of each pack that may have an oid with `hash` to `visit_pack`.
+    pub(super) fn visit_candidates(
+        &self,
+        files: &DataFiles,
+        hash: u64,
+        mut visit_pack: impl FnMut(u64) -> io::Result<()>,
+    ) -> io::Result<()> {
         let match_record = |_, _, record: &[u8]| {
             let record = u64::from_le_bytes(record.try_into().expect("the block has passed its checksum"));
             if record as u32 == hash as u32 {
-                candidates.push(self.packs[(record >> u32::BITS) as usize]);
+                visit_pack(self.packs[(record >> u32::BITS) as usize])?;
             }
             Ok(None::<()>)
         };
-        self.table.find_record(files, self.file.number, hash, match_record)?;
-        Ok(candidates)
+        self.table.find_record(files, self.file.number, hash, match_record).map(drop)
     }
 }
 
@@ -67,28 +70,19 @@ pub fn write_locator(
     pack_indexes: &[usize],
     object_count: u64,
 ) -> io::Result<BlockTable> {
-    let mut inputs: Vec<_> =
-        pack_indexes.iter().map(|index| (packs.iterate_hashes(*index), Vec::new().into_iter())).collect();
-    let mut read_next = |slot: usize| loop {
-        let (blocks, hashes) = &mut inputs[slot];
-        if let Some(hash) = hashes.next() {
-            return io::Result::Ok(Some(Reverse((hash, slot))));
-        }
-        let Some(block) = blocks.next() else { return Ok(None) };
-        *hashes = block?.into_iter();
+    let mut inputs: Vec<_> = pack_indexes.iter().map(|index| packs.iterate_entries(*index)).collect();
+    let mut read_next = |slot: usize| {
+        let next = inputs[slot].next().transpose()?;
+        io::Result::Ok(next.map(|next| Reverse((hash_oid(packs.manifest.hash_seed, &next.entry.oid), slot))))
     };
     let mut heap = BinaryHeap::new();
     for slot in 0..pack_indexes.len() {
         heap.extend(read_next(slot)?);
     }
     let mut writer = BlockTableWriter::new(output, object_count, object_count * RECORD_BYTES as u64);
-    while let Some(mut first) = heap.peek_mut() {
-        let Reverse((hash, slot)) = *first;
+    while let Some(Reverse((hash, slot))) = heap.pop() {
         writer.add_record(hash, &((slot as u64) << u32::BITS | u64::from(hash as u32)).to_le_bytes())?;
-        match read_next(slot)? {
-            Some(next) => *first = next,
-            None => _ = PeekMut::pop(first),
-        }
+        heap.extend(read_next(slot)?);
     }
     writer.finish_table()
 }

@@ -1,6 +1,6 @@
 //! The list of a repository's packs, which one log record replaces atomically.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use refquorum_git::packed::{PackRanges, PackSize, SampleSpacing, SampledCommit};
@@ -42,8 +42,6 @@ pub struct PackRecord {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct IndexLayout {
     pub table: BlockTable,
-    /// The blocks of the commit graph, which follow the table.
-    pub graph_block_count: u64,
     /// The CRC-32 of the remainder of the file, which has the checksums of the pack.
     pub checksums_crc32: u32,
 }
@@ -102,16 +100,12 @@ impl Manifest {
         self.packs.iter().enumerate().map(|(index, pack)| (pack.data.number, index)).collect()
     }
 
-    /// Returns adjacent packs of one kind that fit into `max_size`, and of which the first is at most half. None has
-    /// its data file in `excluded_files`.
-    pub fn select_merge(&self, max_size: PackSize, excluded_files: &BTreeSet<u64>) -> Option<Range<usize>> {
-        let is_mergeable = |pack: &PackRecord| !excluded_files.contains(&pack.data.number);
-        self.packs.iter().enumerate().filter(|(_, first)| is_mergeable(first)).find_map(|(start, first)| {
+    /// Returns adjacent packs of one kind that fit into `max_size`, and of which the first is at most half.
+    pub fn select_merge(&self, max_size: PackSize) -> Option<Range<usize>> {
+        self.packs.iter().enumerate().find_map(|(start, first)| {
             let (mut end, mut total_size) = (start + 1, first.get_size());
-            while let Some(next) = self
-                .packs
-                .get(end)
-                .filter(|next| next.tip.is_some() == first.tip.is_some() && is_mergeable(next))
+            while let Some(next) =
+                self.packs.get(end).filter(|next| next.tip.is_some() == first.tip.is_some())
                 && let size = [total_size, next.get_size()].into_iter().sum::<PackSize>()
                 && size.get_fraction(max_size) <= 1.0
             {

@@ -11,4 +11,4 @@ pub use locator::{select_located_packs, write_locator};
 pub use manifest::{FileRecord, LocatorRecord, Manifest, PackRecord};
 pub use pack_file::{ChecksumWriter, write_pack_index};
 pub use pack_set::{PackSet, PackedEntry};
-pub use queue::{DamagedFiles, FileKind, PackingQueue};
+pub use queue::PackingQueue;

@@ -1,5 +1,4 @@
-//! A pack and its index file, which has a block table of the entries, the commit graph of a segment, and the checksums
-//! of the pack.
+//! A pack and its index file, which has a block table of the entries and then the checksums of the pack.
 //!
 //! A record of the table is an oid, and the encoded header and offset of its zlib stream.
 
@@ -7,12 +6,11 @@ use std::io::{self, Read, Write};
 use std::ops::Range;
 
 use refquorum_git::StoredEntry;
-use refquorum_git::packed::GraphBlock;
 use refquorum_types::ObjectId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::block_table::{BlockTableWriter, iterate_records, read_block, write_raw_block};
-use super::manifest::{BlockTable, IndexLayout, PackRecord};
+use super::block_table::{BlockTableWriter, iterate_records, read_block};
+use super::manifest::{IndexLayout, PackRecord};
 use crate::error::create_corruption_error;
 use crate::index::keys::decode_oid;
 use crate::objects::DataFiles;
@@ -23,8 +21,8 @@ const CHUNK_BYTES: u64 = 128 << 10;
 /// More than the records that fit into a block.
 const SLOTS_PER_BLOCK: u64 = 80;
 
-pub fn hash_key(hash_seed: u64, oid: &[u8]) -> u64 {
-    xxh3_64_with_seed(oid, hash_seed)
+pub fn hash_oid(hash_seed: u64, oid: &ObjectId) -> u64 {
+    xxh3_64_with_seed(oid.as_bytes(), hash_seed)
 }
 
 /// Computes the CRC-32 of each chunk of a pack.
@@ -67,7 +65,6 @@ pub fn write_pack_index<'a>(
     output: &mut dyn Write,
     hash_seed: u64,
     entries: impl Iterator<Item = &'a StoredEntry>,
-    graph: &[GraphBlock],
     checksums: &[u8],
 ) -> io::Result<IndexLayout> {
     let encode_record = |entry: &StoredEntry, record: &mut Vec<u8>| {
@@ -79,7 +76,7 @@ pub fn write_pack_index<'a>(
     for entry in entries {
         encode_record(entry, &mut record);
         record_bytes += record.len() as u64;
-        hashed_entries.push((hash_key(hash_seed, entry.oid.as_bytes()), entry));
+        hashed_entries.push((hash_oid(hash_seed, &entry.oid), entry));
     }
     hashed_entries.sort_unstable_by_key(|(hash, _)| *hash);
     let mut writer = BlockTableWriter::new(output, hashed_entries.len() as u64, record_bytes);
@@ -88,27 +85,8 @@ pub fn write_pack_index<'a>(
         writer.add_record(hash, &record)?;
     }
     let table = writer.finish_table()?;
-    (table.block_count..).zip(graph).try_for_each(|(index, block)| write_raw_block(output, index, block))?;
     output.write_all(checksums)?;
-    Ok(IndexLayout {
-        table,
-        graph_block_count: graph.len() as u64,
-        checksums_crc32: crc32fast::hash(checksums),
-    })
-}
-
-impl IndexLayout {
-    /// Returns the table, extended by the blocks of the graph.
-    pub(super) fn get_all_blocks(&self) -> BlockTable {
-        BlockTable { block_count: self.table.block_count + self.graph_block_count, ..self.table }
-    }
-}
-
-/// Decodes a record's offset backwards. It is a varint that follows another, whose last byte is below 128.
-fn decode_offset(record: &[u8]) -> u64 {
-    let (last_byte, bytes) = record.split_last().expect("a record is not empty");
-    let low_bytes = bytes.iter().rev().take_while(|byte| **byte >= 128);
-    low_bytes.fold((*last_byte).into(), |offset: u64, byte| offset << 7 | u64::from(byte & 127))
+    Ok(IndexLayout { table, checksums_crc32: crc32fast::hash(checksums) })
 }
 
 /// The position of an entry is unique in its pack, and below [`PackRecord::count_positions`].
@@ -160,28 +138,8 @@ impl PackRecord {
         iterate_records(&block).enumerate().map(decode_record).collect()
     }
 
-    /// Decodes only the entries whose offsets are in `spans`, which ascend.
-    pub(super) fn visit_entries(
-        &self,
-        files: &DataFiles,
-        oid_length: usize,
-        spans: &[Range<u64>],
-        visit_entry: &mut dyn FnMut(&StoredEntry),
-    ) -> io::Result<()> {
-        self.layout.table.visit_records(files, self.index.number, |record| {
-            let ((oid, value), offset) = (record.split_at(oid_length), decode_offset(record));
-            if spans
-                .get(spans.partition_point(|span| span.end <= offset))
-                .is_some_and(|span| span.start <= offset)
-            {
-                visit_entry(&self.decode_entry(0, 0, decode_oid(oid)?, value)?.1);
-            }
-            Ok(())
-        })
-    }
-
     pub(super) fn read_checksums(&self, files: &DataFiles) -> io::Result<Vec<u8>> {
-        let (file, bytes) = (self.index.number, self.layout.get_all_blocks().get_length()..self.index.length);
+        let (file, bytes) = (self.index.number, self.layout.table.get_length()..self.index.length);
         let mut content = vec![0; (bytes.end - bytes.start) as usize];
         files.read_data(file, bytes.start, &mut content)?;
         if crc32fast::hash(&content) != self.layout.checksums_crc32 {
@@ -192,15 +150,15 @@ impl PackRecord {
         Ok(content)
     }
 
-    /// Verifies a copy of the index file.
-    pub fn verify_index(&self, input: &mut dyn Read) -> io::Result<()> {
-        self.layout.get_all_blocks().verify_copy(input)?;
+    /// Verifies and copies the index file, which is the remainder of `input`.
+    pub fn copy_index(&self, input: &mut dyn Read, output: &mut dyn Write) -> io::Result<()> {
+        self.layout.table.copy_blocks(input, output)?;
         let mut checksums = Vec::new();
         input.read_to_end(&mut checksums)?;
         if crc32fast::hash(&checksums) != self.layout.checksums_crc32 {
             return Err(io::Error::other("the checksums in a copied index are damaged"));
         }
-        Ok(())
+        output.write_all(&checksums)
     }
 
     /// Passes `bytes` of the pack to `consume_chunk`, and returns false instead at the first damaged chunk.

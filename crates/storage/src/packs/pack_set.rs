@@ -6,17 +6,15 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use refquorum_git::StoredEntry;
-use refquorum_git::packed::{GraphBlock, PackedHistory, Segment};
+use refquorum_git::packed::{PackedHistory, Segment};
+use refquorum_git::{ObjectKind, StoredEntry};
 use refquorum_types::{ObjectId, RepositoryId};
 
-use super::block_table::{iterate_records, read_block, read_raw_block};
-use super::manifest::{FileRecord, Manifest, PackRecord};
-use super::pack_file::hash_key;
-use super::queue::FileKind;
-use crate::Corruption;
+use super::manifest::Manifest;
+use super::pack_file::hash_oid;
 use crate::background::RateLimiter;
 use crate::engine::Engine;
+use crate::error::create_corruption_error;
 use crate::objects::is_data_loss;
 
 #[derive(Clone, Copy)]
@@ -79,32 +77,26 @@ impl PackSet {
         mut pack_count: usize,
     ) -> io::Result<Option<PackedEntry>> {
         let (files, hash, mut result) =
-            (&self.engine.data_files, hash_key(self.manifest.hash_seed, oid.as_bytes()), None);
+            (&self.engine.data_files, hash_oid(self.manifest.hash_seed, oid), None);
         for &(oldest_index, locator_index) in &self.probes {
             if oldest_index >= pack_count {
                 break;
             }
             let mut probe_pack = |pack_index: usize| {
-                let pack = &self.manifest.packs[pack_index];
                 if pack_index < pack_count
                     && let Some((position, entry)) =
-                        self.check_index(pack, pack.find_entry(files, oid, hash))?
+                        self.manifest.packs[pack_index].find_entry(files, oid, hash)?
                 {
                     (result, pack_count) = (Some(PackedEntry { pack_index, position, entry }), pack_index);
                 }
-                io::Result::Ok(())
+                Ok(())
             };
-            let Some(locator) = locator_index.map(|index| &self.manifest.locators[index]) else {
-                probe_pack(oldest_index)?;
-                continue;
-            };
-            let candidates = match locator.list_candidates(files, hash) {
-                Err(error) if self.report_damage(locator.file, FileKind::Locator, &error) => {
-                    locator.packs.clone()
-                }
-                candidates => candidates?,
-            };
-            candidates.into_iter().filter_map(|file| self.find_pack_index(file)).try_for_each(probe_pack)?;
+            self.check_index(match locator_index {
+                None => probe_pack(oldest_index),
+                Some(index) => self.manifest.locators[index].visit_candidates(files, hash, |file| {
+                    self.find_pack_index(file).map_or(Ok(()), &mut probe_pack)
+                }),
+            })?;
         }
         Ok(result)
     }
@@ -114,28 +106,15 @@ impl PackSet {
         let pack = &self.manifest.packs[pack_index];
         let oid_length = self.repository.get_object_format().to_hash_kind().len_in_bytes();
         (0..pack.layout.table.block_count).flat_map(move |block_index| {
-            let (entries, error) = match self
-                .check_index(pack, pack.read_entries(&self.engine.data_files, oid_length, block_index))
-            {
-                Ok(entries) => (entries, None),
-                Err(error) => (Vec::new(), Some(Err(error))),
-            };
+            let (entries, error) =
+                match self.check_index(pack.read_entries(&self.engine.data_files, oid_length, block_index)) {
+                    Ok(entries) => (entries, None),
+                    Err(error) => (Vec::new(), Some(Err(error))),
+                };
             entries
                 .into_iter()
                 .map(move |(position, entry)| Ok(PackedEntry { pack_index, position, entry }))
                 .chain(error)
-        })
-    }
-
-    /// Iterates over the blocks of one pack, each as the ascending hashes of its oids.
-    pub(super) fn iterate_hashes(&self, pack_index: usize) -> impl Iterator<Item = io::Result<Vec<u64>>> {
-        let (pack, files) = (&self.manifest.packs[pack_index], &self.engine.data_files);
-        let oid_length = self.repository.get_object_format().to_hash_kind().len_in_bytes();
-        (0..pack.layout.table.block_count).map(move |block_index| {
-            let block = self.check_index(pack, read_block(files, pack.index.number, block_index))?;
-            Ok(iterate_records(&block)
-                .map(|record| hash_key(self.manifest.hash_seed, &record[..oid_length]))
-                .collect())
         })
     }
 
@@ -147,10 +126,10 @@ impl PackSet {
         consume_chunk: impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<bool, E> {
         let (pack, files) = (&self.manifest.packs[pack_index], &self.engine.data_files);
-        let checksums = self.check_index(pack, pack.read_checksums(files))?;
+        let checksums = self.check_index(pack.read_checksums(files))?;
         let is_intact = pack.copy_bytes(files, &checksums, bytes, consume_chunk)?;
         if !is_intact {
-            self.engine.packing_queue.request_repair(&self.repository, pack.data.number, FileKind::Pack);
+            self.engine.packing_queue.request_repair(&self.repository, pack.data.number);
         }
         Ok(is_intact)
     }
@@ -162,34 +141,23 @@ impl PackSet {
             self.copy_bytes(index, 0..packs[index].data.length, |chunk| {
                 limiter.consume_bytes(chunk.len() as u64)
             })?;
-        } else if let Some(pack) = packs.iter().find(|pack| pack.index.number == file) {
-            self.check_index(pack, pack.layout.get_all_blocks().verify_blocks(files, file, limiter))?;
-        } else if let Some(locator) = locators.iter().find(|locator| locator.file.number == file)
-            && let Err(error) = locator.table.verify_blocks(files, file, limiter)
-            && !self.report_damage(locator.file, FileKind::Locator, &error)
-        {
-            return Err(error);
+        } else if let Some(index) = packs.iter().position(|pack| pack.index.number == file) {
+            self.check_index(packs[index].layout.table.verify_blocks(files, file, limiter))?;
+        } else if let Some(locator) = locators.iter().find(|locator| locator.file.number == file) {
+            self.check_index(locator.table.verify_blocks(files, file, limiter))?;
         }
         Ok(())
     }
 
-    /// Requests a repair and returns true if `error` means that `file`, an index or a locator, is damaged or lost.
-    fn report_damage(&self, file: FileRecord, kind: FileKind, error: &io::Error) -> bool {
-        let is_damaged = (is_data_loss(error) || error.kind() == io::ErrorKind::InvalidData)
-            && !self.is_replaced.load(Ordering::SeqCst);
-        if is_damaged && self.engine.packing_queue.request_repair(&self.repository, file.number, kind) {
-            let corruption = Corruption::PackIndex { repository: self.repository.clone(), file: file.number };
-            self.engine.health.report_corruption(corruption);
-        }
-        is_damaged
-    }
-
-    fn check_index<T>(&self, pack: &PackRecord, result: io::Result<T>) -> io::Result<T> {
-        result.map_err(|error| match self.report_damage(pack.index, FileKind::Index, &error) {
-            true => {
-                io::Error::other(format!("the index of pack {} awaits its repair: {error}", pack.data.number))
+    /// Reports a lost or damaged index file like damage of the node's index, because its oids are unknown.
+    fn check_index<T>(&self, result: io::Result<T>) -> io::Result<T> {
+        result.map_err(|error| {
+            let is_damaged = is_data_loss(&error) || error.kind() == io::ErrorKind::InvalidData;
+            if !is_damaged || self.is_replaced.load(Ordering::SeqCst) {
+                return error;
             }
-            false => error,
+            let detail = format!("cannot read a pack index of {:?}: {error}", self.repository);
+            self.engine.health.inspect_index_error(create_corruption_error(detail))
         })
     }
 }
@@ -203,33 +171,14 @@ impl PackedHistory for PackSet {
         Ok(self.find_oldest_entry(oid, self.segments.len())?.map(|found| (found.pack_index, found.entry)))
     }
 
-    fn visit_entries(
-        &self,
-        segment_index: usize,
-        spans: &[Range<u64>],
-        visit_entry: &mut dyn FnMut(&StoredEntry),
-    ) -> io::Result<()> {
-        let pack = &self.manifest.packs[segment_index];
-        let oid_length = self.repository.get_object_format().to_hash_kind().len_in_bytes();
-        self.check_index(pack, pack.visit_entries(&self.engine.data_files, oid_length, spans, visit_entry))
-    }
-
-    fn read_graph_block(&self, segment_index: usize, block_index: u64) -> io::Result<GraphBlock> {
-        let pack @ PackRecord { index, layout, .. } = &self.manifest.packs[segment_index];
-        self.check_index(
-            pack,
-            read_raw_block(&self.engine.data_files, index.number, layout.table.block_count + block_index),
-        )
-    }
-
     fn copy_range(
         &self,
         segment_index: usize,
-        bytes: Range<u64>,
+        kind: ObjectKind,
         consume_chunk: &mut dyn FnMut(&[u8]) -> refquorum_git::Result<()>,
     ) -> refquorum_git::Result<()> {
-        let id = self.segments[segment_index].id;
-        if self.copy_bytes(segment_index, bytes, consume_chunk)? {
+        let Segment { id, ranges, .. } = &self.segments[segment_index];
+        if self.copy_bytes(segment_index, ranges.get_range(kind).bytes.clone(), consume_chunk)? {
             return Ok(());
         }
         Err(io::Error::other(format!("the pack in data file {id} is damaged")).into())

@@ -1,7 +1,6 @@
-//! The repositories that await packing or the repair of a pack. Writes, clones and the scrub refill it after a restart.
+//! The repositories that await packing or the repair of a pack. Writes and the scrub refill it after a restart.
 
-use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,22 +13,11 @@ use crate::PackingOptions;
 /// A growing repository is examined at most this often per [`PackingOptions::delay`].
 const EXAMINATIONS_PER_DELAY: u32 = 60;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum FileKind {
-    Pack,
-    Index,
-    Locator,
-}
-
-/// By file number.
-pub type DamagedFiles = BTreeMap<u64, FileKind>;
-
 pub struct PackingQueue {
     options: PackingOptions,
     requests: Mutex<BTreeMap<RepositoryId, Request>>,
-    damaged_files: Mutex<BTreeMap<RepositoryId, DamagedFiles>>,
-    /// Keeps the lock of `damaged_files` off the path of requests.
-    has_damaged_files: AtomicBool,
+    /// The data files of the damaged packs.
+    damaged_packs: Mutex<BTreeMap<RepositoryId, BTreeSet<u64>>>,
 }
 
 struct Request {
@@ -42,8 +30,6 @@ struct Request {
     /// The size of the young tier now and after the last examination, in multiples of the minimum pack size.
     young_size: f64,
     examined_size: f64,
-    /// The default branch may yet reach the objects of a new branch pack, as at the end of an import.
-    has_new_branch_pack: bool,
 }
 
 impl Request {
@@ -54,12 +40,7 @@ impl Request {
 
 impl PackingQueue {
     pub fn new(options: PackingOptions) -> Self {
-        Self {
-            options,
-            requests: Mutex::default(),
-            damaged_files: Mutex::default(),
-            has_damaged_files: false.into(),
-        }
+        Self { options, requests: Mutex::default(), damaged_packs: Mutex::default() }
     }
 
     fn update_request(&self, repository: &RepositoryId, update: impl FnOnce(&mut Request, Instant)) {
@@ -71,7 +52,6 @@ impl PackingQueue {
             retry_backoff: Duration::ZERO,
             young_size: 0.0,
             examined_size: 0.0,
-            has_new_branch_pack: false,
         };
         update(self.requests.lock().entry(repository.clone()).or_insert(request), now);
     }
@@ -91,8 +71,7 @@ impl PackingQueue {
         let is_due = |request: &Request| {
             now >= request.deadline
                 || now >= request.next_examination_time && request.has_grown()
-                || now >= request.next_examination_time + request.retry_backoff
-                    && (request.young_size >= 1.0 || request.has_new_branch_pack)
+                || now >= request.next_examination_time + request.retry_backoff && request.young_size >= 1.0
         };
         self.requests.lock().iter().filter(|(_, request)| is_due(request)).map(|(id, _)| id.clone()).collect()
     }
@@ -113,47 +92,27 @@ impl PackingQueue {
         }
     }
 
-    pub fn record_branch_pack(&self, repository: &RepositoryId) {
-        self.update_request(repository, |request, now| {
-            request.next_examination_time = now + self.options.delay / EXAMINATIONS_PER_DELAY;
-            (request.retry_backoff, request.has_new_branch_pack) = (Duration::ZERO, true);
-        });
-    }
-
     pub fn request_complete_packing(&self, repository: &RepositoryId) {
         self.update_request(repository, |request, now| request.deadline = now);
     }
 
-    /// Returns whether the damage of `file` is new.
-    pub fn request_repair(&self, repository: &RepositoryId, file: u64, kind: FileKind) -> bool {
-        let mut damaged_files = self.damaged_files.lock();
-        let is_new = damaged_files.entry(repository.clone()).or_default().insert(file, kind).is_none();
-        self.has_damaged_files.store(true, Ordering::Relaxed);
-        drop(damaged_files);
+    pub fn request_repair(&self, repository: &RepositoryId, data_file: u64) {
+        self.damaged_packs.lock().entry(repository.clone()).or_default().insert(data_file);
         self.request_complete_packing(repository);
-        is_new
     }
 
-    pub fn has_damaged_index(&self, repository: &RepositoryId) -> bool {
-        let has_index = |files: &DamagedFiles| files.values().any(|kind| *kind == FileKind::Index);
-        self.has_damaged_files.load(Ordering::Relaxed)
-            && self.damaged_files.lock().get(repository).is_some_and(has_index)
-    }
-
-    /// Forgets the damaged files of `repository` that are not current, and returns the others.
-    pub fn list_damaged_files(
+    /// Forgets the damaged packs of `repository` that are not current, and returns the others.
+    pub fn list_damaged_packs(
         &self,
         repository: &RepositoryId,
-        list_current_files: impl FnOnce() -> BTreeMap<u64, u64>,
-    ) -> DamagedFiles {
-        let mut damaged_files = self.damaged_files.lock();
-        let Some(mut files) = damaged_files.remove(repository) else { return DamagedFiles::new() };
-        let current_files = list_current_files();
-        files.retain(|file, _| current_files.contains_key(file));
+        is_current: impl Fn(&u64) -> bool,
+    ) -> BTreeSet<u64> {
+        let mut damaged_packs = self.damaged_packs.lock();
+        let mut files = damaged_packs.remove(repository).unwrap_or_default();
+        files.retain(is_current);
         if !files.is_empty() {
-            damaged_files.insert(repository.clone(), files.clone());
+            damaged_packs.insert(repository.clone(), files.clone());
         }
-        self.has_damaged_files.store(!damaged_files.is_empty(), Ordering::Relaxed);
         files
     }
 }

@@ -7,12 +7,9 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use refquorum_git::{
-    CacheKey, EntrySource, Limits, ObjectCache, ObjectReader, PackData, PackWriter, StoredEntry,
-    try_index_pack,
-};
-use refquorum_storage::{InsertError, ObjectStore, Storage};
-use refquorum_types::{ObjectFormat, ObjectId};
+use refquorum_git::EntrySource;
+use refquorum_storage::InsertError;
+use refquorum_types::ObjectId;
 
 use crate::fixture::*;
 
@@ -62,7 +59,7 @@ fn counts_the_bytes_stored_during_a_collection_towards_the_next() {
     assert!((1000..1100).contains(&added_bytes), "added_bytes={added_bytes}");
 }
 
-/// The object table keeps 4 bytes of each oid in memory. The oids here are arbitrary, because the storage trusts them.
+/// The census keeps 4 bytes of each oid in memory. The oids here are arbitrary, because the storage trusts them.
 #[test]
 fn distinguishes_oids_that_share_their_first_bytes() {
     let fixture = Fixture::new();
@@ -118,7 +115,7 @@ fn frees_garbage_while_old_entries_stay_readable() {
     let roots: Vec<_> = oids.into_iter().step_by(2).collect();
     let old_entries: Vec<_> = roots.iter().map(|oid| store.find_entry(oid).unwrap().unwrap()).collect();
 
-    assert_eq!(storage.collect_garbage(&REPOSITORY, || Ok(roots.clone())).unwrap(), 51);
+    assert_eq!(storage.collect_garbage(&REPOSITORY, || Ok(roots)).unwrap(), 51);
     let live_bytes = storage.get_object_usage(&REPOSITORY).unwrap().stored_bytes;
     wait_until("only live bytes remain", || fixture.get_size("data") == live_bytes);
     for entry in old_entries {
@@ -257,66 +254,4 @@ fn loses_nothing_reachable_under_concurrent_pushes() {
     assert_eq!(assert_closure(&store, &get_roots().unwrap()) as u64, object_count);
     storage.scrub_all().unwrap();
     fixture.assert_healthy();
-}
-
-/// Collects all objects between the lookup of an entry and its first read.
-struct CollectingSource<'a>(&'a Storage, &'a ObjectStore);
-
-impl EntrySource for CollectingSource<'_> {
-    fn get_object_format(&self) -> ObjectFormat {
-        self.1.get_object_format()
-    }
-
-    fn find_entry(&self, oid: &ObjectId) -> std::io::Result<Option<StoredEntry>> {
-        self.1.find_entry(oid)
-    }
-
-    fn read_entry(&self, entry: &StoredEntry, start: u64, buffer: &mut [u8]) -> std::io::Result<()> {
-        self.0.collect_garbage(&REPOSITORY, || Ok(Vec::new()))?;
-        self.0.compact_data_files()?;
-        self.1.read_entry(entry, start, buffer)
-    }
-
-    fn report_corruption(&self, entry: &StoredEntry) {
-        self.1.report_corruption(entry);
-    }
-}
-
-#[test]
-fn returns_a_pack_for_another_validation_if_its_base_is_collected_during_or_after_the_first() {
-    for is_collected_during_validation in [true, false] {
-        let fixture = Fixture::new();
-        let storage = fixture.open_storage();
-        let (store, contents) =
-            (storage.open_objects(&REPOSITORY), [1000, 1001].map(|size| generate_bytes(1, size)));
-        let mut builder = PackBuilder::default();
-        let base = builder.add_blob(&contents[0]);
-        store.insert_pack(builder.build_file_pack(&storage)).unwrap();
-        let mut writer = PackWriter::new(ObjectFormat::Sha1);
-        writer.add_ref_delta(&base, &refquorum_git::delta::create_delta(&contents[0], &contents[1]));
-        let data = PackData::Memory(writer.finish_pack().unwrap().into());
-        // The validation appends a whole entry.
-        let (limits, pack_size) =
-            (Limits { max_small_pack_delta_depth: 0, ..Limits::default() }, data.get_size().unwrap());
-        let validate_pack = |data, source: &dyn EntrySource| {
-            try_index_pack(data, &ObjectReader::new(source, &ObjectCache::new(0), CacheKey(0)), &limits)
-                .unwrap()
-                .map_err(Box::new)
-        };
-
-        let incomplete_pack = if is_collected_during_validation {
-            *validate_pack(data, &CollectingSource(&storage, &store)).unwrap_err()
-        } else {
-            let mut pack = validate_pack(data, &*store).ok().unwrap();
-            assert!(pack.data.get_size().unwrap() > pack_size);
-            pack.manifest.prerequisites = vec![base];
-            storage.collect_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap();
-            store.pin_prerequisites(pack, pack_size).unwrap().unwrap_err()
-        };
-        assert_eq!(incomplete_pack.missing_oid, base);
-        insert_blob(&store, &contents[0]);
-        store.insert_pack(validate_pack(incomplete_pack.data, &*store).ok().unwrap()).unwrap();
-        assert_eq!(read_blob(&store, &hash_blob(&contents[1])).unwrap(), contents[1]);
-        fixture.assert_healthy();
-    }
 }

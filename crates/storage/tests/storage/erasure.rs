@@ -12,12 +12,12 @@ use crate::fixture::*;
 const PIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Returns incompressible content, which zlib stores verbatim.
-pub fn generate_secret(seed: u64) -> Vec<u8> {
+fn generate_secret(seed: u64) -> Vec<u8> {
     generate_bytes(u64::MAX - seed, 2000)
 }
 
 /// A frame header can split the content, so either of two samples counts.
-pub fn find_files(fixture: &Fixture, content: &[u8]) -> Vec<PathBuf> {
+fn find_files(fixture: &Fixture, content: &[u8]) -> Vec<PathBuf> {
     let has_sample = |bytes: Vec<u8>| {
         bytes.windows(16).any(|window| window == &content[100..116] || window == &content[1000..1016])
     };

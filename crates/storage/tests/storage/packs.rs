@@ -11,14 +11,14 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use refquorum_git::object::{FileMode, Signature, TreeEntry, encode_commit, encode_tree};
-use refquorum_git::{EntrySource, ObjectKind, hash_object};
-use refquorum_storage::{Corruption, ObjectStore, Storage};
+use refquorum_git::{EntrySource, ObjectKind};
+use refquorum_storage::{Corruption, ObjectStore, OpenError, Storage};
 use refquorum_types::{GroupId, ObjectFormat, ObjectId, RefName, RepositoryId, RepositoryKey};
 
 use crate::fixture::*;
 use crate::model::*;
 
-pub fn list_pack_files(fixture: &Fixture) -> Vec<PathBuf> {
+fn list_pack_files(fixture: &Fixture) -> Vec<PathBuf> {
     let is_pack = |path: &PathBuf| fs::read(path).is_ok_and(|bytes| bytes.starts_with(b"PACK"));
     fixture.list_files("data").into_iter().filter(is_pack).collect()
 }
@@ -27,34 +27,21 @@ fn count_objects(storage: &Storage) -> usize {
     storage.get_object_usage(&REPOSITORY).unwrap().object_count as usize
 }
 
-/// Stores one commit per content, all for one path and without deltas, after `parent`.
-fn push_versions(
-    store: &ObjectStore,
-    parent: Option<ObjectId>,
-    contents: impl Iterator<Item = Vec<u8>>,
-) -> ObjectId {
+/// Stores one commit per content, all for one path and without deltas, and packs them as history.
+fn pack_versions(store: &ObjectStore, contents: impl Iterator<Item = Vec<u8>>) -> ObjectId {
     let author =
         Signature { name: "a".into(), email: "a@example.com".into(), unix_seconds: 1, utc_offset_minutes: 0 };
-    let tip = contents.fold(parent, |parent, content| {
+    let tip = contents.fold(None, |parent: Option<ObjectId>, content| {
         let mut builder = PackBuilder::default();
-        let tree =
-            encode_tree(&mut [TreeEntry { mode: FileMode::FILE, name: b"file", oid: hash_blob(&content) }]);
-        let tree_oid = hash_object(ObjectFormat::Sha1, ObjectKind::Tree, &tree).unwrap();
-        let commit = encode_commit(&tree_oid, parent.as_slice(), &author, &author, b"");
-        let commit = builder.add_object(ObjectKind::Commit, &commit);
-        builder.add_object(ObjectKind::Tree, &tree);
-        builder.add_blob(&content);
+        let entry = TreeEntry { mode: FileMode::FILE, name: b"file", oid: builder.add_blob(&content) };
+        let tree = builder.add_object(ObjectKind::Tree, &encode_tree(&mut [entry]));
+        let commit = builder
+            .add_object(ObjectKind::Commit, &encode_commit(&tree, parent.as_slice(), &author, &author, b""));
         store.insert_pack(builder.build_pack()).unwrap();
         Some(commit)
     });
+    store.pack_objects(Some((RefName::from_trusted("refs/heads/main"), tip.unwrap()))).unwrap();
     tip.unwrap()
-}
-
-/// Packs the result of [`push_versions`] as history.
-pub fn pack_versions(store: &ObjectStore, contents: impl Iterator<Item = Vec<u8>>) -> ObjectId {
-    let tip = push_versions(store, None, contents);
-    store.pack_objects(Some((RefName::from_trusted("refs/heads/main"), tip))).unwrap();
-    tip
 }
 
 #[test]
@@ -84,9 +71,7 @@ fn writes_segments_that_stock_git_accepts_and_frees_the_young_tier() {
             let mut entries = Vec::new();
             for kind in [ObjectKind::Commit, ObjectKind::Tree, ObjectKind::Blob] {
                 let mut append_chunk = |chunk: &[u8]| Ok(std::io::Write::write_all(&mut entries, chunk)?);
-                history
-                    .copy_range(index, segment.ranges.get_range(kind).bytes.clone(), &mut append_chunk)
-                    .unwrap();
+                history.copy_range(index, kind, &mut append_chunk).unwrap();
             }
             assert!(entries == pack[12..pack.len() - segment.tip.as_bytes().len()]);
         }
@@ -97,13 +82,7 @@ fn writes_segments_that_stock_git_accepts_and_frees_the_young_tier() {
         storage.compact_data_files().unwrap();
         assert_eq!((fixture.get_size("data"), store.find_entry(&main.get_oid()).unwrap()), (0, None));
         assert_eq!(storage.get_object_usage(&id).unwrap(), Default::default());
-        history
-            .copy_range(
-                0,
-                history.get_segments()[0].ranges.get_range(ObjectKind::Blob).bytes.clone(),
-                &mut |_| Ok(()),
-            )
-            .expect("a snapshot outlives its files");
+        history.copy_range(0, ObjectKind::Blob, &mut |_| Ok(())).expect("a snapshot outlives its files");
         fixture.assert_healthy();
     }
 }
@@ -290,35 +269,6 @@ fn deltifies_the_versions_of_a_path() {
 }
 
 #[test]
-fn deltifies_the_versions_of_a_large_file_across_branch_packs() {
-    let fixture = Fixture::with_small_packs();
-    let storage = fixture.open_storage();
-    let (store, mut tip) = (storage.open_objects(&REPOSITORY), None);
-    for versions in [0..4, 4..8] {
-        tip = Some(push_versions(&store, tip, versions.map(|version| generate_bytes(1, 100_000 + version))));
-        store.pack_objects(None).unwrap();
-    }
-    let stored_bytes = storage.get_object_usage(&REPOSITORY).unwrap().stored_bytes;
-    assert!(stored_bytes < 105_000, "stored_bytes={stored_bytes}");
-    assert_eq!(read_closure(&store, tip.as_slice()).len(), 24);
-}
-
-#[test]
-fn replaces_a_delta_that_is_larger_than_one_against_the_previous_version() {
-    let fixture = Fixture::with_small_packs();
-    let storage = fixture.open_storage();
-    let store = storage.open_objects(&REPOSITORY);
-    let contents = [1000, 9000, 9001].map(|size| generate_bytes(1, size));
-    insert_blob(&store, &contents[0]);
-    let mut builder = PackBuilder::default();
-    let oid = builder.add_blob_delta(&contents[0], &contents[2]);
-    store.insert_pack(builder.build_pack()).unwrap();
-    pack_versions(&store, contents.iter().cloned());
-    assert_eq!(store.find_entry(&oid).unwrap().unwrap().header.delta.unwrap().base, hash_blob(&contents[1]));
-    assert_eq!(read_blob(&store, &oid).unwrap(), contents[2]);
-}
-
-#[test]
 fn keeps_a_young_entry_readable_for_a_pin_after_its_object_is_reencoded() {
     let fixture = Fixture::with_small_packs();
     let storage = fixture.open_storage();
@@ -354,13 +304,7 @@ fn rewrites_a_damaged_pack_from_repaired_objects() {
     // The index has a copy of each entry header.
     damage_entry(&contents[2], -1);
     let history = store.get_packed_history().unwrap().unwrap();
-    history
-        .copy_range(
-            0,
-            history.get_segments()[0].ranges.get_range(ObjectKind::Blob).bytes.clone(),
-            &mut |_| panic!("the chunk is damaged"),
-        )
-        .unwrap_err();
+    history.copy_range(0, ObjectKind::Blob, &mut |_| panic!("the chunk is damaged")).unwrap_err();
     assert_eq!(storage.list_due_packings(), [REPOSITORY]);
     store.run_due_packing(None).unwrap();
     storage.scrub_all().unwrap();
@@ -386,6 +330,20 @@ fn rewrites_a_damaged_pack_from_repaired_objects() {
     storage.scrub_all().unwrap();
     assert_eq!((check_segments(&store), count_objects(&storage)), (vec![tip], 3 * contents.len()));
     fixture.assert_healthy();
+}
+
+#[test]
+fn reports_a_damaged_pack_index_instead_of_an_absent_object() {
+    let fixture = Fixture::with_small_packs();
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let tip = pack_versions(&store, (1..9).map(|seed| generate_bytes(seed, 100)));
+    let index_file = store.get_packed_history().unwrap().unwrap().get_segments()[0].id + 1;
+    flip_byte(&fixture.get_path(&format!("data/{index_file}")), 20);
+    store.find_entry(&tip).unwrap_err();
+    assert!(matches!(fixture.corruptions.lock()[..], [Corruption::Index { .. }]));
+    drop((store, storage));
+    assert!(matches!(fixture.try_open_storage(), Err(OpenError::Corrupt(_))));
 }
 
 #[test]
@@ -427,38 +385,27 @@ fn copies_packs_to_another_storage_and_rejects_damaged_or_outdated_ones() {
     let branch = main.push_commits(&source, 50, random);
     source.pack_objects(main.to_default_branch()).unwrap();
     let offers = source.offer_packs().unwrap();
-    // The second argument of `damage_bytes` is 0 for the pack, and 1 for its index.
-    let download_pack = |index: usize, damage_bytes: &dyn Fn(&mut Vec<u8>, usize)| {
-        let pack = target.create_incoming_pack(offers[index].clone())?;
-        for (part_index, part) in pack.offer.list_parts().iter().enumerate().rev() {
-            let mut bytes = Vec::new();
-            source.send_pack_part(&pack.offer, part, &mut bytes)?;
-            damage_bytes(&mut bytes, part_index);
-            target.receive_pack_part(&pack, part, &mut &bytes[..])?;
-        }
-        target.verify_incoming_pack(pack)
+    let download_pack = |index: usize, damage_bytes: &dyn Fn(&mut Vec<u8>)| {
+        let mut bytes = Vec::new();
+        source.send_pack_files(&offers[index], &mut bytes)?;
+        damage_bytes(&mut bytes);
+        target.receive_pack_files(offers[index].clone(), &mut &bytes[..])
     };
-    for damaged_index in 0..2 {
-        assert!(download_pack(0, &|bytes, index| bytes[100] ^= u8::from(index == damaged_index)).is_err());
-        assert!(
-            download_pack(0, &|bytes, index| *bytes.last_mut().unwrap() ^= u8::from(index == damaged_index))
-                .is_err()
-        );
-    }
-    assert!(download_pack(0, &|bytes, _| _ = bytes.pop()).is_err());
+    assert!(download_pack(0, &|bytes| bytes[100] ^= 1).is_err());
+    assert!(download_pack(0, &|bytes| *bytes.iter_mut().nth_back(100).unwrap() ^= 1).is_err());
+    assert!(download_pack(0, &|bytes| _ = bytes.pop()).is_err());
 
-    let copy_pack = |installed, index| target.install_pack(download_pack(index, &|_, _| ())?, installed);
+    let copy_pack = |installed, index| target.install_pack(download_pack(index, &|_| ())?, installed);
     let installed = copy_pack(Default::default(), 0).unwrap();
     storages[1].collect_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap();
     assert!(copy_pack(installed, 1).is_err());
 
     (0..offers.len()).try_fold(Default::default(), copy_pack).unwrap();
-    target.locate_packs().unwrap();
     assert_eq!(check_segments(&target), check_segments(&source));
     assert_eq!(read_closure(&target, &[branch.get_oid()]).len(), count_objects(&storages[1]));
     storages[1].scrub_all().unwrap();
     storages[0].collect_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap();
-    assert!(download_pack(0, &|_, _| ()).is_err());
+    assert!(download_pack(0, &|_| ()).is_err());
     fixtures.iter().for_each(Fixture::assert_healthy);
 }
 

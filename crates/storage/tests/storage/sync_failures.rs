@@ -10,11 +10,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
+use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rand::{RngExt, SeedableRng};
 use rustix::io::Errno;
 
-use crate::erasure::{find_files, generate_secret};
 use crate::fixture::*;
 use crate::model::{Revision, check_segments, read_closure};
 use crate::recovery::{advance_head, assert_head};
@@ -27,8 +26,6 @@ struct FailingDisk {
     /// The syncs that succeed before the failure.
     remaining_sync_count: usize,
     failed_path: Option<PathBuf>,
-    /// If set, the failure keeps each unsynced block of the file with a probability of one half.
-    tearing_random: Option<StdRng>,
     /// The content of each file at its last successful sync, by inode.
     synced_contents: HashMap<u64, Vec<u8>>,
 }
@@ -49,14 +46,6 @@ impl FailingDisk {
         if metadata.is_file() {
             let mut synced_content = self.synced_contents.get(&metadata.ino()).cloned().unwrap_or_default();
             synced_content.resize(metadata.len() as usize, 0);
-            if let Some(random) = &mut self.tearing_random {
-                let blocks = synced_content.chunks_mut(4096).zip(content.as_ref().unwrap().chunks(4096));
-                for (synced_block, block) in blocks.filter(|(synced, block)| synced.len() == block.len()) {
-                    if random.random() {
-                        synced_block.copy_from_slice(block);
-                    }
-                }
-            }
             let file = fs::File::options().write(true).open(descriptor_path).unwrap();
             file.write_all_at(&synced_content, 0).unwrap();
         }
@@ -94,7 +83,6 @@ fn install_disk(fixture: &Fixture, subdirectory: &str) {
         directory: fixture.options.data_directory.canonicalize().unwrap().join(subdirectory),
         remaining_sync_count: usize::MAX,
         failed_path: None,
-        tearing_random: None,
         synced_contents: HashMap::new(),
     });
 }
@@ -196,42 +184,4 @@ fn loses_no_object_at_any_failed_sync_of_the_packed_tier() {
     let _guard = TEST_LOCK.lock();
     let failure_count = (0..).take_while(|index| run_packing_with_failure(*index)).count();
     assert!(failure_count > 50, "failure_count={failure_count}");
-}
-
-/// Interrupts an erasure at one sync, which leaves a random half of that file's new blocks. Returns the path of the file,
-/// or `None` if there are at most `sync_index` syncs.
-fn run_erasure_with_failure(sync_index: usize) -> Option<PathBuf> {
-    let (fixture, secret) = (Fixture::with_checkpoints(), generate_secret(0));
-    install_disk(&fixture, "log");
-    let (storage, other_repository) = (fixture.open_storage(), create_repository_id(2, 2));
-    insert_blob(&storage.open_objects(&other_repository), &secret);
-    (1..=VERSION_COUNT).for_each(|version| advance_head(&storage, version, drop).unwrap());
-    storage.collect_garbage(&other_repository, || Ok(Vec::new())).unwrap();
-    if let Some(disk) = &mut *DISK.lock() {
-        disk.remaining_sync_count = sync_index;
-        disk.tearing_random = Some(StdRng::seed_from_u64(sync_index as u64));
-    }
-    let result = storage.erase_dead_bytes(std::slice::from_ref(&other_repository));
-    storage.close_storage();
-    let Some(failed_path) = DISK.lock().take().unwrap().failed_path else {
-        result.unwrap();
-        return None;
-    };
-    println!("sync_index={sync_index}, failed_path={failed_path:?}");
-    assert_eq!(std::mem::take(&mut *fixture.fatal_errors.lock()).len(), 1);
-
-    let recovered = fixture.open_storage();
-    assert_head(&recovered, VERSION_COUNT, storage.get_durable_position());
-    recovered.erase_dead_bytes(&[other_repository]).unwrap();
-    assert_eq!(find_files(&fixture, &secret), [] as [PathBuf; 0]);
-    advance_head(&recovered, VERSION_COUNT + 1, drop).unwrap();
-    fixture.assert_healthy();
-    Some(failed_path)
-}
-
-#[test]
-fn recovers_from_a_crash_while_the_log_is_zeroed_and_then_completes_the_erasure() {
-    let _guard = TEST_LOCK.lock();
-    let failure_count = (0..).map_while(run_erasure_with_failure).count();
-    assert!(failure_count > 5, "failure_count={failure_count}");
 }

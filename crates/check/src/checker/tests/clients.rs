@@ -101,28 +101,3 @@ fn rejects_an_unknown_outcome_without_a_fault() {
         assert_violations(&[create_setup(0, false)], &write, &[]);
     }
 }
-
-#[test]
-fn applies_the_last_acknowledged_settings() {
-    let create_change = |interval, is_protected, response| {
-        let request = Request::UpdateSettings { default_branch: format!("{is_protected}"), is_protected };
-        create_operation("o/r", interval, request, response)
-    };
-    let create_rewrite = |response| {
-        let Request::UpdateRefs(transaction) = create_update_request("a:1>2") else { unreachable!() };
-        let request = Request::UpdateRefs(Transaction { is_rewrite: true, ..transaction });
-        create_operation("o/r", (6, 7), request, response)
-    };
-    let description = Response::DefaultBranch("false".into());
-    let answers = [
-        (create_rewrite(OK), false),
-        (create_rewrite(Response::Rejected(Rejection::Protected, String::new())), true),
-        (create_operation("o/r", (6, 7), Request::DescribeRepository, description), false),
-    ];
-    for (answer, needs_protection) in answers {
-        let records = [create_write((0, 1), "a:>1", OK), create_change((2, 3), needs_protection, OK), answer];
-        assert_violations(&records, &[], &[]);
-        assert_violations(&records, &[create_change((4, 5), !needs_protection, UNKNOWN)], &[]);
-        assert_violations(&records, &[create_change((4, 5), !needs_protection, OK)], &[Settings]);
-    }
-}

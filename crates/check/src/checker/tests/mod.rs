@@ -2,16 +2,13 @@
 
 mod catalog;
 mod clients;
-mod events;
 mod faults;
-mod landing;
 mod refs;
 
 use super::Guarantee::*;
 use super::{Guarantee, check_history};
 use crate::history::{
-    Event, Fault, Feed, Operation, Record, Rejection, Replica, Request, Response, SECOND, Time, Transaction,
-    Update,
+    Fault, Operation, Record, Rejection, Replica, Request, Response, SECOND, Time, Transaction, Update,
 };
 
 const HEALING_TIME: Time = 1000;
@@ -90,18 +87,4 @@ fn assert_violations(prefix: &[Record], suffix: &[Record], expected: &[Guarantee
     let mut actual: Vec<_> = violations.iter().map(|violation| violation.guarantee).collect();
     actual.dedup();
     assert_eq!(actual, expected, "{violations:#?}");
-}
-
-/// Returns a feed whose consumer has received `oids` at 50 s, with rising versions.
-fn create_feed(ref_name: &str, oids: &str) -> Record {
-    let create_event = |(oid, version): (&str, u64)| Event {
-        r#type: "ref".into(),
-        repository: "o/r".into(),
-        r#ref: Some(ref_name.into()),
-        oid: Some(oid.into()),
-        version,
-        incarnation: String::new(),
-        time: 50 * SECOND,
-    };
-    Record::Feed(Feed { events: oids.split(' ').zip(1..).map(create_event).collect(), ..Feed::default() })
 }

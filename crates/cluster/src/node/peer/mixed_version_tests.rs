@@ -66,10 +66,7 @@ impl PeerNetwork for NewerRelease<Transport> {
     /// A message of an unknown kind precedes each frame.
     fn enqueue_frame(&self, to: NodeId, frame: Frame) -> bool {
         self.0.enqueue_frame(to, Frame::from_header(encode_value(&(RepositoryId::SYSTEM, Epoch(1), 99_u32))));
-        match frame.header.is_empty() {
-            true => self.0.enqueue_frame(to, Frame { attachment: add_fields(&frame.attachment), ..frame }),
-            false => self.0.enqueue_frame(to, Frame { header: add_fields(&frame.header), ..frame }),
-        }
+        self.0.enqueue_frame(to, Frame { header: add_fields(&frame.header), ..frame })
     }
 
     fn send_request(
@@ -145,7 +142,7 @@ async fn reports_an_unknown_request_as_not_executed() {
     let unknown_repository = (RepositoryId::SYSTEM.group, 99_u32);
     for (path, expected) in [("/future", "unknown path"), (ReadRegister::PATH, "variant_index=99")] {
         let error = context.post_value(peer, path, &(unknown_repository, "map")).await.unwrap_err();
-        assert!(!error.may_have_had_effect() && error.to_string().contains(expected), "{error}");
+        assert!(!error.may_have_been_sent() && error.to_string().contains(expected), "{error}");
     }
 }
 
@@ -164,7 +161,6 @@ async fn adopts_a_newer_map_whole_and_does_not_replace_it() {
         expected: replicas.read_register(read_request.clone()).await.unwrap(),
         new: Some(bytes.clone()),
         removes_descendants: false,
-        annotation: Default::default(),
     };
     assert!(replicas.swap_register(swap_request).await.unwrap());
     wait_until("every node has the map", || nodes.iter().all(|node| encode_value(&get_map(node)) == bytes))

@@ -1,8 +1,6 @@
-//! Pushes through five nodes whose replicas move to, run on and leave their own threads.
+//! Pushes through five nodes whose replicas start, run on and leave their own threads.
 
-use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::cell::Cell;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -10,7 +8,6 @@ use refquorum_git::{ObjectKind, PackData, PackWriter, hash_object};
 use refquorum_types::{ObjectFormat, ObjectId, RefName, RepositoryName};
 
 use super::Event;
-use crate::replica_host::loops::MIN_BACKLOG_EVENT_COUNT;
 use crate::test_node::{TestNode, wait_until};
 use crate::{RefUpdate, Repository, RepositorySettings};
 
@@ -26,14 +23,8 @@ struct Branch {
 struct TestRepository {
     /// The repository on each node.
     replicas: Vec<Repository>,
-    backlog: Arc<Backlog>,
-}
-
-#[derive(Default)]
-struct Backlog {
-    is_enabled: AtomicBool,
-    /// The replicas whose backlog is running on a thread of its own.
-    moved_count: AtomicUsize,
+    /// Ahead of the nodes' clocks, so that their own measurements of the write rate never end.
+    pacing_time: Cell<Duration>,
 }
 
 /// Returns a commit with an empty tree, and its pack.
@@ -49,20 +40,10 @@ fn build_commit(parent: Option<ObjectId>, message: &str) -> (ObjectId, PackData)
     (oid, PackData::Memory(writer.finish_pack().unwrap().into()))
 }
 
-/// Queues a backlog whose last event queues the next one while `backlog` is enabled.
-fn extend_backlog(replica: Repository, backlog: Arc<Backlog>, was_moved: bool) {
-    let Repository { repositories, handle, .. } = replica.clone();
-    let action = move |_: &mut _| {
-        let is_moved = was_moved || !matches!(std::thread::current().name(), Some("peers" | "replicas"));
-        backlog.moved_count.fetch_add(usize::from(is_moved && !was_moved), SeqCst);
-        match backlog.is_enabled.load(SeqCst) {
-            true => extend_backlog(replica, backlog, is_moved),
-            false => _ = backlog.moved_count.fetch_sub(usize::from(is_moved), SeqCst),
-        }
-    };
-    let event = Event::Call { weight: 0, action: Box::new(action) };
-    let backlog_events = std::iter::repeat_with(|| Event::Sync).take(MIN_BACKLOG_EVENT_COUNT);
-    repositories.replicas.submit_events(&handle, backlog_events.chain([event]));
+fn count_replica_threads() -> usize {
+    let threads = std::fs::read_dir("/proc/self/task").unwrap();
+    let names = threads.filter_map(|thread| std::fs::read(thread.ok()?.path().join("comm")).ok());
+    names.filter(|name| name == b"replica\n").count()
 }
 
 impl TestRepository {
@@ -73,18 +54,19 @@ impl TestRepository {
         nodes[0].cluster.repositories.create_repository(&name, settings).await.unwrap();
         let replicas =
             join_all(nodes.iter().map(|node| node.cluster.repositories.open_repository(&name, 0))).await;
-        Self { replicas: replicas.into_iter().map(Result::unwrap).collect(), backlog: Arc::default() }
+        Self { replicas: replicas.into_iter().map(Result::unwrap).collect(), pacing_time: Cell::default() }
     }
 
-    /// Starts or ends a backlog at each replica, and waits until all or none run on their threads.
-    async fn set_backlog(&self, is_enabled: bool) {
-        self.backlog.is_enabled.store(is_enabled, SeqCst);
-        for replica in self.replicas.iter().filter(|_| is_enabled) {
-            extend_backlog(replica.clone(), self.backlog.clone(), false);
+    /// Reports a write rate above or below the thresholds, and waits until the threads start or exit.
+    async fn set_pacing(&self, is_paced: bool) {
+        self.pacing_time.update(|time| time + Duration::from_hours(1));
+        for Repository { repositories, handle, .. } in &self.replicas {
+            let write_count = if is_paced { 1 << 40 } else { 0 };
+            handle.queue.lock().pacing.record_batch(write_count, self.pacing_time.get());
+            repositories.replicas.submit_events(handle, [Event::Sync]);
         }
-        let expected = if is_enabled { self.replicas.len() } else { 0 };
-        let is_reached = || self.backlog.moved_count.load(SeqCst) == expected;
-        wait_until(&format!("{expected} replicas run on threads"), is_reached).await;
+        let expected = if is_paced { self.replicas.len() } else { 0 };
+        wait_until(&format!("{expected} replica threads run"), || count_replica_threads() == expected).await;
     }
 
     /// Checks each push with a read through another node. A forced push starts a new history.
@@ -96,7 +78,7 @@ impl TestRepository {
                 let update = RefUpdate { name: branch.name.clone(), old_oid: branch.tip, new_oid: Some(oid) };
                 let [writer, reader] =
                     [0, 2].map(|step| &self.replicas[(node_index + step) % self.replicas.len()]);
-                assert_eq!(writer.update_refs(&[update], true, Some(pack.into())).await.unwrap(), [Ok(())]);
+                assert_eq!(writer.update_refs(&[update], true, Some(pack)).await.unwrap(), [Ok(())]);
                 let target = reader.read_all_refs().await.unwrap().get_ref(branch.name.as_str());
                 assert_eq!(target.map(|target| target.oid), Some(oid), "{}", branch.name);
                 branch.tip = Some(oid);
@@ -113,32 +95,32 @@ impl TestRepository {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn commits_pushes_while_replicas_move_to_and_from_their_threads() {
+async fn commits_pushes_while_replicas_start_and_leave_their_threads() {
     let nodes = TestNode::start_cluster().await;
     let repository = TestRepository::create_repository(&nodes).await;
     let create_branch =
         |index| Branch { name: RefName::from_trusted(&format!("refs/heads/{index}")), tip: None };
     let mut branches: Vec<_> = (0..BRANCH_COUNT).map(create_branch).collect();
 
-    repository.set_backlog(true).await;
+    repository.set_pacing(true).await;
     repository.push_commits(&mut branches, false).await;
     let replaced_tips: Vec<_> = branches.iter().flat_map(|branch| branch.tip).collect();
     tokio::join!(repository.push_commits(&mut branches, true), repository.collect_garbage());
-    assert_eq!(repository.backlog.moved_count.load(SeqCst), nodes.len());
+    assert_eq!(count_replica_threads(), nodes.len());
 
-    let alternate_backlog = async {
+    let alternate_pacing = async {
         loop {
-            repository.set_backlog(false).await;
-            repository.set_backlog(true).await;
+            repository.set_pacing(false).await;
+            repository.set_pacing(true).await;
         }
     };
     tokio::select! {
         () = repository.push_commits(&mut branches, false) => {}
-        () = alternate_backlog => {}
+        () = alternate_pacing => {}
     }
 
-    // A replica releases its recent pins when its queue is empty.
-    repository.set_backlog(false).await;
+    // A replica releases its recent pins with its thread.
+    repository.set_pacing(false).await;
     repository.push_commits(&mut branches, false).await;
     repository.collect_garbage().await;
     for replica in &repository.replicas {

@@ -12,7 +12,7 @@ use refquorum_types::{RepositoryId, RepositoryName};
 use super::records::{RepositoryState, Root, RootRecord};
 use super::resolution::ObservedRoot;
 use super::{MAX_ATTEMPT_COUNT, RepositorySettings, build_contention_error};
-use crate::{Error, EventKind, Repositories, Result};
+use crate::{Error, Repositories, Result};
 
 /// The repositories of a name that a purge removes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,7 +28,7 @@ impl Repositories {
         for _ in 0..MAX_ATTEMPT_COUNT {
             let resolution = self.resolve_valid_name(name).await?;
             let record = RootRecord { state: RepositoryState::Retained, ..resolution.build_record() };
-            if self.swap_record(&resolution.root, record, Some(EventKind::RepositoryDeleted)).await? {
+            if self.swap_record(&resolution.root, record).await? {
                 self.names.0.remove(name);
                 return Ok(());
             }
@@ -62,12 +62,9 @@ impl Repositories {
             record.state = RepositoryState::Live;
             record.entry.undelete_count += 1;
             record.entry.undelete_nonce = self.context.environment.generate_random();
-            let settings = RepositorySettings::from_record(&record);
-            if self
-                .assign_name(Some(resolution.entry_bytes), &root, record, EventKind::RepositoryUndeleted)
-                .await?
-            {
-                return Ok(settings);
+            let entry = record.entry.clone();
+            if self.assign_name(Some(resolution.entry_bytes), &root, record).await? {
+                return Ok(RepositorySettings::from_entry(entry));
             }
         }
         Err(build_contention_error(name))
@@ -149,8 +146,7 @@ impl Repositories {
                 return Ok(false);
             }
             let purged_record = RootRecord { state: RepositoryState::Purged, ..record.clone() };
-            let event = root.value.get_retained_record().is_none().then_some(EventKind::RepositoryDeleted);
-            if root.value.is_permanently_deleted() || self.swap_record(&root, purged_record, event).await? {
+            if root.value.is_permanently_deleted() || self.swap_record(&root, purged_record).await? {
                 return Ok(true);
             }
             root = self.read_root(&root.repository).await?;

@@ -10,24 +10,19 @@ pub(crate) mod expiry;
 mod records;
 mod resolution;
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
 use quick_cache::sync::Cache;
 use rand::RngExt;
-use refquorum_replication::{Registers, Value};
-use refquorum_scheduler::{Phase, start_phase};
+use refquorum_replication::Value;
 use refquorum_types::{GroupId, ObjectFormat, RefName, RepositoryId, RepositoryKey, RepositoryName};
 
 pub use self::deletion::PurgeScope;
 pub use self::records::MutableSettings;
-pub(crate) use self::records::{
-    CatalogEntry, OpenedRoot, ROOT_NAME, find_stored_name, is_deletion_marker, needs_deep_tree_flag,
-};
-use self::records::{ENTRY_NAME, RootRecord};
+pub(crate) use self::records::{CatalogEntry, ROOT_NAME, find_stored_name, is_deletion_marker};
+use self::records::{ENTRY_NAME, Root, RootRecord};
 use super::Repositories;
 use crate::encoding::decode_value;
-use crate::event_feed::{Annotation, EventKind};
 use crate::replica_host::read_stored_value;
 use crate::{Error, Repository, Result};
 
@@ -35,7 +30,7 @@ const CACHED_NAME_COUNT: usize = 32_768;
 /// Bounds the retries of an operation that races with others on the same name.
 const MAX_ATTEMPT_COUNT: usize = 16;
 
-/// The properties of a repository that its creation sets.
+/// The properties of a repository that are fixed at its creation.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RepositorySettings {
     /// A full name, such as `refs/heads/main`.
@@ -44,11 +39,8 @@ pub struct RepositorySettings {
 }
 
 impl RepositorySettings {
-    fn from_record(RootRecord { entry, settings, .. }: &RootRecord) -> Self {
-        Self {
-            default_branch: settings.default_branch.as_ref().unwrap_or(&entry.default_branch).clone(),
-            object_format: entry.repository.get_object_format(),
-        }
+    fn from_entry(entry: CatalogEntry) -> Self {
+        Self { default_branch: entry.default_branch, object_format: entry.repository.get_object_format() }
     }
 }
 
@@ -75,11 +67,9 @@ fn refuse_if_unknown(error: Error) -> Error {
 impl Repository {
     /// Returns the settings of the local replica, which are at least as new as its last read.
     pub fn get_settings(&self) -> MutableSettings {
-        self.decode_root(&self.handle.get_registers()).settings.clone()
-    }
-
-    pub(crate) fn decode_root(&self, registers: &Registers) -> Cow<'_, Arc<OpenedRoot>> {
-        self.root.update_root(&self.entry, registers.get_value(ROOT_NAME.as_str()))
+        let root = Root::decode_register(self.handle.get_registers().get_value(ROOT_NAME.as_str()));
+        // A root that cannot be decoded validates no entry, so the request fails at its read or update.
+        root.map(|root| root.get_settings()).unwrap_or_default()
     }
 
     /// Returns what binds a token to this repository until its next deletion.
@@ -100,7 +90,6 @@ impl Repositories {
         name: &RepositoryName,
         hop_count: u8,
     ) -> Result<Repository> {
-        let _timer = start_phase(Phase::Open);
         let mut known_entry = self.names.0.get(name);
         if known_entry.is_none() {
             let catalog_id = self.get_catalog_id(name)?;
@@ -113,7 +102,7 @@ impl Repositories {
         }
         if let Some(entry) = known_entry {
             match self.open_entry(entry, hop_count).await {
-                Ok(repository) if repository.root.is_valid => return Ok(repository),
+                Ok(repository) if repository.has_valid_root() => return Ok(repository),
                 // Only the other replicas could tell that the entry is outdated.
                 Ok(_) | Err(Error::Elsewhere(_)) => drop(self.names.0.remove(name)),
                 Err(error) => return Err(error),
@@ -134,23 +123,21 @@ impl Repositories {
         if self.context.membership.get_voting_seats(&entry.repository).is_none() {
             return Err(self.build_elsewhere_error(entry.repository.group));
         }
-        if hop_count == 0 && self.transfer.is_damaged(&entry.repository) {
+        if hop_count == 0 && self.transfer.repairs.is_damaged(&entry.repository) {
             return Err(self.build_elsewhere_error(entry.repository.group));
         }
         let handle = self.replicas.open_replica(&entry.repository).await?;
-        handle.initial_default_branch.get_or_init(|| entry.default_branch.clone());
+        handle.default_branch.get_or_init(|| entry.default_branch.clone());
         Ok(Repository {
-            root: Arc::new(OpenedRoot::new(&entry, handle.get_registers().get_value(ROOT_NAME.as_str()))),
             repositories: self.clone(),
             handle,
             entry,
             hop_count,
             proxied_write: None,
             limited_prefixes: Default::default(),
-            token_ids: [None; 2],
-            subject: None,
+            token_id: None,
+            has_full_barrier: false,
             allows_unordered_trees: false,
-            ignores_protection: false,
         })
     }
 
@@ -183,11 +170,7 @@ impl Repositories {
         };
         let mut expected = None;
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let annotation = Annotation {
-                repository_key: Some(entry.repository.key.clone()),
-                ..Annotation::new(&self.context, EventKind::RepositoryCreated, name)
-            };
-            if self.swap_entry(name, expected, Some(&entry), Some(annotation)).await? {
+            if self.swap_entry(name, expected, Some(&entry)).await? {
                 self.names.0.insert(name.clone(), Arc::new(entry));
                 return Ok(());
             }
@@ -215,8 +198,7 @@ impl Repositories {
                 ..resolution.entry.clone()
             };
             let record = RootRecord { entry, ..resolution.build_record() };
-            let event = EventKind::RepositoryRenamed { previous_name: name.clone() };
-            if self.assign_name(free_name.entry_bytes, &resolution.root, record, event).await? {
+            if self.assign_name(free_name.entry_bytes, &resolution.root, record).await? {
                 self.names.0.remove(name);
                 // Otherwise only the old entry leads to the repositories that were deleted under `name`.
                 if resolution.entry.predecessor.is_none() {
@@ -238,11 +220,11 @@ impl Repositories {
             let resolution = self.resolve_valid_name(name).await?;
             let mut record = resolution.build_record();
             edit_settings(&mut record.settings);
-            let (current, settings) = (RepositorySettings::from_record(&record), record.settings.clone());
+            let settings = record.settings.clone();
             if settings == resolution.root.value.get_settings()
-                || self.swap_record(&resolution.root, record, None).await?
+                || self.swap_record(&resolution.root, record).await?
             {
-                return Ok((current, settings));
+                return Ok((RepositorySettings::from_entry(resolution.entry), settings));
             }
         }
         Err(build_contention_error(name))

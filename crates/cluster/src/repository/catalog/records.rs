@@ -1,13 +1,12 @@
 //! The values of the catalog's two kinds of registers.
 
-use std::borrow::Cow;
 use std::io;
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use bytes::Bytes;
 use refquorum_replication::Value;
 use refquorum_storage::Storage;
-use refquorum_types::{RefName, RefPattern, RepositoryId, RepositoryKey, RepositoryName};
+use refquorum_types::{RefName, RepositoryId, RepositoryKey, RepositoryName};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::decode_value;
@@ -21,53 +20,12 @@ pub(super) static ENTRY_NAME: LazyLock<RefName> = LazyLock::new(|| RefName::from
 pub struct MutableSettings {
     /// The limit of the repository's `stored_bytes`.
     pub max_stored_size: Option<u64>,
-    /// Set by an audit that has found a tree above `max_tree_depth`, which version 0.1.0 accepted.
-    #[serde(with = "refquorum_types::added_field")]
-    pub has_deep_trees: bool,
-    /// Replaces the default branch with which the repository was created.
-    #[serde(with = "refquorum_types::added_field")]
-    pub default_branch: Option<RefName>,
-    /// The refs that can only be created or fast-forwarded.
-    #[serde(with = "refquorum_types::added_field")]
-    pub protected_refs: Vec<RefPattern>,
-}
-
-impl MutableSettings {
-    /// A root that cannot be decoded validates no entry, so every request fails at its read or update.
-    pub(crate) fn from_root(root: Option<&Value>) -> Self {
-        Root::decode_register(root).map(Root::into_settings).unwrap_or_default()
-    }
-}
-
-/// The root of a replica at the time when a request opened it, decoded once.
-#[derive(Default)]
-pub(crate) struct OpenedRoot {
-    bytes: Option<Bytes>,
-    pub settings: MutableSettings,
-    pub is_valid: bool,
-}
-
-impl OpenedRoot {
-    pub fn new(entry: &CatalogEntry, value: Option<&Value>) -> Self {
-        let Ok(root) = Root::decode_register(value) else { return Self::default() };
-        let bytes = value.and_then(Value::get_data).cloned();
-        Self { bytes, is_valid: root.validates_entry(entry), settings: root.into_settings() }
-    }
-
-    /// Returns the state of the root `value`, which needs no decoding if it is unchanged.
-    pub fn update_root(self: &Arc<Self>, entry: &CatalogEntry, value: Option<&Value>) -> Cow<'_, Arc<Self>> {
-        match self.bytes.as_ref() == value.and_then(Value::get_data) {
-            true => Cow::Borrowed(self),
-            false => Cow::Owned(Arc::new(Self::new(entry, value))),
-        }
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct CatalogEntry {
     pub name: RepositoryName,
     pub repository: RepositoryId,
-    /// That of the creation. See [`MutableSettings::default_branch`].
     pub default_branch: RefName,
     /// Unique to one attempt to rename the repository to `name`. `None` for the name of its creation.
     pub(super) rename_nonce: Option<u64>,
@@ -84,7 +42,6 @@ pub(crate) struct CatalogEntry {
 /// The value of the root register. It is absent until the first rename, deletion or change of the settings.
 /// Each `nonce` makes a value unique, so that a rewrite fails the renames and undeletions in progress.
 #[derive(Clone, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "no collection holds many roots")]
 pub(super) enum Root {
     /// Version 0.1.0 renamed the repository.
     Named {
@@ -151,13 +108,6 @@ impl Root {
         self.get_record().map(|record| record.settings.clone()).unwrap_or_default()
     }
 
-    fn into_settings(self) -> MutableSettings {
-        match self {
-            Self::Recorded { record, .. } => record.settings,
-            Self::Named { .. } | Self::Unchanged { .. } | Self::Deleted => MutableSettings::default(),
-        }
-    }
-
     pub fn validates_entry(&self, entry: &CatalogEntry) -> bool {
         match self {
             Self::Unchanged { .. } => entry.rename_nonce.is_none() && entry.undelete_count == 0,
@@ -173,14 +123,6 @@ impl Root {
 /// Returns whether a register is the root of a repository that has been purged or has expired.
 pub(crate) fn is_deletion_marker(name: &RefName, value: Option<&Value>) -> bool {
     *name == *ROOT_NAME && Root::decode_register(value).is_ok_and(|root| root.is_permanently_deleted())
-}
-
-/// Returns whether `root` is that of a live repository without [`MutableSettings::has_deep_trees`].
-pub(crate) fn needs_deep_tree_flag(root: Option<&Value>) -> io::Result<bool> {
-    let root = Root::decode_register(root)?;
-    Ok(!root.get_settings().has_deep_trees
-        && root.get_retained_record().is_none()
-        && !root.is_permanently_deleted())
 }
 
 /// Returns the name of a repository by this node's stored state, which may be outdated. It may scan a whole group.
@@ -210,6 +152,10 @@ pub(crate) fn find_stored_name(
 }
 
 impl CatalogEntry {
+    pub fn is_valid(&self, root: Option<&Bytes>) -> bool {
+        Root::decode_bytes(root).is_ok_and(|root| root.validates_entry(self))
+    }
+
     /// Returns whether no rename lies between two entries of one repository.
     pub(super) fn has_same_naming(&self, other: &Self) -> bool {
         self.rename_nonce == other.rename_nonce && self.name == other.name

@@ -6,7 +6,6 @@ use refquorum_types::{RepositoryId, RepositoryKey, RepositoryName};
 
 use super::records::{CatalogEntry, ENTRY_NAME, ROOT_NAME, RepositoryState, Root, RootRecord};
 use super::{MAX_ATTEMPT_COUNT, build_contention_error, refuse_if_unknown};
-use crate::event_feed::{Annotation, EventKind};
 use crate::replica_host::register::{ReadRegister, SwapRegister};
 use crate::{Error, Repositories, Result};
 
@@ -56,7 +55,6 @@ pub(super) struct FreeName {
 
 impl Repositories {
     pub(crate) fn get_catalog_id(&self, name: &RepositoryName) -> Result<RepositoryId> {
-        self.context.membership.check_cluster_conflict()?;
         let map = self.context.require_map()?;
         Ok(RepositoryId {
             group: map.get_group_for_name(name),
@@ -98,7 +96,6 @@ impl Repositories {
         name: &RepositoryName,
         expected: Option<Bytes>,
         new: Option<&CatalogEntry>,
-        annotation: Option<Annotation>,
     ) -> Result<bool> {
         let request = SwapRegister {
             repository: self.get_catalog_id(name)?,
@@ -106,41 +103,24 @@ impl Repositories {
             expected,
             new: new.map(|entry| encode_value(entry).into()),
             removes_descendants: false,
-            annotation: annotation.as_ref().map(Annotation::encode_bytes).unwrap_or_default(),
         };
         self.replicas.swap_register(request).await
     }
 
     pub(super) async fn swap_root(&self, old: &ObservedRoot, new: Root) -> Result<bool> {
-        self.swap_annotated_root(old, new, None).await
-    }
-
-    async fn swap_annotated_root(
-        &self,
-        old: &ObservedRoot,
-        new: Root,
-        annotation: Option<Annotation>,
-    ) -> Result<bool> {
         let request = SwapRegister {
             repository: old.repository.clone(),
             name: ROOT_NAME.clone(),
             expected: old.bytes.clone(),
             removes_descendants: new.is_permanently_deleted(),
             new: Some(encode_value(&new).into()),
-            annotation: annotation.as_ref().map(Annotation::encode_bytes).unwrap_or_default(),
         };
         self.replicas.swap_register(request).await
     }
 
-    pub(super) async fn swap_record(
-        &self,
-        old: &ObservedRoot,
-        record: RootRecord,
-        event: Option<EventKind>,
-    ) -> Result<bool> {
-        let annotation = event.map(|kind| Annotation::new(&self.context, kind, &record.entry.name));
-        let nonce = self.context.environment.generate_random();
-        self.swap_annotated_root(old, Root::Recorded { record, nonce }, annotation).await
+    pub(super) async fn swap_record(&self, old: &ObservedRoot, record: RootRecord) -> Result<bool> {
+        self.swap_root(old, Root::Recorded { record, nonce: self.context.environment.generate_random() })
+            .await
     }
 
     /// Writes the entry of `record`, and then the root that validates it.
@@ -149,14 +129,10 @@ impl Repositories {
         old_entry_bytes: Option<Bytes>,
         old_root: &ObservedRoot,
         record: RootRecord,
-        event: EventKind,
     ) -> Result<bool> {
         let entry = &record.entry;
-        Ok(self
-            .swap_entry(&entry.name, old_entry_bytes, Some(entry), None)
-            .await
-            .map_err(refuse_if_unknown)?
-            && self.swap_record(old_root, record, Some(event)).await?)
+        Ok(self.swap_entry(&entry.name, old_entry_bytes, Some(entry)).await.map_err(refuse_if_unknown)?
+            && self.swap_record(old_root, record).await?)
     }
 
     /// Ensures that an invalid entry stays invalid, or returns false if its root has changed. The entry may belong
@@ -192,7 +168,7 @@ impl Repositories {
     /// Removes an entry that cannot become valid. A failure is harmless: the next owner of the name replaces it.
     pub(super) async fn remove_entry(&self, resolution: Resolution) {
         let name = &resolution.entry.name;
-        if let Err(error) = self.swap_entry(name, Some(resolution.entry_bytes), None, None).await {
+        if let Err(error) = self.swap_entry(name, Some(resolution.entry_bytes), None).await {
             tracing::debug!(%name, %error, "cannot remove an invalid catalog entry");
         }
     }

@@ -1,7 +1,6 @@
 //! The stored history of one replica: a state key for each value that a ref has lost.
 
 use std::io;
-use std::sync::Arc;
 use std::time::SystemTime;
 
 use refquorum_storage::{StateBatch, Storage};
@@ -24,16 +23,6 @@ pub(crate) struct HistoryEntry {
     /// Only in an entry of version 0.1.0: the value at `version + 1`. After a catch-up, the `oid` of such an
     /// entry is that of an unknown earlier version.
     pub next_oid: Option<Option<ObjectId>>,
-    /// That of the token that replaced the value, if this replica knows it.
-    pub subject: Option<Arc<str>>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct StoredEntry {
-    oid: Option<ObjectId>,
-    time: SystemTime,
-    #[serde(with = "refquorum_types::added_field")]
-    subject: Option<Arc<str>>,
 }
 
 pub(crate) fn build_key_prefix(name: &RefName) -> Vec<u8> {
@@ -51,12 +40,8 @@ pub(crate) fn build_end_key(key: &[u8]) -> Vec<u8> {
     key.iter().copied().take_while(|byte| *byte != 0).chain([1]).collect()
 }
 
-pub(crate) fn encode_entry(
-    oid: Option<ObjectId>,
-    time: SystemTime,
-    subject: Option<Arc<str>>,
-) -> impl AsRef<[u8]> {
-    encode_value(&StoredEntry { oid, time, subject })
+pub(crate) fn encode_entry(oid: Option<ObjectId>, time: SystemTime) -> impl AsRef<[u8]> {
+    encode_value(&(oid, time))
 }
 
 pub(crate) fn decode_entry(key: &[u8], value: &[u8]) -> io::Result<HistoryEntry> {
@@ -65,12 +50,12 @@ pub(crate) fn decode_entry(key: &[u8], value: &[u8]) -> io::Result<HistoryEntry>
         let message = format!("the history key \"{}\" has no version", key.escape_ascii());
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     };
-    let (oid, next_oid, time, subject) = match suffix {
-        [] => decode_value(value).map(|(oid, next_oid, time)| (oid, Some(next_oid), time, None))?,
-        _ => decode_value(value).map(|StoredEntry { oid, time, subject }| (oid, None, time, subject))?,
+    let (oid, next_oid, time) = match suffix {
+        [] => decode_value(value).map(|(oid, next_oid, time)| (oid, Some(next_oid), time))?,
+        _ => decode_value(value).map(|(oid, time)| (oid, None, time))?,
     };
     let version = (!u64::from_be_bytes(*inverted_version)).saturating_sub(1);
-    Ok(HistoryEntry { version, oid, time, next_oid, subject })
+    Ok(HistoryEntry { version, oid, time, next_oid })
 }
 
 /// Returns up to `limit` indexed entries of `name` below `end_version`, newest first.
@@ -86,34 +71,40 @@ pub(super) fn scan_entries(
     page.iter().map(|(key, value)| decode_entry(key, value)).collect()
 }
 
-/// Deletes the indexed entries for which `is_expired` holds, and passes the oids of the others to `visit_page`. Returns
-/// the oldest time of those.
+/// The history that remains after pruning.
+#[derive(Default)]
+pub(crate) struct RetainedHistory {
+    pub oids: Vec<ObjectId>,
+    pub oldest_time: Option<SystemTime>,
+}
+
+/// Deletes the indexed entries for which `is_expired` holds, and returns what the others retain.
 pub(crate) fn prune_history(
     storage: &Storage,
     repository: &RepositoryId,
     is_expired: impl Fn(SystemTime) -> bool,
-    visit_page: &mut dyn FnMut(&[ObjectId]) -> io::Result<()>,
-) -> io::Result<Option<SystemTime>> {
-    let (mut oldest_time, mut start_after) = (None::<SystemTime>, None::<Vec<u8>>);
-    let horizon = super::Horizon::read_stored(storage, repository)?;
+) -> io::Result<RetainedHistory> {
+    let (mut retained, mut start_after) = (RetainedHistory::default(), None::<Vec<u8>>);
+    let (pacer, horizon) = (storage.create_pacer(), super::Horizon::read_stored(storage, repository)?);
     loop {
+        pacer.pace_task();
         let page = storage.scan_state(repository, HISTORY_PREFIX, start_after.as_deref(), PAGE_SIZE)?;
-        let (mut batch, mut oids) = (StateBatch::new(), Vec::new());
+        let mut batch = StateBatch::new();
         for (key, value) in &page {
             let entry = decode_entry(key, value)?;
             if is_expired(entry.time) || horizon.is_purged(entry.time) {
                 batch.delete_key(key);
             } else if let Some(oid) = entry.oid {
-                oids.push(oid);
-                oldest_time = Some(oldest_time.map_or(entry.time, |time| time.min(entry.time)));
+                retained.oids.push(oid);
+                retained.oldest_time =
+                    Some(retained.oldest_time.map_or(entry.time, |time| time.min(entry.time)));
             }
         }
         if !batch.is_empty() {
             storage.block_until_indexed(storage.append_batch(repository, batch))?;
         }
-        visit_page(&oids)?;
         if page.len() < PAGE_SIZE {
-            return Ok(oldest_time);
+            return Ok(retained);
         }
         start_after = page.into_iter().next_back().map(|(key, _)| key);
     }

@@ -23,7 +23,6 @@ pub struct RefChange {
     pub old_oid: Option<ObjectId>,
     pub new_oid: Option<ObjectId>,
     pub time: SystemTime,
-    pub subject: Option<Arc<str>>,
 }
 
 pub struct HistoryPage {
@@ -96,7 +95,7 @@ impl ListEntries {
         if version < self.end_version && !context.config.retention.is_zero() {
             let oid = registers.get_register(self.name.as_str()).and_then(|register| register.get_oid());
             let time = horizon.clamp_time(context.get_system_time());
-            entries.insert(0, HistoryEntry { version, oid, time, next_oid: None, subject: None });
+            entries.insert(0, HistoryEntry { version, oid, time, next_oid: None });
         }
         Ok(EntryPage { entries, start_version })
     }
@@ -131,10 +130,7 @@ fn list_changes(entries: &[HistoryEntry], mut new_oid: Option<ObjectId>) -> Vec<
         let older_entry = entries.get(index + 1).filter(|_| entry.next_oid.is_some());
         let old_oid = older_entry.and_then(|older_entry| older_entry.next_oid).unwrap_or(entry.oid);
         if old_oid != new_oid {
-            changes.push((
-                entry.version,
-                RefChange { old_oid, new_oid, time: entry.time, subject: entry.subject.clone() },
-            ));
+            changes.push((entry.version, RefChange { old_oid, new_oid, time: entry.time }));
         }
         new_oid = old_oid;
     }
@@ -195,13 +191,7 @@ impl Repository {
         let mut entries: Vec<_> = pages.into_iter().flat_map(|(_, page)| page.entries).collect();
         entries.retain(|entry| entry.version >= start_version);
         entries.sort_by_key(|entry| (Reverse(entry.version), entry.time));
-        entries.dedup_by(|later, earliest| {
-            let is_same = later.version == earliest.version;
-            if is_same && earliest.subject.is_none() {
-                earliest.subject = later.subject.take();
-            }
-            is_same
-        });
+        entries.dedup_by_key(|entry| entry.version);
         Ok(EntryPage { entries, start_version })
     }
 
@@ -228,16 +218,15 @@ mod tests {
     fn splits_the_merged_changes_of_the_first_release() {
         let build_oid = |number: u8| (number > 0).then(|| ObjectId::from([number; 20]));
         let (name, time) = (RefName::from_trusted("refs/heads/a"), SystemTime::UNIX_EPOCH);
-        let mut entries = vec![
-            decode_entry(&build_key(&name, 9), encode_entry(build_oid(3), time, None).as_ref()).unwrap(),
-        ];
+        let mut entries =
+            vec![decode_entry(&build_key(&name, 9), encode_entry(build_oid(3), time).as_ref()).unwrap()];
         // One replica merged value 3 after a purge had raised its version to 9, and another skipped value 2.
         for (new_version, old, new) in [(9u64, 0, 3), (3, 1, 3), (2, 1, 2), (1, 0, 1)] {
             let key = [&b"hrefs/heads/a\0"[..], &(!new_version).to_be_bytes()].concat();
             entries.push(decode_entry(&key, &encode_value(&(build_oid(old), build_oid(new), time))).unwrap());
         }
         let expected = [(9, 3), (2, 2), (1, 1), (0, 0)].map(|(version, old)| {
-            (version, RefChange { old_oid: build_oid(old), new_oid: build_oid(old + 1), time, subject: None })
+            (version, RefChange { old_oid: build_oid(old), new_oid: build_oid(old + 1), time })
         });
         assert_eq!(list_changes(&entries, build_oid(4)), expected);
     }

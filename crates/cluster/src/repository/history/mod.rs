@@ -7,9 +7,10 @@ mod objects;
 mod purge;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, Stream, StreamExt};
+use futures_util::{Stream, StreamExt};
 use refquorum_replication::{Record, ReplacedValue};
 use refquorum_storage::StateBatch;
 use refquorum_types::{GroupId, NodeId, RefName};
@@ -22,8 +23,9 @@ pub(super) use self::objects::FindObjects;
 pub(crate) use self::purge::{HORIZON_NAME, Horizon};
 use super::Repositories;
 use crate::NodeContext;
-use crate::event_feed::Annotation;
 use crate::rpc::{Rpc, Service};
+
+const RESPONSIVENESS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Internal registers have no history.
 pub(crate) fn has_history(name: &RefName) -> bool {
@@ -46,16 +48,10 @@ pub(crate) fn record_history(
             }
             // A value that was missed together with a purge may be one that the purge has removed.
             Record::Replaced(ReplacedValue { is_missed: true, .. }) if *horizon != old_horizon => {}
-            Record::Replaced(ReplacedValue { name, version, oid, replacer, .. }) if has_history(name) => {
+            Record::Replaced(ReplacedValue { name, version, oid, .. }) if has_history(name) => {
                 let now = context.get_system_time();
                 if !retention.is_zero() {
-                    let annotation =
-                        replacer.as_ref().and_then(|origin| Annotation::decode_bytes(&origin.annotation));
-                    let value = encode_entry(
-                        *oid,
-                        horizon.clamp_time(now),
-                        annotation.and_then(|annotation| annotation.subject),
-                    );
+                    let value = encode_entry(*oid, horizon.clamp_time(now));
                     batch.put_key(&build_key(name, *version), value.as_ref());
                 }
                 if oid.is_some() {
@@ -76,7 +72,19 @@ impl Repositories {
         request: R,
     ) -> impl Stream<Item = (NodeId, R::Response)> {
         let call_voter = |peer| {
-            self.call_responsive_node(peer, request.clone()).map(move |response| Some((peer, response?)))
+            let call = self.call_node(peer, request.clone());
+            let wait_until_unresponsive = async move {
+                while self.context.is_node_responsive(peer) {
+                    tokio::time::sleep(RESPONSIVENESS_INTERVAL).await;
+                }
+            };
+            async move {
+                tokio::select! {
+                    biased;
+                    response = call => Some((peer, response.ok()?)),
+                    () = wait_until_unresponsive => None,
+                }
+            }
         };
         let calls: FuturesUnordered<_> =
             self.context.list_responsive_replicas(group).into_iter().map(call_voter).collect();

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 use futures_util::StreamExt;
-use refquorum_scheduler::{Phase, start_phase};
 use refquorum_storage::Pin;
 use refquorum_types::{NodeId, ObjectId, QUORUM_SIZE, RepositoryId, SEAT_COUNT};
 use serde::{Deserialize, Serialize};
@@ -49,14 +48,13 @@ impl Repository {
     /// Like [`Self::pin_objects`], but first fetches the absent `oids` from the peers that have them. An object is
     /// missing from the result only if a majority lacks it, so that no current or retained value reaches it.
     pub async fn pin_retained_objects(&self, oids: &[ObjectId]) -> Result<Pin> {
-        let _timer = start_phase(Phase::PeerTransfer);
         let (mut pin, mut failed_peers) = (self.pin_objects(oids.to_vec()).await?, Vec::new());
         for _ in 0..2 * SEAT_COUNT {
             let Some((peer, wants)) = self.find_holder(pin.get_missing(), &failed_peers).await? else {
                 return Ok(pin);
             };
             let fetched =
-                self.repositories.replicas.fetch_objects(&self.handle, peer, wants, Vec::new()).await;
+                self.repositories.replicas.fetch_objects(&self.handle, peer, wants, Vec::new(), false).await;
             if !fetched.as_ref().is_some_and(Pin::is_complete) {
                 failed_peers.push(peer);
             }

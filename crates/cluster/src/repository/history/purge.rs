@@ -82,7 +82,6 @@ impl Repository {
                         expected,
                         new,
                         removes_descendants: false,
-                        annotation: Default::default(),
                     })
                     .await?
             {

@@ -4,13 +4,12 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use refquorum_replication::{Command, ReadError, Registers, Selector, UpdateOutcome, UpdateRequest, Value};
-use refquorum_scheduler::{Phase, start_phase};
 use refquorum_types::RefName;
 use tokio::sync::{MutexGuard, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
 
 use super::build_guarded_request;
-use crate::admission::growth::{GrowthCounter, GrowthPermit, compute_allowance, compute_size_threshold};
+use crate::admission::growth::{GrowthPermit, compute_allowance, compute_size_threshold};
 use crate::replica_host::ReadOptions;
 use crate::{Error, Repository, Result};
 
@@ -21,7 +20,7 @@ pub(crate) const MAX_LARGE_SIZE_IN_FLIGHT: usize = MAX_TRANSACTION_SIZE;
 /// Updates up to this size are bounded by their number.
 const MAX_UNCOUNTED_SIZE: usize = 1 << 10;
 pub(super) const MAX_SMALL_SIZE: usize = 64 << 10;
-pub(super) const SMALL_WAIT_TIMEOUT: Duration = Duration::from_millis(1500);
+const SMALL_WAIT_TIMEOUT: Duration = Duration::from_millis(1500);
 const LARGE_WAIT_TIMEOUT: Duration = Duration::from_secs(45);
 /// A lock that has not changed for this long is replaced, because its holder may have stopped.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(15);
@@ -38,13 +37,7 @@ pub(super) struct UpdatePermit<'a> {
     _growth_permit: Option<GrowthPermit<'a>>,
 }
 
-/// What the holder of the lock may add to the repository.
-pub(super) struct LockedSizes {
-    pub pack_size: u64,
-    growth: u64,
-}
-
-/// A nonce that this node has proposed for [`LOCK_NAME`]. It ends with its [`LockedSizes`].
+/// A nonce that this node has proposed for [`LOCK_NAME`]. Its last 8 bytes are the growth of the update.
 struct Lock<'a> {
     repository: &'a Repository,
     nonce: Value,
@@ -108,22 +101,18 @@ impl Drop for Lock<'_> {
     }
 }
 
-pub(super) fn build_wait_error(size: usize, wait_time: Duration) -> Error {
-    Error::Overloaded(format!("an update of {size} bytes waited {wait_time:?} for earlier ones"))
-}
-
 async fn acquire_size(semaphore: &Semaphore, size: usize) -> SemaphorePermit<'_> {
     semaphore.acquire_many(size as u32).await.expect("the semaphore is never closed")
 }
 
 impl Repository {
-    /// Reads all refs, which makes the local size current and renews this node's allowances for growth.
+    /// Reads all refs, which makes the local size current and renews this node's allowance for growth.
     fn confirm_size(&self) -> impl Future<Output = Result<(), ReadError>> + use<> {
         let (replicas, handle) = (self.repositories.replicas.clone(), self.handle.clone());
         Box::pin(async move {
             let selectors = [Selector::Prefix("".into())].into_iter().collect();
             let read = replicas.read_registers(&handle, selectors, ReadOptions::WAITING, Vec::new());
-            handle.admission.stored_growth.confirm_growth(handle.admission.growth.confirm_growth(read)).await
+            handle.admission.growth.confirm_growth(read).await
         })
     }
 
@@ -139,37 +128,14 @@ impl Repository {
         }
     }
 
-    pub(super) fn get_locked_sizes(&self) -> Option<LockedSizes> {
-        let registers = self.handle.get_registers();
-        let nonce = registers.get_value(LOCK_NAME.as_str())?.get_data()?;
-        let [_, pack_size, growth] = nonce.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
-        Some(LockedSizes { pack_size, growth })
-    }
-
     /// Returns whether `growth` needs room that the holder of the lock may use.
     fn conflicts_with_lock(&self, growth: usize) -> bool {
-        self.get_locked_sizes().is_some_and(|locked| {
-            self.handle.get_registers_size() + locked.growth as usize + growth
+        let registers = self.handle.get_registers();
+        let nonce = registers.get_value(LOCK_NAME.as_str()).and_then(Value::get_data);
+        nonce.and_then(|nonce| nonce.last_chunk()).is_some_and(|locked_growth| {
+            self.handle.get_registers_size() + u64::from_le_bytes(*locked_growth) as usize + growth
                 > compute_size_threshold(self.repositories.context.config.limits.max_refs_size)
         })
-    }
-
-    /// Waits until `counter` has `size` left of its `allowance`.
-    pub(super) async fn acquire_growth_permit<'a>(
-        &self,
-        counter: &'a GrowthCounter,
-        size: usize,
-        allowance: usize,
-    ) -> Result<GrowthPermit<'a>> {
-        loop {
-            if let Some(permit) = counter.try_acquire_permit(size, allowance) {
-                if permit.should_confirm {
-                    self.repositories.context.spawn_task(self.confirm_size());
-                }
-                return Ok(permit);
-            }
-            self.wait_for_current_size().await?;
-        }
     }
 
     async fn admit_small_update(
@@ -183,42 +149,42 @@ impl Repository {
             ..=MAX_UNCOUNTED_SIZE => None,
             _ => Some(acquire_size(&admission.update_bytes, size).await),
         };
-        let permit = self.acquire_growth_permit(&admission.growth, growth, allowance).await?;
-        Ok(UpdatePermit { lock: None, _size_permit, _growth_permit: Some(permit) })
+        loop {
+            if let Some(permit) = admission.growth.try_acquire_permit(growth, allowance) {
+                if permit.should_confirm {
+                    self.repositories.context.spawn_task(self.confirm_size());
+                }
+                return Ok(UpdatePermit { lock: None, _size_permit, _growth_permit: Some(permit) });
+            }
+            self.wait_for_current_size().await?;
+        }
     }
 
     /// Waits until an update of `size`, which adds at most `growth` to the registers, may be proposed.
     pub(super) async fn admit_update(&self, size: usize, growth: usize) -> Result<UpdatePermit<'_>> {
-        let _timer = start_phase(Phase::Queue);
+        let build_error = |wait_time: Duration| {
+            Error::Overloaded(format!(
+                "an update of {size} bytes of refs waited {wait_time:?} for earlier ones"
+            ))
+        };
+        let admission = &self.handle.admission;
         let allowance = compute_allowance(self.repositories.context.config.limits.max_refs_size);
         if size <= MAX_SMALL_SIZE && growth <= allowance / 2 {
             let permit = timeout(SMALL_WAIT_TIMEOUT, self.admit_small_update(size, growth, allowance)).await;
-            let permit = permit.map_err(|_| build_wait_error(size, SMALL_WAIT_TIMEOUT))??;
+            let permit = permit.map_err(|_| build_error(SMALL_WAIT_TIMEOUT))??;
             if growth == 0 || !self.conflicts_with_lock(growth) {
                 return Ok(permit);
             }
         }
-        self.lock_updates(size, growth, 0).await
-    }
-
-    /// Takes the lock for an update that also stores `pack_size` bytes.
-    pub(super) async fn lock_updates(
-        &self,
-        size: usize,
-        growth: usize,
-        pack_size: u64,
-    ) -> Result<UpdatePermit<'_>> {
-        let _timer = start_phase(Phase::Queue);
-        let admission = &self.handle.admission;
         let acquire_lock = async {
             let _local_guard = admission.large_update.lock().await;
             let permit =
                 acquire_size(&self.repositories.large_update_bytes, size.min(MAX_LARGE_SIZE_IN_FLIGHT)).await;
-            let nonce = [self.repositories.context.environment.generate_random(), pack_size, growth as u64];
+            let nonce = [self.repositories.context.environment.generate_random(), growth as u64];
             let nonce = Value::Data(nonce.map(u64::to_le_bytes).concat().into());
             let lock = Lock { repository: self, nonce, _local_guard };
             lock.write_nonce().await?;
-            if growth > 0 || pack_size > 0 {
+            if growth > 0 {
                 // The lock orders this update after the large ones only.
                 self.wait_for_current_size().await?;
             }
@@ -226,6 +192,6 @@ impl Repository {
         };
         Box::pin(timeout(LARGE_WAIT_TIMEOUT, acquire_lock))
             .await
-            .map_err(|_| build_wait_error(size, LARGE_WAIT_TIMEOUT))?
+            .map_err(|_| build_error(LARGE_WAIT_TIMEOUT))?
     }
 }

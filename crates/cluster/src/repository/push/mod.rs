@@ -1,13 +1,11 @@
 //! Updates of refs: checks, pack validation, replication of the objects, and the transaction.
 
 mod large_updates;
-mod local_commits;
 mod objects;
-mod protection;
 mod scope_limit;
-mod size_limit;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,18 +15,16 @@ use refquorum_replication::{
     Command, Guard, Priority, ReadError, Registers, Rejection, Selector, TransactionId, UpdateOutcome,
     UpdateRequest, Value, estimate_size,
 };
-use refquorum_scheduler::{Flow, Phase, RequestClass, start_phase};
 use refquorum_storage::Pin;
 use refquorum_types::{ObjectId, RefName, RefTarget, iterate_ancestors};
+use tokio::time::Instant;
 
 pub(super) use self::large_updates::MAX_LARGE_SIZE_IN_FLIGHT;
-use self::large_updates::{MAX_SMALL_SIZE, MAX_TRANSACTION_SIZE, UpdatePermit};
-use self::objects::Replication;
-pub use self::objects::{MAX_INLINE_PACK_SIZE, PushedPack};
-use crate::admission::RefPermit;
-use crate::admission::growth::GrowthPermit;
-use crate::admission::shares::PUSH_OVERHEAD_BYTES;
+use self::large_updates::{MAX_SMALL_SIZE, MAX_TRANSACTION_SIZE};
+pub use self::objects::MAX_INLINE_PACK_SIZE;
+use crate::admission::Turn;
 use crate::environment::BlockingPool;
+use crate::object_transfer::pushed_pack::PushedPack;
 use crate::replica_host::{Event, ReadOptions};
 use crate::repository::catalog::ROOT_NAME;
 use crate::repository::claims::Claim;
@@ -41,8 +37,8 @@ const MAX_UPDATED_DIRECTORY_COUNT: usize = 8;
 const MAX_REF_NAME_DEPTH: usize = 32;
 /// Bounds the transactions of one update whose refs change their versions but keep the expected values.
 const MAX_SUPERSEDED_COUNT: usize = 16;
-/// A push releases the permit of its ref if the node that has proxied it does not answer in this time.
-const CLAIM_PERMIT_TIMEOUT: Duration = Duration::from_millis(50);
+/// A push releases the turn of its ref if the node that has proxied it does not answer in this time.
+const CLAIM_TURN_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// One compare-and-swap. `None` means absent.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -67,8 +63,6 @@ pub enum RefError {
     NotCommit { oid: ObjectId, kind: ObjectKind },
     #[error("deleting the default branch is not allowed")]
     DeletesDefaultBranch,
-    #[error("protected ref: {} needs an admin token", if *.is_deletion { "a deletion" } else { "a non-fast-forward update" })]
-    Protected { is_deletion: bool },
     #[error("the repository's refs exceed the limit of {max_size} bytes; delete some before creating more")]
     TooManyRefs { max_size: usize },
     #[error(
@@ -80,28 +74,6 @@ pub enum RefError {
     Duplicate,
     #[error("atomic update failed for another ref")]
     AtomicFailure,
-}
-
-impl RefError {
-    /// Returns the reason for an `ng` line. Retry loops match stock Git's words for a lost race, so it has those too.
-    pub fn format_git_reason(&self, name: &RefName) -> String {
-        let cause = match self {
-            Self::Stale { expected: Some(expected), actual: Some(actual) } => {
-                format!("is at {actual} but expected {expected}")
-            }
-            Self::Stale { expected: None, actual: Some(actual) } => {
-                format!("reference already exists, at {actual}")
-            }
-            Self::Stale { expected: Some(expected), actual: None } => {
-                format!("unable to resolve reference '{name}'; reference is missing but expected {expected}")
-            }
-            Self::NameConflict { other } => {
-                return format!("{self}: cannot lock ref '{name}': '{other}' exists; cannot create '{name}'");
-            }
-            _ => return self.to_string(),
-        };
-        format!("stale ref: cannot lock ref '{name}': {cause}")
-    }
 }
 
 fn is_internal((_, command): &(usize, Command)) -> bool {
@@ -156,17 +128,11 @@ struct Push<'a> {
     has_barrier: bool,
     /// Set once a read has covered all refs, which makes a missing object final.
     has_full_barrier: bool,
-    ref_permit: Option<RefPermit<'a>>,
+    turn: Option<Turn<'a>>,
     pins: Vec<Pin>,
-    /// For a push without a pack, whose objects only this replica has.
-    replication: Option<Replication>,
-    /// [`Self::admit_pack`] sets one of these under a `max_stored_size`.
-    pack_permit: Option<GrowthPermit<'a>>,
-    update_permit: Option<UpdatePermit<'a>>,
-    /// The settings under which the pack was stored, which may have been outdated.
+    /// The settings under which a pack was stored without a barrier, so that they may have been outdated.
     assumed_settings: Option<MutableSettings>,
-    /// The indexes in `results` of the updates that are known to be fast-forwards.
-    fast_forwards: HashSet<usize>,
+    pushed_pack: Option<Arc<PushedPack>>,
 }
 
 impl Repository {
@@ -176,7 +142,7 @@ impl Repository {
         &self,
         updates: &[RefUpdate],
         is_atomic: bool,
-        pack: Option<PushedPack>,
+        pack: Option<PackData>,
     ) -> Result<Vec<Result<(), RefError>>> {
         self.update_refs_and_registers(updates, Vec::new(), None, is_atomic, pack).await
     }
@@ -191,14 +157,19 @@ impl Repository {
         commands: Vec<Command>,
         local_guard: Option<Guard>,
         is_atomic: bool,
-        pack: Option<PushedPack>,
+        pack: Option<PackData>,
     ) -> Result<Vec<Result<(), RefError>>> {
         self.repositories.context.check_load()?;
         self.check_token().await?;
         let mut push = Push::new(self, updates, is_atomic)?;
-        push.add_commands(commands);
+        push.results.resize(updates.len() + commands.len(), Ok(()));
+        push.size += commands.iter().map(|command| estimate_size(&command.name, None)).sum::<usize>();
         push.local_guard = local_guard;
-        push.run_to_end(pack).await?;
+        push.commands.extend((updates.len()..).zip(commands));
+        match push.run_steps(pack).await {
+            Err(Error::NoQuorum(_)) if self.has_left_seat() => return Err(Error::Moved),
+            result => result?,
+        }
         if let ([update], [result, ..]) = (updates, &push.results[..]) {
             self.record_result(&update.name, result);
         }
@@ -256,15 +227,12 @@ impl<'a> Push<'a> {
             commands: updates.iter().map(to_command).enumerate().collect(),
             local_guard: None,
             size: measure_updates(updates, &repository.handle.get_registers())?,
-            has_barrier: false,
-            has_full_barrier: false,
-            ref_permit: None,
+            has_barrier: repository.has_full_barrier,
+            has_full_barrier: repository.has_full_barrier,
+            turn: None,
             pins: Vec::new(),
-            replication: None,
-            pack_permit: None,
-            update_permit: None,
             assumed_settings: None,
-            fast_forwards: HashSet::default(),
+            pushed_pack: None,
         };
         let mut seen_names = HashSet::default();
         let repeated_names: HashSet<_> = updates
@@ -300,15 +268,6 @@ impl<'a> Push<'a> {
                 .collect(),
         );
         Ok(push)
-    }
-
-    /// Adds commands on internal registers, whose results follow the others.
-    fn add_commands(&mut self, commands: Vec<Command>) {
-        self.size += commands.iter().map(|command| estimate_size(&command.name, None)).sum::<usize>();
-        for command in commands {
-            self.commands.push((self.results.len(), command));
-            self.results.push(Ok(()));
-        }
     }
 
     /// Fails the commands at the given indexes of `commands`, and all others too if the push is atomic.
@@ -374,8 +333,8 @@ impl<'a> Push<'a> {
             true => [Selector::Prefix("".into())].into_iter().collect(),
             false => self.commands.iter().map(|(_, command)| Selector::Name(command.name.clone())).collect(),
         };
-        // Nothing has been proposed yet, so another replica can take the push.
-        let waits_while_lagging = self.repository.waits_while_lagging();
+        // Nothing has been proposed yet, so another replica can take the push unless it has a spooled pack.
+        let waits_while_lagging = self.repository.has_full_barrier || self.repository.waits_while_lagging();
         self.repository
             .run_read(selectors, &[], ReadOptions { waits_while_lagging, is_deferrable: false })
             .await?;
@@ -384,94 +343,75 @@ impl<'a> Push<'a> {
         Ok(())
     }
 
-    async fn run_to_end(&mut self, pack: Option<PushedPack>) -> Result<()> {
-        match self.run_steps(pack).await {
-            Err(Error::NoQuorum(_)) if self.repository.has_left_seat() => Err(Error::Moved),
-            result => result,
-        }
-    }
-
-    async fn run_steps(&mut self, pack: Option<PushedPack>) -> Result<()> {
+    async fn run_steps(&mut self, pack: Option<PackData>) -> Result<()> {
         let repository = self.repository;
-        let is_small = !matches!(pack, Some(PushedPack { data: PackData::File(_), .. }));
+        let is_small = !matches!(pack, Some(PackData::File(_)));
         // The default branch may be that of an earlier repository with this name.
         if self.results.contains(&Err(RefError::DeletesDefaultBranch)) {
             self.run_barrier(false).await?;
         }
-        self.ref_permit = loop {
+        self.turn = loop {
             if self.check_commands().await? {
-                let ref_permit = match &self.commands[..] {
+                let turn = match &self.commands[..] {
                     [(_, command), others @ ..] if is_small && others.iter().all(is_internal) => {
-                        Some(repository.handle.admission.acquire_ref_permit(&command.name).await?)
+                        Some(repository.handle.admission.wait_for_turn(&command.name).await?)
                     }
                     _ => None,
                 };
                 if self.check_commands().await? {
-                    break ref_permit;
+                    break turn;
                 }
             }
             self.run_barrier(false).await?;
         };
-        let pack_size =
-            if let Some(PushedPack { data: PackData::Memory(bytes), .. }) = &pack { bytes.len() } else { 0 };
-        let push_bytes = &repository.repositories.context.shares.push_bytes;
-        let _permit = match is_small {
-            true => Some(push_bytes.acquire_permit(self.get_flow(), PUSH_OVERHEAD_BYTES + pack_size).await?),
+        let _permit =
+            if is_small { Some(repository.handle.admission.wait_for_capacity().await?) } else { None };
+        let share = match is_small && repository.repositories.has_contention.load(Ordering::Relaxed) {
+            true => Some(repository.handle.admission.wait_for_share().await?),
             false => None,
         };
-        let replication = match pack {
-            Some(pack) if !self.commands.is_empty() => {
-                self.admit_pack(&pack.data).await?;
-                self.store_pack(pack).await?
-            }
-            _ => self.replication.take().unwrap_or(Replication::Attachment(Bytes::new())),
+        let attachment = match pack {
+            Some(data) if !self.commands.is_empty() => self.store_pack(data).await?,
+            _ => Some(Bytes::new()),
         };
         self.resolve_new_values().await?;
-        let attachment = match replication {
-            Replication::Attachment(attachment) => attachment,
-            Replication::Stream(..) if self.commands.is_empty() => Bytes::new(),
-            Replication::Stream(streamed) => {
-                let (stream, pack) = *streamed;
-                Box::pin(stream.finish_pack(pack)).await?;
-                Bytes::new()
-            }
-        };
-        self.commit_commands(attachment).await
+        if attachment.is_none() && !self.commands.is_empty() {
+            let (wants, mut haves) =
+                (self.list_oids(|command| &command.new), self.list_oids(|command| &command.expected));
+            haves.extend(self.pushed_pack.iter().flat_map(|pack| &pack.prerequisites));
+            repository.repositories.replicas.replicate_objects(&repository.handle, wants, haves).await?;
+        }
+        self.commit_commands(attachment.unwrap_or_default()).await?;
+        if let Some(share) = share.filter(|_| !self.commands.is_empty()) {
+            share.record_commit(Instant::now());
+        }
+        Ok(())
     }
 
-    /// The backlog that a returning node proxies must not delay this node's own clients.
-    fn get_flow(&self) -> Flow {
-        Flow::new((self.repository.get_name(), self.repository.hop_count > 0), RequestClass::Write)
-    }
-
-    fn list_new_oids(&self) -> Vec<ObjectId> {
-        self.commands.iter().filter_map(|(_, command)| command.new.as_ref()?.get_oid()).collect()
-    }
-
-    fn compute_growth(&self) -> usize {
-        self.commands.iter().map(|(_, command)| command.compute_max_growth()).sum()
+    fn list_oids(&self, get_value: fn(&Command) -> &Option<Value>) -> Vec<ObjectId> {
+        self.commands.iter().filter_map(|(_, command)| get_value(command).as_ref()?.get_oid()).collect()
     }
 
     async fn commit_commands(&mut self, attachment: Bytes) -> Result<()> {
-        let _timer = start_phase(Phase::Commit);
         let Repository { repositories, handle, proxied_write, .. } = self.repository;
         let (context, mut superseded_count) = (&repositories.context, 0);
         if self.commands.is_empty() {
             return Ok(());
         }
-        let permit = match self.update_permit.take() {
-            Some(permit) => permit,
-            None => self.repository.admit_update(self.size, self.compute_growth()).await?,
-        };
+        let growth = self.commands.iter().map(|(_, command)| command.compute_max_growth()).sum();
+        let permit = self.repository.admit_update(self.size, growth).await?;
         self.check_scope_limit().await?;
         let build_lock_error =
             || Error::Overloaded("another large update of the repository has taken the lock".into());
         while !self.commands.is_empty() {
             let registers = handle.get_registers();
             self.repository.check_root(&registers)?;
-            self.check_assumed_settings()?;
-            if !self.check_protection(&registers).await? {
-                continue;
+            if self
+                .assumed_settings
+                .as_ref()
+                .is_some_and(|assumed| *assumed != self.repository.get_settings())
+            {
+                return Err(Error::Moved);
             }
             if permit.has_lost_lock(&registers) {
                 return Err(build_lock_error());
@@ -482,11 +422,8 @@ impl<'a> Push<'a> {
                 self.reject_commands(vec![(self.commands.len() - 1, Rejection::Stale { actual: None })]);
                 continue;
             }
-            let mut request = UpdateRequest {
-                attachment: attachment.clone(),
-                annotation: self.repository.build_annotation(),
-                ..self.build_request(&registers)
-            };
+            let mut request =
+                UpdateRequest { attachment: attachment.clone(), ..self.build_request(&registers) };
             let proposer = context.ballot_clock.get_proposer();
             let id = TransactionId { proposer, counter: context.allocate_sequence().counter };
             request.commands.extend(permit.build_release_command());
@@ -496,10 +433,10 @@ impl<'a> Push<'a> {
             let claim = Claim { repository: handle.id.clone(), transaction };
             if let Some(write) = proxied_write {
                 let mut grant = repositories.claims.claim_transaction(*write, claim.clone());
-                match tokio::time::timeout(CLAIM_PERMIT_TIMEOUT, &mut grant).await {
+                match tokio::time::timeout(CLAIM_TURN_TIMEOUT, &mut grant).await {
                     Ok(result) => result?,
                     Err(_) => {
-                        self.ref_permit = None;
+                        self.turn = None;
                         grant.await?;
                     }
                 }

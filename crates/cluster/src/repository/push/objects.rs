@@ -1,31 +1,27 @@
 //! The objects of a push: validation and storage of its pack, and checks of the new ref values.
 
-use std::fs::File;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashSet;
-use refquorum_git::pack_stream::spool_manifest;
 use refquorum_git::{
-    Content, Error as GitError, IncompletePack, IndexedPack, Limits, ObjectKind, PackData, Reservation,
-    ShortagePolicy, try_index_pack,
+    Error as GitError, IncompletePack, Limits, ObjectKind, PackData, Reservation, ShortagePolicy,
+    try_index_pack,
 };
 use refquorum_replication::{Command, Value};
-use refquorum_scheduler::{Phase, start_phase};
 use refquorum_storage::{InsertError, Pin, SpaceUse, get_stored_size};
 use refquorum_types::{ObjectId, RefTarget};
 
 use super::{Push, RefError};
 use crate::object_transfer::attachment::encode_attachment;
-use crate::object_transfer::pack_stream::{PackStream, StreamedPack, load_if_logged};
+use crate::object_transfer::pushed_pack::PushedPack;
 use crate::{Error, Repository, Result};
 
 /// A pack up to this size travels with the Accept and shares the vote's fsync. A larger one would delay
-/// the small messages and log records behind it, so it goes to a file and in a [`PackStream`] to the replicas.
+/// the small messages and log records behind it, so it goes to a file and the replicas fetch it.
 pub const MAX_INLINE_PACK_SIZE: usize = 128 << 10;
-/// Each thread that resolves deltas is charged for the largest object, so a small budget allows fewer.
-const BUDGET_PER_IMPORT_THREAD: u64 = 512 << 20;
 /// An update of more refs reads its objects on a blocking thread.
 const MAX_INLINE_UPDATE_COUNT: usize = 16;
 /// A pack that inflates to more is validated on the blocking pool, so that it cannot stall an async worker.
@@ -38,23 +34,11 @@ const MAX_REVALIDATION_COUNT: usize = 4;
 /// Bounds the oids of one request to the peers.
 const MAX_REQUESTED_OID_COUNT: usize = 1 << 16;
 
-/// The objects of an update.
-pub struct PushedPack {
-    pub data: PackData,
-    /// The result of [`Repository::stream_upload`] for the file of `data`.
-    pub stream: Option<PackStream>,
-}
-
-impl From<PackData> for PushedPack {
-    fn from(data: PackData) -> Self {
-        Self { data, stream: None }
-    }
-}
-
-/// How the other replicas get a stored pack.
-pub(super) enum Replication {
-    Attachment(Bytes),
-    Stream(Box<(PackStream, StreamedPack)>),
+struct StoredPack {
+    pin: Pin,
+    /// The attachment of the Accept, if the pack is small.
+    attachment: Option<Bytes>,
+    pushed_pack: Option<Arc<PushedPack>>,
 }
 
 impl Repository {
@@ -67,77 +51,35 @@ impl Repository {
         Ok(storage.get_object_usage(&self.handle.id)?.stored_bytes)
     }
 
-    /// Starts to send `file` to the other replicas while an upload fills it, unless too many uploads are streamed.
-    pub fn stream_upload(&self, file: File) -> Option<PackStream> {
-        PackStream::start_upload(&self.repositories.transfer, &self.handle.id, file)
-    }
-
-    pub(super) fn validate_pack(
+    /// Validates and stores a pack. A large one is offered to the replicas that request `new_oids`.
+    fn store_pack(
         &self,
         data: PackData,
         max_inflated_size: u64,
+        new_oids: &[ObjectId],
         reservation: &Reservation,
-    ) -> Result<Result<IndexedPack, IncompletePack>, GitError> {
+    ) -> Result<Result<StoredPack, IncompletePack>, GitError> {
         self.repositories.context.counters.validated_packs.inc();
-        let mut limits = Limits {
+        let limits = Limits {
             max_inflated_size,
             allows_unordered_trees: self.allows_unordered_trees,
-            has_deep_stored_trees: self.get_settings().has_deep_trees,
             ..self.repositories.transfer.pack_limits.clone()
         };
-        // Only an import sets this flag.
-        if self.allows_unordered_trees {
-            let config = &self.repositories.context.config;
-            let max_count = (config.limits.memory_budget / BUDGET_PER_IMPORT_THREAD) as usize;
-            limits.thread_count = config.worker_threads.min(max_count).max(limits.thread_count);
-        }
-        try_index_pack(data, &self.get_reader().with_reservation(reservation), &limits)
-    }
-
-    fn insert_pack(
-        &self,
-        pack: IndexedPack,
-        stream: Option<PackStream>,
-        new_oids: &[ObjectId],
-    ) -> Result<(Pin, Replication), GitError> {
-        let replication = self.prepare_replication(&pack, stream, new_oids)?;
-        Ok((self.insert_locally(pack)?, replication))
-    }
-
-    pub(super) fn prepare_replication(
-        &self,
-        pack: &IndexedPack,
-        stream: Option<PackStream>,
-        new_oids: &[ObjectId],
-    ) -> Result<Replication, GitError> {
-        let transfer = &self.repositories.transfer;
-        let attachment = match stream {
-            _ if pack.manifest.entries.is_empty() => Some(Bytes::new()),
-            Some(_) => None,
-            None => encode_attachment(pack),
+        let pack = match try_index_pack(data, &self.get_reader().with_reservation(reservation), &limits)? {
+            Ok(pack) => pack,
+            Err(incomplete_pack) => return Ok(Err(incomplete_pack)),
         };
-        Ok(match attachment {
-            Some(attachment) => Replication::Attachment(attachment),
-            None => {
-                let stream = stream.unwrap_or_else(|| PackStream::from_repository(transfer, &self.handle.id));
-                let manifest = spool_manifest(&pack.manifest, &transfer.pack_limits.temporary_directory)?;
-                let data = Content::open_pack(&pack.data)?;
-                let new_oids: HashSet<_> = new_oids.iter().collect();
-                let oids = pack.manifest.entries.iter().map(|entry| entry.oid);
-                let tips = oids.filter(|oid| new_oids.contains(oid)).collect();
-                Replication::Stream(Box::new((stream, StreamedPack { data, manifest, tips })))
-            }
-        })
-    }
-
-    pub(super) fn insert_locally(&self, pack: IndexedPack) -> Result<Pin, GitError> {
         if let size @ 1.. = get_stored_size(&pack) {
             let get_use = |growth_bytes| SpaceUse::PushedObjects { growth_bytes };
             let check_space = |space| self.handle.objects.check_growth(space, size, size, get_use);
             self.repositories.transfer.check_peer_space(self.handle.id.group, check_space)?;
         }
+        let attachment =
+            if pack.manifest.entries.is_empty() { Some(Bytes::new()) } else { encode_attachment(&pack) };
+        let pushed_pack =
+            self.repositories.transfer.pushed_packs.register_pack(&self.handle.id, &pack, new_oids)?;
         match self.handle.objects.insert_pushed_pack(pack, self.get_settings().max_stored_size) {
-            Ok(pin) => Ok(pin),
+            Ok(pin) => Ok(Ok(StoredPack { pin, attachment, pushed_pack })),
             Err(InsertError::MissingPrerequisites(oids)) => Err(GitError::MissingObject { oid: oids[0] }),
             Err(InsertError::SizeLimit { size, limit }) => {
                 Err(GitError::LimitExceeded { name: MAX_STORED_SIZE_NAME, limit, actual: size })
@@ -157,27 +99,24 @@ impl Repository {
 }
 
 impl Push<'_> {
-    pub(super) async fn store_pack(
-        &mut self,
-        PushedPack { data, stream }: PushedPack,
-    ) -> Result<Replication> {
-        let _timer = start_phase(Phase::Validation);
-        self.assumed_settings = Some(self.repository.get_settings());
+    /// Returns the attachment of the Accept, if the pack is small.
+    pub(super) async fn store_pack(&mut self, data: PackData) -> Result<Option<Bytes>> {
         let mut inline_result = None;
         if let PackData::Memory(bytes) = &data
             && bytes.len() <= MAX_INLINE_PACK_SIZE
         {
+            let _permit = self.repository.handle.admission.wait_for_worker().await;
             let reservation =
                 self.repository.repositories.context.memory_budget.create_reservation(ShortagePolicy::Fail);
-            let pack = self.repository.validate_pack(
+            let settings = self.repository.get_settings();
+            match self.repository.store_pack(
                 PackData::Memory(bytes.clone()),
                 MAX_INLINE_INFLATED_SIZE,
+                &[],
                 &reservation,
-            );
-            match pack.and_then(|pack| {
-                pack.ok().map(|pack| self.repository.insert_pack(pack, None, &[])).transpose()
-            }) {
-                Err(
+            ) {
+                Ok(Err(_))
+                | Err(
                     GitError::MissingObject { .. }
                     | GitError::MemoryShortage { .. }
                     | GitError::LimitExceeded {
@@ -188,90 +127,33 @@ impl Push<'_> {
                 Err(GitError::Io(error)) if error.kind() == io::ErrorKind::StorageFull => {
                     return Err(self.refuse_or_forward(error));
                 }
-                result => inline_result = result?,
+                result => (inline_result, self.assumed_settings) = (result?.ok(), Some(settings)),
             }
         }
-        let (pin, replication) = match inline_result {
+        let StoredPack { pin, attachment, pushed_pack } = match inline_result {
             Some(stored) => stored,
-            None => Box::pin(self.complete_and_store_pack(data, stream)).await?,
+            None => Box::pin(self.complete_and_store_pack(data)).await?,
         };
         self.pins.push(pin);
-        Ok(replication)
+        self.pushed_pack = pushed_pack;
+        Ok(attachment)
     }
 
-    /// Stores a pack on the blocking pool.
-    async fn complete_and_store_pack(
-        &mut self,
-        data: PackData,
-        stream: Option<PackStream>,
-    ) -> Result<(Pin, Replication)> {
-        let (repository, context) = (self.repository.clone(), &self.repository.repositories.context);
-        // The upload may have begun under an earlier repository with this name.
-        let stream = stream.filter(|stream| *stream.get_repository() == repository.handle.id);
-        let writeback = match &data {
-            PackData::Memory(_) => None,
-            PackData::File(file) => {
-                let (transfer, file) =
-                    (repository.repositories.transfer.clone(), file.as_file().try_clone()?);
-                Some(context.run_blocking(move || transfer.write_back_pack(&file)))
-            }
-        };
-        let (pack, reservation) = self.complete_pack(data).await?;
-        if let Some(writeback) = writeback {
-            writeback.await?;
+    /// Stores a pack on the blocking pool. It may depend on any value that a peer retains.
+    async fn complete_and_store_pack(&mut self, mut data: PackData) -> Result<StoredPack> {
+        if !self.has_full_barrier {
+            self.run_barrier(true).await?;
         }
-        let new_oids = self.list_new_oids();
-        let insert_pack = move || (repository.insert_pack(pack, stream, &new_oids), reservation);
-        let (result, _reservation) = context.run_blocking(insert_pack).await;
-        if let Err(GitError::LimitExceeded { name: MAX_STORED_SIZE_NAME, .. }) = result {
-            self.run_barrier(false).await?;
-            self.check_assumed_settings()?;
-        }
-        Ok(result?)
-    }
-
-    /// Fails with [`Error::Moved`], so that the push starts again, if the settings have changed since its pack was checked.
-    pub(super) fn check_assumed_settings(&self) -> Result<()> {
-        match &self.assumed_settings {
-            Some(assumed) if *assumed != self.repository.get_settings() => Err(Error::Moved),
-            _ => Ok(()),
-        }
-    }
-
-    /// Validates a pack on the blocking pool. It may depend on any value that a peer retains.
-    async fn complete_pack(&mut self, mut data: PackData) -> Result<(IndexedPack, Reservation)> {
-        let repositories = &self.repository.repositories;
-        for _ in 0..=MAX_REVALIDATION_COUNT + 1 {
+        let Repository { repositories, handle, .. } = self.repository;
+        for _ in 0..=MAX_REVALIDATION_COUNT {
             let reservation =
                 repositories.context.memory_budget.create_reservation(ShortagePolicy::WaitOrFail);
-            reservation.hold_while_small(
-                repositories.context.shares.threads.acquire_permit(self.get_flow(), 1).await?,
-            );
-            let repository = self.repository.clone();
-            let validate_pack = move || {
-                let data = match data {
-                    PackData::File(file) => load_if_logged(file, &reservation)?,
-                    data => data,
-                };
-                let pack_size = data.get_size()?;
-                let result = match repository.validate_pack(data, u64::MAX, &reservation)? {
-                    Ok(pack) => repository.handle.objects.pin_prerequisites(pack, pack_size)?,
-                    Err(incomplete_pack) => Err(incomplete_pack),
-                };
-                Ok::<_, GitError>(result.map(|(pack, pin)| (pack, pin, reservation)))
-            };
-            data = match repositories.context.run_blocking(validate_pack).await? {
-                Ok((pack, pin, reservation)) => {
-                    self.pins.push(pin);
-                    return Ok((pack, reservation));
-                }
-                Err(incomplete_pack) if self.has_full_barrier => {
-                    self.fetch_prerequisites(incomplete_pack).await?
-                }
-                Err(incomplete_pack) => {
-                    self.run_barrier(true).await?;
-                    incomplete_pack.data
-                }
+            reservation.hold_while_small(handle.admission.validation_threads.clone().acquire_owned().await);
+            let (repository, new_oids) = (self.repository.clone(), self.list_oids(|command| &command.new));
+            let store_pack = move || repository.store_pack(data, u64::MAX, &new_oids, &reservation);
+            data = match repositories.context.run_blocking(store_pack).await? {
+                Ok(stored_pack) => return Ok(stored_pack),
+                Err(incomplete_pack) => self.fetch_prerequisites(incomplete_pack).await?,
             };
         }
         Err(Error::Overloaded(format!(
@@ -282,7 +164,7 @@ impl Push<'_> {
     /// Copies and pins what `pack` depends on. Fails if no replica retains any of its missing objects.
     async fn fetch_prerequisites(&mut self, pack: IncompletePack) -> Result<PackData> {
         // The push is probably invalid, so the other pushes of its ref must not wait for the peers' answers.
-        self.ref_permit = None;
+        self.turn = None;
         // The commits usually reach all other objects, and their transfer omits what this replica has.
         let (missing_oids, mut has_new_objects) = ([pack.missing_oid], false);
         let groups = [&pack.commit_oids[..], &pack.other_oids, &missing_oids];
@@ -323,9 +205,8 @@ impl Push<'_> {
 
     /// Pins the new objects, checks their kinds, and adds the peeled targets of tags.
     pub(super) async fn resolve_new_values(&mut self) -> Result<()> {
-        let _timer = start_phase(Phase::Validation);
         let get_new_oid = |(_, command): &(usize, Command)| command.new.as_ref()?.get_oid();
-        let oids = self.list_new_oids();
+        let oids: Vec<ObjectId> = self.commands.iter().filter_map(get_new_oid).collect();
         if !oids.is_empty()
             && let Err(error) = self.check_space_for_refs()
         {
@@ -339,7 +220,7 @@ impl Push<'_> {
         }
         if !pin.is_complete() {
             // The push is probably invalid, so the other pushes of its ref must not wait for the peers' answers.
-            self.ref_permit = None;
+            self.turn = None;
             let retained_pin = Box::pin(self.repository.pin_retained_objects(&oids)).await?;
             self.pins.push(std::mem::replace(&mut pin, retained_pin));
         }

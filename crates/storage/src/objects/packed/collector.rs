@@ -2,10 +2,6 @@
 //!
 //! The trace stops at the segments whose tips a root reaches. The other packs are then rewritten one at a time,
 //! youngest first, so that the remaining objects are closed under links and delta bases after each.
-//!
-//! A collection of a busy repository takes days, so packing continues between its steps. That never merges a pack that
-//! has marks. A new segment depends on none of them. A new branch pack has objects that the object table or a pin covers, and
-//! its writer reports each delta base as a root. Whatever else adds objects must pin them or hold `collection_lock`.
 
 use std::io;
 use std::sync::atomic::Ordering;
@@ -19,76 +15,58 @@ use super::MaintenanceSource;
 use super::marks::{PackMarks, Phase};
 use super::writer::{ManifestUpdate, update_locators};
 use crate::SpaceUse;
+use crate::objects::census::Census;
 use crate::objects::collector::{CollectionResult, PACED_GROWTH_DIVISOR};
-use crate::objects::object_table::ObjectTable;
-use crate::objects::{ObjectStore, OidSet, RootSource, convert_git_error};
+use crate::objects::{ObjectStore, OidSet, convert_git_error};
 use crate::pacing::Urgency;
-use crate::scheduler::YieldableGuard;
-
-/// Packing can run after the trace of this many roots.
-const ROOTS_PER_STEP: usize = 256;
 
 struct PackCollection<'a> {
     source: &'a MaintenanceSource<'a>,
     packed_roots: &'a Mutex<OidSet>,
     reachable: ReachableSet<PackMarks<'a>>,
-    urgency: Urgency,
 }
 
 impl ObjectStore {
-    /// `guard` is that of `maintenance_lock`. The caller tracks the pins, and clears `collected_packs` afterwards.
+    /// The caller holds `maintenance_lock`, and has tracked `untraced_pack_roots` since before it listed `roots`.
     pub(in crate::objects) fn collect_packs(
         &self,
-        roots: &dyn RootSource,
+        roots: &[ObjectId],
         urgency: Urgency,
-        guard: &mut YieldableGuard<'_>,
         result: &mut CollectionResult,
     ) -> io::Result<()> {
         let (mut source, packs) = (MaintenanceSource::new(self, urgency), self.load_packs()?);
+        source.packed_roots = Some(Mutex::default());
         let object_count = self.engine.index.get_object_usage(&self.repository)?.branch_packs.object_count;
         source.pacer = source.pacer.expire_after(object_count / PACED_GROWTH_DIVISOR);
-        let (current_roots, mut start_index) = (roots.list_current_roots()?, 0);
-        if packs.manifest.count_segments() > 0
-            && let Some(&tip) = current_roots.first()
-            && source.find_entry(&tip)?.is_some_and(|entry| entry.header.kind == ObjectKind::Commit)
+        let mut start_index = 0;
+        if let Some(root) = roots.first()
+            && source.find_entry(root)?.is_some_and(|entry| entry.header.kind == ObjectKind::Commit)
+            && packs.manifest.count_segments() > 0
         {
-            let commits = UnpackedCommits::list_commits(&source.get_reader(), &*packs, tip);
+            let commits = UnpackedCommits::list_commits(&source.get_reader(), &*packs, *root);
             start_index = commits.map_err(convert_git_error)?.segment_count;
         }
         if start_index == packs.count_packs() {
             return Ok(());
         }
-        *self.collected_packs.lock() =
-            packs.manifest.packs[start_index..].iter().map(|pack| pack.data.number).collect();
-        source.packed_roots = Some(Mutex::default());
         self.engine.block_until_all_indexed()?;
-        let object_table = ObjectTable::scan_store(self, &source.pacer)?;
+        let census = Census::scan_store(self, &source.pacer)?;
         let mut collection = PackCollection {
             source: &source,
             packed_roots: source.packed_roots.as_ref().expect("it was set above"),
-            reachable: ReachableSet::from_marks(PackMarks::new(&source, packs, start_index, &object_table)),
-            urgency,
+            reachable: ReachableSet::from_marks(PackMarks::new(&source, packs, start_index, &census)),
         };
-        let mut mark_page = |page: &[ObjectId]| {
-            page.chunks(ROOTS_PER_STEP).try_for_each(|roots| {
-                collection.mark_roots(roots.iter().copied())?;
-                collection.yield_to_packing(guard)
-            })
-        };
-        mark_page(&current_roots)?;
-        roots.visit_retained_roots(&mut mark_page)?;
+        collection.mark_roots(roots.iter().copied())?;
         let oids = (urgency != Urgency::Background).then(OidSet::default);
         collection.reachable.get_marks_mut().phase = Phase::Pins { marked_count: 0, oids };
-        collection.protect_young_tier(&object_table)?;
-        while let PackMarks { start_index, end_index, .. } = *collection.reachable.get_marks()
-            && start_index < end_index
-        {
-            let removed_count = collection.sweep_pack(end_index - 1)?;
+        collection.protect_young_tier(&census)?;
+        let marks = collection.reachable.get_marks();
+        for pack_index in (marks.start_index..marks.end_index).rev() {
+            let removed_count = collection.sweep_pack(pack_index)?;
             result.removed_count += removed_count;
             self.engine.removed_object_count.fetch_add(removed_count, Ordering::Relaxed);
             let marks = collection.reachable.get_marks_mut();
-            (marks.packs, marks.end_index) = (self.load_packs()?, end_index - 1);
-            collection.yield_to_packing(guard)?;
+            (marks.packs, marks.end_index) = (self.load_packs()?, pack_index);
         }
         collection.reachable.get_marks().check_lookups()?;
         if let Phase::Pins { marked_count: 1.., oids } = &mut collection.reachable.get_marks_mut().phase {
@@ -100,16 +78,6 @@ impl ObjectStore {
 }
 
 impl PackCollection<'_> {
-    /// Keeps the lock while a segment may be garbage, because the next segment would depend on it.
-    fn yield_to_packing(&mut self, guard: &mut YieldableGuard<'_>) -> io::Result<()> {
-        let marks = self.reachable.get_marks_mut();
-        if !(marks.packs.manifest.count_segments()..marks.end_index).contains(&marks.start_index) {
-            return Ok(());
-        }
-        guard.yield_lock();
-        marks.follow_manifest(self.source.store.load_packs()?)
-    }
-
     fn mark_roots(&mut self, roots: impl IntoIterator<Item = ObjectId>) -> io::Result<()> {
         roots.into_iter().try_for_each(|root| {
             self.source.pace_step()?;
@@ -117,12 +85,12 @@ impl PackCollection<'_> {
         })
     }
 
-    /// Marks what the objects of `object_table` reach, and stores those whole whose base is packed garbage. The pin of its
+    /// Marks what the objects of `census` reach, and stores those whole whose base is packed garbage. The pin of its
     /// insertion covers the links and the base of a newer object.
-    fn protect_young_tier(&mut self, object_table: &ObjectTable) -> io::Result<()> {
+    fn protect_young_tier(&mut self, census: &Census) -> io::Result<()> {
         let (source, mut deltas) = (self.source, Vec::new());
-        for rank in 0..object_table.count_objects() {
-            let entry = object_table.entries.read_entry(rank)?;
+        for rank in 0..census.count_objects() {
+            let entry = census.entries.read_entry(rank)?;
             self.mark_roots([entry.oid])?;
             let base = entry.header.delta.map(|delta| delta.base);
             deltas.extend(
@@ -169,7 +137,7 @@ impl PackCollection<'_> {
         // The objects that are revived during a write go into a further pack. Each repetition shrinks the garbage.
         loop {
             if plan.get_size().object_count > 0 || !replaced.is_empty() {
-                let pack = update.write_pack(&self.source.get_reader(), plan, None, pack_index, |found| {
+                let pack = update.write_pack(plan, None, pack_index, |found| {
                     self.reachable.get_marks().is_marked(found)
                 })?;
                 let end_index = replaced.start + pack.iter().len();
@@ -187,8 +155,8 @@ impl PackCollection<'_> {
         update_locators(self.source).map(|()| removed_count)
     }
 
-    /// Returns the marked entries of a pack, and the number of the others. Only a requested collection spends a lookup
-    /// on each to exclude the duplicates. Returns `None` if all entries and their bases are marked.
+    /// Returns the marked entries of a pack, and the number of other objects that no older pack has. Returns `None` if
+    /// all entries and their bases are marked.
     fn plan_rewrite(&self, pack_index: usize) -> io::Result<Option<(PackPlan, u64)>> {
         let marks = self.reachable.get_marks();
         let (mut plan, mut removed_count, mut needs_rewrite) = (PackPlan::default(), 0, false);
@@ -202,52 +170,10 @@ impl PackCollection<'_> {
                 plan.add_entry(found.entry);
             } else {
                 needs_rewrite = true;
-                removed_count += u64::from(
-                    self.urgency == Urgency::Background
-                        || marks.packs.find_oldest_entry(&found.entry.oid, pack_index)?.is_none(),
-                );
+                removed_count +=
+                    u64::from(marks.packs.find_oldest_entry(&found.entry.oid, pack_index)?.is_none());
             }
         }
         Ok(needs_rewrite.then_some((plan, removed_count)))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use refquorum_git::{CacheKey, Limits, ObjectCache, ObjectReader, PackData, PackWriter, index_pack};
-    use refquorum_types::{ObjectFormat, RepositoryId};
-
-    use super::*;
-    use crate::scheduler::sleep_thread;
-    use crate::{Storage, StorageOptions};
-
-    #[test]
-    fn keeps_garbage_that_is_pinned_while_the_commit_waits_for_the_lock_of_the_manifest() {
-        let directory = tempfile::tempdir().unwrap();
-        let mut options = StorageOptions::new(directory.path());
-        options.packing.min_size.object_count = 1;
-        let storage = Storage::open_directory(options).unwrap();
-        let (store, mut writer) =
-            (storage.open_objects(&RepositoryId::SYSTEM), PackWriter::new(ObjectFormat::Sha1));
-        (0..3).for_each(|content| _ = writer.add_object(ObjectKind::Blob, &[content]));
-        let (data, cache) = (PackData::Memory(writer.finish_pack().unwrap().into()), ObjectCache::new(0));
-        let pack =
-            index_pack(data, &ObjectReader::new(&*store, &cache, CacheKey(0)), &Limits::default()).unwrap();
-        let oids: Vec<_> = pack.manifest.entries.iter().map(|entry| entry.oid).collect();
-        store.insert_pack(pack).unwrap();
-        store.pack_objects(None).unwrap();
-
-        let lookup_guard = store.packs.read();
-        let removed_count = std::thread::scope(|scope| {
-            let collector = scope.spawn(|| storage.collect_garbage(&store.repository, || Ok(vec![oids[0]])));
-            // A waiting writer excludes new readers.
-            while store.packs.try_read().is_some() && !collector.is_finished() {
-                sleep_thread(std::time::Duration::from_millis(1));
-            }
-            let _pin = store.register_pin([oids[1]].into());
-            drop(lookup_guard);
-            collector.join().unwrap().unwrap()
-        });
-        assert_eq!((removed_count, store.find_missing(&oids).unwrap()), (1, vec![oids[2]]));
     }
 }

@@ -4,15 +4,14 @@ use std::cell::OnceCell;
 use std::io;
 use std::sync::Arc;
 
-use foldhash::HashMap;
 use refquorum_git::{MarkSet, StoredEntry};
 use refquorum_types::ObjectId;
 
 use super::MaintenanceSource;
 use crate::objects::OidSet;
-use crate::objects::object_table::{Marks, ObjectTable};
+use crate::objects::census::{Census, Marks};
 use crate::objects::spooled_bitmap::SpooledBitmap;
-use crate::packs::{PackRecord, PackSet, PackedEntry};
+use crate::packs::{PackSet, PackedEntry};
 
 /// The memory for marks, which holds those of about 25 million objects.
 const MAX_BITMAP_MEMORY_BYTES: usize = 8 << 20;
@@ -20,15 +19,15 @@ const MAX_BITMAP_MEMORY_BYTES: usize = 8 << 20;
 /// Of duplicates, only the oldest gets a mark.
 pub(super) struct PackMarks<'a> {
     source: &'a MaintenanceSource<'a>,
-    /// The current packs. Those in `start_index..end_index` are the same as at the start of the collection.
+    /// The current packs. Those before `end_index` are the same as at the start of the collection.
     pub packs: Arc<PackSet>,
     /// The objects of the packs outside `start_index..end_index` count as marked.
     pub start_index: usize,
     pub end_index: usize,
     pub young: Marks<'a>,
     bitmap: SpooledBitmap,
-    /// The first bit of each pack, by its data file.
-    first_bits: HashMap<u64, u64>,
+    /// The first bit of each pack.
+    first_bits: Vec<u64>,
     pub phase: Phase,
     /// The entries of the last pack before `end_index` that [`Phase::Pins`] has marked.
     pub revived_entries: Vec<StoredEntry>,
@@ -48,20 +47,26 @@ impl<'a> PackMarks<'a> {
         source: &'a MaintenanceSource<'a>,
         packs: Arc<PackSet>,
         start_index: usize,
-        object_table: &'a ObjectTable,
+        census: &'a Census,
     ) -> Self {
         let mut bit_count = 0;
-        let allocate_bits = |pack: &PackRecord| {
-            bit_count += pack.count_positions();
-            (pack.data.number, bit_count - pack.count_positions())
+        let allocate_bits = |count: u64| {
+            bit_count += count;
+            bit_count - count
         };
         Self {
             source,
-            first_bits: packs.manifest.packs[start_index..].iter().map(allocate_bits).collect(),
+            first_bits: packs
+                .manifest
+                .packs
+                .iter()
+                .map(|pack| pack.count_positions())
+                .map(allocate_bits)
+                .collect(),
             start_index,
             end_index: packs.count_packs(),
             packs,
-            young: Marks::new(object_table),
+            young: Marks::new(census),
             bitmap: SpooledBitmap::new(source.store.engine.directory.spool.clone(), MAX_BITMAP_MEMORY_BYTES),
             phase: Phase::Roots,
             revived_entries: Vec::new(),
@@ -69,44 +74,21 @@ impl<'a> PackMarks<'a> {
         }
     }
 
-    /// Adopts the packs that other maintenance has left. Fails if a repair or a removal has replaced one with marks.
-    pub fn follow_manifest(&mut self, packs: Arc<PackSet>) -> io::Result<()> {
-        if Arc::ptr_eq(&packs, &self.packs) {
-            return Ok(());
-        }
-        let marked_packs = &self.packs.manifest.packs[self.start_index..self.end_index];
-        let get_files = |pack: &PackRecord| (pack.data, pack.index);
-        let start_index = packs.find_pack_index(marked_packs[0].data.number).filter(|index| {
-            let current_packs = packs.manifest.packs[*index..].iter().take(marked_packs.len());
-            current_packs.map(get_files).eq(marked_packs.iter().map(get_files))
-        });
-        let start_index = start_index
-            .ok_or_else(|| io::Error::other("a pack was repaired or removed during its collection"))?;
-        (self.start_index, self.end_index) = (start_index, start_index + marked_packs.len());
-        self.packs = packs;
-        Ok(())
-    }
-
-    /// An object of the object table keeps its mark there when it moves to a new branch pack.
-    fn find_traced_entry(&self, oid: &ObjectId) -> io::Result<Option<PackedEntry>> {
-        Ok(self.source.find_packed_entry(&self.packs, oid)?.filter(|found| found.pack_index < self.end_index))
-    }
-
     pub fn is_marked(&self, found: &PackedEntry) -> io::Result<bool> {
         if !(self.start_index..self.end_index).contains(&found.pack_index) {
             return Ok(true);
         }
-        self.bitmap.get_bit(self.first_bits[&found.entry.file] + found.position)
+        self.bitmap.get_bit(self.first_bits[found.pack_index] + found.position)
     }
 
     /// Fails if any lookup has failed. The marks are then incomplete, so nothing may be deleted.
     pub fn check_lookups(&self) -> io::Result<()> {
-        self.young.object_table.check_lookups()?;
+        self.young.census.check_lookups()?;
         self.error.get().map_or(Ok(()), |error| Err(io::Error::new(error.kind(), error.to_string())))
     }
 
     fn mark_object(&mut self, oid: ObjectId) -> io::Result<bool> {
-        let Some(found) = self.find_traced_entry(&oid)? else {
+        let Some(found) = self.source.find_packed_entry(&self.packs, &oid)? else {
             return Ok(self.young.insert_mark(oid));
         };
         if self.is_marked(&found)? {
@@ -124,7 +106,7 @@ impl<'a> PackMarks<'a> {
                 oids.iter_mut().for_each(|oids| _ = oids.insert(oid));
             }
         }
-        self.bitmap.set_bit(self.first_bits[&found.entry.file] + found.position).map(|()| true)
+        self.bitmap.set_bit(self.first_bits[found.pack_index] + found.position).map(|()| true)
     }
 
     fn record_error(&self, result: io::Result<bool>) -> Option<bool> {
@@ -139,7 +121,7 @@ impl MarkSet for PackMarks<'_> {
     }
 
     fn contains_mark(&self, oid: &ObjectId) -> bool {
-        let result = self.find_traced_entry(oid).and_then(|found| match found {
+        let result = self.source.find_packed_entry(&self.packs, oid).and_then(|found| match found {
             Some(found) => self.is_marked(&found),
             None => Ok(self.young.contains_mark(oid)),
         });

@@ -2,30 +2,26 @@
 
 mod collector;
 mod copy;
-mod index_repair;
 mod marks;
 mod packing;
 mod repair;
-mod salvage;
 mod source;
 mod writer;
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use bytes::Bytes;
-pub use copy::{IncomingPack, InstalledPacks, OfferedPack, PackPart, ReceivedPack};
-use refquorum_git::StoredEntry;
-use refquorum_git::packed::{GraphBlock, PackedHistory, Segment};
+pub use copy::{InstalledPacks, OfferedPack, ReceivedPack};
+use refquorum_git::packed::{PackedHistory, Segment};
+use refquorum_git::{ObjectKind, StoredEntry};
 use refquorum_types::ObjectId;
 
 use self::source::MaintenanceSource;
 use super::{ObjectStore, Pin};
 use crate::index::keys::{Key, Table};
 use crate::packs::{Manifest, PackSet};
-use crate::record::{Header, Record};
+use crate::record::Header;
 
 /// The pin keeps the files of `packs` open when they are deleted.
 struct HistorySnapshot {
@@ -42,26 +38,13 @@ impl PackedHistory for HistorySnapshot {
         self.packs.find_entry(oid)
     }
 
-    fn visit_entries(
-        &self,
-        segment_index: usize,
-        spans: &[Range<u64>],
-        visit_entry: &mut dyn FnMut(&StoredEntry),
-    ) -> io::Result<()> {
-        self.packs.visit_entries(segment_index, spans, visit_entry)
-    }
-
-    fn read_graph_block(&self, segment_index: usize, block_index: u64) -> io::Result<GraphBlock> {
-        self.packs.read_graph_block(segment_index, block_index)
-    }
-
     fn copy_range(
         &self,
         segment_index: usize,
-        bytes: Range<u64>,
+        kind: ObjectKind,
         consume_chunk: &mut dyn FnMut(&[u8]) -> refquorum_git::Result<()>,
     ) -> refquorum_git::Result<()> {
-        self.packs.copy_range(segment_index, bytes, consume_chunk)
+        self.packs.copy_range(segment_index, kind, consume_chunk)
     }
 }
 
@@ -123,13 +106,12 @@ impl ObjectStore {
         old_files.retain(|file, _| !files.contains_key(file));
         let header =
             Header::ReplacePacks { repository: self.repository.clone(), manifest: packs.manifest.clone() };
-        let record = Record::new(&header, Bytes::new());
 
         let mut current_packs = self.packs.write();
         if !is_allowed()? {
             return Ok(false);
         }
-        let position = engine.log.append_record(record);
+        let position = engine.append_header(&header);
         *current_packs = Some(packs);
         old_packs.is_replaced.store(true, Ordering::SeqCst);
         drop(current_packs);

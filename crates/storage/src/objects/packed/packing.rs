@@ -8,14 +8,14 @@ use std::io;
 use std::ops::Range;
 
 use refquorum_git::packed::{PackPlan, PackSize, PackedHistory, UnpackedCommits};
-use refquorum_git::{EntrySource, ObjectKind, StoredEntry};
+use refquorum_git::{EntrySource, ObjectKind};
 use refquorum_types::{LogPosition, ObjectId, RefName, RepositoryId};
 
 use super::MaintenanceSource;
 use super::writer::{ManifestUpdate, update_locators};
 use crate::batch::to_unix_ms;
+use crate::objects::census::{Census, Marks};
 use crate::objects::garbage::Garbage;
-use crate::objects::object_table::{Marks, ObjectTable};
 use crate::objects::{ObjectStore, OidSet, convert_git_error};
 use crate::pacing::Urgency;
 use crate::record::Header;
@@ -33,11 +33,6 @@ impl Storage {
     /// Lists the repositories for which [`ObjectStore::run_due_packing`] has work. It does no I/O.
     pub fn list_due_packings(&self) -> Vec<RepositoryId> {
         self.engine.packing_queue.list_due_repositories()
-    }
-
-    /// Makes the packing of `repository` due now. It does no I/O.
-    pub fn request_packing(&self, repository: &RepositoryId) {
-        self.engine.packing_queue.request_complete_packing(repository);
     }
 }
 
@@ -57,24 +52,15 @@ impl ObjectStore {
         {
             return Ok(());
         }
-        // Pauses must not let the young tier outgrow a pack, or keep a collection from the lock for ever longer.
-        let remaining_count =
-            (1.0 - young_size.get_fraction(options.max_size)) * options.max_size.object_count as f64;
-        let mut source = MaintenanceSource::new(self, Urgency::Background);
-        source.pacer = source.pacer.expire_after(remaining_count.max(0.0) as u64);
-        let is_complete = self.engine.packing_queue.begin_packing(&self.repository);
-        self.run_packing(&source, default_branch, is_complete, Urgency::Background)
+        let urgency =
+            if young_size.reaches_limit(options.max_size) { Urgency::Requested } else { Urgency::Background };
+        self.run_packing(default_branch, self.engine.packing_queue.begin_packing(&self.repository), urgency)
     }
 
     /// Packs all objects now and without pauses, except for a remainder below the minimum size. Blocks.
     pub fn pack_objects(&self, default_branch: Option<(RefName, ObjectId)>) -> io::Result<()> {
         self.engine.block_until_all_indexed()?;
-        self.run_packing(
-            &MaintenanceSource::new(self, Urgency::Immediate),
-            default_branch,
-            true,
-            Urgency::Immediate,
-        )
+        self.run_packing(default_branch, true, Urgency::Immediate)
     }
 
     fn get_young_size(&self) -> io::Result<PackSize> {
@@ -83,12 +69,11 @@ impl ObjectStore {
 
     fn run_packing(
         &self,
-        source: &MaintenanceSource<'_>,
         default_branch: Option<(RefName, ObjectId)>,
         is_complete: bool,
         urgency: Urgency,
     ) -> io::Result<()> {
-        let options = &self.engine.options.packing;
+        let (source, options) = (&MaintenanceSource::new(self, urgency), &self.engine.options.packing);
         let is_young_tier_due = || {
             let size = self.get_young_size()?;
             io::Result::Ok(
@@ -106,11 +91,9 @@ impl ObjectStore {
             self.engine.packing_queue.request_complete_packing(&self.repository);
         } else if was_due && is_young_tier_due()? {
             self.pack_young_tier(source)?;
-            self.engine.packing_queue.record_branch_pack(&self.repository);
         }
         while self.merge_packs(source)? {}
-        let _guard = self.maintenance_lock.lock();
-        update_locators(source)
+        Ok(())
     }
 
     /// Appends segments up to `tip`, and returns their count. Unless `is_forced`, they must reach the
@@ -128,11 +111,7 @@ impl ObjectStore {
         loop {
             // A collection or a removal can run between two segments.
             let _guard = self.maintenance_lock.lock();
-            // An outdated tip in a collected pack would move garbage out of the reach of an erasure.
-            let is_packable = |entry: StoredEntry| {
-                entry.header.kind == ObjectKind::Commit && !self.collected_packs.lock().contains(&entry.file)
-            };
-            if !source.find_entry(&tip)?.is_some_and(is_packable) {
+            if source.find_entry(&tip)?.is_none_or(|entry| entry.header.kind != ObjectKind::Commit) {
                 break;
             }
             let mut commits = match listing.take() {
@@ -177,28 +156,28 @@ impl ObjectStore {
         let bulk_insert_guard = self.bulk_insert_lock.lock();
         self.overlay.write().inserted_oids = Some(Vec::new());
         drop(bulk_insert_guard);
-        let object_table =
-            self.engine.block_until_all_indexed().and_then(|()| ObjectTable::scan_store(self, &source.pacer));
+        let census =
+            self.engine.block_until_all_indexed().and_then(|()| Census::scan_store(self, &source.pacer));
         let inserted_oids = self.overlay.write().inserted_oids.take().unwrap_or_default();
-        let (object_table, reader) = (object_table?, source.get_reader());
+        let (census, reader) = (census?, source.get_reader());
 
         // The scan may have seen a later object without its links.
-        let mut excluded = Marks::new(&object_table);
+        let mut excluded = Marks::new(&census);
         inserted_oids.into_iter().for_each(|oid| _ = refquorum_git::MarkSet::insert_mark(&mut excluded, oid));
         let pack_count =
             self.get_young_size()?.get_fraction(self.engine.options.packing.max_size).ceil().max(1.0);
-        let batch_length = object_table.count_objects().div_ceil(pack_count as usize);
+        let batch_length = census.count_objects().div_ceil(pack_count as usize);
         let batches = Garbage::from_marks(&excluded, &source.pacer)?.split_into_batches(
             &reader,
             &excluded,
             batch_length,
         );
-        object_table.check_lookups()?;
+        census.check_lookups()?;
         let _deletion_guard = self.engine.data_files.deletion_lock.lock_shared();
         for mut batch in batches.into_iter().filter(|batch| !batch.is_empty()) {
             batch.sort_unstable();
             let read_entry =
-                |rank| source.pace_step().and_then(|()| object_table.entries.read_entry(rank as usize));
+                |rank| source.pace_step().and_then(|()| census.entries.read_entry(rank as usize));
             let (packs, mut entries, mut duplicates) =
                 (self.load_packs()?, Vec::with_capacity(batch.len()), Vec::new());
             for entry in batch.into_iter().map(read_entry) {
@@ -279,9 +258,10 @@ impl ObjectStore {
     fn merge_packs(&self, source: &MaintenanceSource<'_>) -> io::Result<bool> {
         let _guard = self.maintenance_lock.lock();
         let packs = self.load_packs()?;
-        let merge =
-            packs.manifest.select_merge(self.engine.options.packing.max_size, &self.collected_packs.lock());
-        let Some(Range { start, end }) = merge else { return Ok(false) };
+        let Some(Range { start, end }) = packs.manifest.select_merge(self.engine.options.packing.max_size)
+        else {
+            return Ok(false);
+        };
         let mut plan = PackPlan::default();
         for pack_index in start..end {
             for found in source.list_pack_entries(&packs, pack_index)? {

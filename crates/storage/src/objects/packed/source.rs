@@ -42,12 +42,7 @@ impl<'a> MaintenanceSource<'a> {
     }
 
     pub(super) fn get_reader(&self) -> ObjectReader<'_> {
-        self.create_reader(self)
-    }
-
-    /// Shares the cache of this task with `source`.
-    pub(super) fn create_reader<'b>(&'b self, source: &'b dyn EntrySource) -> ObjectReader<'b> {
-        ObjectReader::new(source, &self.object_cache, CacheKey::from_repository(&self.store.repository))
+        ObjectReader::new(self, &self.object_cache, CacheKey::from_repository(&self.store.repository))
     }
 
     /// Fails once the storage has stopped.
@@ -60,13 +55,12 @@ impl<'a> MaintenanceSource<'a> {
         Ok(())
     }
 
-    /// Moves the untraced roots that are in one of the collected `packs` to `packed_roots`, and drops the others.
+    /// Moves the untraced roots that `packs` have to `packed_roots`, and drops the others.
     pub(super) fn shrink_untraced_roots(&self, packs: &PackSet) -> io::Result<()> {
         let Some(packed_roots) = &self.packed_roots else { return Ok(()) };
-        for oid in self.store.take_untraced_roots().iter().flat_map(|roots| roots.iter()) {
-            if let Some(found) = self.find_packed_entry(packs, oid)?
-                && self.store.collected_packs.lock().contains(&found.entry.file)
-            {
+        let roots = self.store.pins.lock().untraced_pack_roots.as_mut().map(std::mem::take);
+        for oid in roots.iter().flatten().flat_map(|roots| roots.iter()) {
+            if self.find_packed_entry(packs, oid)?.is_some() {
                 packed_roots.lock().insert(*oid);
             }
         }

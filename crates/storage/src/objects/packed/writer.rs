@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use refquorum_git::packed::{PackPlan, write_planned_pack};
-use refquorum_git::{EntryHeader, ObjectReader};
+use refquorum_git::{EntryHeader, PackData};
 use refquorum_types::ObjectId;
 use tempfile::NamedTempFile;
 
@@ -15,7 +15,6 @@ use crate::SpaceUse;
 use crate::background::WRITEBACK_BYTES;
 use crate::objects::convert_git_error;
 use crate::objects::insert::Payload;
-use crate::objects::spool_writeback::GradualWriteback;
 use crate::packs::{
     ChecksumWriter, FileRecord, LocatorRecord, Manifest, PackRecord, PackSet, PackedEntry,
     select_located_packs, write_locator, write_pack_index,
@@ -35,9 +34,6 @@ pub(super) struct ManifestUpdate<'a> {
 struct CheckedFile<'a> {
     update: &'a ManifestUpdate<'a>,
     file: &'a File,
-    length: u64,
-    /// A paced write takes long enough for the kernel to flush all dirty pages at once.
-    writeback: GradualWriteback<'a>,
 }
 
 impl Write for CheckedFile<'_> {
@@ -45,10 +41,7 @@ impl Write for CheckedFile<'_> {
         let ManifestUpdate { source, space_use, .. } = self.update;
         source.pace_step()?;
         source.store.engine.space.check_write(bytes.len() as u64, *space_use)?;
-        self.file.write_all(bytes)?;
-        self.length += bytes.len() as u64;
-        source.pacer.run_unpaced(|| self.writeback.write_chunks_before(self.length))?;
-        Ok(bytes.len())
+        self.file.write(bytes)
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -76,41 +69,16 @@ impl<'a> ManifestUpdate<'a> {
             self.manifest.packs[replaced.clone()].iter().flat_map(|pack| &pack.commit_sample);
         let commit_sample =
             replaced_samples.copied().chain(std::mem::take(&mut plan.sample_candidates)).collect();
-        if tip.is_some() {
-            plan.copy_graph(
-                self.source.store.repository.get_object_format(),
-                &*self.packs,
-                replaced.clone(),
-            )?;
-        }
-        let pack = self.write_retaining_pack(&self.source.get_reader(), plan, tip, replaced.start)?;
+        let pack = self.write_pack(plan, tip, replaced.start, |_| Ok(true))?;
         self.manifest.packs.splice(replaced, pack.map(|pack| PackRecord { commit_sample, ..pack }));
         self.manifest.reduce_commit_samples();
         Ok(())
-    }
-
-    /// Like [`Self::write_pack`], with any base. A collection in progress keeps those that it uses.
-    pub fn write_retaining_pack(
-        &mut self,
-        reader: &ObjectReader<'_>,
-        plan: PackPlan,
-        tip: Option<ObjectId>,
-        older_count: usize,
-    ) -> io::Result<Option<PackRecord>> {
-        let store = self.source.store;
-        self.write_pack(reader, plan, tip, older_count, |base| {
-            if store.collected_packs.lock().contains(&base.entry.file) {
-                store.pins.lock().track_roots(|| [base.entry.oid].into());
-            }
-            Ok(true)
-        })
     }
 
     /// Writes a pack that follows the first `older_count` current packs, and is a segment if it has a `tip`. An entry of
     /// those can be a delta base if `is_retained` returns true for it. Returns `None` if `plan` is empty.
     pub fn write_pack(
         &mut self,
-        reader: &ObjectReader<'_>,
         plan: PackPlan,
         tip: Option<ObjectId>,
         older_count: usize,
@@ -132,12 +100,12 @@ impl<'a> ManifestUpdate<'a> {
         };
         let (data, (written, checksums)) = self.write_file(|output| {
             let mut output = ChecksumWriter::new(output);
-            let written = write_planned_pack(reader, plan, &find_older_header, &mut output);
+            let written = write_planned_pack(&source.get_reader(), plan, &find_older_header, &mut output);
             Ok((written.map_err(convert_git_error)?, output.finish_checksums()))
         })?;
         let entries = written.plan.iterate_entries().inspect(|_| source.pacer.pace_task());
-        let (index, layout) = self
-            .write_file(|output| write_pack_index(output, hash_seed, entries, &written.graph, &checksums))?;
+        let (index, layout) =
+            self.write_file(|output| write_pack_index(output, hash_seed, entries, &checksums))?;
         Ok(Some(PackRecord { data, ranges: written.ranges, index, layout, tip, commit_sample: Vec::new() }))
     }
 
@@ -147,26 +115,19 @@ impl<'a> ManifestUpdate<'a> {
     ) -> io::Result<(FileRecord, T)> {
         let store = self.source.store;
         let spool_file = NamedTempFile::new_in(&store.engine.directory.spool)?;
-        let file = spool_file.as_file();
         let mut output = BufWriter::with_capacity(
             WRITEBACK_BYTES as usize,
-            CheckedFile {
-                update: self,
-                file,
-                length: 0,
-                writeback: GradualWriteback::new(file, &store.engine.log, 0),
-            },
+            CheckedFile { update: self, file: spool_file.as_file() },
         );
         let result = write_content(&mut output)?;
         output.into_inner()?;
         Ok((self.adopt_file(spool_file)?, result))
     }
 
-    /// Syncs `spool_file`, whose writeback the caller has done.
     pub fn adopt_file(&mut self, spool_file: NamedTempFile) -> io::Result<FileRecord> {
         let store = self.source.store;
         let length = spool_file.as_file().metadata()?.len();
-        let Payload::File { file: number, .. } = store.adopt_payload(spool_file)? else {
+        let Payload::File { file: number, .. } = store.prepare_payload(PackData::File(spool_file))? else {
             unreachable!("a file is never logged")
         };
         self.uncommitted_files.push(number);
