@@ -15,6 +15,8 @@ fn initialize_logging(log_format: LogFormat) -> Result<()> {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env();
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter.context("invalid RUST_LOG")?)
+        // The report of a failed write goes to standard error too, and its failure is a panic.
+        .log_internal_errors(false)
         .with_writer(std::io::stderr);
     match log_format {
         LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),

@@ -1,6 +1,7 @@
 //! The `cluster` and `token` commands, and the `repo` commands that transfer nothing.
 
 use std::fs::File;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 
@@ -141,4 +142,23 @@ fn adds_dedicates_drains_replaces_and_removes_nodes() {
     assert_eq!(remote.send_get(EAST_1, "").expect_json(200)["replicas"], json!(node_names));
     assert!(!run_and_wait(&format!("undedicate {}", remote.name)).contains("is dedicated to"));
     local.assert_mirrored_at(&remote.get_url(EAST_1));
+}
+
+#[test]
+fn waits_for_a_cluster_that_refuses_connections_until_the_timeout() {
+    let cluster = TestCluster::start_private(&[]);
+    let create_wait_command = |timeout| {
+        let mut command = create_command(&["cluster", "wait", "--timeout", timeout]);
+        command.env("REFQUORUM_URL", &cluster.get_node(EAST_1).url);
+        command.env("REFQUORUM_TOKEN", &cluster.description.admin_token);
+        command
+    };
+    cluster.kill_nodes(&NODES);
+    let start_time = Instant::now();
+    assert_contains(&expect_failure(&mut create_wait_command("8s")), "has not settled within --timeout");
+    assert!(start_time.elapsed() >= Duration::from_secs(8), "elapsed={:?}", start_time.elapsed());
+    std::thread::scope(|scope| {
+        scope.spawn(|| expect_success(&mut create_wait_command("90s")));
+        cluster.restart_nodes(&NODES);
+    });
 }

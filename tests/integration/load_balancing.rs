@@ -1,16 +1,23 @@
 //! `/servingz`, requests through a relay, and the load balancer configurations in `deploy/`.
 
-use std::net::TcpListener;
-use std::path::Path;
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
+use refquorum_client::create_agent;
 use refquorum_dev::Partition;
+use tempfile::TempDir;
 
 use crate::harness::*;
 
 /// The time within which `docs/operations.md` says that a load balancer avoids a failed node.
 const DETECTION_TIME: Duration = Duration::from_secs(4);
+const NGINX_TEMPLATE: &str = include_str!("../../deploy/nginx.conf");
 
 fn wait_for_serving_status(cluster: &TestCluster, node_name: &str, expected_status: u16) {
     wait_until(&format!("/servingz of {node_name} is {expected_status}"), || {
@@ -72,10 +79,25 @@ fn neighbor_without_a_replica_avoids_the_replica_without_a_majority() {
     }
 }
 
-/// Runs a configuration of `deploy/` with only its addresses and certificates replaced.
-fn check_load_balancer(template: &str, create_balancer_command: impl Fn(&Path) -> Command) {
-    let (cluster, directory) = (TestCluster::start_private(&[]), create_directory());
-    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+struct Balancer {
+    address: SocketAddr,
+    key_file: PathBuf,
+    /// The HTTPS processes of the first four of `NODES`.
+    nodes: [NodeProcess; 4],
+    _process: NodeProcess,
+    _directory: TempDir,
+}
+
+/// Runs a configuration of `deploy/` with only its addresses and certificates replaced, until it lists `remote`.
+/// `map_address` returns the address through which the balancer reaches a node.
+fn start_balancer(
+    cluster: &TestCluster,
+    remote: &Remote,
+    template: &str,
+    create_balancer_command: impl Fn(&Path) -> Command,
+    map_address: impl Fn(SocketAddr) -> SocketAddr,
+) -> Balancer {
+    let (directory, local) = (create_directory(), GitRepository::create_empty());
     let [key_file, config_file, log_file] =
         ["key.pem", "config", "log"].map(|name| directory.path().join(name));
     let key = rcgen::generate_simple_self_signed(["git.example.com".into(), "127.0.0.1".into()]).unwrap();
@@ -89,8 +111,8 @@ fn check_load_balancer(template: &str, create_balancer_command: impl Fn(&Path) -
         .replace(" :443", &format!(" {address}"));
     let nodes = [EAST_1, EAST_2, WEST_1, WEST_2].map(|node_name| {
         let node = cluster.get_node(node_name);
-        config =
-            config.replace(&format!("{node_name}.example.com:443"), node.url.trim_start_matches("http://"));
+        let node_address = map_address(node.url.trim_start_matches("http://").parse().unwrap());
+        config = config.replace(&format!("{node_name}.example.com:443"), &node_address.to_string());
         cluster.kill_nodes(&[node_name]);
         NodeProcess::spawn_node(cluster.create_https_command(node_name, &key_file, &key_file), &node.log_file)
     });
@@ -107,9 +129,18 @@ fn check_load_balancer(template: &str, create_balancer_command: impl Fn(&Path) -
     std::fs::write(&log_file, "").unwrap();
     let mut command = create_balancer_command(&config_file);
     command.stdout(std::process::Stdio::null());
-    let _balancer = NodeProcess::spawn_node(command, &log_file);
-    let url = format!("https://git:{}@{address}/{}.git", remote.token, remote.name);
-    wait_for_listing(&url);
+    let process = NodeProcess::spawn_node(command, &log_file);
+    wait_for_listing(&format!("https://git:{}@{address}/{}.git", remote.token, remote.name));
+    Balancer { address, key_file, nodes, _process: process, _directory: directory }
+}
+
+fn check_load_balancer(template: &str, create_balancer_command: impl Fn(&Path) -> Command) {
+    let cluster = TestCluster::start_private(&[]);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let balancer = start_balancer(&cluster, &remote, template, create_balancer_command, |address| address);
+    let (nodes, key_path) = (&balancer.nodes, balancer.key_file.to_str().unwrap());
+    local.run_git(&["config", "http.sslCAInfo", key_path]);
+    let url = format!("https://git:{}@{}/{}.git", remote.token, balancer.address, remote.name);
 
     let push_commits = |count, size| {
         for _ in 0..count {
@@ -142,6 +173,65 @@ fn check_load_balancer(template: &str, create_balancer_command: impl Fn(&Path) -
     assert_contains(&local.run_failing_git(&["ls-remote", &url]), "503");
 }
 
+/// Returns the address of a relay to `target`. It closes a connection in place of each response for which
+/// `should_close` holds.
+fn start_relay(target: SocketAddr, should_close: Arc<dyn Fn() -> bool + Send + Sync>) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let Ok(mut server) = TcpStream::connect(target) else { continue };
+            let (mut reader, mut writer) = (client.try_clone().unwrap(), server.try_clone().unwrap());
+            std::thread::spawn(move || std::io::copy(&mut reader, &mut writer));
+            let should_close = should_close.clone();
+            std::thread::spawn(move || {
+                let mut buffer = [0; 16384];
+                while let Ok(length @ 1..) = server.read(&mut buffer)
+                    && !should_close()
+                    && client.write_all(&buffer[..length]).is_ok()
+                {}
+                client.shutdown(Shutdown::Both)
+            });
+        }
+    });
+    address
+}
+
+#[test]
+#[ignore = "needs nginx; .ci/run runs it"]
+fn nginx_does_not_resend_a_deletion_whose_response_is_lost() {
+    let cluster = TestCluster::start_private(&[]);
+    let remote = cluster.create_remote();
+    let authorization = format!("Bearer {}", remote.token);
+    let is_armed = Arc::new(AtomicBool::new(false));
+    let should_close = {
+        let direct_url = format!("{}/api/v1/repos/{}", cluster.get_node(FAR_1).url, remote.name);
+        let (agent, authorization, is_armed) =
+            (create_agent(None).unwrap(), authorization.clone(), is_armed.clone());
+        let is_deleted = move || {
+            let result = agent.get(&direct_url).header("Authorization", &authorization).call();
+            result.is_ok_and(|response| response.status() == 404)
+        };
+        Arc::new(move || is_armed.load(SeqCst) && is_deleted() && is_armed.swap(false, SeqCst))
+    };
+    let map_address = |address| start_relay(address, should_close.clone());
+    let balancer = start_balancer(&cluster, &remote, NGINX_TEMPLATE, create_nginx_command, map_address);
+    let agent = create_agent(Some(&balancer.key_file)).unwrap();
+    let url = format!("https://{}/api/v1/repos/{}", balancer.address, remote.name);
+    // Only a request on a reused connection is sent again, so the pool needs one for each node.
+    for _ in 0..8 {
+        agent.get(&url).header("Authorization", &authorization).call().unwrap();
+    }
+    is_armed.store(true, SeqCst);
+    let mut status = 503;
+    wait_until("the deletion is not refused", || {
+        status = agent.delete(&url).header("Authorization", &authorization).call().unwrap().status().as_u16();
+        status != 503
+    });
+    assert_eq!(status, 502);
+    assert!(!is_armed.load(SeqCst));
+}
+
 #[test]
 #[ignore = "needs haproxy; .ci/run runs it"]
 fn haproxy_passes_a_large_push_and_avoids_failed_nodes() {
@@ -155,17 +245,19 @@ fn haproxy_passes_a_large_push_and_avoids_failed_nodes() {
 #[test]
 #[ignore = "needs nginx; .ci/run runs it"]
 fn nginx_passes_a_large_push_and_avoids_failed_nodes() {
-    check_load_balancer(include_str!("../../deploy/nginx.conf"), |config_file| {
-        let main_file = config_file.with_extension("main");
-        let directories =
-            ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(|name| format!("{name}_temp_path tmp;"));
-        let text = format!(
-            "daemon off; master_process off; pid pid; events {{}} http {{ access_log off; {} include config; }}",
-            directories.concat()
-        );
-        std::fs::write(&main_file, text).unwrap();
-        let mut command = Command::new("nginx");
-        command.args(["-e", "stderr", "-p"]).arg(config_file.parent().unwrap()).arg("-c").arg(main_file);
-        command
-    });
+    check_load_balancer(NGINX_TEMPLATE, create_nginx_command);
+}
+
+fn create_nginx_command(config_file: &Path) -> Command {
+    let main_file = config_file.with_extension("main");
+    let directories =
+        ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(|name| format!("{name}_temp_path tmp;"));
+    let text = format!(
+        "daemon off; master_process off; pid pid; events {{}} http {{ access_log off; {} include config; }}",
+        directories.concat()
+    );
+    std::fs::write(&main_file, text).unwrap();
+    let mut command = Command::new("nginx");
+    command.args(["-e", "stderr", "-p"]).arg(config_file.parent().unwrap()).arg("-c").arg(main_file);
+    command
 }

@@ -1,4 +1,6 @@
-//! The log of a node identifies failed requests and contains no secret.
+//! The log of a node identifies failed requests and contains no secret, and its failure ends nothing.
+
+use std::path::Path;
 
 use serde_json::{Value, json};
 
@@ -52,4 +54,18 @@ fn logs_request_ids_and_no_secret() {
             assert!(!secrets.iter().any(|secret| line.contains(secret)), "{line}");
         }
     }
+}
+
+#[test]
+fn serves_while_standard_error_is_not_writable() {
+    let cluster = TestCluster::start_private(&[]);
+    cluster.kill_nodes(&[EAST_1]);
+    let mut command = create_command(&["node", "--config"]);
+    command.arg(cluster.get_config_file(EAST_1));
+    let mut node = NodeProcess::spawn_node(command, Path::new("/dev/full"));
+    wait_until("the node is ready", || {
+        assert!(!node.has_exited());
+        cluster.send_request(EAST_1, "GET", "/readyz", &[], &[]).is_ok_and(|response| response.status == 200)
+    });
+    assert!(cluster.create_remote().wait_for_refs(EAST_1).is_empty());
 }

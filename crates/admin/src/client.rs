@@ -1,7 +1,6 @@
 //! Calls the JSON API, and repeats a request on the next URL when that is safe.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -13,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use ureq::http::request::Builder;
 use ureq::http::{Method, Request};
-use ureq::{Agent, AsSendBody, Timeout};
+use ureq::{Agent, AsSendBody};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_RESPONSE_SIZE: u64 = 1 << 30;
@@ -52,19 +51,10 @@ impl RequestError {
     }
 
     /// Returns whether the request certainly had no effect, and may succeed if it is repeated.
-    fn is_refusal(&self) -> bool {
-        use io::ErrorKind::{ConnectionRefused, HostUnreachable, NetworkUnreachable};
+    pub fn is_refusal(&self) -> bool {
         match self {
             Self::Status { status, .. } => matches!(status, 429 | 503),
-            Self::Transport { cause: ureq::Error::Io(error), .. } => {
-                matches!(error.kind(), ConnectionRefused | HostUnreachable | NetworkUnreachable)
-            }
-            Self::Transport { cause, .. } => matches!(
-                cause,
-                ureq::Error::ConnectionFailed
-                    | ureq::Error::HostNotFound
-                    | ureq::Error::Timeout(Timeout::Connect)
-            ),
+            Self::Transport { cause, .. } => refquorum_client::is_connect_error(cause),
         }
     }
 }
@@ -219,5 +209,39 @@ impl Client {
             let Some(start_after) = page.next_start_after else { return Ok(names) };
             cursor = format!("&start_after={start_after}");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+    use std::net::TcpListener;
+
+    use ureq::SendBody;
+
+    use super::*;
+
+    struct UnreachableReader;
+
+    impl io::Read for UnreachableReader {
+        fn read(&mut self, _buffer: &mut [u8]) -> io::Result<usize> {
+            Err(io::ErrorKind::HostUnreachable.into())
+        }
+    }
+
+    #[test]
+    fn only_a_failed_connection_attempt_is_a_refusal() {
+        let client =
+            Client::new(refquorum_client::create_agent(None).unwrap(), Vec::new(), "token".into(), None);
+        let is_refusal = |url: &str| {
+            let (request, body) = (Request::post(url), SendBody::from_owned_reader(UnreachableReader));
+            let error = client.exchange_bytes(url, request, body, None).unwrap_err();
+            error.downcast_ref::<RequestError>().unwrap().is_refusal()
+        };
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}/", listener.local_addr().unwrap());
+        assert!(!is_refusal(&url), "the headers were sent on an established connection");
+        drop(listener);
+        assert!(is_refusal(&url));
     }
 }

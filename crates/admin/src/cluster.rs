@@ -10,7 +10,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use ureq::http::Method;
 
-use crate::client::Client;
+use crate::client::{Client, RequestError};
 use crate::divergence::{DivergenceCommand, run_divergence_command};
 use crate::output::{Output, format_table};
 use crate::recovery::{DeclarationArguments, RecoveryArguments, declare_node_lost, recover_groups};
@@ -233,7 +233,17 @@ fn wait_until_settled(
     let bar = ProgressBar::new(0).with_style(style).with_finish(ProgressFinish::AndClear);
     let (start_time, mut initial_bytes, mut total_count) = (Instant::now(), None, 0);
     loop {
-        let value: Value = client.get_json("cluster")?;
+        let is_within_timeout = || wait.timeout.is_none_or(|timeout| start_time.elapsed() < timeout);
+        // Without a timeout, a wrong URL must not be awaited for ever.
+        let awaits_answer = wait.timeout.is_some() || initial_bytes.is_some();
+        let value: Value = match client.get_json("cluster") {
+            Err(error) if awaits_answer && error.downcast_ref().is_some_and(RequestError::is_refusal) => {
+                ensure!(is_within_timeout(), "the cluster has not settled within --timeout: {error}");
+                bar.set_message(error.to_string());
+                continue;
+            }
+            result => result?,
+        };
         let status = ClusterStatus::deserialize(&value)?;
         let mut details = status.list_unready_nodes(node_names);
         if status.is_settled && status.map_version >= min_map_version && details.is_empty() {
@@ -245,7 +255,7 @@ fn wait_until_settled(
         details.insert(0, format!("{copied_size} copied"));
         let message = details.join(", ");
         ensure!(
-            wait.timeout.is_none_or(|timeout| start_time.elapsed() < timeout),
+            is_within_timeout(),
             "the cluster has not settled within --timeout: about {remaining_count} seats remain, {message}"
         );
         total_count = remaining_count.max(total_count);

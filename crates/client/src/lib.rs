@@ -1,5 +1,7 @@
 //! HTTP and TLS clients for the commands that call a cluster.
 
+mod connector;
+
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +14,10 @@ use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 use ureq::Agent;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
+use ureq::unversioned::resolver::DefaultResolver;
+
+use crate::connector::ClassifyingConnector;
+pub use crate::connector::is_connect_error;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -39,7 +45,7 @@ pub fn create_agent(ca_file: Option<&Path>) -> Result<Agent> {
         .proxy(None)
         .max_redirects(0)
         .http_status_as_error(false);
-    Ok(config.build().into())
+    Ok(Agent::with_parts(config.build(), ClassifyingConnector::default(), DefaultResolver::default()))
 }
 
 /// Creates a configuration with the same trust as [`create_agent`], under which every connection makes a full
