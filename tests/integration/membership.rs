@@ -1,6 +1,7 @@
 //! Adding, draining, replacing, removing and dedicating nodes while clients write.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 
@@ -14,6 +15,14 @@ fn change_node(cluster: &TestCluster, node_name: &str, command: &str) -> Respons
 
 fn remove_node(cluster: &TestCluster, node_name: &str) -> Response {
     cluster.call_api(WEST_1, "DELETE", &format!("cluster/nodes/{node_name}"), &Value::Null)
+}
+
+/// Takes effect at the next start of the node.
+fn set_copy_rate(cluster: &TestCluster, node_name: &str, copy_rate: &str) {
+    let config_file = cluster.get_config_file(node_name);
+    let mut config: toml::Table = fs::read_to_string(&config_file).unwrap().parse().unwrap();
+    config["copy_rate"] = copy_rate.into();
+    fs::write(&config_file, config.to_string()).unwrap();
 }
 
 #[test]
@@ -56,23 +65,31 @@ fn adds_drains_and_removes_a_node_under_load() {
 
 #[test]
 fn replaces_a_node_that_stays_down_but_not_a_site() {
-    let arguments =
-        ["--sites=east=3,west=3,far=1", "--set", "group_count=8", "--set", "replacement_timeout=6s"];
+    const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(6);
+    let timeout_setting = format!("replacement_timeout={}s", REPLACEMENT_TIMEOUT.as_secs());
+    let arguments = ["--sites=east=3,west=3,far=1", "--set", "group_count=8", "--set", &timeout_setting];
     let cluster = TestCluster::start_private(&arguments);
     let workload = Workload::create_repositories(&cluster, 3);
     workload.run_under_load(&[EAST_2, FAR_1], || {
         cluster.kill_nodes(&[WEST_1, WEST_2, "west-3"]);
-        std::thread::sleep(std::time::Duration::from_secs(7));
-        assert_eq!(cluster.read_node_status(EAST_2, WEST_1)["state"], "active");
-        cluster.restart_nodes(&[WEST_1, WEST_2]);
-        cluster.restart_nodes(&["west-3"]);
-        assert_eq!(cluster.read_node_status(EAST_2, "west-3")["state"], "active");
+        let read_west_states =
+            || [WEST_1, WEST_2, "west-3"].map(|name| cluster.read_node_status(EAST_2, name)["state"].take());
+        std::thread::sleep(2 * REPLACEMENT_TIMEOUT);
+        assert_eq!(read_west_states(), ["active"; 3]);
+        // The end of the outage restarts the timeout of west-3. Load can only prolong the measured time.
+        let return_time = Instant::now();
+        [WEST_1, WEST_2].into_iter().for_each(|node_name| cluster.start_node(node_name).unwrap());
+        wait_until("west-3 is dead", || cluster.read_node_status(EAST_2, "west-3")["state"] == "dead");
+        assert!(return_time.elapsed() >= REPLACEMENT_TIMEOUT, "elapsed={:?}", return_time.elapsed());
+        assert_eq!(read_west_states(), ["active", "active", "dead"]);
+        wait_until("west-3 has no seat", || cluster.read_node_status(EAST_2, "west-3")["seat_count"] == 0);
+        cluster.wait_until_settled(EAST_2);
         cluster.kill_node(EAST_1).unwrap();
         wait_until("east-1 has no seat", || cluster.read_node_status(EAST_2, EAST_1)["seat_count"] == 0);
         cluster.wait_until_settled(EAST_2);
     });
     assert_eq!(cluster.read_node_status(EAST_2, EAST_1)["state"], "dead");
-    cluster.kill_nodes(&[WEST_1, WEST_2, "west-3"]);
+    cluster.kill_nodes(&[WEST_1, WEST_2]);
     workload.assert_complete(EAST_3);
 }
 
@@ -87,17 +104,25 @@ fn move_resumes_after_a_crash_and_survives_two_lost_disks() {
     let (occupants, spares): (Vec<_>, Vec<_>) = [EAST_1, EAST_2, EAST_3].into_iter().partition(has_seat);
     let read_copied_count =
         || cluster.read_node_status(spares[0], spares[0])["copied_repository_count"].as_u64().unwrap();
+    // At this rate the first pass takes about a minute, so the kill interrupts it.
+    cluster.kill_node(spares[0]).unwrap();
+    set_copy_rate(&cluster, spares[0], "2KiB");
+    cluster.restart_nodes(&[spares[0]]);
     workload.run_under_load(&[WEST_1, occupants[0]], || {
         change_node(&cluster, occupants[0], "drain").expect_status(200);
         wait_until("the first pass has begun", || read_copied_count() > 0);
         cluster.kill_node(spares[0]).unwrap();
         workload.wait_for_pushes();
         assert_eq!(cluster.read_node_status(WEST_1, occupants[0])["voting_seat_count"], 1);
+        // Without five voters, the move stays pending after its first pass.
+        cluster.kill_node(FAR_1).unwrap();
+        set_copy_rate(&cluster, spares[0], "32KiB");
         cluster.start_node(spares[0]).unwrap();
         wait_until("the first pass has listed the repositories", || {
             cluster.read_node_status(WEST_1, spares[0])["copied_repository_count"].as_u64() > Some(0)
         });
-        later_remotes.extend([(); 14].map(|()| cluster.create_remote()));
+        later_remotes.extend([(); 100].map(|()| cluster.create_remote()));
+        cluster.start_node(FAR_1).unwrap();
         wait_until("the seat has moved", || {
             cluster.read_node_status(WEST_1, spares[0])["joining_seat_count"] == 1
         });
@@ -109,7 +134,9 @@ fn move_resumes_after_a_crash_and_survives_two_lost_disks() {
 
     // Two voters remain, so only the previous occupant can complete the seat.
     cluster.erase_nodes(&[WEST_1, WEST_2]);
-    cluster.restart_nodes(&[spares[0], WEST_1, WEST_2]);
+    let restarted_nodes = [spares[0], WEST_1, WEST_2];
+    restarted_nodes.iter().for_each(|node_name| set_copy_rate(&cluster, node_name, "128KiB"));
+    cluster.restart_nodes(&restarted_nodes);
     // The first pass and the catch-up would hide a node that votes without repeating the interrupted page.
     // It copies each name that the first pass missed, and each repository that has a ref.
     let (copied_count, min_count) = (read_copied_count(), later_remotes.len() + workload.remotes.len());
