@@ -54,7 +54,6 @@ fn opens_the_data_directories_of_format_2() {
 
 const EAST_3: &str = "east-3";
 const CRASHED_NODES: [&str; 6] = [EAST_1, EAST_2, EAST_3, WEST_1, WEST_2, FAR_1];
-const CRASH_FIXTURE: &str = "format-2-crash";
 /// The history in a fixture never expires. Its tokens do, after ten years.
 const CRASH_SETTINGS: [&str; 3] =
     ["--set=group_count=8", "--set=retention=100years", "--set=worker_threads=2"];
@@ -81,29 +80,29 @@ fn get_fixture_path(stem: &str, extension: &str) -> PathBuf {
 }
 
 /// Replaces the disks of the stopped nodes.
-fn extract_crash_fixture(cluster: &TestCluster) {
+fn extract_crash_fixture(cluster: &TestCluster, fixture: &str) {
     cluster.erase_nodes(&CRASHED_NODES);
-    let archive = get_fixture_path(CRASH_FIXTURE, "tar.gz");
+    let archive = get_fixture_path(fixture, "tar.gz");
     run_tar(cluster, &["--extract", "nodes"], &archive);
-    // The release that wrote the fixture had no witness.
+    // A fixture has no witness, like a machine after a reboot.
     expect_success(
         Command::new("find").arg(cluster.get_directory().join("run")).args(["-type", "f", "-delete"]),
     );
 }
 
 /// Returns a cluster that also accepts the tokens of the fixture.
-fn start_six_nodes() -> TestCluster {
+fn start_six_nodes(fixture: &str) -> TestCluster {
     let cluster =
         TestCluster::start_private(&[&CRASH_SETTINGS[..], &["--sites=east=3,west=2,far=1"]].concat());
     let key_file = cluster.get_directory().join(TOKEN_KEY_FILE);
     let own_key = fs::read_to_string(&key_file).unwrap();
-    run_tar(&cluster, &["--extract", TOKEN_KEY_FILE], &get_fixture_path(CRASH_FIXTURE, "tar.gz"));
+    run_tar(&cluster, &["--extract", TOKEN_KEY_FILE], &get_fixture_path(fixture, "tar.gz"));
     fs::write(&key_file, own_key + &fs::read_to_string(&key_file).unwrap()).unwrap();
     cluster
 }
 
-fn assert_observations(cluster: &TestCluster, node_names: &[&str]) {
-    let text = fs::read(get_fixture_path(CRASH_FIXTURE, "json")).unwrap();
+fn assert_observations(cluster: &TestCluster, fixture: &str, node_names: &[&str]) {
+    let text = fs::read(get_fixture_path(fixture, "json")).unwrap();
     let expected: Observations = serde_json::from_slice(&text).unwrap();
     let remote = cluster.open_remote("fixture/renamed");
     let mut decided_oids = BTreeSet::new();
@@ -147,22 +146,40 @@ fn assert_observations(cluster: &TestCluster, node_names: &[&str]) {
 
 #[test]
 fn opens_a_cluster_of_format_2_that_crashed_during_a_move() {
-    let cluster = start_six_nodes();
-    extract_crash_fixture(&cluster);
+    check_crash_fixture("format-2-crash");
+}
+
+#[test]
+fn opens_a_cluster_of_format_3_that_crashed_during_a_move() {
+    check_crash_fixture("format-3-crash");
+}
+
+fn check_crash_fixture(fixture: &str) {
+    let cluster = start_six_nodes(fixture);
+    extract_crash_fixture(&cluster, fixture);
     cluster.restart_nodes(&CRASHED_NODES);
-    assert_observations(&cluster, &CRASHED_NODES);
+    assert_observations(&cluster, fixture, &CRASHED_NODES);
     for node_name in CRASHED_NODES {
         assert_eq!(cluster.read_log(node_name).matches("upgraded the disk format").count(), 1);
     }
 }
 
-/// Each step of a start ends with a sync, so the kills leave every intermediate state of the directory.
 #[test]
 fn completes_an_upgrade_that_is_killed_at_any_sync() {
-    let cluster = start_six_nodes();
+    check_killed_upgrade("format-2-crash");
+}
+
+#[test]
+fn completes_an_upgrade_from_format_3_that_is_killed_at_any_sync() {
+    check_killed_upgrade("format-3-crash");
+}
+
+/// Each step of a start ends with a sync, so the kills leave every intermediate state of the directory.
+fn check_killed_upgrade(fixture: &str) {
+    let cluster = start_six_nodes(fixture);
     for sync_number in 1.. {
         println!("sync_number={sync_number}");
-        extract_crash_fixture(&cluster);
+        extract_crash_fixture(&cluster, fixture);
         let mut has_started = false;
         for node_name in CRASHED_NODES {
             let mut node = PreloadedNode::spawn_process(&cluster, node_name, sync_number);
@@ -172,7 +189,7 @@ fn completes_an_upgrade_that_is_killed_at_any_sync() {
             });
         }
         cluster.restart_nodes(&CRASHED_NODES);
-        assert_observations(&cluster, &[CRASHED_NODES[sync_number as usize % CRASHED_NODES.len()]]);
+        assert_observations(&cluster, fixture, &[CRASHED_NODES[sync_number as usize % CRASHED_NODES.len()]]);
         if has_started {
             assert!(sync_number > 3, "the replacement of the format marker alone has three syncs");
             break;
