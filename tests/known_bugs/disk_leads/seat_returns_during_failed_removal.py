@@ -1,0 +1,107 @@
+"""A seat that returns to a node while its removal fails must not leave the node without objects.
+
+Trigger: a replaced node returns. Reads of a part of its index fail with EIO while it removes the group, until the
+operator has activated it and the seat is on its way back. Repositories get a commit while west-2 and far-1 are down,
+and the node's process restarts. The two other nodes that acknowledged the commits then lose their disks. The test needs
+`cc`.
+Expected: every commit can be cloned, as only two replicas were lost.
+Actual: the copy of the seat leaves the markers of the unfinished removal. The restart deletes the objects of those
+repositories and keeps their refs. No node can serve the commits. Before the restart, the node also copies
+the repository whose removal failed again and again, and the cluster does not settle.
+Control: the same without the read errors.
+"""
+
+import errno
+import os
+import time
+
+from disk_leads_support import (
+    IS_CONTROL,
+    READ,
+    FaultInjector,
+    change_node,
+    get_data_directory,
+    get_member,
+    is_settled,
+    list_replica_nodes,
+    push_blobs,
+    run_fault_test,
+    stop_gracefully,
+    wait_until_settled,
+)
+from support import Cluster, Verdict, wait_until
+
+EAST_NODES = {"east-1", "east-2", "east-3"}
+SMALL_REPOSITORIES = [f"acme/app-{index}" for index in range(12)]
+LARGE_REPOSITORIES = [f"acme/large-{index}" for index in range(4)]
+
+
+def test_returned_seat(cluster: Cluster, injector: FaultInjector) -> Verdict:
+    wait_until_settled(cluster, "west-1", 6)
+    for repository in LARGE_REPOSITORIES + SMALL_REPOSITORIES:
+        cluster.create_repository(repository)
+    oids = {name: cluster.commit_file("west-1", name, None, "file", "1") for name in SMALL_REPOSITORIES}
+    for repository in LARGE_REPOSITORIES:
+        push_blobs(cluster, "west-1", repository, "refs/heads/main", None, [os.urandom(20) for _ in range(3500)])
+    node, other_node = sorted(list_replica_nodes(cluster, "west-1", LARGE_REPOSITORIES[0]) & EAST_NODES)
+    (spare_node,) = EAST_NODES - {node, other_node}
+    time.sleep(2)
+    stop_gracefully(cluster, node)
+    change_node(cluster, "west-1", node, "replace")
+    assert wait_until(lambda: get_member(cluster, "west-1", spare_node).get("voting_seat_count"), 30), "no successor"
+    # The removal waits for far-1, so that the read error cannot affect the start.
+    cluster.kill_nodes(["far-1"])
+    cluster.start_nodes([node])
+    time.sleep(4)
+
+    index_files = [path for path in (get_data_directory(cluster, node) / "index").rglob("*") if path.is_file()]
+    table = max(index_files, key=lambda path: path.stat().st_size)
+    offset = table.stat().st_size // 10
+    rule = injector.add_rule(
+        READ, table, error_number=errno.EIO, max_count=0 if IS_CONTROL else 9999, byte_range=(offset, 2 * offset)
+    )
+    cluster.start_nodes(["far-1"])
+    assert wait_until(lambda: injector.count_matches(rule), 30), f"the removal did not read {table}"
+    time.sleep(1)
+    change_node(cluster, "west-1", node, "activate")
+    change_node(cluster, "west-1", spare_node, "drain")
+    time.sleep(3)
+    injector.remove_rule(rule)
+    assert wait_until(lambda: get_member(cluster, "west-1", node).get("voting_seat_count"), 30), f"{node} has no seat"
+    has_settled = wait_until(lambda: is_settled(cluster, "west-1", 6), 20)
+    copied_mib = get_member(cluster, "west-1", node)["copied_bytes"] >> 20
+
+    cluster.kill_nodes(["west-2", "far-1"])
+    time.sleep(2)
+    acknowledged_repositories = [
+        name for name in SMALL_REPOSITORIES if cluster.try_commit("west-1", name, oids[name], "file", name)[0] == 201
+    ]
+    time.sleep(1)
+    cluster.kill_nodes([node])
+    cluster.start_nodes([node])
+    assert cluster.wait_until_ready([node]), f"{node} is not ready after its restart"
+    # A clone through `node` would fetch the deleted objects again, so none precedes the loss.
+    time.sleep(5)
+
+    cluster.kill_nodes([other_node, "west-1"])
+    for lost_node in [other_node, "west-1"]:
+        cluster.erase_disk(lost_node)
+    cluster.start_nodes([other_node, "west-1", "west-2", "far-1"])
+
+    def list_errors() -> list[str]:
+        results = [cluster.find_clone_error("west-2", repository) for repository in acknowledged_repositories]
+        return [error for error in results if error]
+
+    cluster.wait_until_ready(["west-1", "west-2", "far-1", other_node], 30)
+    time.sleep(5)
+    errors = list_errors() and list_errors()
+    copy_errors = [line.split("error=")[-1] for line in cluster.read_log("west-1").splitlines() if "ERROR" in line]
+    return has_settled and not errors, (
+        f"settled 20 s after the last error={has_settled}, copied MiB={copied_mib}; "
+        f"{len(errors)} of {len(acknowledged_repositories)} acknowledged commits cannot be cloned at the end; "
+        f"first error={errors[:1]}, error of the rebuild={copy_errors[:1]}"
+    )
+
+
+OPTIONS = ["--sites", "east=3,west=2,far=1", "--set", "group_count=1", "--set", "worker_threads=2"]
+run_fault_test(test_returned_seat, *OPTIONS)
