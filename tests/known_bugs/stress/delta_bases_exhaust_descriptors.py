@@ -55,7 +55,7 @@ def test_waiting_bases(cluster: Cluster) -> Verdict:
         peak_descriptor_count = max(peak_descriptor_count, count_descriptors(pid))
     host, port = cluster.addresses["east-1"].split(":")
     with contextlib.suppress(OSError):
-        idle_connections = [socket.create_connection((host, int(port)), timeout=10) for _ in range(1000)]
+        _idle_connections = [socket.create_connection((host, int(port)), timeout=10) for _ in range(1000)]
     push_count, deadline = 0, time.monotonic() + 10
     while time.monotonic() < deadline and is_running(pid):
         push_count += 1
