@@ -2,6 +2,7 @@
 
 mod administration;
 mod api;
+mod backups;
 mod bench;
 mod clonability;
 mod collection;

@@ -7,7 +7,7 @@ use std::process::Command;
 
 use crate::harness::*;
 
-fn create_import(cluster: &TestCluster, arguments: &str, source: impl AsRef<Path>) -> Command {
+pub fn create_import(cluster: &TestCluster, arguments: &str, source: impl AsRef<Path>) -> Command {
     let mut command = cluster.create_admin_command(&format!("repo import {arguments}"));
     command.arg(source.as_ref());
     command
@@ -21,13 +21,13 @@ fn create_sha256_repository(git: &GitRepository, directory: &Path) {
 }
 
 #[track_caller]
-fn assert_settings(cluster: &TestCluster, name: &str, expected: [&str; 2]) {
+pub fn assert_settings(cluster: &TestCluster, name: &str, expected: [&str; 2]) {
     let description = cluster.open_remote(name).send_get(WEST_1, "").expect_json(200);
     assert_eq!([&description["default_branch"], &description["object_format"]], expected, "name={name}");
 }
 
 /// Makes `command` use a `git` that appends its arguments to `directory/arguments` and then runs `hook`.
-fn wrap_git(command: &mut Command, directory: &Path, hook: &str) {
+pub fn wrap_git(command: &mut Command, directory: &Path, hook: &str) {
     let path = std::env::var("PATH").unwrap();
     let script = format!(
         "#!/bin/sh\ndirectory=$(dirname \"$0\")\necho \"$@\" >>\"$directory/arguments\"\n{hook}\nPATH=$REAL_PATH exec git \"$@\"\n"

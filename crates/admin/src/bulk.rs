@@ -56,25 +56,42 @@ pub(crate) struct Selection {
 }
 
 impl Selection {
-    /// Returns the sorted names. An owner without repositories is an error, because it may be misspelled.
+    /// Returns the sorted names.
     pub fn list_names(&self, client: &Client) -> Result<Vec<RepositoryName>> {
+        let mut ids = self.list_owned_ids(client)?;
+        self.add_named_repositories(&mut ids)?;
+        Ok(ids.into_keys().collect())
+    }
+
+    /// Returns the repositories that are selected by their owner, or all if there is no selector.
+    pub fn list_owned_ids(&self, client: &Client) -> Result<BTreeMap<RepositoryName, String>> {
         if self.selectors.is_empty() {
-            return client.list_repositories(None);
+            return client.list_repository_ids(None);
         }
-        let mut names = Vec::new();
+        let mut ids = BTreeMap::new();
+        for selector in &self.selectors {
+            if let Selector::Owner(owner) = selector {
+                ids.extend(client.list_repository_ids(Some(owner))?);
+            }
+        }
+        Ok(ids)
+    }
+
+    /// Adds the other selected names to the result of `list_owned_ids`, with an empty id. An owner without
+    /// repositories is an error, because it may be misspelled.
+    pub fn add_named_repositories(&self, ids: &mut BTreeMap<RepositoryName, String>) -> Result<()> {
         for selector in &self.selectors {
             match selector {
-                Selector::Repository(name) => names.push(name.clone()),
+                Selector::Repository(name) => _ = ids.entry(name.clone()).or_default(),
                 Selector::Owner(owner) => {
-                    let owned_names = client.list_repositories(Some(owner))?;
-                    ensure!(!owned_names.is_empty(), "owner {owner} has no repository");
-                    names.extend(owned_names);
+                    ensure!(
+                        ids.keys().any(|name| selector.matches_name(name)),
+                        "owner {owner} has no repository"
+                    )
                 }
             }
         }
-        names.sort();
-        names.dedup();
-        Ok(names)
+        Ok(())
     }
 }
 

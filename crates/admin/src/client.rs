@@ -32,6 +32,14 @@ pub(crate) struct RepositorySettings {
     pub object_format: ObjectFormat,
 }
 
+#[derive(Deserialize)]
+pub(crate) struct RepositoryDescription {
+    pub id: String,
+    #[serde(flatten)]
+    pub settings: RepositorySettings,
+    pub max_stored_size: Option<u64>,
+}
+
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum RequestError {
     #[error("{message} (HTTP {status}, {code})")]
@@ -59,11 +67,14 @@ impl RequestError {
     }
 }
 
+pub(crate) fn is_missing_repository(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(RequestError::Status { code, .. }) if code == "repository_not_found")
+}
+
 /// Converts the error `repository_not_found` to `None`.
 pub(crate) fn allow_missing_repository<T>(result: Result<T>) -> Result<Option<T>> {
-    let is_missing = |error: &RequestError| matches!(error, RequestError::Status { code, .. } if code == "repository_not_found");
     match result {
-        Err(error) if error.downcast_ref().is_some_and(is_missing) => Ok(None),
+        Err(error) if is_missing_repository(&error) => Ok(None),
         result => result.map(Some),
     }
 }
@@ -80,6 +91,17 @@ pub(crate) struct Client {
 impl Client {
     pub fn new(agent: Agent, urls: Vec<String>, token: String, ca_file: Option<PathBuf>) -> Self {
         Self { agent, urls, token, ca_file, current_url_index: AtomicUsize::new(0) }
+    }
+
+    /// Returns a client that can only read the repository which has `name` now, and only while it keeps the name.
+    pub fn create_repository_reader(&self, name: &RepositoryName, ttl: Duration) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct IssuedToken {
+            token: String,
+        }
+        let request = serde_json::json!({"repository": name, "ttl_seconds": ttl.as_secs()});
+        let IssuedToken { token } = self.call_api(Method::POST, "tokens", &request)?;
+        Ok(Self::new(self.agent.clone(), self.urls.clone(), token, self.ca_file.clone()))
     }
 
     /// Calls `attempt` with successive URLs until it succeeds, fails with an error that is not
@@ -174,7 +196,7 @@ impl Client {
         self.call_api(Method::PUT, &format!("repos/{name}"), &serde_json::to_value(settings)?)
     }
 
-    pub fn find_settings(&self, name: &RepositoryName) -> Result<Option<RepositorySettings>> {
+    pub fn find_description(&self, name: &RepositoryName) -> Result<Option<RepositoryDescription>> {
         allow_missing_repository(self.get_json(&format!("repos/{name}")))
     }
 
@@ -194,19 +216,24 @@ impl Client {
 
     /// Lists the repositories of `owner`, or with `None` all of them.
     pub fn list_repositories(&self, owner: Option<&str>) -> Result<Vec<RepositoryName>> {
+        Ok(self.list_repository_ids(owner)?.into_keys().collect())
+    }
+
+    pub fn list_repository_ids(&self, owner: Option<&str>) -> Result<BTreeMap<RepositoryName, String>> {
         #[derive(Deserialize)]
         struct Page {
             repositories: Vec<String>,
+            ids: Vec<String>,
             next_start_after: Option<String>,
         }
         let path = owner.map_or("repos".into(), |owner| format!("repos/{owner}"));
-        let (mut names, mut cursor) = (Vec::new(), String::new());
+        let (mut ids, mut cursor) = (BTreeMap::new(), String::new());
         loop {
             let page: Page = self.get_json(&format!("{path}?limit={PAGE_SIZE}{cursor}"))?;
-            for name in &page.repositories {
-                names.push(RepositoryName::parse_str(name)?);
+            for (name, id) in page.repositories.iter().zip(page.ids) {
+                ids.insert(RepositoryName::parse_str(name)?, id);
             }
-            let Some(start_after) = page.next_start_after else { return Ok(names) };
+            let Some(start_after) = page.next_start_after else { return Ok(ids) };
             cursor = format!("&start_after={start_after}");
         }
     }

@@ -70,7 +70,11 @@ fn classify_replicas(first: &[Replica], current: &[Replica]) -> Outcome {
     }
 }
 
-fn describe_unclonable_refs(client: &Client, name: &RepositoryName, audits: bool) -> Result<Vec<String>> {
+pub(crate) fn describe_unclonable_refs(
+    client: &Client,
+    name: &RepositoryName,
+    audits: bool,
+) -> Result<Vec<String>> {
     #[derive(Deserialize)]
     struct RefList {
         refs: Vec<UnclonableRef>,

@@ -11,6 +11,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Maximum length of a full ref name in bytes.
 pub const MAX_REF_NAME_LENGTH: usize = 1024;
+/// Bounds the components of a new name. Every step of a transaction looks up each directory of each name.
+pub const MAX_REF_NAME_DEPTH: usize = 32;
 /// Git appends `.lock` to the file name of a ref, and file systems allow 255 bytes.
 const MAX_COMPONENT_LENGTH: usize = 250;
 

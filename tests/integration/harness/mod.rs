@@ -20,7 +20,7 @@ pub use deployment::Deployment;
 pub use git::GitRepository;
 pub use http::Response;
 pub use load::Workload;
-pub use preload::{DiskState, PreloadedNode};
+pub use preload::{DiskState, PreloadedNode, preload_faults};
 pub use process::NodeProcess;
 pub use remote::Remote;
 pub use socket::{build_creation, exchange_request};

@@ -26,6 +26,17 @@ pub struct PreloadedNode {
     _directory: TempDir,
 }
 
+/// Makes `command` load the library, and returns its fault file and the directory of both.
+pub fn preload_faults(command: &mut Command, fatal_sync_number: i64) -> (File, TempDir) {
+    let directory = create_directory();
+    let [library_path, fault_path] = ["preload.so", "faults"].map(|name| directory.path().join(name));
+    expect_success(Command::new("cc").args(["-shared", "-fPIC", SOURCE_FILE, "-o"]).arg(&library_path));
+    let fault_file = File::create(&fault_path).unwrap();
+    fault_file.write_all_at(&fatal_sync_number.to_ne_bytes(), 16).unwrap();
+    command.env("LD_PRELOAD", library_path).env("FAULT_FILE", fault_path);
+    (fault_file, directory)
+}
+
 impl PreloadedNode {
     /// Replaces the process of a node, and waits until the node is ready.
     pub fn replace_process(cluster: &TestCluster, node_name: &str) -> Self {
@@ -36,16 +47,10 @@ impl PreloadedNode {
 
     /// Replaces the process of a node by one that is killed at its sync `fatal_sync_number`, unless that is 0.
     pub fn spawn_process(cluster: &TestCluster, node_name: &str, fatal_sync_number: i64) -> Self {
-        let directory = create_directory();
-        let [library_path, fault_path] = ["preload.so", "faults"].map(|name| directory.path().join(name));
-        expect_success(Command::new("cc").args(["-shared", "-fPIC", SOURCE_FILE, "-o"]).arg(&library_path));
-        let fault_file = File::create(&fault_path).unwrap();
-        fault_file.write_all_at(&fatal_sync_number.to_ne_bytes(), 16).unwrap();
-
-        cluster.kill_node(node_name).unwrap();
         let mut command = create_command(&["node", "--config"]);
         command.arg(cluster.get_config_file(node_name));
-        command.env("LD_PRELOAD", library_path).env("FAULT_FILE", fault_path);
+        let (fault_file, directory) = preload_faults(&mut command, fatal_sync_number);
+        cluster.kill_node(node_name).unwrap();
         let process = NodeProcess::spawn_node(command, &cluster.get_node(node_name).log_file);
         Self { process, fault_file, _directory: directory }
     }

@@ -1,22 +1,33 @@
-//! Writes and restores an export directory. `OWNER/NAME.json` describes a repository, and `OWNER/NAME.bundle`
-//! is a standard Git bundle of all its refs.
+//! Writes and restores an export directory.
 
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
-use refquorum_config::{FileAccess, read_text, replace_file};
+use parking_lot::Mutex;
 use refquorum_types::RepositoryName;
-use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use tempfile::{TempDir, TempPath};
+use ureq::http::Method;
 
 use super::TransferArguments;
-use super::git::{GitCommand, list_source_refs};
+use super::export_files::{ExportFiles, Metadata, compute_checksum};
+use super::git::{GitCommand, RefListing, list_source_refs};
 use super::import::{DestinationArguments, Import};
 use super::source::Source;
 use crate::bulk::{Outcome, Selection};
-use crate::client::{Client, RepositorySettings, allow_missing_repository};
+use crate::client::{Client, RepositoryDescription, allow_missing_repository, is_missing_repository};
 use crate::output::Output;
+use crate::verification::describe_unclonable_refs;
+
+/// The listings whose repositories an export must have. A rename can hide a repository from one listing.
+const REQUIRED_LISTING_COUNT: usize = 2;
+const MAX_LISTING_COUNT: usize = 10;
+/// Covers the requests of one clone. The transfer of its pack may take longer.
+const CLONE_TOKEN_TTL: Duration = Duration::from_hours(6);
 
 #[derive(clap::Args)]
 pub struct ExportArguments {
@@ -38,107 +49,167 @@ pub struct RestoreArguments {
     destination: DestinationArguments,
 }
 
-/// What a bundle cannot express.
-#[derive(PartialEq, Serialize, Deserialize)]
-struct Metadata {
-    #[serde(flatten)]
-    settings: RepositorySettings,
-    /// False for a repository without refs, of which Git writes no bundle.
-    has_bundle: bool,
-}
-
-struct ExportFiles {
-    metadata_file: PathBuf,
-    bundle_file: PathBuf,
-}
-
-impl ExportFiles {
-    fn new(export_directory: &Path, name: &RepositoryName) -> Self {
-        let get_path = |extension| export_directory.join(format!("{name}.{extension}"));
-        Self { metadata_file: get_path("json"), bundle_file: get_path("bundle") }
-    }
-
-    fn read_metadata(&self) -> Result<Metadata> {
-        serde_json::from_str(&read_text(&self.metadata_file)?)
-            .with_context(|| format!("invalid file {}", self.metadata_file.display()))
-    }
-
-    /// Replaces the bundle atomically. Writing the metadata file afterwards syncs the directory.
-    fn write_bundle(&self, clone: &Path, bar: &ProgressBar) -> Result<()> {
-        let directory = self.bundle_file.parent().expect("the owner is a directory");
-        fs::create_dir_all(directory)?;
-        let temporary_file = tempfile::NamedTempFile::new_in(directory)?.into_temp_path();
-        GitCommand::new("bundle", &["create", "--progress"])
-            .with_repository(clone)
-            .with_argument(&temporary_file)
-            .with_argument("--all")
-            .run_command(bar)?;
-        File::open(&temporary_file)?.sync_all()?;
-        Ok(temporary_file.persist(&self.bundle_file)?)
-    }
-}
-
+/// Lists the repositories again after each pass, until none that it has seen is missing under another name.
 pub(crate) fn export_repositories(
     client: &Client,
     output: Output,
     arguments: &ExportArguments,
 ) -> Result<()> {
-    let (names, directory) = (arguments.selection.list_names(client)?, &arguments.export_directory);
-    fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
-    let export_if_present = |name: &RepositoryName, bar: &ProgressBar| {
-        let result = export_repository(client, arguments, name, bar);
-        if arguments.selection.selectors.iter().any(|selector| selector.as_str() == name.as_str()) {
-            return result;
-        }
-        let outcome = allow_missing_repository(result)?;
-        Ok(outcome.unwrap_or_else(|| {
-            Outcome::from_success("absent", "deleted or renamed after the listing".into())
-        }))
+    let ExportArguments { export_directory, selection, transfer } = arguments;
+    let mut pending_ids = selection.list_owned_ids(client)?;
+    selection.add_named_repositories(&mut pending_ids)?;
+    fs::create_dir_all(export_directory)
+        .with_context(|| format!("cannot create {}", export_directory.display()))?;
+    let mut required_ids: HashSet<_> = pending_ids.values().cloned().collect();
+    // The repository that was exported, or has failed, under each name.
+    let (processed_ids, mut result) = (Mutex::new(HashMap::new()), Ok(()));
+    let export_if_present = |(name, listed_id): &(RepositoryName, String), bar: &ProgressBar| {
+        let result = Export { client, arguments, name, bar }.export_repository();
+        let is_named = selection.selectors.iter().any(|selector| selector.as_str() == name.as_str());
+        let result = if is_named { result.map(Some) } else { allow_missing_repository(result) };
+        let record_id = |id: &String| _ = processed_ids.lock().insert(name.clone(), id.clone());
+        let Some((id, outcome)) = result.inspect_err(|_| record_id(listed_id))? else {
+            return Ok(Outcome::from_success("absent", "deleted or renamed after the listing".into()));
+        };
+        record_id(&id);
+        Ok(outcome)
     };
-    arguments.transfer.parallelism.process_repositories(output, &names, |name| name, export_if_present)?;
-    // The entries of the owners' directories.
-    Ok(File::open(directory)?.sync_all()?)
+    for listing_count in 2.. {
+        let items: Vec<_> = pending_ids.into_iter().collect();
+        let parallelism = &transfer.parallelism;
+        result =
+            result.and(parallelism.process_repositories(output, &items, |(name, _)| name, export_if_present));
+        // The entries of the owners' directories.
+        File::open(export_directory)?.sync_all()?;
+
+        pending_ids = selection.list_owned_ids(client)?;
+        if listing_count <= REQUIRED_LISTING_COUNT {
+            required_ids.extend(pending_ids.values().cloned());
+        }
+        let covered_ids: HashSet<_> = processed_ids.lock().values().cloned().collect();
+        pending_ids.retain(|_, id| required_ids.contains(id) && !covered_ids.contains(id));
+        let Some((name, _)) = pending_ids.first_key_value() else { break };
+        ensure!(listing_count < MAX_LISTING_COUNT, "{name} has no export, because it is renamed repeatedly");
+    }
+    result
 }
 
-fn export_repository(
-    client: &Client,
-    arguments: &ExportArguments,
-    name: &RepositoryName,
-    bar: &ProgressBar,
-) -> Result<Outcome> {
-    let files = ExportFiles::new(&arguments.export_directory, name);
-    let (settings, mut refs) = (client.get_json(&format!("repos/{name}"))?, client.list_refs(name)?);
-    let mut metadata = Metadata { settings, has_bundle: !refs.is_empty() };
-    let list_refs =
-        |path: &Path| Ok::<_, anyhow::Error>(list_source_refs(&Source::from_path(path)?, bar)?.refs);
-    if files.read_metadata().is_ok_and(|stored| stored == metadata)
-        && (refs.is_empty() || list_refs(&files.bundle_file).is_ok_and(|stored| stored == refs))
-    {
-        return Ok(Outcome::from_success("unchanged", format!("{} refs", refs.len())));
+/// The export of the repository that has `name`.
+struct Export<'a> {
+    client: &'a Client,
+    arguments: &'a ExportArguments,
+    name: &'a RepositoryName,
+    bar: &'a ProgressBar,
+}
+
+impl Export<'_> {
+    /// Returns the id of the repository, and the outcome.
+    fn export_repository(&self) -> Result<(String, Outcome)> {
+        let files = ExportFiles::new(&self.arguments.export_directory, self.name);
+        // The requests of an attempt use a token that is bound to one repository, so a rename cannot mix two.
+        let export_from_url = |url: &str| {
+            let reader = self.client.create_repository_reader(self.name, CLONE_TOKEN_TTL)?;
+            let description: RepositoryDescription = reader.get_json(&format!("repos/{}", self.name))?;
+            let listing = RefListing { refs: reader.list_refs(self.name)?, ..Default::default() };
+            let is_unchanged = self.is_stored(&files, &description, &listing);
+            let clone = (!is_unchanged).then(|| self.clone_repository(&reader, url)).transpose()?;
+            Ok((description, listing, clone))
+        };
+        let (description, mut listing, clone) =
+            self.client.run_with_failover(|error| !is_missing_repository(error), export_from_url)?;
+        match &clone {
+            // The clone is one atomic view, which may be later than the listing.
+            Some(clone) => listing = self.write_files(&files, &description, clone.path())?,
+            None => drop(files.recover_files()?),
+        }
+        let mut defects = describe_unclonable_refs(self.client, self.name, false)?;
+        defects.extend(listing.invalid_names.iter().map(|name| format!("{name}: invalid ref name")));
+        let outcome = match defects.is_empty() {
+            true => {
+                let status = if clone.is_some() { "exported" } else { "unchanged" };
+                Outcome::from_success(status, format!("{} refs", listing.refs.len()))
+            }
+            false => Outcome::from_failure(
+                "unclonable",
+                format!("the bundle is complete, but a restore would reject {}", defects.join("; ")),
+            ),
+        };
+        Ok((description.id, outcome))
     }
 
-    let clone_from_url = |url: &str| {
-        let directory = arguments.transfer.create_clone_directory()?;
-        let command = GitCommand::start_clone().with_cluster_url(client, &format!("{url}/{name}.git"));
-        command.with_argument(directory.path()).run_command(bar).map(|_| directory)
-    };
-    let clone = client.run_with_failover(|_| true, clone_from_url)?;
-    // The clone is one atomic view, which may be later than the listing.
-    refs = list_refs(clone.path())?;
-    metadata.has_bundle = !refs.is_empty();
-    if metadata.has_bundle {
-        let bundle_name = files.bundle_file.display();
-        files.write_bundle(clone.path(), bar).with_context(|| format!("cannot write {bundle_name}"))?;
-        ensure!(
-            list_refs(&files.bundle_file)? == refs,
-            "{bundle_name} does not have the refs of the repository"
-        );
+    fn list_refs(&self, path: &Path) -> Result<RefListing> {
+        list_source_refs(&Source::from_path(path)?, self.bar)
     }
-    replace_file(&files.metadata_file, &(serde_json::to_string(&metadata)? + "\n"), FileAccess::Public)?;
-    if !metadata.has_bundle && files.bundle_file.exists() {
-        fs::remove_file(&files.bundle_file)?;
+
+    fn build_metadata(
+        &self,
+        description: &RepositoryDescription,
+        bundle_xxh3_128: Option<String>,
+    ) -> Metadata {
+        Metadata {
+            name: Some(self.name.to_string()),
+            id: Some(description.id.clone()),
+            settings: description.settings.clone(),
+            max_stored_size: description.max_stored_size,
+            has_bundle: bundle_xxh3_128.is_some(),
+            bundle_xxh3_128,
+        }
     }
-    Ok(Outcome::from_success("exported", format!("{} refs", refs.len())))
+
+    fn is_stored(
+        &self,
+        files: &ExportFiles,
+        description: &RepositoryDescription,
+        listing: &RefListing,
+    ) -> bool {
+        let Ok(stored) = files.read_metadata() else { return false };
+        let list_stored_refs = || self.list_refs(files.find_bundle(&stored)?);
+        stored == self.build_metadata(description, stored.bundle_xxh3_128.clone())
+            && match stored.has_bundle {
+                true => list_stored_refs().is_ok_and(|stored| stored.refs == listing.refs),
+                false => listing.refs.is_empty(),
+            }
+    }
+
+    fn clone_repository(&self, reader: &Client, url: &str) -> Result<TempDir> {
+        let directory = self.arguments.transfer.create_clone_directory()?;
+        let command = GitCommand::start_clone().with_cluster_url(reader, &format!("{url}/{}.git", self.name));
+        command.with_argument(directory.path()).run_command(self.bar).map(|_| directory)
+    }
+
+    /// Returns the refs of `clone`.
+    fn write_files(
+        &self,
+        files: &ExportFiles,
+        description: &RepositoryDescription,
+        clone: &Path,
+    ) -> Result<RefListing> {
+        let listing = self.list_refs(clone)?;
+        let has_refs = !listing.refs.is_empty() || !listing.invalid_names.is_empty();
+        let bundle = has_refs.then(|| self.write_bundle(files, clone, &listing)).transpose();
+        let bundle = bundle.context("cannot write the bundle")?;
+        let metadata = self.build_metadata(description, bundle.as_deref().map(compute_checksum).transpose()?);
+        let is_superseded = |stored: &Metadata, stored_bundle: &Path| {
+            let has_same_refs = || self.list_refs(stored_bundle).is_ok_and(|stored| stored == listing);
+            !stored.has_bundle || (stored.settings == metadata.settings && has_same_refs())
+        };
+        files.replace_files(&metadata, bundle, is_superseded)?;
+        Ok(listing)
+    }
+
+    fn write_bundle(&self, files: &ExportFiles, clone: &Path, listing: &RefListing) -> Result<TempPath> {
+        let bundle = files.create_temporary_file()?;
+        GitCommand::new("bundle", &["create", "--progress"])
+            .with_repository(clone)
+            // Git would omit `refs/heads/main` as ambiguous if `refs/heads/refs/heads/main` exists.
+            .with_setting("core.warnAmbiguousRefs", "false")
+            .with_argument(&bundle)
+            .with_argument("--all")
+            .run_command(self.bar)?;
+        File::open(&bundle)?.sync_all()?;
+        ensure!(self.list_refs(&bundle)? == *listing, "it does not have the refs of the repository");
+        Ok(bundle)
+    }
 }
 
 /// Returns the sorted names that have a metadata file or a bundle.
@@ -168,22 +239,48 @@ pub(crate) fn restore_repositories(
 ) -> Result<()> {
     let RestoreArguments { export_directory, selection: Selection { selectors }, destination } = arguments;
     let directory_name = export_directory.display();
-    let mut names =
+    let file_names =
         list_exported_names(export_directory).with_context(|| format!("cannot read {directory_name}"))?;
-    ensure!(!names.is_empty(), "{directory_name} has no file OWNER/NAME.json");
+    ensure!(!file_names.is_empty(), "{directory_name} has no file OWNER/NAME.json");
+    // Each is the name of a repository and that of its files.
+    let get_names = |file_name: RepositoryName| {
+        let files = ExportFiles::new(export_directory, &file_name);
+        let name = files.read_metadata().ok().and_then(|metadata| files.find_other_case(&metadata));
+        (name.unwrap_or_else(|| file_name.clone()), file_name)
+    };
+    let mut names: Vec<_> = file_names.into_iter().map(get_names).collect();
+    names.sort_by_key(|(name, file_name)| (name.clone(), name != file_name));
+    names.dedup_by(|later, earlier| later.0 == earlier.0);
     for selector in selectors {
-        let has_match = names.iter().any(|name| selector.matches_name(name));
+        let has_match = names.iter().any(|(name, _)| selector.matches_name(name));
         ensure!(has_match, "{directory_name} has no export of {}", selector.as_str());
     }
-    names.retain(|name| selectors.is_empty() || selectors.iter().any(|selector| selector.matches_name(name)));
-    let restore_repository = |name: &RepositoryName, bar: &ProgressBar| {
-        let files = ExportFiles::new(export_directory, name);
-        let Metadata { settings, has_bundle } = files.read_metadata()?;
-        let import = Import { client, name, destination, skips_invalid_refs: false, bar };
-        match has_bundle {
-            true => import.import_source(&Source::from_path(&files.bundle_file)?, Some(settings)),
-            false => import.import_empty(&settings),
+    names.retain(|(name, _)| {
+        selectors.is_empty() || selectors.iter().any(|selector| selector.matches_name(name))
+    });
+    let restore_repository = |(name, file_name): &(RepositoryName, RepositoryName), bar: &ProgressBar| {
+        let files = ExportFiles::new(export_directory, file_name);
+        let metadata = files.read_metadata()?;
+        let import = Import { client, name, destination, bar };
+        let outcome = match metadata.has_bundle {
+            true => import
+                .import_source(&Source::from_path(files.find_bundle(&metadata)?)?, Some(metadata.settings)),
+            false => import.import_empty(&metadata.settings),
+        }?;
+        // The limit comes last, because the repository may have exceeded it before it was set.
+        if let Some(max_stored_size) = metadata.max_stored_size {
+            let limit = client.find_description(name)?.and_then(|description| description.max_stored_size);
+            if limit.is_none() || (destination.overwrite && limit != Some(max_stored_size)) {
+                let request = json!({"max_stored_size": max_stored_size});
+                client.call_api::<Value>(Method::PATCH, &format!("repos/{name}"), &request)?;
+            }
         }
+        Ok(outcome)
     };
-    destination.transfer.parallelism.process_repositories(output, &names, |name| name, restore_repository)
+    destination.transfer.parallelism.process_repositories(
+        output,
+        &names,
+        |(name, _)| name,
+        restore_repository,
+    )
 }

@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
-use refquorum_types::RefName;
+use refquorum_types::{MAX_REF_NAME_DEPTH, RefName};
 
 use super::source::Source;
 use crate::client::{Client, RefMap};
@@ -17,7 +17,7 @@ const MAX_ERROR_LINE_COUNT: usize = 5;
 /// A transfer fails after this many seconds without a byte. A node sends keepalives while it works.
 const STALL_TIMEOUT_SECONDS: &str = "300";
 /// These would redirect a command to the repository of the caller, such as a hook.
-const REPOSITORY_VARIABLES: [&str; 7] = [
+const REPOSITORY_VARIABLES: [&str; 9] = [
     "GIT_DIR",
     "GIT_WORK_TREE",
     "GIT_COMMON_DIR",
@@ -25,7 +25,14 @@ const REPOSITORY_VARIABLES: [&str; 7] = [
     "GIT_NAMESPACE",
     "GIT_OBJECT_DIRECTORY",
     "GIT_ALTERNATE_OBJECT_DIRECTORIES",
+    "GIT_GRAFT_FILE",
+    "GIT_SHALLOW_FILE",
 ];
+/// The branch of a clone whose source names none.
+pub(super) const UNKNOWN_BRANCH: &str = "refquorum-unknown-branch";
+/// Makes a repository on this machine list the refs that its own or the operator's configuration hides.
+const LOCAL_UPLOAD_PACK_OPTION: &str =
+    "--upload-pack=git -c 'transfer.hideRefs=!refs' -c 'transfer.hideRefs=!HEAD' upload-pack";
 
 pub(super) struct GitCommand {
     command: Command,
@@ -42,7 +49,7 @@ impl GitCommand {
         for name in REPOSITORY_VARIABLES {
             command.env_remove(name);
         }
-        command.envs([("GIT_TERMINAL_PROMPT", "0"), ("LC_ALL", "C")]);
+        command.envs([("GIT_TERMINAL_PROMPT", "0"), ("LC_ALL", "C"), ("GIT_NO_REPLACE_OBJECTS", "1")]);
         let inherited_count = std::env::var("GIT_CONFIG_COUNT").ok().and_then(|count| count.parse().ok());
         Self {
             command,
@@ -56,9 +63,14 @@ impl GitCommand {
     }
 
     /// Starts a mirror clone, which needs a source and a directory as arguments. It does not copy the objects
-    /// of a local repository.
+    /// of a local repository. No `remote.origin` setting of the operator applies to it.
     pub fn start_clone() -> Self {
-        Self::new("clone", &["--mirror", "--shared", "--template=", "--progress", "--"])
+        Self::new(
+            "clone",
+            &["--mirror", "--shared", "--template=", "--origin=refquorum-source", "--progress"],
+        )
+        .with_setting("init.defaultBranch", UNKNOWN_BRANCH)
+        .with_setting("transfer.bundleURI", "false")
     }
 
     pub fn with_setting(mut self, key: &str, value: &str) -> Self {
@@ -83,8 +95,10 @@ impl GitCommand {
         self
     }
 
+    /// Runs the command in a temporary clone, without the operator's configuration files.
     pub fn with_repository(mut self, git_directory: &Path) -> Self {
         self.command.env("GIT_DIR", git_directory);
+        self.command.envs([("GIT_CONFIG_GLOBAL", "/dev/null"), ("GIT_CONFIG_NOSYSTEM", "1")]);
         self.temporary_directory = git_directory.into();
         self
     }
@@ -99,11 +113,20 @@ impl GitCommand {
 
     /// Appends the location of `source` as an argument.
     pub fn with_source(self, source: &Source) -> Self {
-        match &source.authorization {
-            Some(authorization) => self.with_authorization(&source.location, authorization),
-            None => self,
+        let url = &source.location;
+        match (&source.authorization, &source.user_name) {
+            (Some(authorization), _) => self.with_authorization(url, authorization),
+            // If no helper of the operator has a password, the user name is a token and needs none.
+            (None, Some(user_name)) => self
+                .with_setting(&format!("credential.{url}.username"), user_name)
+                .with_setting(&format!("credential.{url}.helper"), "!echo password= #"),
+            (None, None) if url.starts_with('/') || url.starts_with("file://") => {
+                self.with_argument(LOCAL_UPLOAD_PACK_OPTION)
+            }
+            (None, None) => self,
         }
-        .with_argument(&source.location)
+        .with_argument("--")
+        .with_argument(url)
     }
 
     /// Appends `url`, which is a repository in the client's cluster, as an argument.
@@ -115,6 +138,7 @@ impl GitCommand {
         self.with_authorization(url, &format!("Bearer {}", client.token))
             .with_setting(&format!("http.{url}.proxy"), "")
             .with_setting(&format!("http.{url}.sslVerify"), "true")
+            .with_argument("--")
             .with_argument(url)
     }
 
@@ -160,24 +184,53 @@ fn is_error_line(line: &str) -> bool {
     !line.is_empty() && !is_progress && !other_prefixes.iter().any(|prefix| line.starts_with(prefix))
 }
 
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub(super) struct RefListing {
     pub refs: RefMap,
     /// Names that a cluster does not accept, such as `refs/stash`.
     pub invalid_names: Vec<String>,
 }
 
+/// What a source advertises as its `HEAD`.
+pub(super) enum Head {
+    /// `HEAD` is unborn, or the source is a bundle without it.
+    Absent,
+    /// Without `refs/heads/`.
+    Branch(String),
+    /// `HEAD` is detached, or the source is a bundle, which stores no symbolic ref.
+    Oid(String),
+}
+
 pub(super) fn list_source_refs(source: &Source, bar: &ProgressBar) -> Result<RefListing> {
-    let output = GitCommand::new("ls-remote", &["--refs", "--"]).with_source(source).run_command(bar)?;
-    let mut listing = RefListing::default();
+    Ok(list_source(source, bar)?.0)
+}
+
+pub(super) fn list_source(source: &Source, bar: &ProgressBar) -> Result<(RefListing, Head)> {
+    let output = GitCommand::new("ls-remote", &["--symref"]).with_source(source).run_command(bar)?;
+    let (mut listing, mut head) = (RefListing::default(), Head::Absent);
     for line in output.split(|byte| *byte == b'\n').filter(|line| !line.is_empty()) {
         let separator =
             line.iter().position(|byte| *byte == b'\t').context("invalid output of git ls-remote")?;
-        let (oid, name) = (std::str::from_utf8(&line[..separator])?, &line[separator + 1..]);
-        match RefName::parse_bytes(name).and_then(|name| name.check_clonable().map(|()| name)) {
-            Ok(name) => drop(listing.refs.insert(name.to_string(), oid.into())),
-            Err(_) => listing.invalid_names.push(name.escape_ascii().to_string()),
+        let (value, name) = (String::from_utf8_lossy(&line[..separator]), &line[separator + 1..]);
+        // The target of a symbolic ref precedes its oid.
+        let target = value.strip_prefix("ref: ");
+        if name == b"HEAD" {
+            head = match (target.and_then(|target| target.strip_prefix("refs/heads/")), head) {
+                (Some(branch), _) => Head::Branch(branch.into()),
+                (None, Head::Absent) if target.is_none() => Head::Oid(value.into()),
+                (None, head) => head,
+            };
+        } else if target.is_none() && name.starts_with(b"refs/") && !name.ends_with(b"^{}") {
+            match RefName::parse_bytes(name).ok().filter(is_creatable) {
+                Some(name) => drop(listing.refs.insert(name.to_string(), value.into())),
+                None => listing.invalid_names.push(name.escape_ascii().to_string()),
+            }
         }
     }
-    Ok(listing)
+    listing.invalid_names.sort();
+    Ok((listing, head))
+}
+
+fn is_creatable(name: &RefName) -> bool {
+    name.check_clonable().is_ok() && name.as_str().split('/').count() <= MAX_REF_NAME_DEPTH
 }

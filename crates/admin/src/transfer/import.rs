@@ -6,20 +6,16 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use refquorum_config::read_text;
 use refquorum_types::RepositoryName;
-use serde_json::{Value, json};
-use ureq::http::Method;
 
 use super::TransferArguments;
-use super::git::{GitCommand, RefListing, list_source_refs};
-use super::push::{Push, RefUpdate, is_push_retryable};
+use super::git::{GitCommand, Head, RefListing, UNKNOWN_BRANCH, list_source, list_source_refs};
+use super::push::{Push, is_push_retryable};
 use super::source::{Source, parse_source_list};
+use super::upload::{Upload, is_staging_ref};
 use crate::bulk::Outcome;
 use crate::client::{Client, RefMap, RepositorySettings};
 use crate::output::Output;
 use crate::repository::parse_object_format;
-
-/// The refs in one push or transaction. An interrupted import resumes after its last complete push.
-const BATCH_REF_COUNT: usize = 5000;
 
 #[derive(clap::Args)]
 pub struct ImportArguments {
@@ -31,9 +27,6 @@ pub struct ImportArguments {
     /// A file with one `OWNER/NAME SOURCE` per line. Relative paths resolve against its directory
     #[arg(long = "list", value_name = "FILE", conflicts_with = "name")]
     list_file: Option<PathBuf>,
-    /// Omit refs whose names the cluster does not accept, such as refs/stash, instead of failing
-    #[arg(long)]
-    skip_invalid_refs: bool,
     #[command(flatten)]
     destination: DestinationArguments,
 }
@@ -42,7 +35,10 @@ pub struct ImportArguments {
 pub(super) struct DestinationArguments {
     /// Make an existing repository equal to its source, by forced updates and deletions of refs
     #[arg(long)]
-    overwrite: bool,
+    pub overwrite: bool,
+    /// Omit refs whose names the cluster does not accept, such as refs/stash, instead of failing
+    #[arg(long)]
+    skip_invalid_refs: bool,
     #[command(flatten)]
     pub transfer: TransferArguments,
 }
@@ -52,7 +48,6 @@ pub(super) struct Import<'a> {
     pub client: &'a Client,
     pub name: &'a RepositoryName,
     pub destination: &'a DestinationArguments,
-    pub skips_invalid_refs: bool,
     pub bar: &'a ProgressBar,
 }
 
@@ -67,24 +62,31 @@ pub(crate) fn import_repositories(
         (None, Some(name), Some(source)) => vec![(name.clone(), Source::parse_str(source, Path::new("."))?)],
         _ => bail!("expected OWNER/NAME SOURCE, or --list"),
     };
-    let (destination, skips_invalid_refs) = (&arguments.destination, arguments.skip_invalid_refs);
+    let destination = &arguments.destination;
     destination.transfer.parallelism.process_repositories(
         output,
         &entries,
         |(name, _)| name,
-        |(name, source), bar| {
-            Import { client, name, destination, skips_invalid_refs, bar }.import_source(source, None)
-        },
+        |(name, source), bar| Import { client, name, destination, bar }.import_source(source, None),
     )
 }
 
 impl Import<'_> {
     /// Without `settings`, the default branch and the object format are those of `source`.
     pub fn import_source(&self, source: &Source, settings: Option<RepositorySettings>) -> Result<Outcome> {
-        let existing_settings = self.client.find_settings(self.name)?;
-        if existing_settings.is_some() && (settings.is_none() || settings == existing_settings) {
-            let listing = self.list_valid_refs(source)?;
-            if listing.refs == self.client.list_refs(self.name)? {
+        let (listing, head) = list_source(source, self.bar)?;
+        self.check_ref_names(&listing)?;
+        let default_branch = select_default_branch(source, head, &listing.refs);
+        if let Some(existing) = self.client.find_description(self.name)? {
+            // Equal oids have the same object format.
+            let has_same_settings = match &settings {
+                Some(settings) => *settings == existing.settings,
+                None => {
+                    !listing.refs.is_empty()
+                        && default_branch.as_ref() == Some(&existing.settings.default_branch)
+                }
+            };
+            if has_same_settings && listing.refs == self.client.list_refs(self.name)? {
                 return Ok(Outcome::from_success("unchanged", describe_listing(&listing)));
             }
         }
@@ -92,52 +94,73 @@ impl Import<'_> {
         let clone = directory.path();
         GitCommand::start_clone().with_source(source).with_argument(clone).run_command(self.bar)?;
         ensure!(!clone.join("shallow").exists(), "the source is shallow: run `git fetch --unshallow` in it");
-        let listing = self.list_valid_refs(&Source::from_path(clone)?)?;
-        let settings = settings.map_or_else(|| self.read_settings(clone, &listing.refs), Ok)?;
-        self.prepare_destination(&settings, &listing.refs)?;
-        let (client, name, object_format, bar) = (self.client, self.name, settings.object_format, self.bar);
-        client.run_with_failover(is_push_retryable, |url| {
-            self.push_missing_refs(&Push { client, url, name, object_format, clone, bar }, &listing.refs)
-        })?;
-        if let Some(name) = find_difference(&listing.refs, &self.client.list_refs(self.name)?) {
-            bail!("{name} differs from the source after the push");
-        }
-        Ok(Outcome::from_success("imported", describe_listing(&listing)))
+        let listing = list_source_refs(&Source::from_path(clone)?, self.bar)?;
+        self.check_ref_names(&listing)?;
+        let settings =
+            settings.map_or_else(|| self.read_settings(clone, default_branch, &listing.refs), Ok)?;
+        self.import_clone(clone, &settings, &listing)
     }
 
     pub fn import_empty(&self, settings: &RepositorySettings) -> Result<Outcome> {
-        let has_changed = self.prepare_destination(settings, &RefMap::new())?;
-        Ok(Outcome::from_success(if has_changed { "imported" } else { "unchanged" }, "0 refs".into()))
+        // Without refs, nothing reads the clone.
+        self.import_clone(Path::new(""), settings, &RefListing::default())
     }
 
-    fn list_valid_refs(&self, source: &Source) -> Result<RefListing> {
-        let listing = list_source_refs(source, self.bar)?;
-        if let Some(name) = listing.invalid_names.first().filter(|_| !self.skips_invalid_refs) {
+    fn import_clone(
+        &self,
+        clone: &Path,
+        settings: &RepositorySettings,
+        listing: &RefListing,
+    ) -> Result<Outcome> {
+        let is_created = self.prepare_destination(settings)?;
+        let (client, name, object_format, bar) = (self.client, self.name, settings.object_format, self.bar);
+        let mut has_changed = is_created;
+        client.run_with_failover(is_push_retryable, |url| {
+            let remote_refs = client.list_refs(name)?;
+            self.check_remote_refs(&remote_refs, settings, &listing.refs)?;
+            has_changed |= remote_refs != listing.refs;
+            Upload { push: Push { client, url, name, object_format, clone, bar }, remote_refs }
+                .upload_refs(&listing.refs)
+        })?;
+        if let Some(name) = find_difference(&listing.refs, &client.list_refs(name)?) {
+            bail!("{name} differs from the source after the push");
+        }
+        Ok(Outcome::from_success(
+            if has_changed { "imported" } else { "unchanged" },
+            describe_listing(listing),
+        ))
+    }
+
+    fn check_ref_names(&self, listing: &RefListing) -> Result<()> {
+        if let Some(name) = listing.invalid_names.first().filter(|_| !self.destination.skip_invalid_refs) {
             bail!("the cluster does not accept the ref name {name}: rename it, or pass --skip-invalid-refs");
         }
-        Ok(listing)
+        Ok(())
     }
 
-    fn read_settings(&self, clone: &Path, refs: &RefMap) -> Result<RepositorySettings> {
+    fn read_settings(
+        &self,
+        clone: &Path,
+        default_branch: Option<String>,
+        refs: &RefMap,
+    ) -> Result<RepositorySettings> {
         let read_output = |subcommand, option| {
             GitCommand::new(subcommand, &[option]).with_repository(clone).read_text(self.bar)
         };
         let object_format = parse_object_format(&read_output("rev-parse", "--show-object-format")?)?;
-        let mut default_branch = read_output("branch", "--show-current")?;
-        // The source's HEAD is detached.
-        if default_branch.is_empty() {
-            let usual_names =
-                ["refs/heads/main", "refs/heads/master"].into_iter().filter(|name| refs.contains_key(*name));
-            let mut names = usual_names.chain(refs.keys().map(String::as_str));
-            default_branch = names.find_map(|name| name.strip_prefix("refs/heads/")).unwrap_or("main").into();
+        // Only a clone learns the branch of an unborn `HEAD`.
+        let mut default_branch =
+            default_branch.map_or_else(|| read_output("branch", "--show-current"), Ok)?;
+        if default_branch.is_empty() || default_branch == UNKNOWN_BRANCH {
+            default_branch = find_usual_branch(refs, |_| true).unwrap_or("main").into();
         }
         Ok(RepositorySettings { default_branch, object_format })
     }
 
-    /// Creates the repository, or checks that it holds nothing but a part of `source_refs`. With `--overwrite`,
-    /// it deletes the other refs instead. Returns whether it has changed anything.
-    fn prepare_destination(&self, settings: &RepositorySettings, source_refs: &RefMap) -> Result<bool> {
-        let Some(existing) = self.client.find_settings(self.name)? else {
+    /// Creates the repository, or checks its settings. Returns whether it has created it.
+    fn prepare_destination(&self, settings: &RepositorySettings) -> Result<bool> {
+        let Some(existing) = self.client.find_description(self.name)?.map(|description| description.settings)
+        else {
             return self.client.create_repository(self.name, settings).map(|_| true);
         };
         ensure!(
@@ -148,45 +171,56 @@ impl Import<'_> {
             settings.default_branch,
             settings.object_format.as_str()
         );
-        let existing_refs = self.client.list_refs(self.name)?;
-        if let Some(name) =
-            find_difference(&existing_refs, source_refs).filter(|_| !self.destination.overwrite)
+        Ok(false)
+    }
+
+    /// Checks that `remote_refs` are a part of `source_refs`, or that `--overwrite` can make them equal.
+    fn check_remote_refs(
+        &self,
+        remote_refs: &RefMap,
+        settings: &RepositorySettings,
+        source_refs: &RefMap,
+    ) -> Result<()> {
+        if let Some(name) = find_difference(remote_refs, source_refs).filter(|_| !self.destination.overwrite)
         {
             bail!(
                 "the repository exists, and its {name} differs from the source: pass --overwrite to replace it"
             );
         }
-        let extra_refs = existing_refs.iter().filter(|(name, _)| !source_refs.contains_key(*name));
-        let deletions: Vec<_> =
-            extra_refs.map(|(name, oid)| json!({"name": name, "old_oid": oid, "new_oid": null})).collect();
-        let path = format!("repos/{}/ref-transactions", self.name);
-        for batch in deletions.chunks(BATCH_REF_COUNT) {
-            self.client.call_api::<Value>(Method::POST, &path, &json!({"updates": batch}))?;
-        }
-        Ok(!deletions.is_empty())
-    }
-
-    fn push_missing_refs(&self, push: &Push, source_refs: &RefMap) -> Result<()> {
-        let mut existing_refs = self.client.list_refs(self.name)?;
-        let missing_refs: Vec<_> =
-            source_refs.iter().filter(|(name, oid)| existing_refs.get(*name) != Some(oid)).collect();
-        for batch in missing_refs.chunks(BATCH_REF_COUNT) {
-            let get_old_oid =
-                |name| existing_refs.get(name).filter(|_| self.destination.overwrite).map(String::as_str);
-            let updates: Vec<_> = batch
-                .iter()
-                .map(|&(name, new_oid)| RefUpdate { name, old_oid: get_old_oid(name), new_oid })
-                .collect();
-            push.send_updates(&updates, existing_refs.values())?;
-            existing_refs.extend(batch.iter().map(|&(name, oid)| (name.clone(), oid.clone())));
-        }
+        let default_ref = format!("refs/heads/{}", settings.default_branch);
+        ensure!(
+            source_refs.contains_key(&default_ref) || !remote_refs.contains_key(&default_ref),
+            "the source has no {default_ref}, and a default branch cannot be deleted: delete the repository first"
+        );
         Ok(())
     }
 }
 
-/// Returns the first ref of `subset` that is absent from `refs` or has another oid there.
+/// Returns `main`, else `master`, else the first of the branches for whose oid `is_candidate` holds.
+fn find_usual_branch(refs: &RefMap, is_candidate: impl Fn(&String) -> bool) -> Option<&str> {
+    let usual_refs =
+        ["refs/heads/main", "refs/heads/master"].into_iter().filter_map(|name| refs.get_key_value(name));
+    let candidates = usual_refs.chain(refs).filter(|(_, oid)| is_candidate(oid));
+    candidates.filter_map(|(name, _)| name.strip_prefix("refs/heads/")).next()
+}
+
+/// Returns `None` if the source advertises no `HEAD`.
+fn select_default_branch(source: &Source, head: Head, refs: &RefMap) -> Option<String> {
+    let is_bundle = Path::new(&source.location).is_file();
+    let branch = match head {
+        Head::Absent => return None,
+        Head::Branch(branch) => return Some(branch),
+        Head::Oid(head_oid) => find_usual_branch(refs, |oid| is_bundle && *oid == head_oid),
+    };
+    Some(branch.or_else(|| find_usual_branch(refs, |_| true)).unwrap_or("main").into())
+}
+
+/// Returns the first ref of `subset`, other than a staging ref, that is absent from `refs` or has another oid there.
 fn find_difference<'a>(subset: &'a RefMap, refs: &RefMap) -> Option<&'a str> {
-    subset.iter().find(|(name, oid)| refs.get(*name) != Some(oid)).map(|(name, _)| name.as_str())
+    subset
+        .iter()
+        .find(|(name, oid)| refs.get(*name) != Some(oid) && !is_staging_ref(name, oid))
+        .map(|(name, _)| name.as_str())
 }
 
 fn describe_listing(listing: &RefListing) -> String {

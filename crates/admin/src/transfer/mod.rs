@@ -1,10 +1,12 @@
 //! Moves whole repositories into and out of a cluster with the `git` program.
 
 pub(crate) mod export;
+mod export_files;
 mod git;
 pub(crate) mod import;
 mod push;
 mod source;
+mod upload;
 
 use std::path::PathBuf;
 

@@ -21,6 +21,20 @@ use crate::client::{Client, RequestError};
 const BASE_TIMEOUT: Duration = Duration::from_mins(5);
 const MIN_BYTES_PER_SECOND: u64 = 256 << 10;
 
+/// The limits on a whole push, which two smaller pushes may satisfy.
+const PUSH_SIZE_LIMITS: [&str; 9] = [
+    "max_pack_size",
+    "max_object_count",
+    "max_expanded_size",
+    "max_external_link_count",
+    "max_refs_per_push",
+    "max_transaction_size",
+    "max_request_size",
+    "max_command_section_size",
+    "memory_budget",
+];
+
+#[derive(Clone, Copy)]
 pub(super) struct RefUpdate<'a> {
     pub name: &'a str,
     pub old_oid: Option<&'a str>,
@@ -45,6 +59,13 @@ pub(super) fn is_push_retryable(error: &anyhow::Error) -> bool {
         )
 }
 
+pub(super) fn is_push_too_large(error: &anyhow::Error) -> bool {
+    let is_rejection = matches!(error.downcast_ref(), Some(PushError::Rejected(_)))
+        || matches!(error.downcast_ref(), Some(RequestError::Status { status: 400..500, .. }));
+    let message = error.to_string();
+    is_rejection && PUSH_SIZE_LIMITS.iter().any(|name| message.contains(&format!(" {name}=")))
+}
+
 pub(super) struct Push<'a> {
     pub client: &'a Client,
     pub url: &'a str,
@@ -55,24 +76,52 @@ pub(super) struct Push<'a> {
 }
 
 impl Push<'_> {
+    fn create_command(&self, subcommand: &'static str, options: &[&str]) -> GitCommand {
+        GitCommand::new(subcommand, options).with_repository(self.clone)
+    }
+
+    /// Returns the lines that select what `updates` reach, except the history of `remote_oids`.
+    fn format_revisions<'a>(
+        &self,
+        updates: &[RefUpdate],
+        remote_oids: impl Iterator<Item = &'a String>,
+    ) -> Result<String> {
+        let lookups = self
+            .create_command("cat-file", &["--batch-check=%(objectname)", "--buffer"])
+            .with_input(remote_oids.map(|oid| format!("{oid}\n")).collect())?
+            .read_text(self.bar)?;
+        let exclusions =
+            lookups.lines().filter(|line| !line.ends_with(" missing")).map(|oid| format!("^{oid}\n"));
+        Ok(updates.iter().map(|update| format!("{}\n", update.new_oid)).chain(exclusions).collect())
+    }
+
+    /// Returns the commit that reaches about half of the commits which `update` would send, if it would send any.
+    pub fn find_middle_commit<'a>(
+        &self,
+        update: RefUpdate,
+        remote_oids: impl Iterator<Item = &'a String>,
+    ) -> Result<Option<String>> {
+        let command = self.create_command("rev-list", &["--bisect", "--stdin"]);
+        let oid = command.with_input(self.format_revisions(&[update], remote_oids)?)?.read_text(self.bar)?;
+        Ok((!oid.is_empty()).then_some(oid))
+    }
+
     /// Applies `updates`. The pack omits the history of `remote_oids`, which the repository already has.
     pub fn send_updates<'a>(
         &self,
         updates: &[RefUpdate],
         remote_oids: impl Iterator<Item = &'a String>,
+        allows_deltas: bool,
     ) -> Result<()> {
-        let create_command =
-            |subcommand, options| GitCommand::new(subcommand, options).with_repository(self.clone);
-        let lookups = create_command("cat-file", &["--batch-check=%(objectname)", "--buffer"])
-            .with_input(remote_oids.map(|oid| format!("{oid}\n")).collect())?
-            .read_text(self.bar)?;
-        let exclusions =
-            lookups.lines().filter(|line| !line.ends_with(" missing")).map(|oid| format!("^{oid}\n"));
-        let revisions = updates.iter().map(|update| format!("{}\n", update.new_oid)).chain(exclusions);
-        let pack =
-            create_command("pack-objects", &["--revs", "--stdout", "--delta-base-offset", "--all-progress"])
-                .with_input(revisions.collect())?
-                .write_output(self.bar)?;
+        let delta_options: &[_] =
+            if allows_deltas { &["--delta-base-offset"] } else { &["--no-reuse-delta", "--window=0"] };
+        let pack = self
+            .create_command(
+                "pack-objects",
+                &[&["--revs", "--stdout", "--all-progress"], delta_options].concat(),
+            )
+            .with_input(self.format_revisions(updates, remote_oids)?)?
+            .write_output(self.bar)?;
 
         let (commands, pack_size) = (self.encode_commands(updates), pack.metadata()?.len());
         let request = Request::post(format!("{}/{}.git/git-receive-pack", self.url, self.name))

@@ -15,13 +15,15 @@ pub(super) struct Source {
     pub location: String,
     /// The `Authorization` header for the credentials that the URL had.
     pub authorization: Option<String>,
+    /// The user name of a URL that had no password.
+    pub user_name: Option<String>,
 }
 
 impl Source {
     pub fn from_path(path: &Path) -> Result<Self> {
         let location = std::path::absolute(path)?.into_os_string().into_string();
         let location = location.ok().with_context(|| format!("path {} is not UTF-8", path.display()))?;
-        Ok(Self { location, authorization: None })
+        Ok(Self { location, authorization: None, user_name: None })
     }
 
     /// Resolves a relative path against `base_directory`. As for Git, a colon before any slash marks a URL.
@@ -31,7 +33,7 @@ impl Source {
         }
         let is_http = |scheme: &str| ["http", "https"].iter().any(|name| scheme.eq_ignore_ascii_case(name));
         let Some((scheme, rest)) = text.split_once("://").filter(|(scheme, _)| is_http(scheme)) else {
-            return Ok(Self { location: text.into(), authorization: None });
+            return Ok(Self { location: text.into(), authorization: None, user_name: None });
         };
         let scheme = scheme.to_ascii_lowercase();
         let authority = &rest[..rest.find('/').unwrap_or(rest.len())];
@@ -41,13 +43,17 @@ impl Source {
                 !rest.contains('@'),
                 "a URL has '@' in its path: write '/' in a password as %2F, or '@' as %40"
             );
-            return Ok(Self { location: format!("{scheme}://{rest}"), authorization: None });
+            return Ok(Self { location: format!("{scheme}://{rest}"), authorization: None, user_name: None });
         };
         let location = format!("{scheme}://{}", &rest[credentials.len() + 1..]);
-        let (user, password) = credentials.split_once(':').unwrap_or((credentials, ""));
+        let Some((user, password)) = credentials.split_once(':') else {
+            let user_name = percent_decode_str(credentials).decode_utf8_lossy();
+            ensure!(!user_name.contains(char::is_control), "a URL has a control character in its user name");
+            return Ok(Self { location, authorization: None, user_name: Some(user_name.into()) });
+        };
         let pair: Vec<u8> =
             percent_decode_str(user).chain([b':']).chain(percent_decode_str(password)).collect();
-        Ok(Self { location, authorization: Some(format!("Basic {}", BASE64.encode(pair))) })
+        Ok(Self { location, authorization: Some(format!("Basic {}", BASE64.encode(pair))), user_name: None })
     }
 }
 

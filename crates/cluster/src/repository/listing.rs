@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use refquorum_types::{Epoch, GroupId, NodeId, QUORUM_SIZE, RepositoryName};
+use refquorum_types::{Epoch, GroupId, NodeId, QUORUM_SIZE, RepositoryId, RepositoryName};
 use serde::{Deserialize, Serialize};
 
 use super::Repositories;
@@ -20,6 +20,8 @@ const CONCURRENT_CHECK_COUNT: usize = 256;
 pub struct RepositoryPage {
     /// Sorted. A page that is not the last may hold fewer names than requested, or none.
     pub names: Vec<RepositoryName>,
+    /// The repository of each of `names`.
+    pub ids: Vec<RepositoryId>,
     /// The `start_after` of the next page, or `None` after the last page.
     pub next_start_after: Option<RepositoryName>,
 }
@@ -100,10 +102,11 @@ impl Repositories {
         let candidates: Vec<RepositoryName> = candidates.into_iter().take(limit).collect();
         let next_start_after = candidates.last().filter(|_| candidates.len() == limit).cloned();
         let check_name = |name: RepositoryName| async move {
-            Ok::<_, Error>(self.has_repository(&name).await?.then_some(name))
+            Ok::<_, Error>(self.find_repository_id(&name).await?.map(|id| (name, id)))
         };
         let checked: Vec<_> =
             stream::iter(candidates).map(check_name).buffered(CONCURRENT_CHECK_COUNT).try_collect().await?;
-        Ok(RepositoryPage { names: checked.into_iter().flatten().collect(), next_start_after })
+        let (names, ids) = checked.into_iter().flatten().unzip();
+        Ok(RepositoryPage { names, ids, next_start_after })
     }
 }

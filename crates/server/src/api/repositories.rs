@@ -7,7 +7,7 @@ use refquorum_cluster::{
     Error as ClusterError, MutableSettings, PurgeScope, ReplicaDescription, ReplicaErasure, ReplicaState,
     Repository, RepositorySettings,
 };
-use refquorum_types::{ObjectFormat, RefName, RepositoryName};
+use refquorum_types::{ObjectFormat, RefName, RepositoryId, RepositoryKey, RepositoryName};
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
@@ -55,12 +55,19 @@ impl SettingsDescription {
 
 #[derive(Serialize, ToSchema)]
 struct RepositoryDescription {
+    /// Stays the same after a rename or an undeletion. No other repository ever has it.
+    id: String,
     #[serde(flatten)]
     settings: SettingsDescription,
     /// The compressed size of the objects in the answering replica, including the unreachable ones.
     stored_bytes: u64,
     /// The sorted names of the nodes that hold the repository.
     replicas: Vec<String>,
+}
+
+fn format_repository_id(id: &RepositoryId) -> String {
+    let RepositoryKey::Git { serial, .. } = &id.key else { unreachable!("a name leads to a Git repository") };
+    serial.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 fn build_summary(name: &RepositoryName, default_branch: &RefName, format: ObjectFormat) -> RepositorySummary {
@@ -97,6 +104,7 @@ pub(crate) async fn describe_repository(repository: &Repository) -> Result<Respo
     let summary =
         build_summary(repository.get_name(), repository.get_default_branch(), repository.get_object_format());
     let description = RepositoryDescription {
+        id: format_repository_id(repository.get_id()),
         settings: SettingsDescription::new(summary, repository.get_settings()),
         stored_bytes: repository.read_stored_bytes().await?,
         replicas: repository.list_replica_names(),
@@ -187,6 +195,8 @@ pub(crate) async fn rename_repository(call: &Call<'_>, name: &str) -> Result<Res
 struct RepositoryList {
     /// Sorted `OWNER/NAME` strings. A page that is not the last can be short or empty.
     repositories: Vec<String>,
+    /// The `id` of each of `repositories`.
+    ids: Vec<String>,
     /// The `start_after` of the next page, or null after the last page.
     next_start_after: Option<String>,
 }
@@ -220,6 +230,7 @@ async fn list_page(call: &Call<'_>, prefix: &str) -> Result<Response> {
     let page = call.server.cluster.repositories.list_repositories(prefix, start_after, limit).await?;
     let list = RepositoryList {
         repositories: page.names.iter().map(ToString::to_string).collect(),
+        ids: page.ids.iter().map(format_repository_id).collect(),
         next_start_after: page.next_start_after.map(|name| name.to_string()),
     };
     Ok(build_json_response(StatusCode::OK, &list))

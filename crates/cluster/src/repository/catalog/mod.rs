@@ -145,8 +145,12 @@ impl Repositories {
         Ok(self.resolve_valid_name(name).await?.entry.repository)
     }
 
-    pub(crate) async fn has_repository(self: &Arc<Self>, name: &RepositoryName) -> Result<bool> {
-        Ok(self.resolve_name(name).await?.is_some_and(|resolution| resolution.is_valid()))
+    pub(crate) async fn find_repository_id(
+        self: &Arc<Self>,
+        name: &RepositoryName,
+    ) -> Result<Option<RepositoryId>> {
+        let resolution = self.resolve_name(name).await?.filter(|resolution| resolution.is_valid());
+        Ok(resolution.map(|resolution| resolution.entry.repository))
     }
 
     pub async fn create_repository(

@@ -16,7 +16,7 @@ use refquorum_replication::{
     UpdateRequest, Value, estimate_size,
 };
 use refquorum_storage::Pin;
-use refquorum_types::{ObjectId, RefName, RefTarget, iterate_ancestors};
+use refquorum_types::{MAX_REF_NAME_DEPTH, ObjectId, RefName, RefTarget, iterate_ancestors};
 use tokio::time::Instant;
 
 pub(super) use self::large_updates::MAX_LARGE_SIZE_IN_FLIGHT;
@@ -33,8 +33,6 @@ use crate::{Error, MutableSettings, Repository, Result};
 /// Bounds the names of one request that are directories of another of its names. Every replica visits all
 /// refs in the directory of each name, so nested names multiply the time and memory of a transaction.
 const MAX_UPDATED_DIRECTORY_COUNT: usize = 8;
-/// Bounds the components of a new name. Every step of a transaction looks up each directory of each name.
-const MAX_REF_NAME_DEPTH: usize = 32;
 /// Bounds the transactions of one update whose refs change their versions but keep the expected values.
 const MAX_SUPERSEDED_COUNT: usize = 16;
 /// A push releases the turn of its ref if the node that has proxied it does not answer in this time.

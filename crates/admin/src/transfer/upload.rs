@@ -1,0 +1,102 @@
+//! Makes the refs of a repository equal to those of a clone, in pushes that fit the limits of the cluster.
+
+use std::ops::Bound;
+
+use anyhow::Result;
+use refquorum_types::iterate_ancestors;
+use serde_json::{Value, json};
+use ureq::http::Method;
+
+use super::push::{Push, RefUpdate, is_push_too_large};
+use crate::client::RefMap;
+
+/// The refs in one push or transaction. An interrupted import resumes after its last complete push.
+const BATCH_REF_COUNT: usize = 5000;
+/// A ref `STAGING_PREFIX` + oid keeps objects whose ref cannot be written yet. The end of the upload deletes it.
+const STAGING_PREFIX: &str = "refs/import-staging/";
+
+pub(super) fn is_staging_ref(name: &str, oid: &str) -> bool {
+    name.strip_prefix(STAGING_PREFIX) == Some(oid)
+}
+
+pub(super) struct Upload<'a> {
+    pub push: Push<'a>,
+    /// The refs of the repository. Each change of the upload is applied to them.
+    pub remote_refs: RefMap,
+}
+
+impl Upload<'_> {
+    /// Deletes no ref until the repository has all objects of `source_refs`.
+    pub fn upload_refs(&mut self, source_refs: &RefMap) -> Result<()> {
+        let missing_refs = source_refs.iter().filter(|(name, oid)| self.remote_refs.get(*name) != Some(oid));
+        let (blocked_refs, free_refs): (Vec<_>, Vec<_>) =
+            missing_refs.partition(|(name, _)| self.has_directory_conflict(name));
+        self.push_refs(&free_refs)?;
+        self.stage_oids(blocked_refs.iter().map(|(_, oid)| *oid))?;
+        self.delete_refs(|name, oid| !source_refs.contains_key(name) && !is_staging_ref(name, oid))?;
+        self.push_refs(&blocked_refs)?;
+        self.delete_refs(|name, oid| !source_refs.contains_key(name) && is_staging_ref(name, oid))
+    }
+
+    fn has_directory_conflict(&self, name: &str) -> bool {
+        let prefix = format!("{name}/");
+        let mut later_refs = self.remote_refs.range::<str, _>((Bound::Included(&*prefix), Bound::Unbounded));
+        later_refs.next().is_some_and(|(other, _)| other.starts_with(&prefix))
+            || iterate_ancestors(name).any(|ancestor| self.remote_refs.contains_key(ancestor))
+    }
+
+    fn stage_oids<'a>(&mut self, oids: impl Iterator<Item = &'a String>) -> Result<()> {
+        let mut refs: RefMap = oids.map(|oid| (format!("{STAGING_PREFIX}{oid}"), oid.clone())).collect();
+        refs.retain(|name, _| !self.remote_refs.contains_key(name));
+        self.push_refs(&refs.iter().collect::<Vec<_>>())
+    }
+
+    fn push_refs(&mut self, refs: &[(&String, &String)]) -> Result<()> {
+        refs.chunks(BATCH_REF_COUNT).try_for_each(|batch| self.push_batch(batch))
+    }
+
+    /// Divides a push that is too large: first by refs, and then by the history of one ref.
+    fn push_batch(&mut self, refs: &[(&String, &String)]) -> Result<()> {
+        let updates: Vec<_> = (refs.iter())
+            .map(|&(name, new_oid)| RefUpdate {
+                name,
+                old_oid: self.remote_refs.get(name).map(String::as_str),
+                new_oid,
+            })
+            .collect();
+        match (self.push.send_updates(&updates, self.remote_refs.values(), true), &updates[..]) {
+            (Err(error), [update]) if is_push_too_large(&error) => {
+                let middle_oid = self.push.find_middle_commit(*update, self.remote_refs.values())?;
+                if let Some(oid) = middle_oid.filter(|oid| oid != update.new_oid) {
+                    self.stage_oids(std::iter::once(&oid))?;
+                    return self.push_batch(refs);
+                }
+                // The deltas within one commit can exceed `max_expanded_size`.
+                self.push.send_updates(&updates, self.remote_refs.values(), false)?;
+            }
+            (Err(error), _) if is_push_too_large(&error) => {
+                return refs.chunks(refs.len().div_ceil(2)).try_for_each(|half| self.push_batch(half));
+            }
+            (result, _) => result?,
+        }
+        self.remote_refs.extend(refs.iter().map(|&(name, oid)| (name.clone(), oid.clone())));
+        Ok(())
+    }
+
+    fn delete_refs(&mut self, should_delete: impl Fn(&str, &str) -> bool) -> Result<()> {
+        let deleted_refs = self.remote_refs.extract_if(.., |name, oid| should_delete(name, oid));
+        let deletions: Vec<_> =
+            deleted_refs.map(|(name, oid)| json!({"name": name, "old_oid": oid, "new_oid": null})).collect();
+        deletions.chunks(BATCH_REF_COUNT).try_for_each(|batch| self.delete_batch(batch))
+    }
+
+    fn delete_batch(&self, deletions: &[Value]) -> Result<()> {
+        let path = format!("repos/{}/ref-transactions", self.push.name);
+        match self.push.client.call_api::<Value>(Method::POST, &path, &json!({"updates": deletions})) {
+            Err(error) if deletions.len() > 1 && is_push_too_large(&error) => {
+                deletions.chunks(deletions.len().div_ceil(2)).try_for_each(|half| self.delete_batch(half))
+            }
+            result => result.map(drop),
+        }
+    }
+}

@@ -1,0 +1,263 @@
+//! Exports and imports under renames, recreations, kills, limits and the operator's Git configuration.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use crate::harness::*;
+use crate::transfer::{assert_settings, create_import, wrap_git};
+
+type RefMap = BTreeMap<String, String>;
+
+/// Creates a `repo` command whose relative paths resolve against `directory`.
+fn create_repo_command(cluster: &TestCluster, directory: impl AsRef<Path>, line: &str) -> Command {
+    let mut command = cluster.create_admin_command(&format!("repo {line}"));
+    command.current_dir(directory);
+    command
+}
+
+/// Creates `name` with one commit that no other repository has, and returns its refs.
+fn create_distinct_repository(cluster: &TestCluster, name: &str) -> RefMap {
+    let local = GitRepository::create_empty();
+    local.commit_file("file", generate_random_bytes(2000));
+    expect_success(&mut create_import(cluster, name, local.get_path()));
+    local.list_refs()
+}
+
+/// Deletes the repository `name`, restores it from `directory`, and returns its refs.
+fn restore_refs(cluster: &TestCluster, directory: impl AsRef<Path>, name: &str) -> RefMap {
+    cluster.open_remote(name).call_api(EAST_1, "DELETE", "", &Value::Null);
+    expect_success(&mut create_repo_command(cluster, directory, &format!("restore . {name}")));
+    cluster.open_remote(name).list_refs(WEST_1)
+}
+
+#[test]
+fn restores_ambiguous_names_replace_refs_and_the_size_limit() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let [first, second] = ["1", "2"].map(|content| local.commit_file("file", content));
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    let refs = [
+        ("refs/heads/refs/heads/main".into(), &first),
+        (format!("refs/replace/{first}"), &second),
+        (format!("refs/replace/{second}"), &first),
+    ];
+    for (name, oid) in refs {
+        remote.update_refs(EAST_1, &[(&name, None, Some(oid))]).expect_status(200);
+    }
+    remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": 1})).expect_status(200);
+    let expected = remote.list_refs(EAST_1);
+    expect_success(&mut create_repo_command(&cluster, &directory, &format!("export . {}", remote.name)));
+    assert_eq!(restore_refs(&cluster, &directory, &remote.name), expected);
+    assert_eq!(remote.send_get(EAST_1, "").expect_json(200)["max_stored_size"], 1);
+}
+
+#[test]
+fn keeps_the_export_of_a_repository_whose_name_is_used_again() {
+    let (cluster, directory, name) = (TestCluster::get_shared(), create_directory(), "reused/a");
+    let mut export = create_repo_command(&cluster, &directory, "export . reused");
+    let first_refs = create_distinct_repository(&cluster, name);
+    expect_success(&mut export);
+    cluster.run_admin("repo delete reused/a");
+    cluster.run_admin("repo create reused/a");
+    expect_success(&mut export);
+    assert!(restore_refs(&cluster, &directory, name).is_empty());
+    let replaced: Vec<_> = fs::read_dir(directory.path().join("@replaced")).unwrap().collect();
+    assert_eq!(replaced.len(), 1);
+    assert_eq!(restore_refs(&cluster, replaced[0].as_ref().unwrap().path(), name), first_refs);
+}
+
+#[test]
+fn restores_and_then_keeps_an_export_of_the_previous_release() {
+    let (cluster, directory, name) = (TestCluster::get_shared(), create_directory(), "released/a");
+    let local = GitRepository::create_with_history(3);
+    fs::create_dir(directory.path().join("released")).unwrap();
+    local.run_git(&[
+        "bundle",
+        "create",
+        directory.path().join("released/a.bundle").to_str().unwrap(),
+        "--all",
+    ]);
+    let metadata = r#"{"default_branch":"main","object_format":"sha1","has_bundle":true}"#;
+    fs::write(directory.path().join("released/a.json"), metadata).unwrap();
+    assert_eq!(restore_refs(&cluster, &directory, name), local.list_refs());
+    cluster.run_admin("repo delete released/a");
+    create_distinct_repository(&cluster, name);
+    expect_success(&mut create_repo_command(&cluster, &directory, "export . released"));
+    let replaced = fs::read_dir(directory.path().join("@replaced")).unwrap().next().unwrap().unwrap();
+    assert_eq!(restore_refs(&cluster, replaced.path(), name), local.list_refs());
+}
+
+/// Each step of the replacement ends with a sync, so the kills leave every intermediate state.
+#[test]
+fn export_that_is_killed_at_any_sync_leaves_the_old_or_the_new_repository() {
+    let (cluster, name) = (TestCluster::get_shared(), "killed/a");
+    let mut old_refs = create_distinct_repository(&cluster, name);
+    for sync_number in 1.. {
+        let directory = create_directory();
+        let create_export = || create_repo_command(&cluster, &directory, "export . killed");
+        expect_success(&mut create_export());
+        cluster.run_admin("repo delete killed/a");
+        cluster.run_admin("repo create killed/a --default-branch trunk");
+        let local = GitRepository::create_empty();
+        local.commit_file("file", generate_random_bytes(100));
+        local.run_git(&["push", &cluster.open_remote(name).get_url(EAST_1), "main:trunk"]);
+        let new_refs = cluster.open_remote(name).list_refs(EAST_1);
+
+        let mut export = create_export();
+        wrap_git(&mut export, directory.path(), "unset LD_PRELOAD");
+        let _library = preload_faults(&mut export, sync_number);
+        let is_complete = export.output().unwrap().status.success();
+        let actual = restore_refs(&cluster, &directory, name);
+        assert!(actual == new_refs || (!is_complete && actual == old_refs), "sync_number={sync_number}");
+        assert_settings(&cluster, name, [if actual == new_refs { "trunk" } else { "main" }, "sha1"]);
+        if is_complete {
+            assert!(sync_number > 3, "sync_number={sync_number}");
+            break;
+        }
+        cluster.run_admin("repo delete killed/a");
+        old_refs = create_distinct_repository(&cluster, name);
+    }
+}
+
+#[test]
+fn does_not_mix_two_names_on_a_file_system_that_ignores_letter_case() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    fs::create_dir(directory.path().join("case")).unwrap();
+    std::os::unix::fs::symlink("case", directory.path().join("Case")).unwrap();
+    let [upper_refs, _] = ["Case/a", "case/a"].map(|name| create_distinct_repository(&cluster, name));
+    let mut export = create_repo_command(&cluster, &directory, "export . Case case --jobs 1");
+    assert_contains(&expect_failure(&mut export), "is the export of Case/a");
+    fs::remove_file(directory.path().join("Case")).unwrap();
+    assert_eq!(restore_refs(&cluster, &directory, "Case/a"), upper_refs);
+}
+
+#[test]
+fn writes_a_damaged_bundle_again() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    let expected = create_distinct_repository(&cluster, "damaged/a");
+    let mut export = create_repo_command(&cluster, &directory, "export . damaged");
+    expect_success(&mut export);
+    let bundle_file = directory.path().join("damaged/a.bundle");
+    let bundle = fs::read(&bundle_file).unwrap();
+    let mut inverted = bundle.clone();
+    inverted[bundle.len() / 2] ^= 1;
+    for content in [&bundle[..bundle.len() / 2], &inverted] {
+        fs::write(&bundle_file, content).unwrap();
+        assert_contains(&expect_success(&mut export), "exported");
+        assert_contains(&expect_success(&mut export), "unchanged");
+    }
+    assert_eq!(restore_refs(&cluster, &directory, "damaged/a"), expected);
+}
+
+#[test]
+fn exports_repositories_that_are_renamed_or_swapped_during_the_run() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    let [a_refs, b_refs, c_refs] =
+        ["renames/a", "renames/b", "renames/c"].map(|name| create_distinct_repository(&cluster, name));
+    let mut export = create_repo_command(&cluster, &directory, "export . renames --jobs 1");
+    // The first bundle is that of `a`. It then swaps its name with `b`, and `c` gets a name that sorts first.
+    let hook = r#"[ "$1" = bundle ] && mkdir "$directory/@done" 2>/dev/null && for names in a:t b:a t:b c:0; do
+        "$EXECUTABLE" repo rename "renames/${names%:*}" "renames/${names#*:}" --dir "$CLUSTER" >/dev/null; done"#;
+    wrap_git(
+        export.env("EXECUTABLE", EXECUTABLE).env("CLUSTER", cluster.get_directory()),
+        directory.path(),
+        hook,
+    );
+    expect_success(&mut export);
+    for (name, expected) in [("renames/a", b_refs), ("renames/b", a_refs), ("renames/0", c_refs)] {
+        assert_eq!(restore_refs(&cluster, &directory, name), expected, "name={name}");
+    }
+}
+
+#[test]
+fn restores_a_repository_that_exceeds_the_limits_of_one_push() {
+    let arguments = ["--set=limits.max_pack_size=1MiB", "--set=limits.max_refs_per_push=10"];
+    let (cluster, directory) = (TestCluster::start_private(&arguments), create_directory());
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    for index in 0..8 {
+        local.commit_file("file", generate_random_bytes(600_000));
+        let tags = [0, 1, 2].map(|number| format!("main:refs/tags/{index}-{number}"));
+        let tags: Vec<_> = tags.iter().map(String::as_str).filter(|_| index > 3).collect();
+        local.run_git(&[&["push", &remote.get_url(EAST_1), "main"], &tags[..]].concat());
+    }
+    let expected = remote.list_refs(EAST_1);
+    expect_success(&mut create_repo_command(&cluster, &directory, &format!("export . {}", remote.name)));
+    assert_eq!(restore_refs(&cluster, &directory, &remote.name), expected);
+}
+
+#[test]
+fn rejected_overwrite_deletes_no_ref() {
+    let (cluster, local) = (TestCluster::get_shared(), GitRepository::create_empty());
+    local.commit_file("file", "1");
+    for name in ["release", "topic/1"] {
+        local.run_git(&["branch", name]);
+    }
+    expect_success(&mut create_import(&cluster, "rejected/a", local.get_path()));
+    let expected = local.list_refs();
+    local.run_git(&["branch", "--delete", "release", "topic/1"]);
+    local.run_git(&["checkout", "-b", "topic"]);
+    local.commit_file(".gitattributes", "x".repeat(3000));
+    local.run_git(&["checkout", "main"]);
+    assert_contains(
+        &expect_failure(&mut create_import(&cluster, "rejected/a --overwrite", local.get_path())),
+        "rejected",
+    );
+    assert_eq!(cluster.open_remote("rejected/a").list_refs(EAST_1), expected);
+}
+
+#[test]
+fn git_configuration_neither_hides_nor_adds_refs() {
+    let (cluster, directory, local) =
+        (TestCluster::get_shared(), create_directory(), GitRepository::create_empty());
+    local.commit_file("file", "1");
+    local.run_git(&["update-ref", "refs/pull/1/head", "main"]);
+    local.run_git(&["config", "uploadpack.hideRefs", "refs/pull"]);
+    let config_file = directory.path().join("gitconfig");
+    let config = "[remote \"origin\"]\nfetch = +refs/pull/*/head:refs/remotes/origin/pr/*\n[transfer]\nhideRefs = refs/pull\n";
+    fs::write(&config_file, config).unwrap();
+    expect_success(
+        create_import(&cluster, "configured/a", local.get_path()).env("GIT_CONFIG_GLOBAL", &config_file),
+    );
+    expect_success(
+        create_repo_command(&cluster, &directory, "export . configured")
+            .env("GIT_CONFIG_GLOBAL", &config_file),
+    );
+    assert_eq!(restore_refs(&cluster, &directory, "configured/a"), local.list_refs());
+}
+
+#[test]
+fn import_selects_the_documented_default_branch_and_reports_another() {
+    let (cluster, directory, local) =
+        (TestCluster::get_shared(), create_directory(), GitRepository::create_empty());
+    local.commit_file("file", "1");
+    local.run_git(&["branch", "topic"]);
+    for (name, option) in [("all", "--all"), ("branches", "--branches")] {
+        let bundle_file = directory.path().join(name);
+        local.run_git(&["bundle", "create", bundle_file.to_str().unwrap(), option]);
+        expect_success(&mut create_import(&cluster, &format!("selected/{name}"), bundle_file));
+        assert_settings(&cluster, &format!("selected/{name}"), ["main", "sha1"]);
+    }
+    local.commit_file("file", "2");
+    local.run_git(&["checkout", "--detach", "topic"]);
+    let mut import = create_import(&cluster, "selected/detached", local.get_path());
+    expect_success(&mut import);
+    assert_settings(&cluster, "selected/detached", ["main", "sha1"]);
+    local.run_git(&["checkout", "topic"]);
+    assert_contains(&expect_failure(&mut import), "exists with default branch main");
+}
+
+#[test]
+fn source_url_with_only_a_user_name_uses_the_credential_helpers() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    let expected = create_distinct_repository(&cluster, "helper/source");
+    let url = format!("{}/helper/source.git", cluster.get_node(EAST_1).url.replace("//", "//alice@"));
+    let config_file = directory.path().join("gitconfig");
+    let helper = format!("!grep -q username=alice && echo password={} #", cluster.description.admin_token);
+    fs::write(&config_file, format!("[credential]\nhelper = \"{helper}\"\n")).unwrap();
+    expect_success(create_import(&cluster, "helper/a", url).env("GIT_CONFIG_GLOBAL", &config_file));
+    assert_eq!(cluster.open_remote("helper/a").list_refs(EAST_1), expected);
+}
