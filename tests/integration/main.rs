@@ -41,6 +41,7 @@ mod push;
 mod recovery;
 mod revocation;
 mod seat_copies;
+mod slow_peers;
 mod smart_http;
 mod stored_formats;
 mod system_faults;

@@ -18,6 +18,7 @@ use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 use tokio::time::Instant;
 
+use crate::disk_stall::LogProgress;
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::{BlockingPool, Environment, Executor, PeerNetwork, TaskHandle};
 use crate::membership::Membership;
@@ -59,6 +60,7 @@ pub struct NodeContext {
     pub(crate) transport: Arc<dyn PeerNetwork>,
     pub(crate) membership: Membership,
     pub(crate) peer_connectivity: PeerConnectivity,
+    pub(crate) log_progress: LogProgress,
     pub(crate) ballot_clock: BallotClock,
     pub(crate) counters: Counters,
     pub(crate) started_at: Instant,
@@ -95,6 +97,7 @@ impl NodeContext {
             transport,
             membership,
             peer_connectivity: PeerConnectivity::default(),
+            log_progress: LogProgress::default(),
             counters: Counters::default(),
             started_at: Instant::now(),
             generation,

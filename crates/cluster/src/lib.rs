@@ -7,6 +7,7 @@
 mod admission;
 mod anti_entropy;
 mod context;
+mod disk_stall;
 mod divergence;
 mod encoding;
 pub mod environment;

@@ -161,6 +161,9 @@ impl Proxy {
             false = self.context.probe_after_delay(node), if nodes.len() > 1 => {
                 format!("the replica on node {node} does not answer")
             }
+            () = self.context.peer_connectivity.wait_for_stalled_disk(node), if nodes.len() > 1 => {
+                format!("the disk of node {node} is stalled")
+            }
         };
         if is_unclaimed {
             return Err(Error::OutcomeUnknown(reason));

@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 
 use crate::context::NodeContext;
 use crate::encoding::{decode_value, encode_value};
+use crate::environment::TRANSFER_IDLE_TIMEOUT;
 
 /// A request with a single response. [`Service::add_routes`] lists the implementations.
 pub(crate) trait Rpc: Serialize + DeserializeOwned + Send + Sized + 'static {
@@ -57,6 +58,17 @@ pub(crate) fn build_response(body: RpcResult<Body>) -> Response<Body> {
 }
 
 impl NodeContext {
+    /// Like [`Self::post_value`], for a handler that returns the result of `produce_body` at once.
+    pub(crate) async fn request_stream(
+        &self,
+        node: NodeId,
+        path: &str,
+        value: &impl Serialize,
+    ) -> RpcResult<Body> {
+        let response = tokio::time::timeout(TRANSFER_IDLE_TIMEOUT, self.post_value(node, path, value)).await;
+        Ok(response.map_err(|_| format!("no response to {path} within {TRANSFER_IDLE_TIMEOUT:?}"))??)
+    }
+
     /// Posts `value` to `path` on `node`, and returns the body of a successful response.
     pub(crate) async fn post_value(
         &self,

@@ -183,6 +183,9 @@ fn check_running(server: &Server) -> Result<()> {
 fn check_serving(server: &Server) -> Result<Response> {
     let context = &server.cluster.context;
     check_running(server)?;
+    if context.has_stalled_disk() {
+        return Err(ClusterError::Overloaded("the disk of this node is stalled".into()).into());
+    }
     if !context.is_serving() {
         return Err(
             ClusterError::NoQuorum("neither this node nor a peer of it reaches a majority".into()).into()

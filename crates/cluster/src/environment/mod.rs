@@ -2,6 +2,7 @@
 //!
 //! Monotonic time and sleeps come from `tokio::time`, whose clock a simulation pauses.
 
+mod keepalive;
 mod peer_network;
 mod runtimes;
 mod system;
@@ -17,6 +18,7 @@ use refquorum_transport::{Body, BoxFuture};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+pub(crate) use keepalive::TRANSFER_IDLE_TIMEOUT;
 pub use peer_network::PeerNetwork;
 pub use runtimes::BackgroundRuntime;
 pub(crate) use system::SystemEnvironment;
@@ -59,7 +61,7 @@ pub trait Environment: Send + Sync {
     /// Returns what the blocking `producer` writes. The body fails unless it is complete.
     fn produce_body(&self, producer: BodyProducer) -> Body;
 
-    /// Passes `body` to the blocking `consumer`.
+    /// Passes `body`, which a peer's `produce_body` has returned, to the blocking `consumer`.
     fn consume_body(&self, body: Body, consumer: BodyConsumer);
 }
 

@@ -5,11 +5,12 @@ use std::io;
 use std::time::SystemTime;
 
 use refquorum_storage::{ThreadPriority, set_thread_priority};
-use refquorum_transport::body::{BodyReader, create_channel_body};
+use refquorum_transport::body::create_channel_body;
 use refquorum_transport::{Body, BoxFuture};
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
+use super::keepalive::{KeepaliveReader, add_keepalives};
 use super::{
     BackgroundRuntime, BlockingPool, BodyConsumer, BodyProducer, Environment, Executor, TimerCallback,
     TimerWaker,
@@ -21,6 +22,8 @@ pub(crate) struct SystemEnvironment {
     worker_runtime: Handle,
     pub frame_runtime: BackgroundRuntime,
     blocking_runtime: BackgroundRuntime,
+    /// Its threads wait for peers, so that a slow peer takes none from the clients.
+    transfer_runtime: BackgroundRuntime,
 }
 
 impl SystemEnvironment {
@@ -32,7 +35,16 @@ impl SystemEnvironment {
                 worker_count.div_ceil(WORKERS_PER_FRAME_THREAD),
             )?,
             blocking_runtime: BackgroundRuntime::new_for_blocking()?,
+            transfer_runtime: BackgroundRuntime::new_for_blocking()?,
         })
+    }
+
+    fn spawn_on_pool(&self, pool: &BackgroundRuntime, task: impl FnOnce() + Send + 'static) {
+        let worker_runtime = self.worker_runtime.clone();
+        pool.spawn_blocking(move || {
+            let _context = worker_runtime.enter();
+            task()
+        });
     }
 }
 
@@ -53,14 +65,10 @@ impl Environment for SystemEnvironment {
     }
 
     fn spawn_blocking(&self, pool: BlockingPool, task: Box<dyn FnOnce() + Send>) {
-        let worker_runtime = self.worker_runtime.clone();
         match pool {
-            BlockingPool::NormalPriority => worker_runtime.spawn_blocking(task),
-            BlockingPool::LowPriority => self.blocking_runtime.spawn_blocking(move || {
-                let _context = worker_runtime.enter();
-                task()
-            }),
-        };
+            BlockingPool::NormalPriority => drop(self.worker_runtime.spawn_blocking(task)),
+            BlockingPool::LowPriority => self.spawn_on_pool(&self.blocking_runtime, task),
+        }
     }
 
     /// Barriers need deadlines finer than the runtime's 1 ms, so a timer has its own thread.
@@ -82,14 +90,11 @@ impl Environment for SystemEnvironment {
         let (mut writer, body) = create_channel_body();
         // The end of the body fails only if its receiver is gone.
         let write_body = move || _ = producer(&mut writer) && writer.finish().is_ok();
-        self.spawn_blocking(BlockingPool::LowPriority, Box::new(write_body));
-        body
+        self.spawn_on_pool(&self.transfer_runtime, write_body);
+        add_keepalives(body)
     }
 
     fn consume_body(&self, body: Body, consumer: BodyConsumer) {
-        self.spawn_blocking(
-            BlockingPool::LowPriority,
-            Box::new(move || consumer(&mut BodyReader::new(body))),
-        );
+        self.spawn_on_pool(&self.transfer_runtime, move || consumer(&mut KeepaliveReader::new(body)));
     }
 }

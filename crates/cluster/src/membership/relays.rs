@@ -2,6 +2,7 @@
 //! Heartbeats tell which peer does. An outdated report costs only a refusal.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use refquorum_types::{GroupId, NodeId, QUORUM_SIZE, RepositoryId};
@@ -11,6 +12,7 @@ use crate::{Error, NodeContext, Result};
 
 /// The number of evenly spaced groups from which a node judges whether it reaches most groups.
 const SAMPLED_GROUP_COUNT: usize = 15;
+const STALL_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The part of a heartbeat that tells what its sender reaches. The default is that of a healthy cluster.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,34 +21,52 @@ pub(crate) struct Connectivity {
     unresponsive_nodes: Vec<NodeId>,
     /// The sender reaches no majority of voters in most groups.
     lacks_majority: bool,
+    has_stalled_disk: bool,
 }
 
 impl Connectivity {
+    fn is_impaired(&self) -> bool {
+        self.lacks_majority || self.has_stalled_disk
+    }
+
     fn reaches_node(&self, node: NodeId) -> bool {
         self.unresponsive_nodes.binary_search(&node).is_err()
     }
 }
 
-/// The reports that affect routing: those of peers that lack a majority, or that reach a node which this one does not.
+/// The reports that affect routing: those of impaired peers, and of peers that reach a node which this one does not.
 #[derive(Default)]
 pub(crate) struct PeerConnectivity(ArcSwap<BTreeMap<NodeId, Connectivity>>);
 
 impl PeerConnectivity {
-    /// Moves the peers that lack a majority to the end of `nodes`.
+    /// Moves the peers that lack a majority or have a stalled disk to the end of `nodes`.
     pub fn sort_nodes(&self, nodes: &mut [NodeId]) {
         let reports = self.0.load();
-        nodes.sort_by_key(|node| reports.get(node).is_some_and(|report| report.lacks_majority));
+        nodes.sort_by_key(|node| reports.get(node).is_some_and(Connectivity::is_impaired));
+    }
+
+    pub async fn wait_for_stalled_disk(&self, node: NodeId) {
+        loop {
+            tokio::time::sleep(STALL_POLL_INTERVAL).await;
+            if self.0.load().get(&node).is_some_and(|report| report.has_stalled_disk) {
+                return;
+            }
+        }
     }
 }
 
 impl NodeContext {
     pub(crate) fn build_connectivity(&self) -> Connectivity {
         let lacks_majority = !self.test_most_groups(|group| self.reaches_majority(group));
-        Connectivity { unresponsive_nodes: self.list_unresponsive_peers(), lacks_majority }
+        Connectivity {
+            unresponsive_nodes: self.list_unresponsive_peers(),
+            lacks_majority,
+            has_stalled_disk: self.has_stalled_disk(),
+        }
     }
 
     pub(crate) fn record_connectivity(&self, peer: NodeId, report: Connectivity) {
-        let is_relevant = report.lacks_majority
+        let is_relevant = report.is_impaired()
             || self.list_unresponsive_peers().into_iter().any(|node| report.reaches_node(node));
         let (report, reports) = (is_relevant.then_some(report), &self.peer_connectivity.0);
         if reports.load().get(&peer) != report.as_ref() {
@@ -79,13 +99,13 @@ impl NodeContext {
     /// Returns the responsive peers that reach a majority of `group`, nearest first, or none if this node does.
     fn list_relays(&self, group: GroupId) -> Vec<NodeId> {
         let reports = self.peer_connectivity.0.load();
-        if reports.values().all(|report| report.lacks_majority) || self.reaches_majority(group) {
+        if reports.values().all(Connectivity::is_impaired) || self.reaches_majority(group) {
             return Vec::new();
         }
         let seats = self.membership.view.load().get_group(group).map(|group| group.seats);
         let candidates = reports.iter().filter(|(_, report)| {
             let reached_seats = seats.iter().flatten().filter(|seat| report.reaches_node(seat.node));
-            !report.lacks_majority && reached_seats.count() >= QUORUM_SIZE
+            !report.is_impaired() && reached_seats.count() >= QUORUM_SIZE
         });
         let mut relays: Vec<_> =
             candidates.filter_map(|(node, _)| Some((self.transport.get_round_trip(*node)?, *node))).collect();

@@ -48,6 +48,7 @@ impl MembershipDriver {
         let mut voters = self.context.list_responsive_replicas(task.group);
         voters.shuffle(&mut self.context.create_generator());
         voters.sort_by_cached_key(|node| get_distance(*node));
+        self.context.peer_connectivity.sort_nodes(&mut voters);
         let mut sources =
             self.context.membership.view.load().select_sources(&*self.context, task, &voters)?;
         sources.claims.sort_by_cached_key(|(node, _)| get_distance(*node));

@@ -15,7 +15,7 @@ use refquorum_storage::{Pin, SpaceUse};
 use refquorum_transport::Body;
 use refquorum_types::{NodeId, ObjectId, RepositoryId};
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use super::attachment::retry_attachments;
 use super::disk_space::FULL_DISK_RETRY_DELAY;
@@ -28,6 +28,8 @@ use crate::rpc::{RpcResult, read_value};
 pub(crate) const PACK_PATH: &str = "/pack";
 /// Requests of one fetch that are in progress at once. Each occupies a thread on both nodes.
 pub(crate) const MAX_PARALLEL_REQUEST_COUNT: usize = 8;
+/// Fetches from one source that are in progress at once, so that a slow link takes bounded resources of the source.
+const MAX_FETCH_COUNT_PER_SOURCE: usize = 32;
 /// A fetch of at most this many commits needs one round trip.
 const MAX_SHORT_HISTORY_LENGTH: usize = 16;
 /// A scan of the store replaces the walk of a history if it visits at most this many objects per commit.
@@ -112,6 +114,13 @@ impl PackRequest {
 }
 
 impl ObjectTransfer {
+    /// Waits for the permit that a call of [`Self::fetch_and_pin`] needs.
+    pub(crate) async fn wait_for_fetch_permit(&self, source: NodeId) -> OwnedSemaphorePermit {
+        let create_permits = || Arc::new(Semaphore::new(MAX_FETCH_COUNT_PER_SOURCE));
+        let permits = self.fetch_permits.lock().entry(source).or_insert_with(create_permits).clone();
+        permits.acquire_owned().await.expect("the semaphore is never closed")
+    }
+
     /// Fetches from `source` those of `wants` that are absent, and pins those that are present afterwards.
     /// `haves` are likely ancestors. With `is_push`, `source` may still have the pushed pack.
     pub(crate) async fn fetch_and_pin(
@@ -271,7 +280,7 @@ impl ObjectTransfer {
         if storage.get_backlog_bytes() > MAX_BACKLOG_BYTES {
             storage.wait_until_indexed(storage.get_last_position()).await;
         }
-        Ok(self.context.post_value(source, PACK_PATH, &request).await?)
+        self.context.request_stream(source, PACK_PATH, &request).await
     }
 
     /// Downloads a pack, and stores it once the channels of `dependencies` have closed.

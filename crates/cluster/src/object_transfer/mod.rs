@@ -14,6 +14,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
+use parking_lot::Mutex;
 use refquorum_git::{BasePackOptions, CacheKey, Limits, ObjectCache, ObjectReader, SpaceCheck};
 use refquorum_storage::ObjectStore;
 use refquorum_storage::SpaceUse;
@@ -41,6 +43,7 @@ pub(crate) struct ObjectTransfer {
     pub pushed_packs: PushedPacks,
     pub repairs: Arc<RepairQueue>,
     copy_throttle: Throttle,
+    fetch_permits: Mutex<HashMap<NodeId, Arc<Semaphore>>>,
     low_disks: disk_space::LowDisks,
     /// Has one permit for each byte that deferred attachments may still take.
     deferred_bytes: Arc<Semaphore>,
@@ -97,6 +100,7 @@ impl ObjectTransfer {
             pack_limits,
             pushed_packs: PushedPacks::default(),
             repairs,
+            fetch_permits: Mutex::default(),
             low_disks: Default::default(),
             copy_throttle: Throttle::new(config.copy_rate),
             deferred_bytes: Arc::new(Semaphore::new(MAX_DEFERRED_BYTES)),

@@ -75,7 +75,7 @@ impl ObjectTransfer {
         offer: OfferedPack,
         purpose: Purpose,
     ) -> RpcResult<ReceivedPack> {
-        let body = self.context.post_value(source, PACK_FILES_PATH, &(&target.id, &offer)).await?;
+        let body = self.context.request_stream(source, PACK_FILES_PATH, &(&target.id, &offer)).await?;
         let (transfer, objects, (sender, pack)) =
             (self.clone(), target.objects.clone(), TaskHandle::create_channel());
         let receive_pack = move |reader: &mut dyn BufRead| {

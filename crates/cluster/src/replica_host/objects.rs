@@ -31,11 +31,14 @@ impl Rpc for PullObjects {
     async fn execute(self, replicas: &Arc<ReplicaHost>, caller: NodeId) -> RpcResult<bool> {
         let Self { repository, wants, haves } = self;
         let (task_replicas, handle) = (replicas.clone(), replicas.open_voting_replica(&repository).await?);
-        // The task continues when the caller has enough copies and disconnects.
-        let pin = replicas
-            .context
-            .spawn_task(async move { task_replicas.fetch_objects(&handle, caller, wants, haves, true).await })
-            .await;
+        // When the caller has enough copies it disconnects. That leaves a fetch that has not begun to the catch-up,
+        // whereas the task continues.
+        let permit = replicas.transfer.wait_for_fetch_permit(caller).await;
+        let fetch = async move {
+            let _permit = permit;
+            task_replicas.fetch_objects(&handle, caller, wants, haves, true).await
+        };
+        let pin = replicas.context.spawn_task(fetch).await;
         Ok(pin.is_some_and(|pin| pin.is_complete()))
     }
 }
@@ -68,7 +71,8 @@ impl ReplicaHost {
     }
 
     /// Fetches from `source` those of `wants` that are absent, and pins those that are present afterwards.
-    /// `haves` are likely ancestors. With `is_push`, `source` may still have the pushed pack.
+    /// `haves` are likely ancestors. With `is_push`, `source` may still have the pushed pack, and the caller holds
+    /// the fetch permit.
     pub(crate) async fn fetch_objects(
         &self,
         handle: &ReplicaHandle,
@@ -77,6 +81,7 @@ impl ReplicaHost {
         mut haves: Vec<ObjectId>,
         is_push: bool,
     ) -> Option<Pin> {
+        let _permit = if is_push { None } else { Some(self.transfer.wait_for_fetch_permit(source).await) };
         haves.extend(list_common_tips(handle));
         self.transfer.fetch_and_pin(&handle.transfer, source, wants, haves, is_push).await
     }
