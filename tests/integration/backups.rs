@@ -261,3 +261,12 @@ fn source_url_with_only_a_user_name_uses_the_credential_helpers() {
     expect_success(create_import(&cluster, "helper/a", url).env("GIT_CONFIG_GLOBAL", &config_file));
     assert_eq!(cluster.open_remote("helper/a").list_refs(EAST_1), expected);
 }
+
+#[test]
+fn restores_a_repository_beside_one_whose_name_is_that_of_its_bundle() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    let [expected, _] =
+        ["suffix/a", "suffix/a.bundle"].map(|name| create_distinct_repository(&cluster, name));
+    expect_success(&mut create_repo_command(&cluster, &directory, "export . suffix"));
+    assert_eq!(restore_refs(&cluster, &directory, "suffix/a"), expected);
+}

@@ -92,13 +92,27 @@ impl Import<'_> {
         }
         let directory = self.destination.transfer.create_clone_directory()?;
         let clone = directory.path();
-        GitCommand::start_clone().with_source(source).with_argument(clone).run_command(self.bar)?;
+        self.clone_source(source, clone)?;
         ensure!(!clone.join("shallow").exists(), "the source is shallow: run `git fetch --unshallow` in it");
         let listing = list_source_refs(&Source::from_path(clone)?, self.bar)?;
         self.check_ref_names(&listing)?;
         let settings =
             settings.map_or_else(|| self.read_settings(clone, default_branch, &listing.refs), Ok)?;
         self.import_clone(clone, &settings, &listing)
+    }
+
+    fn clone_source(&self, source: &Source, clone: &Path) -> Result<()> {
+        let run_clone = |source| {
+            GitCommand::start_clone().with_source(source).with_argument(clone).run_command(self.bar).map(drop)
+        };
+        if !source.is_bundle() {
+            return run_clone(source);
+        }
+        // Git prefers `PATH.bundle` and `PATH.git` to `PATH`, so it gets a path without such neighbors.
+        let directory = self.destination.transfer.create_clone_directory()?;
+        let link = directory.path().join("source");
+        std::os::unix::fs::symlink(&source.location, &link)?;
+        run_clone(&Source::from_path(&link)?)
     }
 
     pub fn import_empty(&self, settings: &RepositorySettings) -> Result<Outcome> {
@@ -206,7 +220,7 @@ fn find_usual_branch(refs: &RefMap, is_candidate: impl Fn(&String) -> bool) -> O
 
 /// Returns `None` if the source advertises no `HEAD`.
 fn select_default_branch(source: &Source, head: Head, refs: &RefMap) -> Option<String> {
-    let is_bundle = Path::new(&source.location).is_file();
+    let is_bundle = source.is_bundle();
     let branch = match head {
         Head::Absent => return None,
         Head::Branch(branch) => return Some(branch),

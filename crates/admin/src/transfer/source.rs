@@ -26,6 +26,10 @@ impl Source {
         Ok(Self { location, authorization: None, user_name: None })
     }
 
+    pub fn is_bundle(&self) -> bool {
+        Path::new(&self.location).is_file()
+    }
+
     /// Resolves a relative path against `base_directory`. As for Git, a colon before any slash marks a URL.
     pub fn parse_str(text: &str, base_directory: &Path) -> Result<Self> {
         if !text.split('/').next().is_some_and(|start| start.contains(':')) {
