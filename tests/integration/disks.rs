@@ -51,7 +51,7 @@ fn flip_bytes(cluster: &TestCluster, node_name: &str, part: &str, stride: usize)
 }
 
 /// Returns the value of the counter whose name ends with `name`.
-fn read_counter(cluster: &TestCluster, node_name: &str, name: &str) -> u64 {
+pub fn read_counter(cluster: &TestCluster, node_name: &str, name: &str) -> u64 {
     let metrics = cluster.send_request(node_name, "GET", "/metrics", &[], &[]).unwrap().text;
     let mut samples = metrics.lines().filter_map(|line| line.split_once(' '));
     samples.find(|(key, _)| key.ends_with(name)).unwrap().1.parse().unwrap()

@@ -1,35 +1,25 @@
 //! Clones and fetches by real Git whose refs change between the listing and the pack request.
 
 use std::collections::BTreeSet;
-use std::io::{BufRead, BufReader, Write};
-use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Command, Output};
 
 use crate::harness::*;
 
 const SIDE: &str = "refs/heads/side";
 
-/// An HTTP proxy that sends the listing of a Git command to `EAST_1`, and its pack requests to `WEST_1`.
+/// Sends the listing of a Git command to `EAST_1`, and its pack requests to `WEST_1`.
 struct Router<'a> {
-    remote: &'a Remote<'a>,
-    listener: TcpListener,
+    proxy: GitProxy<'a>,
     protocol_version: u8,
 }
 
 impl<'a> Router<'a> {
     fn new(remote: &'a Remote, protocol_version: u8) -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        listener.set_nonblocking(true).unwrap();
-        Self { remote, listener, protocol_version }
+        Self { proxy: GitProxy::new(remote), protocol_version }
     }
 
     fn get_url(&self) -> String {
-        format!(
-            "http://git:{}@{}/{}.git",
-            self.remote.token,
-            self.listener.local_addr().unwrap(),
-            self.remote.name
-        )
+        self.proxy.get_url()
     }
 
     /// Runs Git, and calls `after_listing` before it forwards the first pack request.
@@ -46,45 +36,17 @@ impl<'a> Router<'a> {
         assert!(output.status.success(), "protocol_version={version}, arguments={arguments:?}: {errors}");
     }
 
-    fn run_command(&self, mut command: Command, after_listing: impl FnOnce()) -> Output {
+    fn run_command(&self, command: Command, after_listing: impl FnOnce()) -> Output {
         let mut after_listing = Some(after_listing);
-        std::thread::scope(|scope| {
-            let process = scope.spawn(move || command.output().unwrap());
-            while !process.is_finished() {
-                let Ok((socket, _)) = self.listener.accept() else {
-                    std::thread::sleep(std::time::Duration::from_millis(2));
-                    continue;
-                };
-                let mut input = BufReader::new(socket.try_clone().unwrap());
-                let start = read_request_start(&mut input);
-                let is_listing = start.starts_with(b"GET") || start.windows(7).any(|word| word == b"ls-refs");
-                if let Some(after_listing) = after_listing.take_if(|_| !is_listing) {
-                    after_listing();
-                }
-                let mut upstream =
-                    self.remote.cluster.connect_socket(if is_listing { EAST_1 } else { WEST_1 });
-                upstream.write_all(&start).unwrap();
-                let mut response = upstream.try_clone().unwrap();
-                scope.spawn(move || std::io::copy(&mut input, &mut upstream));
-                _ = std::io::copy(&mut response, &mut &socket);
-                _ = socket.shutdown(Shutdown::Both);
+        let output = self.proxy.run_command(command, |is_listing| {
+            if let Some(after_listing) = after_listing.take_if(|_| !is_listing) {
+                after_listing();
             }
-            let output = process.join().unwrap();
-            assert!(after_listing.is_none(), "Git has sent no pack request: {output:?}");
-            output
-        })
+            if is_listing { EAST_1 } else { WEST_1 }
+        });
+        assert!(after_listing.is_none(), "Git has sent no pack request: {output:?}");
+        output
     }
-}
-
-/// Returns the head of a request, with `Connection: close` added, and the first bytes of its body.
-fn read_request_start(input: &mut BufReader<TcpStream>) -> Vec<u8> {
-    let mut head = String::new();
-    while !head.ends_with("\r\n\r\n") {
-        assert_ne!(input.read_line(&mut head).unwrap(), 0, "closed after {head:?}");
-    }
-    let body = if head.starts_with("POST") { input.fill_buf().unwrap().to_vec() } else { Vec::new() };
-    input.consume(body.len());
-    [head.replacen("\r\n", "\r\nConnection: close\r\n", 1).into_bytes(), body].concat()
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod cluster;
 mod deployment;
 mod git;
+mod git_proxy;
 mod http;
 mod load;
 pub mod memory;
@@ -18,6 +19,7 @@ use std::time::{Duration, Instant};
 pub use cluster::{EAST_1, EAST_2, FAR_1, NODES, TestCluster, WEST_1, WEST_2};
 pub use deployment::Deployment;
 pub use git::GitRepository;
+pub use git_proxy::GitProxy;
 pub use http::Response;
 pub use load::Workload;
 pub use preload::{DiskState, PreloadedNode};

@@ -10,4 +10,6 @@ mod peer;
 mod push;
 mod reader;
 mod server;
+mod shallow;
+mod stored_objects;
 mod support;

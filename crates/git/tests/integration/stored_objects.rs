@@ -1,0 +1,107 @@
+//! Packs and commits whose validation reads stored objects.
+
+use std::io;
+use std::time::Duration;
+
+use refquorum_git::ObjectKind::{Blob, Commit, Tree};
+use refquorum_git::delta::create_delta;
+use refquorum_git::object::{FileMode, encode_commit};
+use refquorum_git::*;
+use refquorum_types::{ObjectFormat, ObjectId};
+
+use crate::support::*;
+
+/// Returns a pack with `content` as a delta on the stored `base`, and a tree that lists it as `.gitattributes`.
+fn create_thin_pack(base: &[u8], content: &[u8]) -> Vec<u8> {
+    let [base_oid, oid] = [base, content].map(|data| hash_object(SHA1, Blob, data).unwrap());
+    let mut writer = PackWriter::new(SHA1);
+    writer.add_ref_delta(&base_oid, &create_delta(base, content));
+    writer.add_object(Tree, &create_tree(&[(FileMode::FILE, ".gitattributes", oid)]));
+    writer.finish_pack().unwrap()
+}
+
+#[test]
+fn accepts_a_delta_whose_stored_base_is_a_delta_on_its_result() {
+    let mut repository = Repository::new(SHA1);
+    let [root, first, second] = [b"*.a text\n", b"*.b text\n", b"*.c text\n"];
+    repository.source.insert_object(Blob, root).unwrap();
+    for (base, content) in [(root, first), (first, second), (second, first)] {
+        repository.cache = ObjectCache::new(1 << 20);
+        repository.store_pack(create_thin_pack(base, content)).unwrap();
+    }
+    assert!(repository.source.list_corrupt_objects().is_empty());
+}
+
+/// Removes each object when it is read.
+struct CollectedSource(MemorySource);
+
+impl EntrySource for CollectedSource {
+    fn get_object_format(&self) -> ObjectFormat {
+        SHA1
+    }
+
+    fn find_entry(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
+        self.0.find_entry(oid)
+    }
+
+    fn read_entry(&self, entry: &StoredEntry, _: u64, _: &mut [u8]) -> io::Result<()> {
+        self.0.remove_object(&entry.oid);
+        Err(STALE_ENTRY_ERROR_KIND.into())
+    }
+
+    fn report_corruption(&self, _: &StoredEntry) {}
+}
+
+#[test]
+fn returns_the_pack_if_its_base_is_collected_during_the_read() {
+    for size in [10, MAX_BUFFERED_OBJECT_SIZE as usize + 1] {
+        let (source, cache, base) =
+            (CollectedSource(MemorySource::new(SHA1)), ObjectCache::new(1 << 20), vec![0; size]);
+        let base_oid = source.0.insert_object(Blob, &base).unwrap();
+        let (data, reader) =
+            (create_thin_pack(&base, b"* text\n"), ObjectReader::new(&source, &cache, CacheKey(0)));
+        let result = try_index_pack(PackData::Memory(data.into()), &reader, &Limits::default());
+        assert_eq!(result.unwrap().err().map(|pack| pack.missing_oid), Some(base_oid), "size={size}");
+    }
+}
+
+#[test]
+fn checks_gitmodules_in_linear_time() {
+    let content = format!("[submodule \"{}\"]\n{}", "a".repeat(1_800_000), "k\n".repeat(900_000));
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        sender.send(Repository::new(SHA1).commit_files(None, &[(".gitmodules", &content)]))
+    });
+    // The timeout only detects a hang: a scan of the name for each setting takes more than 30 minutes.
+    receiver.recv_timeout(Duration::from_secs(60)).unwrap();
+}
+
+#[test]
+fn counts_cached_special_files_as_inflated() {
+    let (repository, content) = (Repository::new(SHA1), vec![b'\n'; 100_000]);
+    let oid = repository.source.insert_object(Blob, &content).unwrap();
+    repository.get_reader().read_object(&oid).unwrap();
+    let pack = create_pack(&[(Tree, &create_tree(&[(FileMode::FILE, ".gitmodules", oid)]))]);
+    let limits = Limits { max_inflated_size: 50_000, ..Limits::default() };
+    let result = index_pack(PackData::Memory(pack.into()), &repository.get_reader(), &limits);
+    assert!(
+        matches!(result, Err(Error::LimitExceeded { name: Limits::MAX_INFLATED_SIZE_NAME, .. })),
+        "{result:?}"
+    );
+}
+
+#[test]
+fn changes_a_tree_with_duplicate_entries_only_if_it_deletes_them() {
+    let repository = Repository::new(SHA1);
+    let insert_object = |kind, data: &[u8]| repository.source.insert_object(kind, data).unwrap();
+    let entries = [b"1", b"2"].map(|content| (FileMode::FILE, "config", insert_object(Blob, content)));
+    let (tree, signature) = (insert_object(Tree, &create_tree(&entries)), create_signature());
+    let parent = insert_object(Commit, &encode_commit(&tree, &[], &signature, &signature, b"\n"));
+    let mut request = create_commit_request(Some(parent), &[("README", "text")]);
+    let error = build_commit(&repository.get_reader(), &request).unwrap_err().to_string();
+    assert!(error.contains("path \"config\": has several entries"), "{error}");
+    request.changes.push(FileChange::Delete { path: b"config".into() });
+    let built = build_commit(&repository.get_reader(), &request).unwrap();
+    repository.store_pack(built.pack.into()).unwrap();
+    assert_eq!(repository.get_reader().find_path(&built.oid, b"config").unwrap(), None);
+}

@@ -1,0 +1,204 @@
+//! Compares seeded pushes and fetches with stock Git's server. The requests of each command alternate between two
+//! nodes, one of which has missed values. `FIRST_SEED` selects other seeds.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::process::{Command, Output};
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::harness::*;
+
+const SEED_COUNT: u64 = 4;
+const ROUND_COUNT: usize = 3;
+const BRANCHES: [&str; 3] = ["main", "side", "topic"];
+const START_TIME: u64 = 1_700_000_000;
+
+struct Scenario<'a> {
+    random: StdRng,
+    remote: &'a Remote<'a>,
+    proxy: GitProxy<'a>,
+    /// The source of the pushes, and the repository of stock Git's server. It keeps unreachable objects.
+    origin: GitRepository,
+    client: GitRepository,
+    commit_count: u64,
+    /// The seed and the operations so far.
+    log: String,
+}
+
+fn create_bare_repository() -> GitRepository {
+    let repository = GitRepository::create_uninitialized();
+    repository.run_git(&["init", "--bare", "--template=", "--initial-branch=main"]);
+    repository.run_git(&["config", "maintenance.auto", "false"]);
+    repository
+}
+
+/// Returns the parents of each commit that the refs reach, without those behind a shallow commit.
+fn read_graph(repository: &GitRepository) -> BTreeMap<String, Vec<String>> {
+    let parse_line = |line: &str| {
+        let mut oids = line.split(' ').map(String::from);
+        (oids.next().unwrap(), oids.collect())
+    };
+    repository.run_git(&["rev-list", "--parents", "--all"]).lines().map(parse_line).collect()
+}
+
+impl<'a> Scenario<'a> {
+    fn new(remote: &'a Remote, seed: u64) -> Self {
+        let (origin, client, log) =
+            (create_bare_repository(), create_bare_repository(), format!("seed={seed}"));
+        let (random, proxy) = (StdRng::seed_from_u64(seed), GitProxy::new(remote));
+        let mut scenario = Self { random, remote, proxy, origin, client, commit_count: 0, log };
+        scenario.add_commits("main", "", 8);
+        scenario
+    }
+
+    fn choose_branch(&mut self) -> String {
+        let names: Vec<_> = self.origin.list_refs().into_keys().collect();
+        names.choose(&mut self.random).unwrap().clone()
+    }
+
+    /// `parent_lines` are the `from` and `merge` commands of the first commit. Files often revert to an earlier version.
+    fn add_commits(&mut self, branch: &str, mut parent_lines: &str, count: u64) {
+        let mut stream = String::new();
+        for _ in 0..count {
+            self.commit_count += 1;
+            let time = START_TIME + 100 * self.commit_count;
+            let path = ["directory/file", ".gitattributes", ".gitmodules"].choose(&mut self.random).unwrap();
+            let content: String = (0..40 + self.random.random_range(0..3))
+                .map(|line| format!("# line {line} of {path}\n"))
+                .collect();
+            stream += &format!(
+                "commit refs/heads/{branch}\ncommitter T <t> {time} +0000\ndata 0\n{}M 100644 inline {path}\ndata <<END\n{content}END\n",
+                std::mem::take(&mut parent_lines)
+            );
+        }
+        self.origin.run_git_with_input(&["fast-import", "--quiet", "--force"], stream.as_bytes());
+    }
+
+    fn run_alternating(&mut self, command: Command, nodes: [&'static str; 2]) -> Output {
+        let mut index = self.random.random_range(0..2);
+        self.proxy.run_command(command, |_| {
+            index = 1 - index;
+            nodes[index]
+        })
+    }
+
+    /// Advances, merges, rewrites or deletes a branch.
+    fn push_change(&mut self, nodes: [&'static str; 2]) {
+        let branch = *BRANCHES.choose(&mut self.random).unwrap();
+        let (refs, other_name) = (self.origin.list_refs(), self.choose_branch());
+        let (tip, other_tip) = (refs.get(&format!("refs/heads/{branch}")), &refs[&other_name]);
+        let parent_lines = match (self.random.random_range(0..7), tip) {
+            (0, Some(_)) if branch != "main" => None,
+            (1 | 2, Some(tip)) if tip != other_tip => Some(format!("from {tip}\nmerge {other_tip}\n")),
+            (3 | 4, _) | (_, None) => {
+                let ancestors = self.origin.run_git(&["rev-list", "--max-count=8", other_tip]);
+                Some(format!(
+                    "from {}\n",
+                    ancestors.lines().collect::<Vec<_>>().choose(&mut self.random).unwrap()
+                ))
+            }
+            (_, Some(tip)) => Some(format!("from {tip}\n")),
+        };
+        self.log += &format!("\npush {branch} {parent_lines:?}");
+        let count = self.random.random_range(1..5);
+        match parent_lines {
+            Some(parent_lines) => self.add_commits(branch, &parent_lines, count),
+            None => _ = self.origin.run_git(&["branch", "-D", branch]),
+        }
+        let command = self.origin.create_command(&["push", "--mirror", &self.proxy.get_url()]);
+        let output = self.run_alternating(command, nodes);
+        assert!(output.status.success(), "{}\n{output:?}", self.log);
+    }
+
+    /// Returns the option that gives any version of Git's server the result of `--deepen=count` in version 2.56.
+    fn translate_deepening(&self, wants: &[String], count: usize) -> String {
+        let shallow_oids =
+            std::fs::read_to_string(self.client.get_path().join("shallow")).unwrap_or_default();
+        let (graph, mut oids, mut depth) = (read_graph(&self.origin), BTreeSet::from_iter(wants), 1);
+        while !oids.is_empty() {
+            if oids.iter().any(|oid| shallow_oids.contains(*oid)) {
+                return format!("--depth={}", depth + count);
+            }
+            (oids, depth) = (oids.iter().flat_map(|oid| &graph[*oid]).collect(), depth + 1);
+        }
+        "--quiet".into()
+    }
+
+    /// Runs one fetch in the client, and in a copy of it against stock Git.
+    fn compare_fetch(&mut self, nodes: [&'static str; 2]) {
+        let name = if self.random.random_bool(0.25) { "refs/heads/*".into() } else { self.choose_branch() };
+        let refs = self.origin.list_refs();
+        let wants = refs.get(&name).map_or_else(|| refs.values().cloned().collect(), |oid| vec![oid.clone()]);
+        let count = self.random.random_range(1..5);
+        let is_shallow = self.client.get_path().join("shallow").exists();
+        let option = match self.random.random_range(0..8) {
+            0 => "--quiet".into(),
+            1 if is_shallow => "--unshallow".into(),
+            2 | 3 if is_shallow => format!("--deepen={count}"),
+            4 | 5 => format!(
+                "--shallow-since={}",
+                START_TIME + 100 * self.commit_count.saturating_sub(4 * count as u64)
+            ),
+            6 => format!("--shallow-exclude={}", self.choose_branch()),
+            _ => format!("--depth={count}"),
+        };
+        let stock_option = if option.starts_with("--deepen") {
+            self.translate_deepening(&wants, count)
+        } else {
+            option.clone()
+        };
+        let version = format!("protocol.version={}", [0, 2].choose(&mut self.random).unwrap());
+        // The client keeps earlier values, as its local branches would.
+        let refspec = format!(
+            "+{name}:{}",
+            name.replace("heads", &format!("remotes/{}", self.random.random_range(0..3)))
+        );
+        self.log += &format!("\nfetch {version} {option} {refspec}");
+
+        let expected = GitRepository::create_uninitialized();
+        expect_success(Command::new("cp").arg("-rT").arg(self.client.get_path()).arg(expected.get_path()));
+        let stock_url = format!("file://{}", self.origin.get_path().display());
+        let mut stock_command =
+            expected.create_command(&["-c", &version, "fetch", &stock_option, &stock_url, &refspec]);
+        let command =
+            self.client.create_command(&["-c", &version, "fetch", &option, &self.proxy.get_url(), &refspec]);
+        let (expected_output, output) =
+            (stock_command.output().unwrap(), self.run_alternating(command, nodes));
+        let context = format!("{}\nactual={output:?}\nexpected={expected_output:?}", self.log);
+        let check = self.client.create_command(&["fsck", "--connectivity-only"]).output().unwrap();
+        assert!(check.status.success(), "{context}\n{check:?}");
+        assert_eq!(output.status.success(), expected_output.status.success(), "{context}");
+        assert_eq!(self.client.list_refs(), expected.list_refs(), "{context}");
+        assert_eq!(read_graph(&self.client), read_graph(&expected), "{context}");
+    }
+}
+
+#[test]
+fn matches_stock_git_through_alternating_nodes() {
+    let first_seed = std::env::var("FIRST_SEED").map_or(0, |seed| seed.parse().unwrap());
+    let cluster = TestCluster::start_private(&[]);
+    let remotes: Vec<_> = (0..SEED_COUNT).map(|_| cluster.create_remote()).collect();
+    let mut scenarios: Vec<_> =
+        remotes.iter().zip(first_seed..).map(|(remote, seed)| Scenario::new(remote, seed)).collect();
+    for _ in 0..ROUND_COUNT {
+        cluster.kill_nodes(&[WEST_1]);
+        for scenario in &mut scenarios {
+            for _ in 0..3 {
+                scenario.push_change([EAST_1, EAST_2]);
+                scenario.compare_fetch([EAST_1, EAST_2]);
+                scenario.push_change([EAST_1, EAST_2]);
+            }
+        }
+        cluster.restart_nodes(&[WEST_1]);
+        for scenario in &mut scenarios {
+            scenario.remote.wait_until_converged(EAST_1);
+            for _ in 0..3 {
+                scenario.compare_fetch([EAST_1, WEST_1]);
+                scenario.compare_fetch([EAST_1, WEST_1]);
+                scenario.push_change([EAST_1, WEST_1]);
+            }
+        }
+    }
+}

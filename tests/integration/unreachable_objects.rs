@@ -1,0 +1,167 @@
+//! Git commands that depend on unreachable objects, which differ between replicas and which collections remove.
+
+use std::process::Output;
+
+use refquorum_git::delta::DeltaEncoder;
+use refquorum_git::object::FileMode;
+use refquorum_git::{ObjectKind, PackWriter, hash_object};
+use serde_json::json;
+
+use crate::disks::read_counter;
+use crate::harness::pack::{FORMAT, add_commit, add_object, add_tree};
+use crate::harness::*;
+
+const TOPIC_COMMIT_COUNT: usize = 20;
+
+/// Clones `topic` once with each of `clone_options`, and then squashes it, all while `WEST_1` is down.
+fn clone_replaced_branch<const N: usize>(remote: &Remote, clone_options: [&str; N]) -> [GitRepository; N] {
+    let (local, url) = (GitRepository::create_empty(), remote.get_url(EAST_1));
+    local.commit_file("file", "base");
+    local.run_git(&["push", &url, "main"]);
+    remote.cluster.kill_nodes(&[WEST_1]);
+    local.run_git(&["checkout", "-b", "topic"]);
+    let format_commit = |index| {
+        let parent = if index == 1 { "from main\n" } else { "" };
+        format!("commit refs/heads/topic\ncommitter T <t> {} +0000\ndata 0\n{parent}", 4_000_000_000 + index)
+    };
+    let commits: String = (1..TOPIC_COMMIT_COUNT).map(format_commit).collect();
+    local.run_git_with_input(&["fast-import"], commits.as_bytes());
+    local.run_git(&["push", &url, "topic"]);
+    let clones = clone_options.map(|option| GitRepository::clone_remote(&[option, "--branch=topic", &url]));
+    local.run_git(&["checkout", "main"]);
+    local.commit_file("file", "squashed");
+    local.run_git(&["push", "--force", &url, "main", "main:topic"]);
+    remote.cluster.restart_nodes(&[WEST_1]);
+    remote.wait_until_converged(EAST_1);
+    clones
+}
+
+/// Runs a version 0 fetch whose first pack request reaches `EAST_1`. The others reach `WEST_1`, after `after_first`.
+fn fetch_through_two_nodes(
+    remote: &Remote,
+    clone: &GitRepository,
+    option: &str,
+    after_first: impl FnOnce(),
+) -> Output {
+    let (proxy, mut request_count, mut after_first) = (GitProxy::new(remote), 0, Some(after_first));
+    clone.run_git(&["remote", "set-url", "origin", &proxy.get_url()]);
+    let command = clone.create_command(&["-c", "protocol.version=0", "fetch", option]);
+    let output = proxy.run_command(command, |is_listing| {
+        request_count += usize::from(!is_listing);
+        after_first.take_if(|_| request_count > 1).into_iter().for_each(|after_first| after_first());
+        if request_count > 1 { WEST_1 } else { EAST_1 }
+    });
+    assert!(request_count > 1, "request_count={request_count}: {output:?}");
+    output
+}
+
+#[test]
+fn completes_fetches_through_a_node_that_missed_the_commits_of_the_client() {
+    let cluster = TestCluster::start_private(&[]);
+    let cases = [("--single-branch", "--quiet"), ("--depth=1", "--unshallow"), ("--depth=1", "--deepen=2")];
+    for (clone_option, fetch_option) in cases {
+        let remote = cluster.create_remote();
+        let [clone] = clone_replaced_branch(&remote, [clone_option]);
+        let output = fetch_through_two_nodes(&remote, &clone, fetch_option, || {});
+        assert!(output.status.success(), "fetch_option={fetch_option}: {output:?}");
+        clone.check_objects();
+        let expected_count = if fetch_option == "--deepen=2" { 1 } else { TOPIC_COMMIT_COUNT };
+        assert_eq!(clone.count_commits("topic"), expected_count, "fetch_option={fetch_option}");
+    }
+}
+
+#[test]
+fn unshallows_a_replaced_branch_through_a_node_that_missed_it() {
+    let cluster = TestCluster::start_private(&[]);
+    let remote = cluster.create_remote();
+    let [clone] = clone_replaced_branch(&remote, ["--depth=1"]);
+    clone.run_git(&["fetch", "--unshallow", &remote.get_url(WEST_1), "topic"]);
+    assert_eq!(clone.count_commits("topic"), TOPIC_COMMIT_COUNT);
+}
+
+#[test]
+fn refuses_the_pack_for_a_commit_that_was_collected_after_it_was_unshallowed() {
+    let cluster = TestCluster::start_private(&[]);
+    let remote = cluster.create_remote();
+    let [clone, other_clone] = clone_replaced_branch(&remote, ["--depth=1", "--depth=2"]);
+    let output = fetch_through_two_nodes(&remote, &clone, "--unshallow", || {
+        for node_name in NODES {
+            remote.call_api(node_name, "POST", "/gc", &json!({"retention_seconds": 0})).expect_status(200);
+        }
+    });
+    assert!(!output.status.success(), "{output:?}");
+    clone.check_objects();
+    // A commit that was collected before the command stays shallow, as with stock Git.
+    let output = fetch_through_two_nodes(&remote, &other_clone, "--unshallow", || {});
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(other_clone.count_commits("topic"), 2);
+}
+
+/// Stores the objects of `pack` on `node_name` alone, with a push that fails because `tree` is no commit.
+fn store_on_one_replica(remote: &Remote, node_name: &str, pack: PackWriter, tree: &str) {
+    let report =
+        remote.send_raw_push(node_name, "", &[(MAIN, None, Some(tree))], &pack.finish_pack().unwrap());
+    assert_contains(&report, "must point to a commit");
+}
+
+#[test]
+fn refuses_a_push_while_the_only_replica_with_its_prerequisite_is_down() {
+    let cluster = TestCluster::start_private(&[]);
+    let (remote, mut pack, mut child_pack) =
+        (cluster.create_remote(), PackWriter::new(FORMAT), PackWriter::new(FORMAT));
+    let tree = add_tree(&mut pack, FileMode::FILE, []);
+    let parent = add_commit(&mut pack, tree, None);
+    store_on_one_replica(&remote, FAR_1, pack, &tree.to_string());
+    let child = add_commit(&mut child_pack, tree, Some(&parent));
+    let pushes = [
+        (EAST_1, "refs/heads/a", &child, child_pack),
+        (WEST_1, "refs/heads/b", &parent, PackWriter::new(FORMAT)),
+    ]
+    .map(|(node_name, name, oid, pack)| (node_name, name, oid, pack.finish_pack().unwrap()));
+    cluster.kill_nodes(&[FAR_1]);
+    for (node_name, name, oid, pack) in &pushes {
+        assert_contains(&remote.send_raw_push(node_name, "", &[(name, None, Some(oid))], pack), "no quorum");
+    }
+    cluster.restart_nodes(&[FAR_1]);
+    for (node_name, name, oid, pack) in &pushes {
+        wait_until("the push is not refused", || {
+            let report = remote.send_raw_push(node_name, "", &[(name, None, Some(oid))], pack);
+            assert!(report.contains("ok refs/") || report.contains("no quorum"), "{report}");
+            report.contains("ok refs/")
+        });
+    }
+}
+
+#[test]
+fn accepts_a_thin_push_whose_base_is_collected_during_its_validation() {
+    let cluster = TestCluster::start_private(&[]);
+    let (remote, base) = (cluster.create_remote(), vec![b'a'; 8 << 20]);
+    for node_name in [EAST_1, EAST_2] {
+        let mut pack = PackWriter::new(FORMAT);
+        let blob = add_object(&mut pack, ObjectKind::Blob, &base);
+        let tree = add_tree(&mut pack, FileMode::FILE, [blob]);
+        store_on_one_replica(&remote, node_name, pack, &tree.to_string());
+    }
+    let (mut pack, base_oid) =
+        (PackWriter::new(FORMAT), hash_object(FORMAT, ObjectKind::Blob, &base).unwrap());
+    let add_delta = |index| {
+        let mut delta = DeltaEncoder::new(base.len(), base.len() + 1);
+        delta.copy_range(0, base.len());
+        delta.insert_bytes(&[index]);
+        pack.add_ref_delta(&base_oid, &delta.into_bytes());
+        hash_object(FORMAT, ObjectKind::Blob, &[&base[..], &[index]].concat()).unwrap()
+    };
+    let blobs: Vec<_> = (0..60).map(add_delta).collect();
+    let tree = add_tree(&mut pack, FileMode::FILE, blobs);
+    let (oid, pack) = (add_commit(&mut pack, tree, None), pack.finish_pack().unwrap());
+    let count_validations = || read_counter(&cluster, EAST_1, "validated_packs_total");
+    // The first validation ends at the size limit of an asynchronous worker.
+    let expected_count = count_validations() + 2;
+    let report = std::thread::scope(|scope| {
+        let push = scope.spawn(|| remote.send_raw_push(EAST_1, "", &[(MAIN, None, Some(&oid))], &pack));
+        wait_until("the validation has started", || count_validations() >= expected_count);
+        remote.call_api(EAST_1, "POST", "/gc", &json!({})).expect_status(200);
+        push.join().unwrap()
+    });
+    assert_contains(&report, "ok refs/heads/main");
+}
