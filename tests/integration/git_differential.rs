@@ -112,6 +112,15 @@ impl<'a> Scenario<'a> {
         assert!(output.status.success(), "{}\n{output:?}", self.log);
     }
 
+    /// Git requests the changed refs that match `pattern`, or all of them if none has changed.
+    fn list_wants(&self, pattern: &str, namespace: &str) -> Vec<String> {
+        let (refs, client_refs) = (self.origin.list_refs(), self.client.list_refs());
+        let refs = refs.into_iter().filter(|(name, _)| name.starts_with(pattern.trim_end_matches('*')));
+        let (unchanged, changed): (Vec<_>, _) =
+            refs.partition(|(name, oid)| client_refs.get(&name.replace("heads", namespace)) == Some(oid));
+        if changed.is_empty() { unchanged } else { changed }.into_iter().map(|(_, oid)| oid).collect()
+    }
+
     /// Returns the option that gives any version of Git's server the result of `--deepen=count` in version 2.56.
     fn translate_deepening(&self, wants: &[String], count: usize) -> String {
         let shallow_oids =
@@ -129,8 +138,10 @@ impl<'a> Scenario<'a> {
     /// Runs one fetch in the client, and in a copy of it against stock Git.
     fn compare_fetch(&mut self, nodes: [&'static str; 2]) {
         let name = if self.random.random_bool(0.25) { "refs/heads/*".into() } else { self.choose_branch() };
-        let refs = self.origin.list_refs();
-        let wants = refs.get(&name).map_or_else(|| refs.values().cloned().collect(), |oid| vec![oid.clone()]);
+        // The client keeps earlier values, as its local branches would.
+        let namespace = format!("remotes/{}", self.random.random_range(0..3));
+        let refspec = format!("+{name}:{}", name.replace("heads", &namespace));
+        let wants = self.list_wants(&name, &namespace);
         let count = self.random.random_range(1..5);
         let is_shallow = self.client.get_path().join("shallow").exists();
         let option = match self.random.random_range(0..8) {
@@ -150,12 +161,7 @@ impl<'a> Scenario<'a> {
             option.clone()
         };
         let version = format!("protocol.version={}", [0, 2].choose(&mut self.random).unwrap());
-        // The client keeps earlier values, as its local branches would.
-        let refspec = format!(
-            "+{name}:{}",
-            name.replace("heads", &format!("remotes/{}", self.random.random_range(0..3)))
-        );
-        self.log += &format!("\nfetch {version} {option} {refspec}");
+        self.log += &format!("\nfetch {version} {option} {refspec}, stock_option={stock_option}");
 
         let expected = GitRepository::create_uninitialized();
         expect_success(Command::new("cp").arg("-rT").arg(self.client.get_path()).arg(expected.get_path()));
@@ -171,7 +177,11 @@ impl<'a> Scenario<'a> {
         assert!(check.status.success(), "{context}\n{check:?}");
         assert_eq!(output.status.success(), expected_output.status.success(), "{context}");
         assert_eq!(self.client.list_refs(), expected.list_refs(), "{context}");
-        assert_eq!(read_graph(&self.client), read_graph(&expected), "{context}");
+        let [graph, expected_graph] =
+            [&self.client, &expected].map(|clone| BTreeSet::from_iter(read_graph(clone)));
+        let differences =
+            [(&graph, &expected_graph), (&expected_graph, &graph)].map(|(left, right)| left - right);
+        assert!(graph == expected_graph, "{context}\nunexpected and missing commits: {differences:#?}");
     }
 }
 

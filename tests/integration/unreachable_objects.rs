@@ -105,7 +105,7 @@ fn store_on_one_replica(remote: &Remote, node_name: &str, pack: PackWriter, tree
 }
 
 #[test]
-fn refuses_a_push_while_the_only_replica_with_its_prerequisite_is_down() {
+fn refuses_a_push_while_the_only_replica_with_its_prerequisite_is_paused() {
     let cluster = TestCluster::start_private(&[]);
     let (remote, mut pack, mut child_pack) =
         (cluster.create_remote(), PackWriter::new(FORMAT), PackWriter::new(FORMAT));
@@ -118,11 +118,11 @@ fn refuses_a_push_while_the_only_replica_with_its_prerequisite_is_down() {
         (WEST_1, "refs/heads/b", &parent, PackWriter::new(FORMAT)),
     ]
     .map(|(node_name, name, oid, pack)| (node_name, name, oid, pack.finish_pack().unwrap()));
-    cluster.kill_nodes(&[FAR_1]);
+    cluster.pause_node(FAR_1).unwrap();
     for (node_name, name, oid, pack) in &pushes {
         assert_contains(&remote.send_raw_push(node_name, "", &[(name, None, Some(oid))], pack), "no quorum");
     }
-    cluster.restart_nodes(&[FAR_1]);
+    cluster.resume_node(FAR_1).unwrap();
     for (node_name, name, oid, pack) in &pushes {
         wait_until("the push is not refused", || {
             let report = remote.send_raw_push(node_name, "", &[(name, None, Some(oid))], pack);

@@ -170,7 +170,16 @@ impl Builder<'_> {
         if let Some(old_oid) = &old_oid {
             for entry in TreeIterator::new(self.reader.get_object_format(), &old_data) {
                 let entry = entry.map_err(|error| error.attach_object(old_oid, ObjectKind::Tree))?;
-                entries.insert(entry.name, (entry.mode, entry.oid));
+                // An imported tree can repeat a name. The new tree cannot, so it would lose an entry.
+                if entries.insert(entry.name, (entry.mode, entry.oid)).is_some()
+                    && !changes.children.get(entry.name).is_some_and(|child| child.is_deleted)
+                {
+                    let separator: &[u8] = if changes.path.is_empty() { b"" } else { b"/" };
+                    return Err(reject_path(
+                        &[changes.path, separator, entry.name].concat(),
+                        "has several entries in its directory, so a commit that changes the directory must delete it",
+                    ));
+                }
             }
         }
         for (name, child) in &changes.children {

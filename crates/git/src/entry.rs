@@ -89,6 +89,11 @@ pub trait EntrySource: Send + Sync {
         self.find_entry(oid)
     }
 
+    /// Like [`Self::find_base`], for a source whose choice depends on the location of the delta `entry`.
+    fn find_base_for_entry(&self, _entry: &StoredEntry, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
+        self.find_base(oid)
+    }
+
     /// Returns `None` if the source has no segment.
     fn get_packed_history(&self) -> io::Result<Option<Arc<dyn PackedHistory>>> {
         Ok(None)

@@ -268,7 +268,9 @@ impl<'a> ObjectReader<'a> {
             if let Some(cached) = self.find_cached_object(&delta.base) {
                 break cached;
             }
-            let Some(base_entry) = self.source.find_base(&delta.base)? else { return Ok(None) };
+            let Some(base_entry) = self.source.find_base_for_entry(&entry, &delta.base)? else {
+                return Ok(None);
+            };
             entry = base_entry;
         };
         for entry in deltas.iter().rev() {

@@ -15,6 +15,7 @@ mod push;
 mod reads;
 mod receipts;
 mod snapshot;
+mod unshallowed_commits;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -35,6 +36,7 @@ pub use self::push::{MAX_INLINE_PACK_SIZE, RefError, RefUpdate};
 pub use self::reads::Repository;
 pub use self::receipts::{Receipt, RequestDigest};
 pub use self::snapshot::RefSnapshot;
+use self::unshallowed_commits::UnshallowedCommits;
 use crate::NodeContext;
 use crate::object_transfer::ObjectTransfer;
 use crate::replica_host::ReplicaHost;
@@ -49,6 +51,7 @@ pub struct Repositories {
     collector: Arc<Collector>,
     names: NameCache,
     clone_tips: CloneTips,
+    unshallowed_commits: UnshallowedCommits,
     large_update_bytes: tokio::sync::Semaphore,
     /// Set by the server while one repository has hot writes and another one has requests.
     pub has_contention: Arc<AtomicBool>,
@@ -64,6 +67,7 @@ impl Service for Repositories {
         self.collector.add_routes(router);
         router.add_rpc::<catalog::expiry::CheckExpiry>(self);
         router.add_rpc::<clone_tips::RecordCloneTips>(self);
+        router.add_rpc::<unshallowed_commits::ExchangeUnshallowed>(self);
         router.add_rpc::<inspection::InspectReplica>(self);
         router.add_rpc::<listing::ListNames>(self);
         router.add_rpc::<history::FindObjects>(self);
@@ -81,6 +85,7 @@ impl Repositories {
             names: NameCache::default(),
             large_update_bytes: tokio::sync::Semaphore::new(push::MAX_LARGE_SIZE_IN_FLIGHT),
             clone_tips: CloneTips::default(),
+            unshallowed_commits: UnshallowedCommits::default(),
             has_contention: Arc::default(),
             replicas,
         }

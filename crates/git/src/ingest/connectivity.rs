@@ -39,29 +39,45 @@ struct PackOverlay<'a> {
     max_inflated_size: u64,
 }
 
+impl PackOverlay<'_> {
+    fn find_pack_entry(&self, oid: &ObjectId) -> Option<StoredEntry> {
+        let entry = self.entries.find_entry(oid)?;
+        Some(StoredEntry { oid: *oid, header: entry.header, file: 0, offset: entry.offset })
+    }
+
+    fn is_pack_entry(&self, entry: &StoredEntry) -> bool {
+        self.find_pack_entry(&entry.oid).as_ref() == Some(entry)
+    }
+
+    fn count_inflated_size(&self, size: u64) -> io::Result<()> {
+        if self.inflated_size.fetch_add(size, Relaxed) > self.max_inflated_size {
+            return Err(io::ErrorKind::QuotaExceeded.into());
+        }
+        Ok(())
+    }
+}
+
 impl EntrySource for PackOverlay<'_> {
     fn get_object_format(&self) -> ObjectFormat {
         self.store.get_object_format()
     }
 
     fn find_entry(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
-        match self.entries.find_entry(oid) {
-            Some(entry) => {
-                Ok(Some(StoredEntry { oid: *oid, header: entry.header, file: 0, offset: entry.offset }))
-            }
-            None => self.store.find_entry(oid),
-        }
+        self.find_pack_entry(oid).map_or_else(|| self.store.find_entry(oid), |entry| Ok(Some(entry)))
     }
 
-    fn find_base(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
-        if self.entries.find_entry(oid).is_some() { self.find_entry(oid) } else { self.store.find_base(oid) }
+    /// A chain that has reached the store must stay there: the pack may have the base of a stored delta as a delta
+    /// on that same object.
+    fn find_base_for_entry(&self, entry: &StoredEntry, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
+        match self.find_pack_entry(oid).filter(|_| self.is_pack_entry(entry)) {
+            None => self.store.find_base(oid),
+            base => Ok(base),
+        }
     }
 
     fn read_entry(&self, entry: &StoredEntry, start: u64, buffer: &mut [u8]) -> io::Result<()> {
-        if self.inflated_size.fetch_add(entry.header.size + READ_COST, Relaxed) > self.max_inflated_size {
-            return Err(io::ErrorKind::QuotaExceeded.into());
-        }
-        if self.entries.find_entry(&entry.oid).is_none() {
+        self.count_inflated_size(entry.header.size + READ_COST)?;
+        if !self.is_pack_entry(entry) {
             return self.store.read_entry(entry, start, buffer);
         }
         let offset = entry.offset + start;
@@ -69,7 +85,7 @@ impl EntrySource for PackOverlay<'_> {
     }
 
     fn report_corruption(&self, entry: &StoredEntry) {
-        if self.entries.find_entry(&entry.oid).is_none() {
+        if !self.is_pack_entry(entry) {
             self.store.report_corruption(entry);
         }
     }
@@ -164,7 +180,11 @@ fn check_links(
         }
         prerequisites.push(oid);
     }
-    special_files.drain().try_for_each(|(oid, file)| check_special_file(&reader, &oid, file))?;
+    for (oid, file) in special_files.drain() {
+        // A cached file is not read, but it is parsed.
+        overlay.count_inflated_size(reader.get_entry(&oid)?.header.size)?;
+        check_special_file(&reader, &oid, file)?;
+    }
     check_tree_depths(&reader, entries, tree_graph, root_trees, external_trees, limits.max_tree_depth)?;
     prerequisites.sort_unstable();
     Ok(prerequisites)

@@ -11,14 +11,18 @@ pub(super) fn check_gitmodules(data: &[u8]) -> Result<(), String> {
     if data.iter().skip_while(|byte| **byte != b'[').any(|byte| *byte == 0xff) {
         return Err("disallowed byte 0xff in .gitmodules".into());
     }
-    let mut parser =
-        ConfigParser { input: data.strip_prefix(b"\xef\xbb\xbf").unwrap_or(data), section: Vec::new() };
+    let mut parser = ConfigParser {
+        input: data.strip_prefix(b"\xef\xbb\xbf").unwrap_or(data),
+        section: Vec::new(),
+        is_new_section: false,
+    };
     while let Some((key, value)) = parser.parse_setting() {
         let Some(name) = parser.section.strip_prefix(b"submodule.") else { continue };
         // Git would end the setting's name at a NUL, and so read another key.
-        if name.is_empty()
-            || name.contains(&0)
-            || name.split(is_separator).any(|component| component == b"..")
+        if std::mem::take(&mut parser.is_new_section)
+            && (name.is_empty()
+                || name.contains(&0)
+                || name.split(is_separator).any(|component| component == b".."))
         {
             return Err(format!("disallowed submodule name {} in .gitmodules", quote_bytes(name)));
         }
@@ -49,6 +53,8 @@ struct ConfigParser<'a> {
     input: &'a [u8],
     /// The lowercase section name, then a dot and the subsection if there is one.
     section: Vec<u8>,
+    /// Set at each section header, so that the name is checked once and not for each setting.
+    is_new_section: bool,
 }
 
 impl ConfigParser<'_> {
@@ -89,6 +95,7 @@ impl ConfigParser<'_> {
 
     fn parse_section(&mut self) -> Option<()> {
         self.take_byte();
+        self.is_new_section = true;
         self.section = self
             .take_while(|byte| byte.is_ascii_alphanumeric() || matches!(byte, b'-' | b'.'))
             .to_ascii_lowercase();

@@ -93,23 +93,28 @@ impl Default for Limits {
 pub struct IncompletePack {
     pub data: PackData,
     pub missing_oid: ObjectId,
+    /// The oids whose lookups have failed: the unresolved delta bases, or else `missing_oid`. A base may be an
+    /// unresolved delta of the pack. The pack stays incomplete for as long as all of them are absent.
+    pub absent_oids: Vec<ObjectId>,
     /// The unchecked links to commits. These and `other_oids` may be stored, or be unresolved deltas of the pack.
     pub commit_oids: Vec<ObjectId>,
-    /// The other unchecked links, and the unresolved delta bases.
+    /// The other unchecked links.
     pub other_oids: Vec<ObjectId>,
 }
 
 impl IncompletePack {
     fn new(data: PackData, missing_oid: ObjectId, table: table::PackTable) -> Self {
-        let (mut commit_oids, mut other_oids) = (Vec::new(), table.unresolved_bases);
+        let (mut commit_oids, mut other_oids, mut absent_oids) =
+            (Vec::new(), Vec::new(), table.unresolved_bases);
+        absent_oids.push(missing_oid);
         for (oid, kind) in table.open_links {
             if kind == ObjectKind::Commit { commit_oids.push(oid) } else { other_oids.push(oid) }
         }
-        for oids in [&mut commit_oids, &mut other_oids] {
+        for oids in [&mut commit_oids, &mut other_oids, &mut absent_oids] {
             oids.sort_unstable();
             oids.dedup();
         }
-        Self { data, missing_oid, commit_oids, other_oids }
+        Self { data, missing_oid, absent_oids, commit_oids, other_oids }
     }
 }
 
@@ -118,26 +123,28 @@ impl IncompletePack {
 /// Every object of an accepted pack has all its links in the pack, or in the store as long as the
 /// manifest's prerequisites are. The caller must pin the prerequisites and check them again when it stores.
 pub fn index_pack(data: PackData, reader: &ObjectReader<'_>, limits: &Limits) -> Result<IndexedPack> {
-    try_index_pack(data, reader, limits)?.map_err(|pack| Error::MissingObject { oid: pack.missing_oid })
+    try_index_pack(data, reader, limits, &mut |_| Ok(()))?
+        .map_err(|pack| Error::MissingObject { oid: pack.missing_oid })
 }
 
 /// Like [`index_pack`], but returns an [`IncompletePack`] instead of the error for a missing link or delta base.
+/// `pin_prerequisites` is the last check. It fails with [`Error::MissingObject`] for an oid that has been collected.
 pub fn try_index_pack(
     data: PackData,
     reader: &ObjectReader<'_>,
     limits: &Limits,
+    pin_prerequisites: &mut dyn FnMut(&[ObjectId]) -> Result<()>,
 ) -> Result<Result<IndexedPack, IncompletePack>> {
     // The pack supersedes its bases, so another push is unlikely to need them.
     let reader = &ObjectReader { caches_delta_results: false, ..*reader };
     if let PackData::Memory(bytes) = &data {
-        // A base that is cached but not stored fails the final check, although the pack may contain it.
-        match validate_pack(PackData::Memory(bytes.clone()), reader, limits, true) {
-            Err(Error::MissingObject { oid }) | Ok(Err(IncompletePack { missing_oid: oid, .. }))
-                if reader.find_cached_object(&oid).is_some() => {}
-            result => return result,
+        // Of the bases that are cached but not stored, the final check reports only the first.
+        match validate_pack(PackData::Memory(bytes.clone()), reader, limits, true, pin_prerequisites)? {
+            Err(pack) if reader.find_cached_object(&pack.missing_oid).is_some() => {}
+            result => return Ok(result),
         }
     }
-    validate_pack(data, reader, limits, false)
+    validate_pack(data, reader, limits, false, pin_prerequisites)
 }
 
 /// With `uses_cached_bases`, a cached delta base is looked up only if no other prerequisite implies it.
@@ -146,6 +153,7 @@ fn validate_pack(
     reader: &ObjectReader<'_>,
     limits: &Limits,
     uses_cached_bases: bool,
+    pin_prerequisites: &mut dyn FnMut(&[ObjectId]) -> Result<()>,
 ) -> Result<Result<IndexedPack, IncompletePack>> {
     let pack = Content::open_pack(&data)?;
     check_limit("max_pack_size", limits.max_pack_size, pack.get_size())?;
@@ -156,7 +164,8 @@ fn validate_pack(
         return Ok(Err(IncompletePack::new(data, oid, table)));
     }
     let mut data = append_to_pack(data, appendix, limits)?;
-    match connectivity::check_connectivity(&Content::open_pack(&data)?, &mut table, reader, limits) {
+    let result = connectivity::check_connectivity(&Content::open_pack(&data)?, &mut table, reader, limits);
+    match result.and_then(|prerequisites| pin_prerequisites(&prerequisites).map(|()| prerequisites)) {
         Ok(prerequisites) => {
             let manifest = PackManifest { entries: table.entries.into_entries(), prerequisites };
             Ok(Ok(IndexedPack { manifest, data }))
@@ -166,6 +175,13 @@ fn validate_pack(
             match &mut data {
                 PackData::Memory(bytes) => bytes.truncate(pack.get_size() as usize),
                 PackData::File(file) => file.as_file().set_len(pack.get_size())?,
+            }
+            for base in &table.duplicate_bases {
+                if reader.find_header(base)?.is_none() {
+                    // The pack's own delta replaces the absent base.
+                    drop(table);
+                    return validate_pack(data, reader, limits, false, pin_prerequisites);
+                }
             }
             Ok(Err(IncompletePack::new(data, oid, table)))
         }

@@ -26,7 +26,7 @@ use crate::reader::choose_compression;
 use crate::zlib::{inflate_bytes, inflate_stream};
 use crate::{
     Delta, EntryHeader, Error, MAX_BUFFERED_OBJECT_SIZE, MIN_DELTA_SIZE, Object, ObjectKind, ObjectReader,
-    PackEntry, Result, hash_object,
+    PackEntry, Result, STALE_ENTRY_ERROR_KIND, hash_object,
 };
 
 /// A pack of at most this many objects is an ordinary push: its objects are cached and its chains kept short.
@@ -161,7 +161,13 @@ impl Resolver<'_> {
         // In pack order, a base that is itself a delta is usually resolved before it is looked up.
         ref_deltas.sort_unstable_by_key(|(_, index)| *index);
         for (oid, _) in ref_deltas.iter().copied().filter(is_unresolved) {
-            if let Some(base) = self.find_external_base(oid, uses_cached_bases)? {
+            let base = match self.find_external_base(oid, uses_cached_bases) {
+                // A collection has removed the base during the read.
+                Err(Error::MissingObject { .. }) => None,
+                Err(Error::Io(error)) if error.kind() == STALE_ENTRY_ERROR_KIND => None,
+                result => result?,
+            };
+            if let Some(base) = base {
                 let max_size =
                     self.max_expanded_size.load(Relaxed).saturating_add(4 * base.content.get_size());
                 self.max_expanded_size.store(max_size, Relaxed);

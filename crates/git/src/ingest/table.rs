@@ -67,6 +67,8 @@ pub(super) struct PackTable {
     pub(super) open_links: OidMap<ObjectKind>,
     /// Delta bases outside the pack, and whether the store has confirmed each.
     pub(super) external_bases: OidMap<bool>,
+    /// The external bases that also are the result of a delta in the pack.
+    pub(super) duplicate_bases: Vec<ObjectId>,
     /// The bases of the deltas that could not be resolved, in pack order.
     pub(super) unresolved_bases: Vec<ObjectId>,
     /// Objects that an external base or the target of an open link reaches.
@@ -83,6 +85,7 @@ impl PackTable {
     pub(super) fn charge_growth(&self, reader: &ObjectReader<'_>) -> Result<()> {
         let oid_count = self.open_links.len()
             + self.external_bases.len()
+            + self.duplicate_bases.len()
             + self.implied_objects.len()
             + self.special_files.len()
             + self.root_trees.len();
@@ -94,7 +97,9 @@ impl PackTable {
     /// its entry in the pack can depend on a delta against itself. Returns the depth of the entry that is
     /// kept, which is the first of its oid.
     pub(super) fn insert_resolved(&mut self, mut entry: PackEntry) -> Result<u16> {
-        if !self.external_bases.contains_key(&entry.oid) {
+        if self.external_bases.contains_key(&entry.oid) {
+            self.duplicate_bases.push(entry.oid);
+        } else {
             if let Some(expected_kind) = self.open_links.remove(&entry.oid) {
                 check_kind(&entry.oid, expected_kind, entry.header.kind)?;
             }

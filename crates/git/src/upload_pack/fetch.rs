@@ -84,6 +84,21 @@ impl FetchRequest {
         &self.wants
     }
 
+    pub fn get_version(&self) -> ProtocolVersion {
+        self.version
+    }
+
+    /// Returns whether this is the version 0 request that asks only for the shallow list.
+    pub fn is_shallow_list_request(&self) -> bool {
+        !self.has_negotiation
+    }
+
+    /// Returns the shallow commits of the client if the request is `--unshallow`, which completes each that is stored.
+    /// Any other shallow list depends only on what the wants reach, and so is the same on every replica.
+    pub fn get_unshallowed_oids(&self) -> &[ObjectId] {
+        if self.deepen.is_infinite() { &self.shallow_oids } else { &[] }
+    }
+
     /// Returns the oids to pin until the response ends. Some may not be stored, which is not an error here.
     pub fn list_pin_oids(&self, refs: &dyn RefSnapshot) -> Vec<ObjectId> {
         let ref_oids = self.list_ref_names().filter_map(|name| Some(find_ref(refs, &name)?.oid));
@@ -165,6 +180,8 @@ impl FetchRequest {
                     &peel_to_commits(reader, &wants)?,
                     &client_shallow,
                     &excluded_commits,
+                    self.shallow_oids.is_empty()
+                        && (self.version == ProtocolVersion::V0 || self.haves.is_empty()),
                 )?;
             }
         }
@@ -233,6 +250,7 @@ impl FetchRequest {
             let parents = reader.load_commit(&oid, |commit| commit.parents)?;
             specification.wants.extend(parents.into_iter().map(|parent| (parent, ObjectKind::Commit)));
         }
+        specification.wants.extend(update.hidden.into_iter().map(|oid| (oid, ObjectKind::Commit)));
         specification.shallow_commits.extend(update.shallow);
         if self.includes_tags && !is_up_to_date(&specification.wants, &specification.haves) {
             refs.visit_refs(TAGS_PREFIX, &mut |_, target| {
@@ -257,7 +275,11 @@ impl FetchRequest {
             return;
         }
         let (Some((first_have, _)), Some((last_have, _))) = (haves.first(), haves.last()) else {
-            return encode_line(output, "NAK");
+            // Another replica may have acknowledged a have, after which Git accepts only an ACK before the pack.
+            return match self.haves.last().filter(|_| self.is_done && self.ack_mode == AckMode::Detailed) {
+                Some(oid) => encode_line(output, format_args!("ACK {oid}")),
+                None => encode_line(output, "NAK"),
+            };
         };
         if self.ack_mode == AckMode::FirstOnly {
             return encode_line(output, format_args!("ACK {first_have}"));

@@ -11,7 +11,7 @@ const INFINITE_DEPTH: u32 = i32::MAX as u32;
 #[derive(Debug, Default)]
 pub(super) struct Deepen {
     pub(super) depth: Option<u32>,
-    /// `depth` counts from the client's shallow commits instead of the wants.
+    /// `depth` is added to that of the client's shallow commit that is nearest to the wants.
     pub(super) is_relative: bool,
     pub(super) min_time: Option<i64>,
     pub(super) excluded_names: Vec<String>,
@@ -23,6 +23,9 @@ pub(super) struct ShallowUpdate {
     pub(super) shallow: Vec<ObjectId>,
     /// Shallow commits of the client whose parents are now sent.
     pub(super) unshallow: Vec<ObjectId>,
+    /// Those of `shallow` that lie behind other shallow commits. The pack includes them, because Git fails when a
+    /// later fetch unshallows a commit that it lacks.
+    pub(super) hidden: Vec<ObjectId>,
 }
 
 impl Deepen {
@@ -30,42 +33,66 @@ impl Deepen {
         self.depth.is_some() || self.min_time.is_some() || !self.excluded_names.is_empty()
     }
 
-    /// `excluded_commits` are the values of `excluded_names`.
+    pub(super) fn is_infinite(&self) -> bool {
+        self.depth >= Some(INFINITE_DEPTH)
+    }
+
+    /// `excluded_commits` are the values of `excluded_names`. With `is_clone`, the client is assumed to have no commit.
     pub(super) fn compute_update(
         &self,
         reader: &ObjectReader<'_>,
         wants: &[ObjectId],
         client_shallow: &[ObjectId],
         excluded_commits: &[ObjectId],
+        is_clone: bool,
     ) -> Result<ShallowUpdate> {
         let mut graph = CommitGraph::new(reader, &[]);
+        let client_shallow_set: OidSet = client_shallow.iter().copied().collect();
+        let mut hidden = Vec::new();
         let (boundary, interior) = match self.depth {
-            Some(INFINITE_DEPTH..) => (Vec::new(), client_shallow.iter().copied().collect()),
-            Some(depth) if self.is_relative => {
-                find_boundary(&mut graph, client_shallow, |_, _, level| level > depth)?
-            }
-            Some(depth) => find_boundary(&mut graph, wants, |_, _, level| level >= depth)?,
-            None => {
-                let min_time = Some(self.min_time.unwrap_or(i64::MIN));
-                let selected = graph.select_commits(wants, excluded_commits, min_time, &mut || Ok(()))?;
-                if selected.is_empty() {
-                    return Err(Error::InvalidRequest("no commits selected for shallow requests".into()));
-                }
-                let selected: OidSet = selected.iter().map(|index| graph.get_node(*index).oid).collect();
-                let starts: Vec<_> = wants.iter().copied().filter(|want| selected.contains(want)).collect();
-                find_boundary(&mut graph, &starts, |graph, index, _| {
-                    graph
-                        .get_node(index)
-                        .parents
-                        .iter()
-                        .any(|parent| !selected.contains(&graph.get_node(*parent).oid))
+            Some(INFINITE_DEPTH..) => (Vec::new(), client_shallow_set.clone()),
+            Some(_) if self.is_relative && client_shallow.is_empty() => return Ok(ShallowUpdate::default()),
+            Some(depth) => {
+                let mut max_level = Some(depth).filter(|_| !self.is_relative);
+                find_boundary(&mut graph, wants, |graph, index, level| {
+                    if max_level.is_none() && client_shallow_set.contains(&graph.get_node(index).oid) {
+                        max_level = Some(level.saturating_add(depth));
+                    }
+                    max_level.is_some_and(|max_level| level >= max_level)
                 })?
             }
+            None => {
+                let min_time = Some(self.min_time.unwrap_or(i64::MIN));
+                let indexes = graph.select_commits(wants, excluded_commits, min_time, &mut || Ok(()))?;
+                if indexes.is_empty() {
+                    return Err(Error::InvalidRequest("no commits selected for shallow requests".into()));
+                }
+                let selected: OidSet = indexes.iter().map(|index| graph.get_node(*index).oid).collect();
+                let is_boundary = |graph: &CommitGraph<'_>, index, _| {
+                    let mut parents = graph.get_node(index).parents.iter();
+                    parents.any(|parent| !selected.contains(&graph.get_node(*parent).oid))
+                };
+                let mut starts: Vec<_> =
+                    wants.iter().copied().filter(|want| selected.contains(want)).collect();
+                let (boundary, interior) = find_boundary(&mut graph, &starts, is_boundary)?;
+                if is_clone {
+                    (boundary, interior)
+                } else {
+                    // The other refs of the client can reach selected commits behind this boundary.
+                    let visible: OidSet = boundary.into_iter().collect();
+                    starts = indexes.iter().map(|index| graph.get_node(*index).oid).collect();
+                    let (boundary, interior) = find_boundary(&mut graph, &starts, is_boundary)?;
+                    let is_hidden =
+                        |oid: &&ObjectId| !visible.contains(*oid) && !client_shallow_set.contains(*oid);
+                    hidden.extend(boundary.iter().filter(is_hidden));
+                    (boundary, interior)
+                }
+            }
         };
-        let client_shallow_set: OidSet = client_shallow.iter().copied().collect();
         Ok(ShallowUpdate {
             shallow: boundary.into_iter().filter(|oid| !client_shallow_set.contains(oid)).collect(),
             unshallow: client_shallow.iter().copied().filter(|oid| interior.contains(oid)).collect(),
+            hidden,
         })
     }
 }
@@ -74,7 +101,7 @@ impl Deepen {
 fn find_boundary(
     graph: &mut CommitGraph<'_>,
     starts: &[ObjectId],
-    is_boundary: impl Fn(&CommitGraph<'_>, u32, u32) -> bool,
+    mut is_boundary: impl FnMut(&CommitGraph<'_>, u32, u32) -> bool,
 ) -> Result<(Vec<ObjectId>, OidSet)> {
     let (mut boundary, mut interior) = (Vec::new(), OidSet::default());
     let mut visited = foldhash::HashSet::default();

@@ -60,9 +60,33 @@ fn returns_the_pack_if_its_base_is_collected_during_the_read() {
         let base_oid = source.0.insert_object(Blob, &base).unwrap();
         let (data, reader) =
             (create_thin_pack(&base, b"* text\n"), ObjectReader::new(&source, &cache, CacheKey(0)));
-        let result = try_index_pack(PackData::Memory(data.into()), &reader, &Limits::default());
+        let result =
+            try_index_pack(PackData::Memory(data.into()), &reader, &Limits::default(), &mut |_| Ok(()));
         assert_eq!(result.unwrap().err().map(|pack| pack.missing_oid), Some(base_oid), "size={size}");
     }
+}
+
+#[test]
+fn uses_its_own_copy_of_a_base_that_is_collected_before_the_pin() {
+    let repository = Repository::new(SHA1);
+    let [root, base, result] = [b"*.a text\n", b"*.b text\n", b"*.c text\n"];
+    let [root_oid, base_oid] = [root, base].map(|data| repository.source.insert_object(Blob, data).unwrap());
+    let mut writer = PackWriter::new(SHA1);
+    writer.add_ref_delta(&base_oid, &create_delta(base, result));
+    writer.add_ref_delta(&root_oid, &create_delta(root, base));
+    let mut file = tempfile::NamedTempFile::new().unwrap();
+    io::Write::write_all(&mut file, &writer.finish_pack().unwrap()).unwrap();
+    let mut pin_prerequisites = |oids: &[ObjectId]| {
+        repository.source.remove_object(&base_oid);
+        if oids.contains(&base_oid) { Err(Error::MissingObject { oid: base_oid }) } else { Ok(()) }
+    };
+    let result = try_index_pack(
+        PackData::File(file),
+        &repository.get_reader(),
+        &Limits::default(),
+        &mut pin_prerequisites,
+    );
+    assert_eq!(result.unwrap().ok().map(|pack| pack.manifest.prerequisites), Some(vec![root_oid]));
 }
 
 #[test]

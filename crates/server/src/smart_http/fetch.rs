@@ -1,12 +1,15 @@
 //! `POST git-upload-pack`: `ls-refs` and `fetch`.
 
+use std::collections::HashSet;
 use std::io::Write;
 use std::sync::Arc;
 
 use http::{HeaderValue, StatusCode};
-use refquorum_cluster::{Error as ClusterError, RefSnapshot, Repository, Selector};
+use refquorum_cluster::{Error as ClusterError, Pin, RefSnapshot, Repository, Selector};
 use refquorum_git::pkt_line::{encode_error, encode_flush};
-use refquorum_git::upload_pack::{FetchRequest, ListRefsRequest, RefSelection, Request, parse_request};
+use refquorum_git::upload_pack::{
+    FetchRequest, ListRefsRequest, ProtocolVersion, RefSelection, Request, parse_request,
+};
 use refquorum_git::{Error as GitError, Reservation, ShortagePolicy};
 use refquorum_transport::Body;
 use refquorum_transport::body::create_full_body;
@@ -88,6 +91,10 @@ async fn serve_fetch(call: &Call<'_>, repository: &Repository, request: FetchReq
     let selectors = build_selectors(repository, &request.get_ref_selection());
     let snapshot = repository.read_refs_for_fetch(selectors.into_iter().collect()).await?;
     let request = Arc::new(request);
+    let _shallow_pin = match request.get_unshallowed_oids() {
+        [] => None,
+        _ => Some(Box::pin(pin_unshallowed_commits(repository, &request)).await?),
+    };
     let body = match generate_body(call, repository, request.clone(), snapshot).await {
         Err(Error::Cluster(ClusterError::Git(
             GitError::UnknownWant { .. } | GitError::MissingObject { .. },
@@ -100,6 +107,20 @@ async fn serve_fetch(call: &Call<'_>, repository: &Repository, request: FetchReq
         result => result,
     };
     Ok(build_response(StatusCode::OK, RESULT_TYPE, body?))
+}
+
+/// Gets the commits that `--unshallow` completes. The wants need not reach them, so this replica may have missed them.
+async fn pin_unshallowed_commits(repository: &Repository, request: &FetchRequest) -> Result<Pin> {
+    let oids = request.get_unshallowed_oids();
+    let pin = repository.pin_retained_objects(oids).await?;
+    if request.is_shallow_list_request() {
+        let absent_oids: HashSet<_> = pin.get_missing().iter().collect();
+        let stored_oids: Vec<_> = oids.iter().copied().filter(|oid| !absent_oids.contains(oid)).collect();
+        repository.record_unshallowed(&stored_oids).await?;
+    } else if request.get_version() == ProtocolVersion::V0 && request.can_send_pack() {
+        repository.check_not_unshallowed(pin.get_missing()).await?;
+    }
+    Ok(pin)
 }
 
 async fn generate_body(

@@ -19,7 +19,7 @@ pub(crate) use self::entries::prune_history;
 use self::entries::{build_key, encode_entry};
 pub(super) use self::listing::ListEntries;
 pub use self::listing::{HistoryCursor, HistoryPage, RefChange};
-pub(super) use self::objects::FindObjects;
+pub(super) use self::objects::{FindObjects, SearchScope};
 pub(crate) use self::purge::{HORIZON_NAME, Horizon};
 use super::Repositories;
 use crate::NodeContext;
@@ -66,7 +66,7 @@ pub(crate) fn record_history(
 impl Repositories {
     /// Returns the responses of the other voters of `group` as they arrive. It omits a voter that fails or becomes
     /// unresponsive.
-    fn call_voters<R: Rpc<Service = Self> + Clone + Sync>(
+    pub(super) fn call_voters<R: Rpc<Service = Self> + Clone + Sync>(
         self: &Arc<Self>,
         group: GroupId,
         request: R,

@@ -5,17 +5,30 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashSet;
-use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{Stream, StreamExt};
 use refquorum_storage::Pin;
 use refquorum_types::{NodeId, ObjectId, QUORUM_SIZE, RepositoryId, SEAT_COUNT};
 use serde::{Deserialize, Serialize};
 
 use crate::repository::Repositories;
-use crate::rpc::{Rpc, RpcResult};
+use crate::rpc::{Rpc, RpcResult, Service};
 use crate::{Error, Repository, Result};
 
 /// The wait for each further peer once a majority lacks the objects. That peer may retain an expiring value.
 const MINORITY_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// The wait for the answers of all seats.
+const ALL_SEATS_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The replicas that must lack an object before it counts as missing.
+#[derive(Clone, Copy)]
+pub(crate) enum SearchScope {
+    /// No current or retained value reaches the object.
+    Majority,
+    /// A pushed pack also omits what only one replica has, if that replica has advertised or acknowledged it.
+    AllSeats,
+}
 
 /// Returns those of `oids` that the receiver has.
 #[derive(Clone, Serialize, Deserialize)]
@@ -48,9 +61,14 @@ impl Repository {
     /// Like [`Self::pin_objects`], but first fetches the absent `oids` from the peers that have them. An object is
     /// missing from the result only if a majority lacks it, so that no current or retained value reaches it.
     pub async fn pin_retained_objects(&self, oids: &[ObjectId]) -> Result<Pin> {
+        self.search_and_pin_objects(oids, SearchScope::Majority).await
+    }
+
+    /// Like [`Self::pin_retained_objects`]. An object is missing from the result only if the replicas of `scope` lack it.
+    pub(crate) async fn search_and_pin_objects(&self, oids: &[ObjectId], scope: SearchScope) -> Result<Pin> {
         let (mut pin, mut failed_peers) = (self.pin_objects(oids.to_vec()).await?, Vec::new());
         for _ in 0..2 * SEAT_COUNT {
-            let Some((peer, wants)) = self.find_holder(pin.get_missing(), &failed_peers).await? else {
+            let Some((peer, wants)) = self.find_holder(pin.get_missing(), &failed_peers, scope).await? else {
                 return Ok(pin);
             };
             let fetched =
@@ -68,13 +86,20 @@ impl Repository {
         &self,
         oids: &[ObjectId],
         failed_peers: &[NodeId],
+        scope: SearchScope,
     ) -> Result<Option<(NodeId, Vec<ObjectId>)>> {
         let Some(first_oid) = oids.first() else { return Ok(None) };
         let request = FindObjects { repository: self.handle.id.clone(), oids: oids.to_vec() };
-        let mut responses = pin!(self.repositories.call_voters(self.handle.id.group, request));
+        let (responses, min_voter_count) = match scope {
+            SearchScope::Majority => {
+                (self.repositories.call_voters(self.handle.id.group, request).left_stream(), QUORUM_SIZE)
+            }
+            SearchScope::AllSeats => (self.call_other_seats(request).right_stream(), SEAT_COUNT),
+        };
+        let mut responses = pin!(responses);
         let (mut voter_count, mut failed_holder) = (1, None);
         loop {
-            let response = match voter_count >= QUORUM_SIZE && failed_holder.is_none() {
+            let response = match voter_count >= min_voter_count && failed_holder.is_none() {
                 true => tokio::time::timeout(MINORITY_TIMEOUT, responses.next()).await.ok().flatten(),
                 false => responses.next().await,
             };
@@ -82,10 +107,29 @@ impl Repository {
                 Some((_, stored_oids)) if stored_oids.is_empty() => voter_count += 1,
                 Some(holder) if failed_peers.contains(&holder.0) => failed_holder = Some(holder),
                 Some(holder) => return Ok(Some(holder)),
-                None if voter_count >= QUORUM_SIZE || failed_holder.is_some() => return Ok(failed_holder),
+                None if voter_count >= min_voter_count || failed_holder.is_some() => {
+                    return Ok(failed_holder);
+                }
                 None => return Err(build_unreachable_error(first_oid)),
             }
         }
+    }
+
+    /// Returns the responses as they arrive. It also calls the occupants that this node has not heard from lately.
+    fn call_other_seats(&self, request: FindObjects) -> impl Stream<Item = (NodeId, Vec<ObjectId>)> {
+        let context = &self.repositories.context;
+        let seats = context
+            .membership
+            .get_voting_group(self.handle.id.group)
+            .into_iter()
+            .flat_map(|group| group.seats);
+        let call_peer = |peer| {
+            let call =
+                tokio::time::timeout(ALL_SEATS_TIMEOUT, self.repositories.call_node(peer, request.clone()));
+            async move { Some((peer, call.await.ok()?.ok()?)) }
+        };
+        let peers = seats.map(|seat| seat.node).filter(|node| *node != context.node_id);
+        peers.map(call_peer).collect::<FuturesUnordered<_>>().filter_map(std::future::ready)
     }
 }
 

@@ -28,6 +28,7 @@ use crate::object_transfer::pushed_pack::PushedPack;
 use crate::replica_host::{Event, ReadOptions};
 use crate::repository::catalog::ROOT_NAME;
 use crate::repository::claims::Claim;
+use crate::repository::history::SearchScope;
 use crate::{Error, MutableSettings, Repository, Result};
 
 /// Bounds the names of one request that are directories of another of its names. Every replica visits all
@@ -370,11 +371,12 @@ impl<'a> Push<'a> {
             true => Some(repository.handle.admission.wait_for_share().await?),
             false => None,
         };
+        let scope = if pack.is_some() { SearchScope::AllSeats } else { SearchScope::Majority };
         let attachment = match pack {
             Some(data) if !self.commands.is_empty() => self.store_pack(data).await?,
             _ => Some(Bytes::new()),
         };
-        self.resolve_new_values().await?;
+        self.resolve_new_values(scope).await?;
         if attachment.is_none() && !self.commands.is_empty() {
             let (wants, mut haves) =
                 (self.list_oids(|command| &command.new), self.list_oids(|command| &command.expected));

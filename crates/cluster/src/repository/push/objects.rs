@@ -17,6 +17,7 @@ use refquorum_types::{ObjectId, RefTarget};
 use super::{Push, RefError};
 use crate::object_transfer::attachment::encode_attachment;
 use crate::object_transfer::pushed_pack::PushedPack;
+use crate::repository::history::SearchScope;
 use crate::{Error, Repository, Result};
 
 /// A pack up to this size travels with the Accept and shares the vote's fsync. A larger one would delay
@@ -65,7 +66,13 @@ impl Repository {
             allows_unordered_trees: self.allows_unordered_trees,
             ..self.repositories.transfer.pack_limits.clone()
         };
-        let pack = match try_index_pack(data, &self.get_reader().with_reservation(reservation), &limits)? {
+        let mut prerequisites_pin = None;
+        let mut pin_prerequisites = |oids: &[ObjectId]| {
+            let pin = prerequisites_pin.insert(self.handle.objects.pin_objects(oids)?);
+            pin.get_missing().first().map_or(Ok(()), |oid| Err(GitError::MissingObject { oid: *oid }))
+        };
+        let reader = self.get_reader().with_reservation(reservation);
+        let pack = match try_index_pack(data, &reader, &limits, &mut pin_prerequisites)? {
             Ok(pack) => pack,
             Err(incomplete_pack) => return Ok(Err(incomplete_pack)),
         };
@@ -80,7 +87,6 @@ impl Repository {
             self.repositories.transfer.pushed_packs.register_pack(&self.handle.id, &pack, new_oids)?;
         match self.handle.objects.insert_pushed_pack(pack, self.get_settings().max_stored_size) {
             Ok(pin) => Ok(Ok(StoredPack { pin, attachment, pushed_pack })),
-            Err(InsertError::MissingPrerequisites(oids)) => Err(GitError::MissingObject { oid: oids[0] }),
             Err(InsertError::SizeLimit { size, limit }) => {
                 Err(GitError::LimitExceeded { name: MAX_STORED_SIZE_NAME, limit, actual: size })
             }
@@ -117,8 +123,7 @@ impl Push<'_> {
             ) {
                 Ok(Err(_))
                 | Err(
-                    GitError::MissingObject { .. }
-                    | GitError::MemoryShortage { .. }
+                    GitError::MemoryShortage { .. }
                     | GitError::LimitExceeded {
                         name: Limits::MAX_INFLATED_SIZE_NAME | MAX_STORED_SIZE_NAME,
                         ..
@@ -161,27 +166,31 @@ impl Push<'_> {
         )))
     }
 
-    /// Copies and pins what `pack` depends on. Fails if no replica retains any of its missing objects.
+    /// Copies and pins what `pack` depends on. Fails if no replica has any of its missing objects.
     async fn fetch_prerequisites(&mut self, pack: IncompletePack) -> Result<PackData> {
         // The push is probably invalid, so the other pushes of its ref must not wait for the peers' answers.
         self.turn = None;
         // The commits usually reach all other objects, and their transfer omits what this replica has.
-        let (missing_oids, mut has_new_objects) = ([pack.missing_oid], false);
-        let groups = [&pack.commit_oids[..], &pack.other_oids, &missing_oids];
-        for oids in
-            groups.into_iter().flat_map(|oids| oids.chunks(MAX_REQUESTED_OID_COUNT)).collect::<Vec<_>>()
-        {
-            let local_pin = self.repository.pin_objects(oids.to_vec()).await?;
-            let pin = self.repository.pin_retained_objects(local_pin.get_missing()).await?;
-            has_new_objects |= pin.get_missing().len() < local_pin.get_missing().len()
-                || (oids == missing_oids && pin.is_complete());
-            self.pins.extend([local_pin, pin]);
+        for oids in [&pack.commit_oids, &pack.other_oids] {
+            self.fetch_and_pin(oids, SearchScope::Majority).await?;
         }
-        if has_new_objects {
-            Ok(pack.data)
-        } else {
-            Err(GitError::MissingObject { oid: pack.missing_oid }.into())
+        for scope in [SearchScope::Majority, SearchScope::AllSeats] {
+            if self.fetch_and_pin(&pack.absent_oids, scope).await? {
+                return Ok(pack.data);
+            }
         }
+        Err(GitError::MissingObject { oid: pack.missing_oid }.into())
+    }
+
+    /// Returns whether any of `oids` is present afterwards.
+    async fn fetch_and_pin(&mut self, oids: &[ObjectId], scope: SearchScope) -> Result<bool> {
+        let mut has_object = false;
+        for oids in oids.chunks(MAX_REQUESTED_OID_COUNT) {
+            let pin = self.repository.search_and_pin_objects(oids, scope).await?;
+            has_object |= pin.get_missing().len() < oids.len();
+            self.pins.push(pin);
+        }
+        Ok(has_object)
     }
 
     /// Returns the result of a push in memory that lacks disk space. If this node is into its reserve, a replica
@@ -203,8 +212,9 @@ impl Push<'_> {
             .check_peer_space(handle.id.group, |space| space.check_room(0, SpaceUse::RefUpdate))
     }
 
-    /// Pins the new objects, checks their kinds, and adds the peeled targets of tags.
-    pub(super) async fn resolve_new_values(&mut self) -> Result<()> {
+    /// Pins the new objects, checks their kinds, and adds the peeled targets of tags. An object is missing if the
+    /// replicas of `scope` lack it.
+    pub(super) async fn resolve_new_values(&mut self, scope: SearchScope) -> Result<()> {
         let get_new_oid = |(_, command): &(usize, Command)| command.new.as_ref()?.get_oid();
         let oids: Vec<ObjectId> = self.commands.iter().filter_map(get_new_oid).collect();
         if !oids.is_empty()
@@ -221,7 +231,7 @@ impl Push<'_> {
         if !pin.is_complete() {
             // The push is probably invalid, so the other pushes of its ref must not wait for the peers' answers.
             self.turn = None;
-            let retained_pin = Box::pin(self.repository.pin_retained_objects(&oids)).await?;
+            let retained_pin = Box::pin(self.repository.search_and_pin_objects(&oids, scope)).await?;
             self.pins.push(std::mem::replace(&mut pin, retained_pin));
         }
         let missing_oids: HashSet<ObjectId> = pin.get_missing().iter().copied().collect();
