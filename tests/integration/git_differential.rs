@@ -34,13 +34,13 @@ fn create_bare_repository() -> GitRepository {
     repository
 }
 
-/// Returns the parents of each commit that the refs reach, without those behind a shallow commit.
-fn read_graph(repository: &GitRepository) -> BTreeMap<String, Vec<String>> {
+/// Returns the parents of each commit that `revision` reaches, without those behind a shallow commit.
+fn read_graph(repository: &GitRepository, revision: &str) -> BTreeMap<String, Vec<String>> {
     let parse_line = |line: &str| {
         let mut oids = line.split(' ').map(String::from);
         (oids.next().unwrap(), oids.collect())
     };
-    repository.run_git(&["rev-list", "--parents", "--all"]).lines().map(parse_line).collect()
+    repository.run_git(&["rev-list", "--parents", revision]).lines().map(parse_line).collect()
 }
 
 impl<'a> Scenario<'a> {
@@ -125,7 +125,7 @@ impl<'a> Scenario<'a> {
     fn translate_deepening(&self, wants: &[String], count: usize) -> String {
         let shallow_oids =
             std::fs::read_to_string(self.client.get_path().join("shallow")).unwrap_or_default();
-        let (graph, mut oids, mut depth) = (read_graph(&self.origin), BTreeSet::from_iter(wants), 1);
+        let (graph, mut oids, mut depth) = (read_graph(&self.origin, "--all"), BTreeSet::from_iter(wants), 1);
         while !oids.is_empty() {
             if oids.iter().any(|oid| shallow_oids.contains(*oid)) {
                 return format!("--depth={}", depth + count);
@@ -177,11 +177,16 @@ impl<'a> Scenario<'a> {
         assert!(check.status.success(), "{context}\n{check:?}");
         assert_eq!(output.status.success(), expected_output.status.success(), "{context}");
         assert_eq!(self.client.list_refs(), expected.list_refs(), "{context}");
-        let [graph, expected_graph] =
-            [&self.client, &expected].map(|clone| BTreeSet::from_iter(read_graph(clone)));
-        let differences =
-            [(&graph, &expected_graph), (&expected_graph, &graph)].map(|(left, right)| left - right);
-        assert!(graph == expected_graph, "{context}\nunexpected and missing commits: {differences:#?}");
+        let [graph, expected_graph] = [&self.client, &expected].map(|clone| read_graph(clone, "--all"));
+        if option.starts_with("--shallow") {
+            // Stock Git also shortens the refs that were not fetched, without knowing which commits the client has.
+            assert!(expected_graph.keys().all(|oid| graph.contains_key(oid)), "{context}");
+            for oid in wants.iter().filter(|_| output.status.success()) {
+                assert_eq!(read_graph(&self.client, oid), read_graph(&expected, oid), "{context}");
+            }
+        } else {
+            assert_eq!(graph, expected_graph, "{context}");
+        }
     }
 }
 

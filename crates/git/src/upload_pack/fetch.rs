@@ -175,13 +175,14 @@ impl FetchRequest {
                 .extend(stored_objects.filter(|(_, kind)| *kind == ObjectKind::Commit).map(|(oid, _)| oid));
             if self.deepen.is_requested() {
                 let excluded_commits = self.resolve_excluded_commits(reader, refs)?;
+                // Each request of a version 0 fetch has other haves, and all must get the same list.
+                let final_haves = if self.version == ProtocolVersion::V0 { &[][..] } else { &haves };
                 update = self.deepen.compute_update(
                     reader,
                     &peel_to_commits(reader, &wants)?,
                     &client_shallow,
                     &excluded_commits,
-                    self.shallow_oids.is_empty()
-                        && (self.version == ProtocolVersion::V0 || self.haves.is_empty()),
+                    &peel_to_commits(reader, final_haves)?,
                 )?;
             }
         }
@@ -250,7 +251,6 @@ impl FetchRequest {
             let parents = reader.load_commit(&oid, |commit| commit.parents)?;
             specification.wants.extend(parents.into_iter().map(|parent| (parent, ObjectKind::Commit)));
         }
-        specification.wants.extend(update.hidden.into_iter().map(|oid| (oid, ObjectKind::Commit)));
         specification.shallow_commits.extend(update.shallow);
         if self.includes_tags && !is_up_to_date(&specification.wants, &specification.haves) {
             refs.visit_refs(TAGS_PREFIX, &mut |_, target| {

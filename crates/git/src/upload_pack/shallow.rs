@@ -23,9 +23,6 @@ pub(super) struct ShallowUpdate {
     pub(super) shallow: Vec<ObjectId>,
     /// Shallow commits of the client whose parents are now sent.
     pub(super) unshallow: Vec<ObjectId>,
-    /// Those of `shallow` that lie behind other shallow commits. The pack includes them, because Git fails when a
-    /// later fetch unshallows a commit that it lacks.
-    pub(super) hidden: Vec<ObjectId>,
 }
 
 impl Deepen {
@@ -37,18 +34,17 @@ impl Deepen {
         self.depth >= Some(INFINITE_DEPTH)
     }
 
-    /// `excluded_commits` are the values of `excluded_names`. With `is_clone`, the client is assumed to have no commit.
+    /// `excluded_commits` are the values of `excluded_names`.
     pub(super) fn compute_update(
         &self,
         reader: &ObjectReader<'_>,
         wants: &[ObjectId],
         client_shallow: &[ObjectId],
         excluded_commits: &[ObjectId],
-        is_clone: bool,
+        haves: &[ObjectId],
     ) -> Result<ShallowUpdate> {
         let mut graph = CommitGraph::new(reader, &[]);
         let client_shallow_set: OidSet = client_shallow.iter().copied().collect();
-        let mut hidden = Vec::new();
         let (boundary, interior) = match self.depth {
             Some(INFINITE_DEPTH..) => (Vec::new(), client_shallow_set.clone()),
             Some(_) if self.is_relative && client_shallow.is_empty() => return Ok(ShallowUpdate::default()),
@@ -72,27 +68,16 @@ impl Deepen {
                     let mut parents = graph.get_node(index).parents.iter();
                     parents.any(|parent| !selected.contains(&graph.get_node(*parent).oid))
                 };
-                let mut starts: Vec<_> =
-                    wants.iter().copied().filter(|want| selected.contains(want)).collect();
-                let (boundary, interior) = find_boundary(&mut graph, &starts, is_boundary)?;
-                if is_clone {
-                    (boundary, interior)
-                } else {
-                    // The other refs of the client can reach selected commits behind this boundary.
-                    let visible: OidSet = boundary.into_iter().collect();
-                    starts = indexes.iter().map(|index| graph.get_node(*index).oid).collect();
-                    let (boundary, interior) = find_boundary(&mut graph, &starts, is_boundary)?;
-                    let is_hidden =
-                        |oid: &&ObjectId| !visible.contains(*oid) && !client_shallow_set.contains(*oid);
-                    hidden.extend(boundary.iter().filter(is_hidden));
-                    (boundary, interior)
-                }
+                // The other refs of the client can reach selected commits behind the boundary of the wants. Git's
+                // server also reports those that the client lacks, which a later fetch then fails to unshallow.
+                let mut starts = [wants, client_shallow, haves].concat();
+                starts.retain(|oid| selected.contains(oid));
+                find_boundary(&mut graph, &starts, is_boundary)?
             }
         };
         Ok(ShallowUpdate {
             shallow: boundary.into_iter().filter(|oid| !client_shallow_set.contains(oid)).collect(),
             unshallow: client_shallow.iter().copied().filter(|oid| interior.contains(oid)).collect(),
-            hidden,
         })
     }
 }

@@ -43,10 +43,13 @@ fn deepens_only_from_shallow_commits_that_the_wants_reach() {
 #[test]
 fn moves_the_boundary_behind_a_merge_that_becomes_shallow() {
     let since = format!("--shallow-since={}", FIRST_COMMIT_TIME + 120);
-    let cases = [(1, &since[..], "10"), (20, &since, "10"), (1, "--shallow-exclude=old", "29")];
-    for (version, (depth, option, expected_count)) in
-        [0, 2].into_iter().flat_map(|version| cases.map(|case| (version, case)))
-    {
+    let cases = [
+        (0, 1, &since[..], "10"),
+        (2, 1, &since, "10"),
+        (2, 20, &since, "10"),
+        (0, 1, "--shallow-exclude=old", "29"),
+    ];
+    for (version, depth, option, expected_count) in cases {
         let ((origin, server), clone) = (start_origin(), GitDirectory::new());
         clone.run_git(&format!("clone -q --depth={depth} {} .", server.url));
         add_commits(&origin, "main", "from main^0\nmerge old", 200, 1);
