@@ -253,7 +253,7 @@ impl Simulation {
         self.faults.borrow_mut().isolated_nodes = nodes;
     }
 
-    fn block_links(&self, is_blocked: impl Fn(NodeId, NodeId) -> bool) {
+    pub fn block_links(&self, is_blocked: impl Fn(NodeId, NodeId) -> bool) {
         let links = self
             .machines
             .iter()

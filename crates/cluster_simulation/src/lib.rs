@@ -18,6 +18,8 @@ mod random;
 mod recorder;
 mod scenario;
 mod schedule;
+#[cfg(test)]
+mod sequences;
 mod simulation;
 mod statistics;
 mod workload;

@@ -112,13 +112,13 @@ impl Machine {
         let (machine, process) = (self.clone(), create_process(self.name));
         self.state.borrow_mut().process = Some(process);
         spawn_task(process, async move {
-            let config = machine.config.clone();
+            let config = machine.build_current_config();
             if runs_init && let Err(error) = run_coroutine(move || initialize_node(&config)).await {
                 tracing::info!(%error, "init is refused");
             }
-            let (config, environment) = (machine.config.clone(), Arc::new(SimulatedEnvironment));
+            let (config, environment) = (machine.build_current_config(), Arc::new(SimulatedEnvironment));
             let endpoint =
-                Endpoint::new(machine.network.clone(), process, machine.node, config.site == "far");
+                Endpoint::new(machine.network.clone(), process, &config);
             let start =
                 Cluster::start_in_environment(config, environment, Arc::new(EndpointHandle(endpoint.into())));
             let cluster = match allow_blocking(start).await {
@@ -129,6 +129,19 @@ impl Machine {
             machine.state.borrow_mut().cluster = Arc::downgrade(&cluster);
             std::future::pending().await
         });
+    }
+
+    /// Returns the configuration with the current addresses.
+    fn build_current_config(&self) -> NodeConfig {
+        let mut config = self.config.clone();
+        config.peer_network.advertised_address = self.network.get_address(self.name);
+        config.peers.iter_mut().for_each(|peer| peer.address = self.network.get_address(&peer.name));
+        config
+    }
+
+    #[cfg(test)]
+    pub fn get_data_directory(&self) -> &Path {
+        &self.config.data_directory
     }
 
     /// The log records that are not yet written are lost, and so is the index since its last checkpoint.

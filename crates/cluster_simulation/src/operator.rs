@@ -30,7 +30,7 @@ pub async fn run_command<T: 'static>(
     result.unwrap_or_else(|| Err(Error::OutcomeUnknown("no response".into())))
 }
 
-async fn describe_cluster(machine: &Machine) -> Result<ClusterStatus> {
+pub async fn describe_cluster(machine: &Machine) -> Result<ClusterStatus> {
     run_command(machine, async |cluster| cluster.membership.describe_cluster().await).await
 }
 

@@ -37,6 +37,16 @@ const LIVENESS_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Runs the schedule of `seed`. With `is_traced`, it prints every event and the nodes' logs, as `RUST_LOG` selects.
 pub fn run_schedule(seed: u64, is_traced: bool) -> Result<Statistics, Violation> {
+    run_simulation(seed, is_traced, Scenario::generate_scenario, async |simulation| simulation.run_steps().await)
+}
+
+/// Runs `run_steps` on a new cluster, and checks the history of its clients.
+pub fn run_simulation(
+    seed: u64,
+    is_traced: bool,
+    create_scenario: impl FnOnce() -> Scenario + 'static,
+    run_steps: impl AsyncFnOnce(&Rc<Simulation>) -> Result<(), Violation> + 'static,
+) -> Result<Statistics, Violation> {
     let _subscriber = is_traced.then(|| {
         let format_time: fn(&mut Writer<'_>) -> std::fmt::Result = |writer| {
             write!(
@@ -54,11 +64,11 @@ pub fn run_schedule(seed: u64, is_traced: bool) -> Result<Statistics, Violation>
     let path = directory.path().to_owned();
     set_seed(seed);
     let execution = run_executor(async move {
-        let scenario = Scenario::generate_scenario();
+        let scenario = create_scenario();
         tracing::info!(?scenario);
         reset_environment(scenario.max_disk_latency);
         let simulation = Rc::new(Simulation::new(scenario, &path));
-        let liveness = simulation.run_steps().await;
+        let liveness = run_steps(&simulation).await;
         simulation.recorder.borrow_mut().end_period();
         simulation.recorder.borrow().check_periods().and(liveness)?;
         simulation.statistics.borrow_mut().add_count("seconds", get_elapsed_time().as_secs());
@@ -69,7 +79,7 @@ pub fn run_schedule(seed: u64, is_traced: bool) -> Result<Statistics, Violation>
     Ok(statistics)
 }
 
-fn build_listing(repository: &str) -> Call {
+pub fn build_listing(repository: &str) -> Call {
     Call::new(repository, Request::ReadRefs(vec!["refs/*".into()]))
 }
 
@@ -167,7 +177,7 @@ impl Simulation {
         Ok(())
     }
 
-    async fn repeat_until_answered(
+    pub async fn repeat_until_answered(
         &self,
         machine: &Machine,
         build_call: impl Fn() -> Call,
@@ -191,7 +201,7 @@ impl Simulation {
     }
 
     /// Requires an answer to each kind of request from every node. The check of the history judges the answers.
-    async fn read_final_state(&self) -> Result<(), Violation> {
+    pub async fn read_final_state(&self) -> Result<(), Violation> {
         for repository in REPOSITORY_NAMES {
             self.wait_for_convergence(repository).await?;
         }

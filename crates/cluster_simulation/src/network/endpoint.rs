@@ -10,6 +10,7 @@ use bytes::Bytes;
 use http::{Request, Response};
 use parking_lot::Mutex;
 use refquorum_cluster::environment::PeerNetwork;
+use refquorum_config::NodeConfig;
 use refquorum_transport::{
     Body, BoxFuture, Credentials, Frame, Peer, PeerHandler, RequestError, Statistics, TransportError,
 };
@@ -41,6 +42,7 @@ struct Connection {
 
 #[derive(Default)]
 struct Link {
+    address: String,
     connection: Option<Connection>,
     /// Set while the peer lists this node.
     round_trip: Option<Duration>,
@@ -60,6 +62,7 @@ pub struct Endpoint {
     pub(super) network: Arc<Network>,
     pub(super) process: ProcessId,
     node: NodeId,
+    address: String,
     is_far: bool,
     /// A task of the process owns the handler, which owns this endpoint.
     handler: OnceLock<Weak<dyn PeerHandler>>,
@@ -70,9 +73,11 @@ pub struct Endpoint {
 pub struct EndpointHandle(pub Arc<Endpoint>);
 
 impl Endpoint {
-    pub fn new(network: Arc<Network>, process: ProcessId, node: NodeId, is_far: bool) -> Self {
+    pub fn new(network: Arc<Network>, process: ProcessId, config: &NodeConfig) -> Self {
+        let (node, is_far) = (NodeId::from_name(&config.name), config.site == "far");
+        let address = config.peer_network.advertised_address.clone();
         let (handler, links, has_heartbeat_request) = Default::default();
-        Self { network, process, node, is_far, handler, links, has_heartbeat_request }
+        Self { network, process, node, address, is_far, handler, links, has_heartbeat_request }
     }
 
     pub(super) fn get_handler(&self) -> Arc<dyn PeerHandler> {
@@ -87,6 +92,11 @@ impl Endpoint {
     /// A node that is not in the peer list is silent too.
     pub(super) fn is_silent(&self, peer: NodeId) -> bool {
         self.links.lock().get(&peer).is_none_or(|link| link.missed_tick_count > SILENCE_TICK_COUNT)
+    }
+
+    /// Returns whether this node can open a connection to `listener`.
+    pub(super) fn has_address_of(&self, listener: &Self) -> bool {
+        self.links.lock().get(&listener.node).is_some_and(|link| link.address == listener.address)
     }
 
     async fn run_ticker(self: Arc<Self>, handler: Arc<dyn PeerHandler>) {
@@ -114,6 +124,8 @@ impl Endpoint {
         link.connection.take_if(|connection| connection.sender.is_closed());
         if link.connection.is_none()
             && let Some(listener) = self.network.find_listener(peer)
+            // Frames and heartbeats of both directions share the connection that either node opens.
+            && (link.address == listener.address || listener.has_address_of(self))
             && let route = self.build_route(&listener)
             && !route.is_blocked()
         {
@@ -176,9 +188,12 @@ impl PeerNetwork for EndpointHandle {
 
     fn set_peers(&self, peers: Vec<Peer>) {
         let mut links = self.0.links.lock();
-        let nodes =
-            peers.iter().map(|peer| NodeId::from_name(&peer.name)).filter(|node| *node != self.0.node);
-        *links = nodes.map(|node| (node, links.remove(&node).unwrap_or_default())).collect();
+        let peers = peers.into_iter().map(|peer| (NodeId::from_name(&peer.name), peer.address));
+        let take_link = |(node, address): (NodeId, String)| {
+            let link = links.remove(&node).filter(|link| link.address == address);
+            (node, link.unwrap_or(Link { address, ..Link::default() }))
+        };
+        *links = peers.filter(|(node, _)| *node != self.0.node).map(take_link).collect();
     }
 
     fn enqueue_frame(&self, to: NodeId, frame: Frame) -> bool {

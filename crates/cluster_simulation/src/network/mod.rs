@@ -34,6 +34,8 @@ pub struct Network {
     pub conditions: Mutex<Conditions>,
     /// Each pair has a sender and a receiver.
     pub blocked_links: Mutex<BTreeSet<(NodeId, NodeId)>>,
+    /// The port of each node that has left port 1. A process reads the addresses at its start.
+    pub ports: Mutex<BTreeMap<NodeId, u16>>,
     listeners: Mutex<BTreeMap<NodeId, Weak<Endpoint>>>,
 }
 
@@ -47,6 +49,10 @@ struct Route {
 }
 
 impl Network {
+    pub fn get_address(&self, name: &str) -> String {
+        format!("{name}:{}", self.ports.lock().get(&NodeId::from_name(name)).unwrap_or(&1))
+    }
+
     fn find_listener(&self, node: NodeId) -> Option<Arc<Endpoint>> {
         self.listeners.lock().get(&node)?.upgrade().filter(|endpoint| is_process_alive(endpoint.process))
     }

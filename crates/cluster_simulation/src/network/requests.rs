@@ -58,7 +58,8 @@ impl Endpoint {
         request: Request<Body>,
     ) -> Result<Response<Body>, RequestError> {
         let (head, body) = request.into_parts();
-        let listener = self.network.find_listener(node).filter(|_| !self.is_silent(node));
+        let listener = self.network.find_listener(node);
+        let listener = listener.filter(|listener| !self.is_silent(node) && self.has_address_of(listener));
         let (Some(listener), Ok(body)) = (listener, body.collect().await) else {
             sleep(Duration::from_millis(1)).await;
             return Err(RequestError::NotSent { node, reason: "cannot connect".into() });

@@ -1,0 +1,176 @@
+//! Recoveries, and what must survive them.
+
+use futures_util::future::join;
+
+use super::*;
+use crate::executor::pause_process;
+
+impl Simulation {
+    /// Restores `names` from their only images, and recovers their groups without the nodes that are cut off.
+    async fn recover_from_images(&self, names: &[&'static str], lost_names: &'static [&str]) {
+        self.record_losses(&self.machines, true);
+        self.apply_to_machines(names, |machine| machine.restore_random_image(Scope::DataDirectory));
+        self.start_nodes(names);
+        sleep(REACTION_TIME).await;
+        self.run_recovery(names[0], lost_names).await;
+    }
+
+    async fn run_recovery(&self, coordinator: &str, lost_names: &'static [&str]) {
+        let recovery = run_command(self.get_machine(coordinator), async |cluster| {
+            let lost_names: Vec<_> = lost_names.iter().map(ToString::to_string).collect();
+            cluster.membership.recover_groups(&lost_names, true).await
+        });
+        assert!(recovery.await.unwrap().map_version.is_some());
+    }
+
+    /// Returns the value of a push that only east-1 has afterwards. All other nodes run.
+    async fn leave_last_push_on_east_1(&self) -> Result<String, Violation> {
+        self.push_commit("east-1", REPOSITORY, false).await?;
+        self.apply_to_machines(&["west-2", "far-1"], Machine::kill_process);
+        let oid = self.push_commit("east-1", REPOSITORY, false).await?;
+        self.record_losses(&self.machines, true);
+        self.get_machine("east-1").cut_power();
+        self.erase_machines(&["east-2", "west-1", "far-1"]);
+        self.start_nodes(&FOUNDER_NAMES[1..]);
+        Ok(oid)
+    }
+
+    async fn rename_repository(&self, name: &str, new_name: &str) -> Result<(), Violation> {
+        let request = Request::RenameRepository { new_name: new_name.into() };
+        assert!(self.send_request("east-1", name, request).await?.is_success());
+        Ok(())
+    }
+
+    /// Returns a name of `group` that no repository has.
+    async fn find_free_name(&self, prefix: &str, group: u32) -> Result<String, Violation> {
+        let name = self.create_repository_in_group(prefix, group).await;
+        assert!(self.send_request("east-1", &name, Request::PurgeRepository).await?.is_success());
+        Ok(name)
+    }
+
+    /// Returns the nodes of group 1, after it has created an image of each. The checker no longer applies.
+    async fn create_images_of_group_1(&self) -> Vec<&'static str> {
+        let names = self.list_replica_names(&self.create_repository_in_group("marker", 1).await).await;
+        sleep(REACTION_TIME).await;
+        self.apply_to_machines(&names, Machine::create_image);
+        self.record_losses(&self.machines, true);
+        names
+    }
+
+    async fn assert_branch(&self, repository: &str, expected: Option<&str>) -> Result<(), Violation> {
+        for machine in &self.machines {
+            let actual = self.read_branch(machine.name, repository).await?;
+            assert_eq!(actual.as_deref(), expected, "repository={repository}, node={}", machine.name);
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn source_that_reboots_during_the_recovery_keeps_its_data() {
+    run_sequence(&[], 2, async |simulation| {
+        let oid = simulation.leave_last_push_on_east_1().await?;
+        simulation.start_nodes(&["east-1"]);
+        sleep(REACTION_TIME).await;
+        // The inventory of far-1 delays the new map until east-1 is down.
+        pause_process(simulation.get_machine("far-1").get_process().unwrap(), Duration::from_millis(600));
+        let reboot_source = async {
+            sleep(Duration::from_millis(400)).await;
+            simulation.get_machine("east-1").cut_power();
+        };
+        join(simulation.run_recovery("west-2", &[]), reboot_source).await;
+        simulation.settle_cluster().await?;
+        simulation.assert_branch(REPOSITORY, Some(&oid)).await
+    });
+}
+
+#[test]
+fn node_that_returns_after_a_recovery_saves_its_excluded_refs() {
+    run_sequence(&[], 2, async |simulation| {
+        let oid = simulation.leave_last_push_on_east_1().await?;
+        sleep(REACTION_TIME).await;
+        simulation.run_recovery("west-2", &["east-1"]).await;
+        simulation.settle_cluster().await?;
+        assert_ne!(simulation.read_branch("east-1", REPOSITORY).await?.as_ref(), Some(&oid));
+
+        let list_paths = |path| std::fs::read_dir(path).into_iter().flatten().map(|entry| entry.unwrap().path());
+        let directory = simulation.get_machine("east-1").get_data_directory().join("excluded");
+        let bundles: Vec<_> = list_paths(directory).flat_map(list_paths).collect();
+        assert_eq!(bundles.len(), 1, "bundles={bundles:?}");
+        let content = std::fs::read(&bundles[0]).unwrap();
+        assert!(String::from_utf8_lossy(&content).contains(&format!("\n{oid} refs/")), "oid={oid}");
+        Ok(())
+    });
+}
+
+#[test]
+fn recovery_invalidates_the_cached_names_of_a_running_node() {
+    run_sequence(&[], 2, async |simulation| {
+        let (near_names, name) = (&FOUNDER_NAMES[..4], "simulation/recreated");
+        simulation.apply_to_machines(near_names, Machine::create_image);
+        simulation.create_repository("far-1", name).await?;
+        simulation.push_commit("far-1", name, false).await?;
+        simulation.isolate_node("far-1");
+        simulation.recover_from_images(near_names, &["far-1"]).await;
+        simulation.settle_cluster().await?;
+        assert!(simulation.create_repository("east-1", name).await?.is_success());
+        let oid = simulation.push_commit("east-1", name, true).await?;
+        simulation.assert_branch(name, Some(&oid)).await
+    });
+}
+
+#[test]
+fn recovery_of_a_name_keeps_the_repositories_of_other_groups_reachable() {
+    run_sequence(&SECOND_NODE_SET, 2, async |simulation| {
+        let mut repositories = Vec::new();
+        for prefix in ["live", "deleted"] {
+            let old_name = simulation.create_repository_in_group(prefix, 0).await;
+            let oid = simulation.push_commit("east-1", &old_name, true).await?;
+            repositories.push((old_name, simulation.find_free_name(&format!("new-{prefix}"), 1).await?, oid));
+        }
+        let node_names = simulation.create_images_of_group_1().await;
+        for (old_name, new_name, _) in &repositories {
+            simulation.rename_repository(old_name, new_name).await?;
+        }
+        let deleted_name = &repositories[1].1;
+        simulation.send_request("east-1", deleted_name, Request::DeleteRepository).await?;
+        simulation.recover_from_images(&node_names, &[]).await;
+        simulation.settle_cluster().await?;
+
+        simulation.apply_to_machines(&simulation.scenario.node_names, Machine::kill_process);
+        simulation.settle_cluster().await?;
+        simulation.assert_branch(deleted_name, None).await?;
+        simulation.send_request("east-1", deleted_name, Request::UndeleteRepository).await?;
+        for (_, new_name, oid) in &repositories {
+            simulation.assert_branch(new_name, Some(oid)).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn repository_gets_another_name_if_a_recovery_restores_the_previous_owner() {
+    run_sequence(&SECOND_NODE_SET, 2, async |simulation| {
+        let [old_name, name] = [
+            simulation.create_repository_in_group("renamed", 0).await,
+            simulation.create_repository_in_group("owner", 1).await,
+        ];
+        let renamed_oid = simulation.push_commit("east-1", &old_name, true).await?;
+        let owner_oid = simulation.push_commit("east-1", &name, true).await?;
+        let node_names = simulation.create_images_of_group_1().await;
+        simulation.send_request("east-1", &name, Request::DeleteRepository).await?;
+        simulation.rename_repository(&old_name, &name).await?;
+        simulation.assert_branch(&name, Some(&renamed_oid)).await?;
+        simulation.recover_from_images(&node_names, &[]).await;
+        simulation.settle_cluster().await?;
+
+        simulation.assert_branch(&name, Some(&owner_oid)).await?;
+        let prefix = format!("{name}-recovered-");
+        let listing = run_command(&simulation.machines[0], async move |cluster| {
+            cluster.repositories.list_repositories(&prefix, None, 10).await
+        });
+        let names = listing.await.unwrap().names;
+        assert_eq!(names.len(), 1, "names={names:?}");
+        simulation.assert_branch(names[0].as_str(), Some(&renamed_oid)).await
+    });
+}

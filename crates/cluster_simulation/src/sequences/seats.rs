@@ -1,0 +1,69 @@
+//! Seat moves around nodes that are marked dead although they run.
+
+use super::*;
+
+#[test]
+fn node_that_takes_another_seat_copies_the_history_of_that_seat() {
+    run_sequence(&["east-3"], 1, async |simulation| {
+        simulation.push_commit("west-1", REPOSITORY, false).await?;
+        let replica_names = simulation.list_replica_names(REPOSITORY).await;
+        let mut east_names = ["east-1", "east-2", "east-3"];
+        east_names.sort_by_key(|name| replica_names.contains(name));
+        let [spare_name, moved_name, failed_name] = east_names;
+        sleep(REACTION_TIME).await;
+        simulation.apply_to_machines(&[moved_name, "far-1"], Machine::kill_process);
+        for _ in 0..2 {
+            simulation.push_commit("west-1", REPOSITORY, true).await?;
+        }
+        simulation.settle_cluster().await?;
+        sleep(REACTION_TIME).await;
+
+        // The spare reaches only two other voters, so it copies from its predecessor alone.
+        simulation.erase_machines(&[failed_name]);
+        let nodes = [spare_name, "far-1"].map(NodeId::from_name);
+        simulation.block_links(|sender, receiver| nodes.contains(&sender) && nodes.contains(&receiver));
+        sleep(REACTION_TIME).await;
+        simulation.change_node_through("west-1", moved_name, NodeCommand::Replace).await;
+        simulation.wait_for_status("west-1", "the spare votes", |status| is_voting(status, spare_name)).await?;
+        simulation.block_links(|_, _| false);
+        simulation.change_node_through("west-1", moved_name, NodeCommand::Activate).await;
+        simulation.change_node_through("west-1", failed_name, NodeCommand::Replace).await;
+        simulation.wait_for_status("west-1", "the cluster is settled", |status| status.is_settled).await?;
+        simulation.erase_machines(&["west-1", "west-2"]);
+        Ok(())
+    });
+}
+
+#[test]
+fn drains_a_node_while_a_dead_node_votes() {
+    run_sequence(&["east-3"], 4, async |simulation| {
+        simulation.change_node_through("west-1", "far-1", NodeCommand::Replace).await;
+        simulation.change_node_through("west-1", "east-1", NodeCommand::Drain).await;
+        let is_drained = |status: &ClusterStatus| find_node(status, "east-1").seat_count == 0;
+        simulation.wait_for_status("west-1", "east-1 has no seat", is_drained).await?;
+        sleep(REACTION_TIME).await;
+        // The site of far-1 has no spare.
+        simulation.wait_for_status("west-1", "the cluster is not settled", |status| !status.is_settled).await?;
+        Ok(())
+    });
+}
+
+#[test]
+fn repairs_a_group_whose_third_voter_is_marked_dead() {
+    run_sequence(&SECOND_NODE_SET, 2, async |simulation| {
+        let system_names = simulation.list_system_names().await;
+        let other_names = simulation.scenario.node_names.iter().filter(|name| !system_names.contains(name));
+        let failed_names = ["east", "west", "far"]
+            .map(|site| *other_names.clone().find(|name| name.starts_with(site)).unwrap());
+        simulation.apply_to_machines(&failed_names, Machine::kill_process);
+        sleep(REACTION_TIME).await;
+        for name in failed_names {
+            simulation.change_node_through(system_names[0], name, NodeCommand::Replace).await;
+        }
+        simulation.start_nodes(&failed_names[..1]);
+        let is_repaired = |status: &ClusterStatus| {
+            status.is_settled && failed_names.iter().all(|name| find_node(status, name).seat_count == 0)
+        };
+        simulation.wait_for_status(system_names[0], "the seats have moved", is_repaired).await.map(drop)
+    });
+}
