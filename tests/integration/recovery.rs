@@ -1,5 +1,7 @@
 //! The operator's restart of groups that have lost three disks.
 
+use std::path::Path;
+
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -68,6 +70,7 @@ fn returning_node_discards_the_updates_that_a_recovery_excluded() {
     let expected_refs = remote.list_refs(FAR_1);
     cluster.kill_nodes(&[WEST_2, FAR_1]);
     wait_until("a push is acknowledged", || workload.push_commit(0, EAST_1).is_some());
+    let excluded_refs = remote.list_refs(EAST_1);
     cluster.kill_node(EAST_1).unwrap();
     cluster.erase_nodes(&[EAST_2, WEST_1]);
     start_nodes(&cluster, &[FAR_1, WEST_2, EAST_2, WEST_1], FAR_1);
@@ -87,6 +90,20 @@ fn returning_node_discards_the_updates_that_a_recovery_excluded() {
     for node_name in NODES {
         assert_eq!(remote.wait_for_refs(node_name), expected_refs, "node_name={node_name}");
     }
+
+    // Stock Git reads the bundle, and no purge succeeds while it exists.
+    let find_entry = |path: &Path| path.read_dir().unwrap().next().unwrap().unwrap().path();
+    let directory = find_entry(&cluster.get_node(EAST_1).data_directory.join("excluded"));
+    let local = GitRepository::create_empty();
+    local.run_git(&["fetch", find_entry(&directory).to_str().unwrap(), "refs/*:refs/saved/*"]);
+    local.check_objects();
+    let saved_oids: Vec<_> = local.list_refs().into_values().collect();
+    assert!(excluded_refs.values().all(|oid| saved_oids.contains(oid)), "{excluded_refs:?}, {saved_oids:?}");
+    cluster.wait_until_settled(FAR_1);
+    let purge_repository = || remote.call_api(FAR_1, "DELETE", "?purge=true", &Value::Null);
+    assert_contains(&purge_repository().expect_status(504).text, directory.to_str().unwrap());
+    std::fs::remove_dir_all(&directory).unwrap();
+    purge_repository().expect_status(204);
 }
 
 #[test]

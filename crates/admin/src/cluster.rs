@@ -178,6 +178,22 @@ impl ClusterStatus {
         self.nodes.iter().map(estimate_for_node).sum()
     }
 
+    /// Describes the draining and dead nodes that hold seats although their site lacks active nodes for them.
+    fn list_blocked_nodes(&self) -> impl Iterator<Item = String> {
+        let lacks_successor = |node: &&NodeStatus| {
+            let site_nodes = || self.nodes.iter().filter(|other| other.site == node.site);
+            let site_seat_count: u64 = site_nodes().map(|other| other.seat_count).sum();
+            let active_count = site_nodes().filter(|other| other.state == "active").count() as u64;
+            node.state != "active" && node.seat_count > 0 && active_count * self.group_count < site_seat_count
+        };
+        self.nodes.iter().filter(lacks_successor).map(|NodeStatus { name, site, state, .. }| {
+            format!(
+                "{name} is {state}, but its seats cannot move: add a node to site {site}, or run `refquorum cluster \
+                 activate {name}`"
+            )
+        })
+    }
+
     fn count_copied_bytes(&self) -> u64 {
         self.nodes.iter().filter_map(|node| Some(node.report.as_ref()?.copied_bytes)).sum()
     }
@@ -213,6 +229,9 @@ fn print_status(output: Output, value: &Value) -> Result<()> {
     }
     for DedicatedGroup { group, nodes } in &status.dedicated_groups {
         text += &format!("\n\ngroup {group} is dedicated to {}", nodes.join(", "));
+    }
+    for description in status.list_blocked_nodes() {
+        text += &format!("\n\n{description}");
     }
     for name in &status.awaited_nodes {
         text += &format!(
@@ -252,6 +271,7 @@ fn wait_until_settled(
         let (remaining_count, copied_bytes) =
             (status.estimate_remaining_seats(), status.count_copied_bytes());
         let copied_size = ByteSize(copied_bytes.saturating_sub(*initial_bytes.get_or_insert(copied_bytes)));
+        details.extend(status.list_blocked_nodes());
         details.insert(0, format!("{copied_size} copied"));
         let message = details.join(", ");
         ensure!(

@@ -117,8 +117,7 @@ impl Machine {
                 tracing::info!(%error, "init is refused");
             }
             let (config, environment) = (machine.build_current_config(), Arc::new(SimulatedEnvironment));
-            let endpoint =
-                Endpoint::new(machine.network.clone(), process, &config);
+            let endpoint = Endpoint::new(machine.network.clone(), process, &config);
             let start =
                 Cluster::start_in_environment(config, environment, Arc::new(EndpointHandle(endpoint.into())));
             let cluster = match allow_blocking(start).await {

@@ -37,7 +37,9 @@ const LIVENESS_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Runs the schedule of `seed`. With `is_traced`, it prints every event and the nodes' logs, as `RUST_LOG` selects.
 pub fn run_schedule(seed: u64, is_traced: bool) -> Result<Statistics, Violation> {
-    run_simulation(seed, is_traced, Scenario::generate_scenario, async |simulation| simulation.run_steps().await)
+    run_simulation(seed, is_traced, Scenario::generate_scenario, async |simulation| {
+        simulation.run_steps().await
+    })
 }
 
 /// Runs `run_steps` on a new cluster, and checks the history of its clients.

@@ -1,8 +1,9 @@
 //! The refusals of membership decisions.
 
 use refquorum_placement::PlacementError;
+use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum MembershipError {
     /// The request cannot succeed unless an operator changes something.
     #[error("{0}")]

@@ -45,8 +45,9 @@ impl State {
         {
             let occupancy = Occupancy::new(storage_id, INITIAL_EPOCH, Phase::Complete, 0);
             for (id, group) in map.iterate_groups() {
-                if group.seats.iter().any(|seat| (seat.node, seat.since_epoch) == (node_id, INITIAL_EPOCH)) {
-                    self.occupancies.insert(id, occupancy.clone());
+                let seat_index = group.find_seat(node_id);
+                if seat_index.is_some_and(|index| group.seats[index].since_epoch == INITIAL_EPOCH) {
+                    self.occupancies.insert(id, Occupancy { seat_index, ..occupancy.clone() });
                 }
             }
         }

@@ -21,7 +21,7 @@ mod tests;
 mod update;
 mod view;
 
-pub use declaration::check_declaration;
+pub use declaration::Declaration;
 pub use error::MembershipError;
 pub use founding::{Founding, create_first_map};
 pub use group_set::GroupSet;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use refquorum_types::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupSet, Mark, SYSTEM_GROUP, View};
+use crate::{Declaration, GroupSet, Mark, SYSTEM_GROUP, View};
 
 /// The membership part of a heartbeat.
 #[derive(Serialize, Deserialize)]
@@ -13,7 +13,7 @@ pub struct Report {
     cluster_id: Option<u64>,
     pub map_version: u64,
     pub revocation_version: u64,
-    declared_nodes: BTreeSet<NodeId>,
+    declarations: BTreeSet<Declaration>,
     pub can_found_cluster: bool,
     pub can_vote: bool,
     pub(crate) has_pending_restart: bool,
@@ -62,7 +62,7 @@ impl View {
             cluster_id: self.state.map.as_ref().map(|map| map.cluster_id),
             map_version: self.state.get_map_version(),
             revocation_version: self.state.revocations.version,
-            declared_nodes: self.state.declared_nodes.clone(),
+            declarations: self.state.declarations.clone(),
             can_found_cluster: self.state.can_found_cluster(),
             can_vote: self.can_vote(),
             has_pending_restart: self.can_vote() && !self.can_vote_in(SYSTEM_GROUP),
@@ -89,7 +89,7 @@ impl View {
             ReportClass::RolledBack { storage_id: mark.storage_id }
         } else if report.map_version > state.get_map_version()
             || report.revocation_version > state.revocations.version
-            || state.lacks_declarations(report.map_version, &report.declared_nodes)
+            || state.lacks_declarations(&report.declarations)
         {
             ReportClass::Newer
         } else {

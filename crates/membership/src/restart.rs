@@ -97,7 +97,9 @@ impl View {
         let base = self.state.map.clone()?;
         let (members, absent_members): (Vec<_>, Vec<_>) =
             base.list_members(SYSTEM_GROUP).into_iter().partition(|node| self.is_reachable(peers, *node));
-        let is_lost = |node| base.lost_nodes.contains(node) || self.state.declared_nodes.contains(node);
+        let mut declared_nodes = self.state.list_declared_nodes();
+        declared_nodes.retain(|node| absent_members.contains(node) || !self.is_reachable(peers, *node));
+        let is_lost = |node| base.lost_nodes.contains(node) || declared_nodes.contains(node);
         if members.first() != Some(&self.node_id) || !absent_members.iter().all(is_lost) {
             return None;
         }
@@ -117,9 +119,7 @@ impl View {
         if !is_needed || !members.iter().all(has_same_map) {
             return None;
         }
-        let declared_nodes =
-            self.state.declared_nodes.iter().filter(|node| !self.is_reachable(peers, **node));
-        Some(RestartPlan { base, members, declared_nodes: declared_nodes.copied().collect() })
+        Some(RestartPlan { base, members, declared_nodes })
     }
 }
 

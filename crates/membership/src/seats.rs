@@ -52,7 +52,10 @@ impl View {
             }
         };
         let generation = map.recoveries.get(&group).map_or(0, |recovery| recovery.generation);
-        let result = Occupancy::new(self.state.identity.storage_id, since_epoch, phase, generation);
+        let seat_index =
+            seats.find_seat(self.node_id).or_else(|| Some(self.get_pending_move(group)?.seat_index));
+        let storage_id = self.state.identity.storage_id;
+        let result = Occupancy { seat_index, ..Occupancy::new(storage_id, since_epoch, phase, generation) };
         Some(SeatTask::Copy(CopyTask { group, kind, result }))
     }
 
@@ -74,14 +77,21 @@ impl View {
 
 impl State {
     /// Records that the node is about to store data for `task`, and returns whether it may. Earlier data keeps its
-    /// description, because a merge only adds to it.
+    /// description, because a merge only adds to it, but the copy of another seat advances it without its history.
     pub fn begin_copy(&mut self, task: &CopyTask) -> bool {
         let is_permitted = self.is_task_current(task) && !self.has_obsolete_data(task.group);
         if is_permitted {
             let incomplete = Occupancy { phase: Phase::Incomplete, ..task.result.clone() };
-            self.occupancies.entry(task.group).or_insert(incomplete);
+            let own = self.occupancies.entry(task.group).or_insert(incomplete);
+            own.seat_index.take_if(|index| Some(*index) != task.result.seat_index);
         }
         is_permitted
+    }
+
+    /// Returns whether [`Self::begin_copy`] would permit `task` and change nothing.
+    pub fn has_begun_copy(&self, task: &CopyTask) -> bool {
+        let own = self.get_mergeable_occupancy(task.group).filter(|_| self.is_task_current(task));
+        own.is_some_and(|own| own.seat_index.is_none() || own.seat_index == task.result.seat_index)
     }
 
     /// Records the result of `task`. The index must hold all of its data.

@@ -7,7 +7,7 @@ use refquorum_placement::ClusterMap;
 use refquorum_types::{Epoch, GroupId, NodeId, RepositoryId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Continuity, Founding, RestartState, Revocations};
+use crate::{Continuity, Declaration, Founding, RestartState, Revocations};
 
 /// The identity of the data directory. It lasts as long as the node can prove that it has lost no vote.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,12 +51,24 @@ pub struct Occupancy {
     /// Those of `missing_repositories` of which the node still has the intact replica of its previous occupancy.
     #[serde(with = "refquorum_types::added_field")]
     pub unmerged_repositories: BTreeSet<RepositoryId>,
+    /// The seat whose ref history the data includes, up to the versions of its registers. Seats with equal registers
+    /// can have different histories, because a catch-up copies none.
+    #[serde(with = "refquorum_types::added_field")]
+    pub seat_index: Option<usize>,
 }
 
 impl Occupancy {
     pub fn new(storage_id: u64, since_epoch: Epoch, phase: Phase, generation: u64) -> Self {
-        let (missing_repositories, unmerged_repositories) = Default::default();
-        Self { storage_id, since_epoch, phase, generation, missing_repositories, unmerged_repositories }
+        let (missing_repositories, unmerged_repositories, seat_index) = Default::default();
+        Self {
+            storage_id,
+            since_epoch,
+            phase,
+            generation,
+            missing_repositories,
+            unmerged_repositories,
+            seat_index,
+        }
     }
 
     /// Returns whether a merge from all members may count this data for `repository`.
@@ -87,8 +99,10 @@ pub struct State {
     pub revocations: Arc<Revocations>,
     pub occupancies: BTreeMap<GroupId, Occupancy>,
     pub restart: RestartState,
-    /// The nodes that an operator has declared lost while `map` could not be changed.
-    pub declared_nodes: BTreeSet<NodeId>,
+    /// The declarations that are pending under `map`.
+    pub declarations: BTreeSet<Declaration>,
+    /// The generations of the recoveries to which this data directory has reported its data.
+    pub reported_generations: BTreeSet<u64>,
 }
 
 impl State {
@@ -121,6 +135,7 @@ impl State {
         let node = self.map.as_ref().and_then(|map| map.get_node(node_id));
         self.identity.is_registered |= node.is_some_and(|node| node.storage_id == self.identity.storage_id);
         self.restart.handle_adoption(self.get_map_version());
+        self.remove_ended_declarations();
         if self.identity.is_registered {
             self.founding = Founding::Joined;
         }
@@ -189,8 +204,12 @@ impl State {
             _ => {}
         }
         self.restart.handle_adoption(map.version);
-        self.declared_nodes.clear();
         self.map = Some(map);
+    }
+
+    pub(crate) fn remove_ended_declarations(&mut self) {
+        self.declarations
+            .retain(|declaration| self.map.as_ref().is_some_and(|map| declaration.is_pending(map)));
     }
 
     fn release_seats(&mut self, node_id: NodeId, map: &ClusterMap) {
@@ -207,14 +226,17 @@ impl State {
         }
     }
 
-    /// Carries the data over into the generations of which this storage is a source. Any other copy of the same
-    /// disk starts under another storage id, so its data becomes obsolete.
+    /// Carries the data over into the generations of which this data directory is a source, also after a reboot. An
+    /// earlier copy of it has another storage id and has not reported to the recovery, so its data becomes obsolete.
     fn enter_generations(&mut self, node_id: NodeId, map: &ClusterMap) {
         let storage_id = self.identity.storage_id;
         for (&group, recovery) in &map.recoveries {
             if let Some(own) = self.occupancies.get_mut(&group)
                 && own.is_obsolete(map, group)
-                && recovery.sources.as_ref().is_some_and(|sources| sources.get(&node_id) == Some(&storage_id))
+                && let Some(sources) = &recovery.sources
+                && (sources.get(&node_id) == Some(&storage_id)
+                    || (sources.contains_key(&node_id)
+                        && self.reported_generations.contains(&recovery.generation)))
             {
                 *own = Occupancy::new(storage_id, recovery.epoch, Phase::RecoverySource, recovery.generation);
             }

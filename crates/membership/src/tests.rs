@@ -209,12 +209,44 @@ fn restarts_only_with_all_members_and_three_intact_replicas() {
         let stopped_nodes: BTreeSet<_> = stopped_names.iter().map(|name| NodeId::from_name(name)).collect();
         assert_eq!(cluster.build_view("e").list_awaited_nodes(&cluster), stopped_nodes);
         for state in cluster.states.values_mut().filter(|_| is_declared) {
-            stopped_nodes.iter().for_each(|node| state.declare_node_lost(1, *node, false).unwrap());
-            assert!(state.declare_node_lost(1, NodeId::from_name("c"), false).is_err());
+            let map = state.map.clone().unwrap();
+            let mut declare_node =
+                |node| state.declare_node_lost(Declaration::new(&map, node, false).unwrap());
+            stopped_nodes.iter().for_each(|node| declare_node(*node).unwrap());
+            assert!(declare_node(NodeId::from_name("c")).is_err());
         }
         assert_eq!(cluster.restart_group(), expected, "{case:?}");
         assert_eq!(cluster.merge_seat("a", None), expected.then_some(SourceRole::Member), "{case:?}");
     }
+}
+
+#[test]
+fn only_one_unconfirmed_declaration_of_a_group_takes_effect() {
+    let mut cluster = Cluster::create_cluster();
+    cluster.reboot_nodes(&FOUNDERS);
+    cluster.stopped_names.extend(["d", "e"]);
+    let map = cluster.get_map();
+    let declarations = ["d", "e"].map(|name| Declaration::new(&map, NodeId::from_name(name), false).unwrap());
+    cluster.states.values_mut().for_each(|state| state.declarations.extend(declarations));
+    assert!(!cluster.restart_group());
+    let view = cluster.build_view("a");
+    assert_eq!(view.list_awaited_nodes(&cluster).len(), 1);
+    let next = view.resolve_declarations(&cluster, &map).unwrap();
+    assert_eq!(next.lost_nodes.len(), 1);
+    assert!(!declarations.iter().any(|declaration| declaration.is_pending(&next)));
+}
+
+#[test]
+fn restored_image_does_not_revive_a_withdrawn_declaration() {
+    let mut cluster = Cluster::create_cluster();
+    let declaration = Declaration::new(&cluster.get_map(), NodeId::from_name("e"), false).unwrap();
+    cluster.get_state("a").declare_node_lost(declaration).unwrap();
+    let update = cluster.states["a"].build_update(0, 0).unwrap();
+    assert!(cluster.states["b"].needs_update(&update));
+    let map = cluster.build_view("a").resolve_declarations(&cluster, &cluster.get_map()).unwrap();
+    cluster.broadcast_map(map);
+    assert!(cluster.is_voting("e") && cluster.states["a"].declarations.is_empty());
+    assert!(!cluster.states["b"].needs_update(&update));
 }
 
 #[test]

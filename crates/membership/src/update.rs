@@ -7,7 +7,7 @@ use refquorum_placement::ClusterMap;
 use refquorum_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Revocations, State};
+use crate::{Declaration, Revocations, State};
 
 /// Committed values. `None` means that the receiver already has the value.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -15,8 +15,7 @@ pub struct StateUpdate {
     pub cluster_id: u64,
     pub map: Option<Arc<ClusterMap>>,
     pub revocations: Option<Arc<Revocations>>,
-    /// [`State::declared_nodes`], with the version of the map under which they hold.
-    pub declarations: (u64, BTreeSet<NodeId>),
+    pub declarations: BTreeSet<Declaration>,
     /// That of the sender's map, also if `map` is `None`.
     #[serde(with = "refquorum_types::added_field")]
     pub lineage: Vec<u64>,
@@ -31,7 +30,7 @@ impl State {
             cluster_id: map.cluster_id,
             map: (map.version > map_version).then(|| map.clone()),
             revocations: needs_revocations.then(|| self.revocations.clone()),
-            declarations: (map.version, self.declared_nodes.clone()),
+            declarations: self.declarations.clone(),
             lineage: map.lineage.clone(),
         })
     }
@@ -53,8 +52,9 @@ impl State {
         self.map.as_ref().is_none_or(|own| map.version > own.version && map.lineage.starts_with(&own.lineage))
     }
 
-    pub(crate) fn lacks_declarations(&self, map_version: u64, nodes: &BTreeSet<NodeId>) -> bool {
-        map_version == self.get_map_version() && !nodes.is_subset(&self.declared_nodes)
+    pub(crate) fn lacks_declarations(&self, declarations: &BTreeSet<Declaration>) -> bool {
+        let mut unknown = declarations.difference(&self.declarations);
+        self.map.as_ref().is_some_and(|map| unknown.any(|declaration| declaration.is_pending(map)))
     }
 
     /// Returns whether [`Self::handle_update`] would change anything.
@@ -66,7 +66,7 @@ impl State {
         !self.is_foreign_update(update)
             && (update.map.as_ref().is_some_and(|map| self.is_superseded_by(map))
                 || update.revocations.as_ref().is_some_and(|list| list.version > self.revocations.version)
-                || self.lacks_declarations(update.declarations.0, &update.declarations.1))
+                || self.lacks_declarations(&update.declarations))
     }
 
     pub fn handle_update(&mut self, node_id: NodeId, update: StateUpdate, random_id: u64) {
@@ -80,8 +80,7 @@ impl State {
         if let Some(list) = update.revocations.filter(|list| list.version > self.revocations.version) {
             self.revocations = list;
         }
-        if update.declarations.0 == self.get_map_version() {
-            self.declared_nodes.extend(update.declarations.1);
-        }
+        self.declarations.extend(update.declarations);
+        self.remove_ended_declarations();
     }
 }

@@ -9,6 +9,8 @@ pub struct View {
     pub(crate) node_id: NodeId,
     pub revision: u64,
     pub state: State,
+    /// The epoch of the latest recovery of any group.
+    pub recovery_epoch: Option<Epoch>,
     /// Whether the map names this node with its current storage.
     is_registered: bool,
     pub voting_groups: GroupSet,
@@ -33,6 +35,11 @@ impl View {
             revision,
             is_registered: !is_suspended
                 && node.is_some_and(|node| node.storage_id == state.identity.storage_id),
+            recovery_epoch: map
+                .iter()
+                .flat_map(|map| map.recoveries.values())
+                .map(|recovery| recovery.epoch)
+                .max(),
             state,
             voting_groups: GroupSet::default(),
             partial_groups: GroupSet::default(),

@@ -87,6 +87,13 @@ impl ClusterMap {
         Ok(map)
     }
 
+    /// Ends the declarations of `node` that were made under this version or an earlier one, and are not in the map.
+    pub fn withdraw_declarations(&self, node: NodeId) -> Self {
+        let mut map = self.create_next_version();
+        *map.withdrawal_counts.entry(node).or_default() += 1;
+        map
+    }
+
     /// Reverses `drain_node` or `mark_node_dead`. The node stays the occupant of the seats that have not moved.
     pub fn activate_node(&self, node: NodeId) -> Result<Self, PlacementError> {
         self.set_node_state(node, NodeState::Active)
@@ -107,6 +114,7 @@ impl ClusterMap {
         }
         map.pending_moves.retain(|_, pending| pending.to != node);
         map.lost_nodes.remove(&node);
+        map.withdrawal_counts.remove(&node);
         map.salvage_nodes.remove(&node);
         map.index_nodes()?;
         Ok(map)

@@ -35,6 +35,8 @@ pub(crate) struct EncodedMap {
     bypass_version: u64,
     #[serde(with = "refquorum_types::added_field")]
     lineage: Vec<u64>,
+    #[serde(with = "refquorum_types::added_field")]
+    withdrawal_counts: BTreeMap<NodeId, u64>,
     unknown_fields: UnknownFields,
 }
 
@@ -99,6 +101,7 @@ impl From<ClusterMap> for EncodedMap {
             salvage_nodes: map.salvage_nodes,
             bypass_version: map.bypass_version,
             lineage: map.lineage,
+            withdrawal_counts: map.withdrawal_counts,
             unknown_fields: map.unknown_fields,
         }
     }
@@ -158,6 +161,7 @@ impl TryFrom<EncodedMap> for ClusterMap {
         map.salvage_nodes = encoded.salvage_nodes;
         map.bypass_version = encoded.bypass_version;
         map.lineage = encoded.lineage;
+        map.withdrawal_counts = encoded.withdrawal_counts;
         map.unknown_fields = encoded.unknown_fields;
         Ok(map)
     }

@@ -107,6 +107,8 @@ pub struct ClusterMap {
     pub predecessors: BTreeMap<GroupId, Vec<Predecessor>>,
     /// The nodes that an operator has declared lost. No merge waits for them.
     pub lost_nodes: BTreeSet<NodeId>,
+    /// The number of times that the pending declarations of each node were withdrawn.
+    pub withdrawal_counts: BTreeMap<NodeId, u64>,
     /// The nodes whose damaged files may hold the only copy of an update that a recovery has discarded.
     pub salvage_nodes: BTreeSet<NodeId>,
     /// The last version that took effect without a write of the map's register, or 0.
@@ -136,6 +138,7 @@ impl ClusterMap {
             recoveries,
             predecessors: BTreeMap::new(),
             lost_nodes: BTreeSet::new(),
+            withdrawal_counts: BTreeMap::new(),
             salvage_nodes: BTreeSet::new(),
             bypass_version: 0,
             lineage: Vec::new(),

@@ -56,6 +56,8 @@ struct Candidate {
     reason: Reason,
     /// Among repairs, the groups with the fewest voters come first.
     voter_count: usize,
+    /// A dead node that has returned keeps its vote until the seats without a voter have moved.
+    is_voting: bool,
     /// A pseudo-random order keeps the groups of each node spread over many peers.
     rank: u64,
     group: GroupId,
@@ -95,7 +97,7 @@ impl ClusterMap {
     /// Returns the next moves, for `apply_moves`. `is_seat_voting` receives a group and a seat index.
     ///
     /// A step moves at most one seat of a group, within its site. The seat of a dead node moves if at least three
-    /// other seats vote, and any other seat only if all five vote.
+    /// other seats vote, and any other seat only if all five vote. A dead node that has returned is a voter.
     pub fn plan_moves(
         &self,
         is_seat_voting: impl Fn(GroupId, usize) -> bool,
@@ -139,19 +141,26 @@ impl<'a> Planner<'a> {
         let mut candidates = Vec::new();
         for (group, seats) in self.map.iterate_groups() {
             let occupants = self.map.get_occupant_indexes(seats);
-            let mut voter_count = 0;
-            for (seat_index, &node) in occupants.iter().enumerate() {
+            let voting_seats: [_; SEAT_COUNT] = std::array::from_fn(|index| is_seat_voting(group, index));
+            let voter_count = voting_seats.into_iter().filter(|is_voting| *is_voting).count();
+            for (seat_index, (node, is_voting)) in occupants.into_iter().zip(voting_seats).enumerate() {
                 if self.map.nodes[node].state != NodeState::Dead {
-                    let is_voting = is_seat_voting(group, seat_index);
-                    voter_count += usize::from(is_voting);
                     self.loads[node].incoming_count += usize::from(!is_voting);
                 }
-            }
-            for (seat_index, &node) in occupants.iter().enumerate() {
                 let Some(reason) = self.find_reason(group, node) else { continue };
-                if voter_count >= if reason == Reason::Repair { QUORUM_SIZE } else { SEAT_COUNT } {
+                let min_voter_count =
+                    if reason == Reason::Repair { QUORUM_SIZE + usize::from(is_voting) } else { SEAT_COUNT };
+                if voter_count >= min_voter_count {
                     let rank = compute_rank(self.map.version, u64::from(group.0) << 8 | seat_index as u64);
-                    candidates.push(Candidate { reason, voter_count, rank, group, seat_index, occupants });
+                    candidates.push(Candidate {
+                        reason,
+                        voter_count,
+                        is_voting,
+                        rank,
+                        group,
+                        seat_index,
+                        occupants,
+                    });
                 }
             }
         }

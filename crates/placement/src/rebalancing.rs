@@ -3,7 +3,8 @@
 //! A repair takes effect at once. Any other move is first pending: its destination makes a first copy of the group
 //! while the group still has five voters, and only then does the epoch increase.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 
 use refquorum_types::{GroupId, NodeId, QUORUM_SIZE, SEAT_COUNT};
 
@@ -30,19 +31,33 @@ impl ClusterMap {
         let is_dead = |node| self.get_node(node).is_some_and(|node| node.state == NodeState::Dead);
         let is_voting = |group, node| observer.is_responsive(node) && observer.is_voting(group, node);
         let (mut due_moves, mut pending_moves) = (Vec::new(), BTreeMap::new());
+        let repaired_groups = LazyCell::new(|| {
+            let is_seat_voting = |group: GroupId, seat_index: usize| {
+                is_voting(group, self.groups[group.0 as usize].seats[seat_index].node)
+            };
+            let moves = self.plan_moves(is_seat_voting, limits).into_iter();
+            moves
+                .filter(|planned| is_dead(planned.from))
+                .map(|planned| planned.group)
+                .collect::<BTreeSet<_>>()
+        });
         for &seat_move in self.pending_moves.values() {
             let Move { group, from, to, .. } = seat_move;
             let nodes = self.groups[group.0 as usize].seats.map(|seat| seat.node);
-            let voter_count =
-                nodes.iter().filter(|node| !is_dead(**node) && is_voting(group, **node)).count();
+            let voters = nodes.into_iter().filter(|node| is_voting(group, *node));
+            // A dead voter without a successor does not prevent the move.
+            let cancels_move = |node| {
+                is_dead(node) && (node == from || !is_voting(group, node) || repaired_groups.contains(&group))
+            };
+            let is_cancelled = nodes.into_iter().any(cancels_move);
             let is_due = observer.is_responsive(to)
                 && match is_dead(from) {
-                    true => voter_count >= QUORUM_SIZE,
-                    false => voter_count == SEAT_COUNT && observer.is_prepared(group, to),
+                    true => voters.filter(|node| *node != from).count() >= QUORUM_SIZE,
+                    false => !is_cancelled && voters.count() == SEAT_COUNT && observer.is_prepared(group, to),
                 };
             if is_due {
                 due_moves.push(seat_move);
-            } else if !nodes.into_iter().any(is_dead) {
+            } else if !is_cancelled {
                 pending_moves.insert(group, seat_move);
             }
         }
@@ -77,8 +92,11 @@ impl ClusterMap {
         Ok(Some(Self { pending_moves, ..self.apply_moves(&due_moves)? }))
     }
 
-    /// Returns whether no move is pending, and none would be planned if every seat voted.
+    /// Returns whether only active nodes hold seats, no move is pending, and none would be planned if every seat voted.
     pub fn is_balanced(&self) -> bool {
-        self.pending_moves.is_empty() && self.plan_moves(|_, _| true, MoveLimits::default()).is_empty()
+        let is_active = |node| self.get_node(node).is_some_and(|node| node.state == NodeState::Active);
+        self.groups.iter().flat_map(|group| group.seats).all(|seat| is_active(seat.node))
+            && self.pending_moves.is_empty()
+            && self.plan_moves(|_, _| true, MoveLimits::default()).is_empty()
     }
 }

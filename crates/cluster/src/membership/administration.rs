@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use refquorum_membership::check_declaration;
 use refquorum_placement::{ClusterMap, Node, NodeState};
 use refquorum_types::{GroupId, NodeId, SEAT_COUNT};
 use serde::{Deserialize, Serialize};
 
 use super::MembershipDriver;
+use crate::repository::catalog::name_repair::list_unchecked_groups;
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::{Error, Result};
 
@@ -32,7 +32,8 @@ pub struct ClusterStatus {
     pub lineage: Vec<String>,
     pub map_version: u64,
     pub group_count: usize,
-    /// Whether no seat can move, and every node that holds a seat votes in all of them under this map.
+    /// Whether no seat has to move, no declaration is pending, and every node that holds a seat votes in all of them
+    /// under this map and has checked their names.
     pub is_settled: bool,
     /// Unreachable nodes for which a group waits until they return or are declared lost.
     pub awaited_nodes: Vec<String>,
@@ -69,6 +70,8 @@ pub struct NodeReport {
     pub retained_group_count: usize,
     /// Repositories that the seat copies could not read, and for which the node does not vote.
     pub missing_repository_count: usize,
+    /// Groups whose repositories the node has not compared with the catalog since the latest recovery.
+    pub unchecked_group_count: usize,
     /// Progress of the seat copies since the start of the process.
     pub copied_repository_count: u64,
     pub copied_bytes: u64,
@@ -102,6 +105,7 @@ impl Rpc for DescribeNode {
             incoming_seat_count: view.preparing_groups.count_groups() + view.prepared_groups.count_groups(),
             retained_group_count: view.iterate_retained_groups().count(),
             missing_repository_count: view.iterate_missing_repositories().count(),
+            unchecked_group_count: list_unchecked_groups(&context.storage, &view)?.len(),
             copied_repository_count: driver.context.counters.copied_repositories.get(),
             copied_bytes: driver.context.counters.copied_bytes.get(),
             stored_bytes: storage.log_bytes + storage.index_bytes + storage.data_bytes,
@@ -123,14 +127,17 @@ impl MembershipDriver {
         for seat in map.groups.iter().flat_map(|group| &group.seats) {
             *seat_counts.entry(seat.node).or_default() += 1;
         }
+        let view = self.context.membership.view.load_full();
+        let lost_nodes = &map.lost_nodes | &view.state.list_declared_nodes();
         let describe_node = |node: &Node| {
-            self.describe_node(&map, node.clone(), seat_counts.get(&node.id).map_or(0, |count| *count))
+            let seat_count = seat_counts.get(&node.id).map_or(0, |count| *count);
+            self.describe_node(node.clone(), seat_count, lost_nodes.contains(&node.id))
         };
         let nodes = join_all(map.nodes.iter().map(describe_node)).await;
         let is_node_settled = |node: &NodeStatus| {
             let is_voting = |report: &NodeReport| {
                 (report.map_version, report.voting_seat_count) == (map.version, node.seat_count)
-                    && report.missing_repository_count == 0
+                    && (report.missing_repository_count, report.unchecked_group_count) == (0, 0)
             };
             node.seat_count == 0 || node.report.as_ref().is_some_and(is_voting)
         };
@@ -144,6 +151,7 @@ impl MembershipDriver {
             map_version: map.version,
             group_count: map.groups.len(),
             is_settled: nodes.iter().all(is_node_settled)
+                && view.state.declarations.is_empty()
                 && map.is_balanced()
                 && map.record_complete_copies(|_, _| true).is_none(),
             awaited_nodes: self.context.list_awaited_nodes(),
@@ -152,7 +160,12 @@ impl MembershipDriver {
         })
     }
 
-    async fn describe_node(self: &Arc<Self>, map: &ClusterMap, node: Node, seat_count: usize) -> NodeStatus {
+    async fn describe_node(
+        self: &Arc<Self>,
+        node: Node,
+        seat_count: usize,
+        is_declared_lost: bool,
+    ) -> NodeStatus {
         let report = match self.context.is_node_responsive(node.id) {
             true => self.call_node(node.id, DescribeNode).await.ok(),
             false => None,
@@ -162,14 +175,14 @@ impl MembershipDriver {
             NodeState::Draining => "draining",
             NodeState::Dead => "dead",
         };
-        let Node { id, name, site, peer_address, weight, .. } = node;
+        let Node { name, site, peer_address, weight, .. } = node;
         NodeStatus {
             name,
             site,
             peer_address,
             weight,
             state,
-            is_declared_lost: map.lost_nodes.contains(&id),
+            is_declared_lost,
             seat_count,
             is_reachable: report.is_some(),
             report,
@@ -188,30 +201,6 @@ impl MembershipDriver {
             }))
         };
         self.update_map(edit).await
-    }
-
-    /// Lets the merges after unverified starts proceed without the unreachable node `name`, and marks it dead. This
-    /// needs no majority. Returns the version of the map under which the declaration holds.
-    pub async fn declare_node_lost(self: &Arc<Self>, name: &str, accepts_data_loss: bool) -> Result<u64> {
-        let (map, view) = (self.context.require_map()?, self.context.membership.view.load_full());
-        let node = find_node(&map, name)?;
-        if view.is_reachable(&*self.context, node) {
-            return Err(Error::InvalidRequest(format!(
-                "node {name:?} is reachable, so it cannot be declared lost"
-            )));
-        }
-        let edit = |map: &ClusterMap| {
-            check_declaration(map, &view.state.declared_nodes, node, accepts_data_loss)?;
-            Ok(Some(map.declare_node_lost(node)?))
-        };
-        match self.update_map(edit).await {
-            Err(Error::NoQuorum(_)) => {}
-            result => return result,
-        }
-        let version = map.version;
-        self.update_state(move |state| state.declare_node_lost(version, node, accepts_data_loss)).await?;
-        self.broadcast_update(None, None).await?;
-        Ok(version)
     }
 
     /// Reserves the named nodes for `group`, or with `None` ends the reservation.

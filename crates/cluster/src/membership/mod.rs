@@ -3,6 +3,8 @@
 
 mod administration;
 mod data_directory;
+mod declaration;
+mod excluded_data;
 mod founding;
 mod history_copy;
 mod marks;
@@ -37,6 +39,7 @@ use tokio::time::Instant;
 
 pub use administration::{ClusterStatus, DedicatedGroup, NodeCommand, NodeReport, NodeStatus};
 pub(crate) use data_directory::{list_quarantine_directories, open_storage};
+pub(crate) use excluded_data::build_bundle_directory;
 pub use founding::{Initialization, initialize_node};
 use marks::Marks;
 use peers::Peers;
@@ -79,6 +82,15 @@ impl Membership {
     /// Returns the durably adopted map, or `None` before the node has joined.
     pub fn get_map(&self) -> Option<Arc<ClusterMap>> {
         self.view.load().state.map.clone()
+    }
+
+    pub fn get_view(&self) -> Arc<View> {
+        self.view.load_full()
+    }
+
+    /// Returns a value that changes with each recovery of any group.
+    pub fn get_recovery_epoch(&self) -> Option<Epoch> {
+        self.view.load().recovery_epoch
     }
 
     /// Identifies this node's disk, and with it the meaning of its log positions.
@@ -166,6 +178,8 @@ impl Service for MembershipDriver {
 
     fn add_routes(self: &Arc<Self>, router: &mut Router) {
         router.add_rpc::<administration::DescribeNode>(self);
+        router.add_rpc::<declaration::RecordDeclaration>(self);
+        router.add_rpc::<excluded_data::CompareRefs>(self);
         router.add_rpc::<founding::PromiseFounding>(self);
         router.add_rpc::<history_copy::ExportHistory>(self);
         router.add_rpc::<recovery::ListOccupancies>(self);

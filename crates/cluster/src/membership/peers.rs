@@ -26,10 +26,19 @@ const FOREIGN_PEER_LIFETIME: Duration = Duration::from_secs(10);
 pub(super) struct Peers {
     reports: RwLock<HashMap<NodeId, (Report, ReportClass)>>,
     marks: Mutex<BTreeMap<NodeId, Mark>>,
+    /// Its lock also orders the updates of the transport's peer list.
+    address_overrides: Mutex<BTreeMap<NodeId, AddressOverride>>,
     /// Keeps the lookup of a `ReportClass` off the path of frames.
     has_seen_foreign_peer: AtomicBool,
     /// The time of the last contact with each foreign peer, which need not be in the map.
     foreign_contact_times: Mutex<BTreeMap<NodeId, Instant>>,
+}
+
+/// The address in a peer's latest heartbeat. It applies until the map has another address for the peer.
+#[derive(PartialEq, Eq)]
+struct AddressOverride {
+    map_address: String,
+    advertised_address: String,
 }
 
 impl Peers {
@@ -37,6 +46,7 @@ impl Peers {
         Ok(Self {
             reports: RwLock::default(),
             marks: Mutex::new(read_metadata(storage, PEER_MARKS_KEY)?.unwrap_or_default()),
+            address_overrides: Mutex::default(),
             has_seen_foreign_peer: AtomicBool::new(false),
             foreign_contact_times: Mutex::default(),
         })
@@ -132,6 +142,19 @@ impl MembershipDriver {
         }
     }
 
+    /// Heartbeats also arrive on a connection that `sender` has opened, but requests need its address. Without
+    /// requests, the map that has the address may be neither written nor fetched.
+    pub(crate) fn record_peer_address(&self, sender: NodeId, advertised_address: String) {
+        let (membership, view) = (&self.context.membership, self.context.membership.view.load());
+        let Some(node) = view.state.map.as_ref().and_then(|map| map.get_node(sender)) else { return };
+        let new = AddressOverride { map_address: node.peer_address.clone(), advertised_address };
+        let mut overrides = membership.peers.address_overrides.lock();
+        if overrides.get(&sender) != Some(&new) {
+            overrides.insert(sender, new);
+            self.context.transport.set_peers(self.build_peer_list(&overrides));
+        }
+    }
+
     /// Makes this node's mark and its marks of the peers durable.
     pub(super) async fn run_mark_sync(self: Arc<Self>) {
         let membership = &self.context.membership;
@@ -152,9 +175,13 @@ impl MembershipDriver {
     }
 
     /// Returns the nodes of the map and, until this node can vote, the other configured peers.
+    pub(super) fn list_peers(&self) -> Vec<Peer> {
+        self.build_peer_list(&self.context.membership.peers.address_overrides.lock())
+    }
+
     /// A node with a new address prefers the configured addresses, because its peers may have new ones too,
     /// and the map cannot change until a majority is connected.
-    pub(super) fn list_peers(&self) -> Vec<Peer> {
+    fn build_peer_list(&self, address_overrides: &BTreeMap<NodeId, AddressOverride>) -> Vec<Peer> {
         let view = self.context.membership.view.load();
         let configured = self.context.config.peers.iter().filter(|_| !view.can_vote());
         let members = view.state.map.iter().flat_map(|map| &map.nodes);
@@ -165,10 +192,16 @@ impl MembershipDriver {
         });
         let is_member = |name: &String| members.clone().any(|node| node.name == *name);
         let overrides = config.peers.iter().filter(|peer| prefers_configuration && is_member(&peer.name));
+        let advertised = members.clone().filter_map(|node| {
+            let entry =
+                address_overrides.get(&node.id).filter(|entry| entry.map_address == node.peer_address)?;
+            Some((&node.name, &entry.advertised_address))
+        });
         let addresses: BTreeMap<_, _> = configured
             .map(|peer| (&peer.name, &peer.address))
             .chain(members.clone().map(|node| (&node.name, &node.peer_address)))
             .chain(overrides.map(|peer| (&peer.name, &peer.address)))
+            .chain(advertised)
             .filter(|(name, _)| **name != self.context.config.name)
             .collect();
         addresses
@@ -178,6 +211,7 @@ impl MembershipDriver {
     }
 
     pub(super) fn update_peer_list(&self) {
-        self.context.transport.set_peers(self.list_peers());
+        let overrides = self.context.membership.peers.address_overrides.lock();
+        self.context.transport.set_peers(self.build_peer_list(&overrides));
     }
 }

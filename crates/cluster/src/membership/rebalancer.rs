@@ -84,10 +84,8 @@ impl MembershipDriver {
             tracing::warn!(node = node.name, "marking a node dead after replacement_timeout");
             return map.mark_node_dead(node.id).map(Some);
         }
-        if let Some(node) =
-            view.state.declared_nodes.iter().find(|node| !view.is_reachable(&*self.context, **node))
-        {
-            return map.declare_node_lost(*node).map(Some);
+        if let Some(next) = view.resolve_declarations(&*self.context, map) {
+            return Ok(Some(next));
         }
         let recorded =
             map.record_complete_copies(|group, node| view.has_complete_copy(&*self.context, group, node));

@@ -22,7 +22,10 @@ pub struct RecoveryReport {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ListOccupancies;
+pub(crate) struct ListOccupancies {
+    /// That of the recovery which may name the receiver as a source. The receiver records it before it answers.
+    pub generation: Option<u64>,
+}
 
 impl Rpc for ListOccupancies {
     const PATH: &'static str = "/list-occupancies";
@@ -31,6 +34,9 @@ impl Rpc for ListOccupancies {
     type Response = Inventory;
 
     async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Inventory> {
+        if let Some(generation) = self.generation {
+            driver.update_state(move |state| state.reported_generations.insert(generation)).await;
+        }
         Ok(driver.build_inventory())
     }
 }
@@ -52,15 +58,16 @@ impl MembershipDriver {
         let lost_nodes = lost_node_names.iter().map(|name| find_node(&map, name)).collect::<Result<_>>()?;
         let view = context.membership.view.load_full();
         let nodes = map.nodes.iter().map(|node| node.id).filter(|node| view.is_reachable(&**context, *node));
+        let generation = context.environment.generate_random();
+        let build_request = || ListOccupancies { generation: accepts_data_loss.then_some(generation) };
         let requests =
-            nodes.map(async |node| Some((node, self.call_node(node, ListOccupancies).await.ok()?)));
+            nodes.map(async |node| Some((node, self.call_node(node, build_request()).await.ok()?)));
         let inventories = join_all(requests).await.into_iter().flatten().collect();
         let plan = ClusterInventory { map: map.clone(), inventories, lost_nodes }.plan_recovery()?;
         let groups = plan.describe_groups();
         if !accepts_data_loss || groups.is_empty() {
             return Ok(RecoveryReport { map_version: None, groups });
         }
-        let generation = context.environment.generate_random();
         let map_version = if plan.bypasses_register() {
             let map = Arc::new(plan.edit_map(&map, generation)?);
             // The list of a returning disk must not replace one with later revocations.

@@ -91,7 +91,8 @@ impl MembershipDriver {
 
     async fn restart_system_group(self: &Arc<Self>, plan: &RestartPlan) -> RpcResult<()> {
         let (cluster_id, base_version) = (plan.base.cluster_id, plan.base.version);
-        let version = plan.select_version(&self.call_members(plan, || ListOccupancies).await?)?;
+        let version =
+            plan.select_version(&self.call_members(plan, || ListOccupancies { generation: None }).await?)?;
         let promises =
             self.call_members(plan, || PromiseRestart { cluster_id, base_version, version }).await?;
         let map = Arc::new(plan.build_map(version, &promises)?);

@@ -135,12 +135,20 @@ impl<'a> SeatCopier<'a> {
         self.driver.context.membership.view.load().state.occupancies.get(&self.task.group).cloned()
     }
 
+    /// Returns whether the local history is that of the task's seat, up to the local registers.
+    fn has_seat_history(&self) -> bool {
+        self.get_occupancy().is_none_or(|own| own.seat_index == self.task.result.seat_index)
+    }
+
     fn create_importer<'b>(&self, sources: &'b Sources) -> Importer<'b>
     where
         'a: 'b,
     {
         let is_incremental = self.task.kind == CopyKind::Seat
-            && self.get_occupancy().is_some_and(|own| matches!(own.phase, Phase::Prepared | Phase::Complete));
+            && self.has_seat_history()
+            && self.get_occupancy().is_some_and(|own| {
+                matches!(own.phase, Phase::Prepared | Phase::Complete) && own.missing_repositories.is_empty()
+            });
         Importer { driver: self.driver, sources, kind: self.task.kind, is_incremental, is_throttled: true }
     }
 
@@ -183,7 +191,12 @@ impl<'a> SeatCopier<'a> {
     ) -> RpcResult<(Vec<RepositoryId>, Option<RepositoryId>)> {
         let (storage, group, start) =
             (self.driver.context.storage.clone(), self.task.group, start_after.clone());
-        let read_page = move || DigestPage::read_page(&storage, group, start.as_ref());
+        let has_seat_history = self.has_seat_history();
+        let read_page = move || match has_seat_history {
+            true => DigestPage::read_page(&storage, group, start.as_ref()),
+            // The digests do not cover the history, so every repository has to be imported.
+            false => Ok(DigestPage::default()),
+        };
         let permit = self.driver.digest_scan_permits.acquire().await?;
         let own_page = self.driver.context.run_blocking(read_page).await?;
         drop(permit);
@@ -249,9 +262,9 @@ impl<'a> SeatCopier<'a> {
 
     async fn begin_copy(&self) -> RpcResult<()> {
         let (view, task) = (self.driver.context.membership.view.load_full(), self.task.clone());
-        let has_begun =
-            view.state.is_task_current(&task) && view.state.get_mergeable_occupancy(task.group).is_some();
-        if has_begun || self.driver.update_state(move |state| state.begin_copy(&task)).await {
+        if view.state.has_begun_copy(&task)
+            || self.driver.update_state(move |state| state.begin_copy(&task)).await
+        {
             return Ok(());
         }
         Err("a recovery or a new storage id has superseded the copy".into())

@@ -105,12 +105,16 @@ impl MembershipDriver {
     }
 
     /// Removes the data that `expected` describes. It fails before it removes anything while a request still uses a
-    /// replica of the group.
+    /// replica of the group, or if it cannot save the refs that a recovery has excluded.
     pub(super) async fn remove_group(
         self: &Arc<Self>,
         group: GroupId,
         expected: Option<Occupancy>,
     ) -> RpcResult<()> {
+        let map = self.context.require_map()?;
+        if expected.as_ref().is_some_and(|own| own.is_obsolete(&map, group)) {
+            self.save_excluded_refs(&map, group).await?;
+        }
         if !self.update_state(move |state| state.begin_removal(group, expected.as_ref())).await {
             return Err("the data has become a source of a recovery".into());
         }

@@ -24,7 +24,9 @@ const FOUNDING_KEY: &[u8] = b"founding";
 const MAP_KEY: &[u8] = b"cluster_map";
 const REVOCATIONS_KEY: &[u8] = b"revocations";
 const RESTART_KEY: &[u8] = b"restart";
-const DECLARATIONS_KEY: &[u8] = b"declarations";
+/// The key `declarations` of format 3 is ignored, because their nodes may have returned.
+const DECLARATIONS_KEY: &[u8] = b"pending_declarations";
+const GENERATIONS_KEY: &[u8] = b"reported_generations";
 const OCCUPANCY_KEY_PREFIX: &[u8] = b"occupancy/";
 
 /// Changes the state, and returns the callback that reports the result.
@@ -39,21 +41,16 @@ pub(super) fn load_state(storage: &Storage) -> io::Result<State> {
         Ok((decode_value(&key[OCCUPANCY_KEY_PREFIX.len()..])?, decode_value(&value)?))
     };
     let occupancies = storage.scan_metadata(OCCUPANCY_KEY_PREFIX)?.into_iter().map(decode_occupancy);
-    let (declaration_version, declared_nodes): (u64, _) =
-        read_metadata(storage, DECLARATIONS_KEY)?.unwrap_or_default();
-    let mut state = State {
+    Ok(State {
         identity: read_metadata(storage, IDENTITY_KEY)?.unwrap_or_default(),
         founding: read_metadata(storage, FOUNDING_KEY)?.unwrap_or_default(),
         map: read_metadata(storage, MAP_KEY)?,
         revocations: read_metadata(storage, REVOCATIONS_KEY)?.unwrap_or_default(),
         occupancies: occupancies.collect::<io::Result<_>>()?,
         restart: read_metadata(storage, RESTART_KEY)?.unwrap_or_default(),
-        declared_nodes,
-    };
-    if declaration_version != state.get_map_version() {
-        state.declared_nodes.clear();
-    }
-    Ok(state)
+        declarations: read_metadata(storage, DECLARATIONS_KEY)?.unwrap_or_default(),
+        reported_generations: read_metadata(storage, GENERATIONS_KEY)?.unwrap_or_default(),
+    })
 }
 
 /// Appends the differences of `new` from `old`. No prefix of the records lets the node vote wrongly.
@@ -82,8 +79,11 @@ pub(super) fn append_changes(storage: &Storage, old: &State, new: &State) {
     if new.restart != old.restart {
         put_value(storage, RESTART_KEY, Some(&new.restart));
     }
-    if !new.declared_nodes.is_empty() {
-        put_value(storage, DECLARATIONS_KEY, Some(&(new.get_map_version(), &new.declared_nodes)));
+    if new.declarations != old.declarations {
+        put_value(storage, DECLARATIONS_KEY, Some(&new.declarations));
+    }
+    if new.reported_generations != old.reported_generations {
+        put_value(storage, GENERATIONS_KEY, Some(&new.reported_generations));
     }
     if new.founding != old.founding {
         put_value(storage, FOUNDING_KEY, Some(&new.founding));

@@ -23,6 +23,7 @@ struct Heartbeat {
     disk_space: DiskSpace,
     membership: Report,
     connectivity: Connectivity,
+    advertised_address: String,
 }
 
 pub(crate) struct PeerEndpoint(pub Arc<Cluster>);
@@ -47,6 +48,7 @@ impl PeerHandler for PeerEndpoint {
             connectivity: context.build_connectivity(),
             disk_space: context.storage.get_disk_space(),
             membership: context.membership.build_report(receiver),
+            advertised_address: context.config.peer_network.advertised_address.clone(),
         };
         encode_value(&heartbeat).into()
     }
@@ -56,6 +58,7 @@ impl PeerHandler for PeerEndpoint {
             Ok(heartbeat) => {
                 self.0.membership.handle_report(sender, heartbeat.membership);
                 if !self.0.context.membership.is_foreign_peer(sender) {
+                    self.0.membership.record_peer_address(sender, heartbeat.advertised_address);
                     self.0.context.ballot_clock.observe_round(heartbeat.ballot_round);
                     self.0.context.record_connectivity(sender, heartbeat.connectivity);
                     self.0.anti_entropy.record_position(sender, heartbeat.indexed_position);

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use super::collection::{CollectionMode, Collector};
 use crate::environment::BlockingPool;
-use crate::membership::list_quarantine_directories;
+use crate::membership::{build_bundle_directory, list_quarantine_directories};
 use crate::replica_host::ReadOptions;
 use crate::rpc::{Router, Rpc, RpcResult, Service};
 use crate::{Error, NodeContext, Repository, Result};
@@ -199,6 +199,13 @@ impl Collector {
         self.context.storage.erase_dead_bytes(repositories)?;
         for repository in repositories {
             self.replicas.transfer.object_cache.remove_repository(CacheKey::from_repository(repository));
+        }
+        let mut directories =
+            repositories.iter().map(|id| build_bundle_directory(&self.context.config.data_directory, id));
+        if let Some(path) =
+            directories.find(|path| path.read_dir().is_ok_and(|mut entries| entries.next().is_some()))
+        {
+            return Err(format!("the bundles in {} may contain them", path.display()).into());
         }
         match list_quarantine_directories(&self.context.config.data_directory)?.first() {
             Some(path) => Err(format!("the damaged data in {} may contain them", path.display()).into()),

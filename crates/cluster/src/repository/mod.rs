@@ -88,6 +88,7 @@ impl Repositories {
 
     pub(crate) fn start_tasks(self: &Arc<Self>) {
         self.context.spawn_task(self.clone().run_audits());
+        self.context.spawn_task(self.clone().run_name_repairs());
         self.context.spawn_task(self.collector.clone().run_packing());
         self.context.spawn_task(self.collector.clone().run_collections(self.clone()));
     }

@@ -44,7 +44,11 @@ fn run_sequence(
             group_count,
             retention: LONG_RETENTION,
             replacement_timeout: Duration::from_hours(1),
-            conditions: Conditions { loss_probability: 0.0, long_delay_probability: 0.0, ..scenario.conditions },
+            conditions: Conditions {
+                loss_probability: 0.0,
+                long_delay_probability: 0.0,
+                ..scenario.conditions
+            },
             stall_probability: 0.0,
             ..scenario
         }
@@ -57,7 +61,8 @@ fn run_sequence(
             simulation.settle_cluster().await?;
             simulation.read_final_state().await
         };
-        let result = run_simulation(seed, std::env::var_os("RUST_LOG").is_some(), create_scenario, run_all_steps);
+        let result =
+            run_simulation(seed, std::env::var_os("RUST_LOG").is_some(), create_scenario, run_all_steps);
         assert_eq!(result.err().map(|violation| violation.0), None, "seed={seed}");
     }
 }
@@ -87,7 +92,12 @@ impl Simulation {
         self.isolate_nodes([NodeId::from_name(name)].into());
     }
 
-    async fn send_request(&self, node: &str, repository: &str, request: Request) -> Result<Response, Violation> {
+    async fn send_request(
+        &self,
+        node: &str,
+        repository: &str,
+        request: Request,
+    ) -> Result<Response, Violation> {
         self.repeat_until_answered(self.get_machine(node), || Call::new(repository, request.clone())).await
     }
 
@@ -143,7 +153,9 @@ impl Simulation {
             match describe_cluster(self.get_machine(observer)).await {
                 Ok(status) if predicate(&status) => return Ok(status),
                 _ if Instant::now() < deadline => sleep(Duration::from_millis(50)).await,
-                status => return Err(Violation(format!("liveness: expected that {description}: {status:?}"))),
+                status => {
+                    return Err(Violation(format!("liveness: expected that {description}: {status:?}")));
+                }
             }
         }
     }

@@ -93,7 +93,8 @@ fn node_that_returns_after_a_recovery_saves_its_excluded_refs() {
         simulation.settle_cluster().await?;
         assert_ne!(simulation.read_branch("east-1", REPOSITORY).await?.as_ref(), Some(&oid));
 
-        let list_paths = |path| std::fs::read_dir(path).into_iter().flatten().map(|entry| entry.unwrap().path());
+        let list_paths =
+            |path| std::fs::read_dir(path).into_iter().flatten().map(|entry| entry.unwrap().path());
         let directory = simulation.get_machine("east-1").get_data_directory().join("excluded");
         let bundles: Vec<_> = list_paths(directory).flat_map(list_paths).collect();
         assert_eq!(bundles.len(), 1, "bundles={bundles:?}");
@@ -135,10 +136,10 @@ fn recovery_of_a_name_keeps_the_repositories_of_other_groups_reachable() {
         let deleted_name = &repositories[1].1;
         simulation.send_request("east-1", deleted_name, Request::DeleteRepository).await?;
         simulation.recover_from_images(&node_names, &[]).await;
-        simulation.settle_cluster().await?;
+        simulation.repair_cluster().await?;
 
         simulation.apply_to_machines(&simulation.scenario.node_names, Machine::kill_process);
-        simulation.settle_cluster().await?;
+        simulation.repair_cluster().await?;
         simulation.assert_branch(deleted_name, None).await?;
         simulation.send_request("east-1", deleted_name, Request::UndeleteRepository).await?;
         for (_, new_name, oid) in &repositories {
@@ -162,7 +163,7 @@ fn repository_gets_another_name_if_a_recovery_restores_the_previous_owner() {
         simulation.rename_repository(&old_name, &name).await?;
         simulation.assert_branch(&name, Some(&renamed_oid)).await?;
         simulation.recover_from_images(&node_names, &[]).await;
-        simulation.settle_cluster().await?;
+        simulation.repair_cluster().await?;
 
         simulation.assert_branch(&name, Some(&owner_oid)).await?;
         let prefix = format!("{name}-recovered-");

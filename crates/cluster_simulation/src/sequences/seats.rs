@@ -24,7 +24,9 @@ fn node_that_takes_another_seat_copies_the_history_of_that_seat() {
         simulation.block_links(|sender, receiver| nodes.contains(&sender) && nodes.contains(&receiver));
         sleep(REACTION_TIME).await;
         simulation.change_node_through("west-1", moved_name, NodeCommand::Replace).await;
-        simulation.wait_for_status("west-1", "the spare votes", |status| is_voting(status, spare_name)).await?;
+        simulation
+            .wait_for_status("west-1", "the spare votes", |status| is_voting(status, spare_name))
+            .await?;
         simulation.block_links(|_, _| false);
         simulation.change_node_through("west-1", moved_name, NodeCommand::Activate).await;
         simulation.change_node_through("west-1", failed_name, NodeCommand::Replace).await;
@@ -43,7 +45,9 @@ fn drains_a_node_while_a_dead_node_votes() {
         simulation.wait_for_status("west-1", "east-1 has no seat", is_drained).await?;
         sleep(REACTION_TIME).await;
         // The site of far-1 has no spare.
-        simulation.wait_for_status("west-1", "the cluster is not settled", |status| !status.is_settled).await?;
+        simulation
+            .wait_for_status("west-1", "the cluster is not settled", |status| !status.is_settled)
+            .await?;
         Ok(())
     });
 }

@@ -7,6 +7,7 @@
 
 mod deletion;
 pub(crate) mod expiry;
+pub(crate) mod name_repair;
 mod records;
 mod resolution;
 
@@ -15,7 +16,7 @@ use std::sync::Arc;
 use quick_cache::sync::Cache;
 use rand::RngExt;
 use refquorum_replication::Value;
-use refquorum_types::{GroupId, ObjectFormat, RefName, RepositoryId, RepositoryKey, RepositoryName};
+use refquorum_types::{Epoch, GroupId, ObjectFormat, RefName, RepositoryId, RepositoryKey, RepositoryName};
 
 pub use self::deletion::PurgeScope;
 pub use self::records::MutableSettings;
@@ -44,7 +45,8 @@ impl RepositorySettings {
     }
 }
 
-pub(crate) struct NameCache(Cache<RepositoryName, Arc<CatalogEntry>>);
+/// Each entry has the recovery epoch from before it was read. A recovery can discard an entry that its root validates.
+pub(crate) struct NameCache(Cache<RepositoryName, (Option<Epoch>, Arc<CatalogEntry>)>);
 
 impl Default for NameCache {
     fn default() -> Self {
@@ -90,14 +92,18 @@ impl Repositories {
         name: &RepositoryName,
         hop_count: u8,
     ) -> Result<Repository> {
-        let mut known_entry = self.names.0.get(name);
+        let recovery_epoch = self.context.membership.get_recovery_epoch();
+        let mut known_entry =
+            self.names.0.get(name).and_then(|(epoch, entry)| (epoch == recovery_epoch).then_some(entry));
         if known_entry.is_none() {
             let catalog_id = self.get_catalog_id(name)?;
             if self.context.membership.get_voting_group(catalog_id.group).is_some() {
                 let value = read_stored_value(&self.context.storage, &catalog_id, &ENTRY_NAME)?;
                 let bytes = value.as_ref().and_then(Value::get_data);
                 known_entry = bytes.map(|bytes| decode_value(bytes)).transpose()?.map(Arc::new);
-                known_entry.iter().for_each(|entry| self.names.0.insert(name.clone(), entry.clone()));
+                known_entry
+                    .iter()
+                    .for_each(|entry| self.names.0.insert(name.clone(), (recovery_epoch, entry.clone())));
             }
         }
         if let Some(entry) = known_entry {
@@ -114,7 +120,7 @@ impl Repositories {
             return Err(self.build_elsewhere_error(name_group));
         }
         let entry = Arc::new(self.resolve_valid_name(name).await?.entry);
-        self.names.0.insert(name.clone(), entry.clone());
+        self.names.0.insert(name.clone(), (recovery_epoch, entry.clone()));
         self.open_entry(entry, hop_count).await
     }
 
@@ -168,10 +174,10 @@ impl Repositories {
             undelete_count: 0,
             undelete_nonce: 0,
         };
-        let mut expected = None;
+        let (recovery_epoch, mut expected) = (self.context.membership.get_recovery_epoch(), None);
         for _ in 0..MAX_ATTEMPT_COUNT {
             if self.swap_entry(name, expected, Some(&entry)).await? {
-                self.names.0.insert(name.clone(), Arc::new(entry));
+                self.names.0.insert(name.clone(), (recovery_epoch, Arc::new(entry)));
                 return Ok(());
             }
             let free_name = self.prepare_entry_replacement(name).await?;

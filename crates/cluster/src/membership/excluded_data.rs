@@ -1,0 +1,247 @@
+//! Saves the refs that a recovery has excluded as Git bundles, because they may be the only copy of acknowledged updates.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use refquorum_git::{
+    CacheKey, Error as GitError, ObjectCache, ObjectReader, PackOptions, ShortagePolicy, write_pack,
+};
+use refquorum_placement::ClusterMap;
+use refquorum_replication::SeatCopy;
+use refquorum_storage::{SpaceUse, Storage};
+use refquorum_types::{GroupId, NodeId, ObjectFormat, ObjectId, RepositoryId, RepositoryKey};
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::MembershipDriver;
+use crate::encoding::encode_value;
+use crate::repository::catalog::{find_stored_name, is_deletion_marker};
+use crate::rpc::{Rpc, RpcResult, Service};
+
+const DIRECTORY_NAME: &str = "excluded";
+const PAGE_LENGTH: usize = 512;
+const CACHE_SIZE: u64 = 16 << 20;
+/// The check of one ref for damaged objects omits what this many intact refs reach.
+const MAX_HAVE_COUNT: usize = 64;
+
+type BundleRefs = Vec<(String, ObjectId)>;
+
+/// Returns the directory for the bundles of `repository`, which may not exist.
+pub(crate) fn build_bundle_directory(data_directory: &Path, repository: &RepositoryId) -> PathBuf {
+    data_directory.join(DIRECTORY_NAME).join(format!("{:032x}", xxh3_128(&encode_value(repository))))
+}
+
+/// Includes the values of the votes, because an update is acknowledged before its voters learn of the commit.
+fn list_refs(copy: &SeatCopy) -> BundleRefs {
+    let refs =
+        copy.registers.iter().filter_map(|(name, register)| Some((name.to_string(), register.get_oid()?)));
+    let voted_refs = copy.votes.iter().enumerate().flat_map(|(index, vote)| {
+        vote.transaction.writes.iter().filter_map(move |write| {
+            Some((format!("refs/votes/{index}/{}", write.name), write.value.as_ref()?.get_oid()?))
+        })
+    });
+    refs.chain(voted_refs).collect()
+}
+
+fn hash_refs(refs: &BundleRefs) -> u128 {
+    xxh3_128(&encode_value(refs))
+}
+
+/// Asks which of the caller's repositories need no bundle: the receiver has the same refs, or they are purged. The
+/// response is `None` if the receiver has no data of `generation`.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct CompareRefs {
+    group: GroupId,
+    generation: u64,
+    hashes: Vec<(RepositoryId, u128)>,
+}
+
+impl Rpc for CompareRefs {
+    const PATH: &'static str = "/compare-refs";
+    const TIMEOUT: Duration = Duration::from_mins(2);
+    type Service = MembershipDriver;
+    type Response = Option<BTreeSet<RepositoryId>>;
+
+    async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Self::Response> {
+        let view = driver.context.membership.get_view();
+        if view.state.get_mergeable_occupancy(self.group).is_none_or(|own| own.generation != self.generation)
+        {
+            return Ok(None);
+        }
+        let reader = driver.clone();
+        let compare_refs = move || {
+            let mut redundant_repositories = BTreeSet::new();
+            for (repository, hash) in self.hashes {
+                let copy = reader.read_seat_copy(&repository)?;
+                let is_purged = copy
+                    .registers
+                    .iter()
+                    .any(|(name, register)| is_deletion_marker(name, register.value.as_ref()));
+                if is_purged || hash_refs(&list_refs(&copy)) == hash {
+                    redundant_repositories.insert(repository);
+                }
+            }
+            Ok(Some(redundant_repositories))
+        };
+        driver.context.run_blocking(compare_refs).await
+    }
+}
+
+/// Writes to a file in the data directory, but not into the disk reserve.
+struct ReserveCheckingWriter<'a> {
+    storage: &'a Storage,
+    file: &'a File,
+}
+
+impl Write for ReserveCheckingWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.storage.check_write(bytes.len() as u64, SpaceUse::TemporaryFile)?;
+        self.file.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn is_damage(error: &GitError) -> bool {
+    matches!(
+        error,
+        GitError::CorruptEntry { .. } | GitError::MissingObject { .. } | GitError::UnknownWant { .. }
+    )
+}
+
+/// Removes the refs that reach a damaged or absent object. No peer is known to have that object.
+fn retain_readable_refs(reader: &ObjectReader<'_>, refs: BundleRefs) -> Result<BundleRefs, GitError> {
+    let mut readable_refs = BundleRefs::new();
+    for (name, oid) in refs {
+        let haves: Vec<_> = readable_refs.iter().rev().take(MAX_HAVE_COUNT).map(|(_, oid)| *oid).collect();
+        match write_pack(reader, &[oid], &haves, &PackOptions::THIN, &mut io::sink()) {
+            Ok(()) => readable_refs.push((name, oid)),
+            Err(error) if is_damage(&error) => {
+                tracing::error!(name, %oid, %error, "cannot save an excluded ref")
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(readable_refs)
+}
+
+fn write_bundle(
+    storage: &Storage,
+    reader: &ObjectReader<'_>,
+    object_format: ObjectFormat,
+    refs: &BundleRefs,
+) -> Result<NamedTempFile, GitError> {
+    let file = storage.create_spool_file()?;
+    let mut output = BufWriter::new(ReserveCheckingWriter { storage, file: file.as_file() });
+    writeln!(output, "# v3 git bundle\n@object-format={}", object_format.as_str())?;
+    refs.iter().try_for_each(|(name, oid)| writeln!(output, "{oid} {name}"))?;
+    writeln!(output)?;
+    let wants = Vec::from_iter(refs.iter().map(|(_, oid)| *oid).collect::<BTreeSet<_>>());
+    write_pack(reader, &wants, &[], &PackOptions::THIN, &mut output)?;
+    output.into_inner().map_err(io::IntoInnerError::into_error)?.file.sync_all()?;
+    Ok(file)
+}
+
+impl MembershipDriver {
+    /// Writes a bundle for each repository of `group` whose refs differ from those of the generation in `map`.
+    pub(super) async fn save_excluded_refs(
+        self: &Arc<Self>,
+        map: &ClusterMap,
+        group: GroupId,
+    ) -> RpcResult<()> {
+        let generation = map.recoveries.get(&group).map_or(0, |recovery| recovery.generation);
+        self.context.storage.wait_until_indexed(self.context.storage.get_last_position()).await;
+        let mut start_after = None;
+        loop {
+            let driver = self.clone();
+            let hash_page = move || {
+                let mut page =
+                    driver.context.storage.list_repositories(group, start_after.as_ref(), PAGE_LENGTH)?;
+                let (last, mut hashes) = (page.last().cloned(), Vec::new());
+                page.retain(|repository| matches!(repository.key, RepositoryKey::Git { .. }));
+                for repository in page {
+                    let refs = list_refs(&driver.read_seat_copy(&repository)?);
+                    hashes.extend((!refs.is_empty()).then(|| (repository, hash_refs(&refs))));
+                }
+                io::Result::Ok((hashes, last))
+            };
+            let hashes;
+            (hashes, start_after) = self.context.run_blocking(hash_page).await?;
+            if start_after.is_none() {
+                return Ok(());
+            }
+            for repository in
+                self.list_differing_repositories(map, CompareRefs { group, generation, hashes }).await?
+            {
+                let driver = self.clone();
+                self.context.run_blocking(move || driver.save_bundle(&repository)).await?;
+            }
+        }
+    }
+
+    async fn list_differing_repositories(
+        self: &Arc<Self>,
+        map: &ClusterMap,
+        request: CompareRefs,
+    ) -> RpcResult<Vec<RepositoryId>> {
+        let (view, group) = (self.context.membership.get_view(), request.group);
+        let mut members = Vec::from_iter(map.list_members(group));
+        members.retain(|node| !request.hashes.is_empty() && view.is_reachable(&*self.context, *node));
+        members.sort_by_key(|node| !view.has_complete_copy(&*self.context, group, *node));
+        let mut result = Ok(BTreeSet::new());
+        for node in members {
+            match self.call_node(node, request.clone()).await {
+                Ok(Some(redundant_repositories)) => {
+                    result = Ok(redundant_repositories);
+                    break;
+                }
+                Ok(None) => {}
+                Err(error) => result = Err(error),
+            }
+        }
+        let (redundant_repositories, repositories) = (result?, request.hashes.into_iter().map(|(id, _)| id));
+        Ok(repositories.filter(|id| !redundant_repositories.contains(id)).collect())
+    }
+
+    /// Blocks. The file name has the hash of the refs, so a repetition keeps the bundle of an interrupted removal.
+    fn save_bundle(&self, repository: &RepositoryId) -> RpcResult<()> {
+        let (storage, data_directory) = (&self.context.storage, &self.context.config.data_directory);
+        let refs = list_refs(&self.read_seat_copy(repository)?);
+        let name = find_stored_name(storage, repository)?.map(|name| name.as_str().replace('/', "+"));
+        let directory = build_bundle_directory(data_directory, repository);
+        let path = directory.join(format!(
+            "{}.{:016x}.bundle",
+            name.as_deref().unwrap_or("unnamed"),
+            hash_refs(&refs) as u64
+        ));
+        if !path.try_exists()? {
+            let (objects, cache) = (storage.open_objects(repository), ObjectCache::new(CACHE_SIZE));
+            let _pin = objects.pin_objects(&Vec::from_iter(refs.iter().map(|(_, oid)| *oid)))?;
+            let reservation = self.context.memory_budget.create_reservation(ShortagePolicy::WaitOrExceed);
+            let reader = ObjectReader::new(&*objects, &cache, CacheKey::from_repository(repository))
+                .with_reservation(&reservation);
+            let write_refs =
+                |refs: &BundleRefs| write_bundle(storage, &reader, repository.get_object_format(), refs);
+            let file = match write_refs(&refs) {
+                Err(error) if is_damage(&error) => match retain_readable_refs(&reader, refs)? {
+                    readable_refs if readable_refs.is_empty() => return Ok(()),
+                    readable_refs => write_refs(&readable_refs)?,
+                },
+                result => result?,
+            };
+            fs::create_dir_all(&directory)?;
+            file.persist(&path)?;
+            tracing::warn!(path = %path.display(), "saved the refs that a recovery has excluded");
+        }
+        let mut directories =
+            directory.ancestors().take_while(|ancestor| ancestor.starts_with(data_directory));
+        Ok(directories.try_for_each(|directory| File::open(directory)?.sync_all())?)
+    }
+}

@@ -1,0 +1,213 @@
+//! Gives a name again to each repository whose catalog entry a recovery has lost.
+//!
+//! The entry and the root of a renamed repository can be in different groups, of which a recovery may roll back one.
+//! After each recovery, every voter therefore compares the roots of its groups with the catalog. A repair is a rename,
+//! so it is safe beside the operations of clients and the repairs of the other voters.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::RngExt;
+use refquorum_membership::View;
+use refquorum_replication::SeatCopy;
+use refquorum_storage::Storage;
+use refquorum_types::{Epoch, GroupId, RefName, RepositoryId, RepositoryKey, RepositoryName};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::records::{CatalogEntry, ROOT_NAME, RepositoryState, Root, RootRecord};
+use super::resolution::{FreeName, ObservedRoot};
+use super::{PurgeScope, build_contention_error};
+use crate::encoding::{decode_value, encode_value};
+use crate::replica_host::read_stored_seat_copy;
+use crate::{Error, Repositories, Result};
+
+/// The node's metadata has such a key for each group, with the recovery epoch under which it was last checked.
+const CHECK_KEY_PREFIX: &[u8] = b"checked_names/";
+/// The delay is random, because concurrent repairs of one repository can fail each other.
+const POLL_INTERVAL: std::ops::Range<Duration> = Duration::from_millis(100)..Duration::from_millis(500);
+const PAGE_LENGTH: usize = 512;
+/// Leaves room for the suffix of a substitute name.
+const MAX_STEM_LENGTH: usize = 72;
+/// The root of a repository that version 0.1.0 renamed does not have the default branch.
+const SUBSTITUTE_DEFAULT_BRANCH: &str = "refs/heads/main";
+
+/// Returns the groups in which the node votes, and whose names it has not checked since the latest recovery.
+pub(crate) fn list_unchecked_groups(storage: &Storage, view: &View) -> io::Result<Vec<GroupId>> {
+    let Some(recovery_epoch) = view.recovery_epoch else { return Ok(Vec::new()) };
+    let entries = storage.scan_metadata(CHECK_KEY_PREFIX)?.into_iter();
+    let epochs: BTreeMap<GroupId, Epoch> =
+        entries.map(|(_, value)| decode_value(&value)).collect::<io::Result<_>>()?;
+    Ok(view
+        .voting_groups
+        .iterate_groups()
+        .filter(|group| epochs.get(group) != Some(&recovery_epoch))
+        .collect())
+}
+
+/// Returns the record of a live or retained repository that has had a rename, a deletion or a change of its settings.
+fn find_record(repository: &RepositoryId, root: &Root) -> Option<RootRecord> {
+    let Root::Named { name, nonce } = root else {
+        return root.get_record().filter(|record| record.state != RepositoryState::Purged).cloned();
+    };
+    let entry = CatalogEntry {
+        name: name.clone(),
+        repository: repository.clone(),
+        default_branch: RefName::from_trusted(SUBSTITUTE_DEFAULT_BRANCH),
+        rename_nonce: Some(*nonce),
+        predecessor: None,
+        undelete_count: 0,
+        undelete_nonce: 0,
+    };
+    Some(RootRecord { entry, state: RepositoryState::Live, settings: root.get_settings() })
+}
+
+/// Returns whether the stored root, or a vote for it, has a name that a recovery may have affected.
+fn is_affected(view: &View, repository: &RepositoryId, copy: &SeatCopy) -> bool {
+    let Some(map) = &view.state.map else { return false };
+    let registers = copy.registers.iter().map(|(name, register)| (name, &register.value));
+    let writes =
+        copy.votes.iter().flat_map(|vote| &vote.transaction.writes).map(|write| (&write.name, &write.value));
+    let values = registers.chain(writes).filter(|(name, _)| **name == *ROOT_NAME);
+    let mut records =
+        values.filter_map(|(_, value)| find_record(repository, &Root::decode_register(value.as_ref()).ok()?));
+    records.any(|record| {
+        let groups = [repository.group, map.get_group_for_name(&record.entry.name)];
+        groups.iter().any(|group| map.recoveries.contains_key(group))
+    })
+}
+
+/// Returns a name of the same owner that is unique to `entry`.
+fn build_substitute_name(entry: &CatalogEntry) -> RepositoryName {
+    let (owner, stem) = entry.name.as_str().split_once('/').expect("a name has an owner");
+    let (stem, hash) = (&stem[..stem.len().min(MAX_STEM_LENGTH)], xxh3_64(&encode_value(entry)));
+    RepositoryName::parse_str(&format!("{owner}/{stem}-recovered-{hash:016x}")).expect("the name is valid")
+}
+
+impl Repositories {
+    pub(crate) async fn run_name_repairs(self: Arc<Self>) {
+        let mut checked_revision = None;
+        loop {
+            let mut delay = POLL_INTERVAL.end;
+            let view = self.context.membership.get_view();
+            if view.recovery_epoch.is_some() && checked_revision != Some(view.revision) {
+                delay = self.context.create_generator().random_range(POLL_INTERVAL);
+                match self.repair_groups(&view).await {
+                    Ok(()) => checked_revision = Some(view.revision),
+                    Err(error) => tracing::info!(%error, "cannot check the names of all repositories yet"),
+                }
+            }
+            tokio::time::sleep(delay).await;
+        }
+    }
+
+    async fn repair_groups(&self, view: &Arc<View>) -> Result<()> {
+        let (storage, mut result) = (&self.context.storage, Ok(()));
+        storage.wait_until_indexed(storage.get_last_position()).await;
+        for group in list_unchecked_groups(storage, view)? {
+            let group_result = self.repair_group(view, group).await;
+            // A node that has lost the seat meanwhile may have removed repositories.
+            if group_result.is_ok() && self.context.membership.get_voting_group(group).is_some() {
+                let value = view.recovery_epoch.map(|epoch| encode_value(&(group, epoch)));
+                storage.put_metadata(&[CHECK_KEY_PREFIX, &encode_value(&group)].concat(), value.as_deref());
+            }
+            result = result.and(group_result);
+        }
+        storage.wait_until_indexed(storage.get_last_position()).await;
+        result
+    }
+
+    /// Continues after the failure of a repository, and returns the first error.
+    async fn repair_group(&self, view: &Arc<View>, group: GroupId) -> Result<()> {
+        let (mut start_after, mut result) = (None, Ok(()));
+        loop {
+            let (storage, view) = (self.context.storage.clone(), view.clone());
+            let read_page = move || {
+                let page = storage.list_repositories(group, start_after.as_ref(), PAGE_LENGTH)?;
+                let mut affected_repositories = Vec::new();
+                for repository in page.iter().filter(|id| matches!(id.key, RepositoryKey::Git { .. })) {
+                    if is_affected(&view, repository, &read_stored_seat_copy(&storage, repository)?) {
+                        affected_repositories.push(repository.clone());
+                    }
+                }
+                io::Result::Ok((affected_repositories, page.get(PAGE_LENGTH - 1).cloned()))
+            };
+            let repositories;
+            (repositories, start_after) = self.context.run_blocking(read_page).await?;
+            for repository in repositories {
+                result = result.and(self.repair_name(&repository).await);
+            }
+            if start_after.is_none() {
+                return result;
+            }
+        }
+    }
+
+    async fn repair_name(&self, repository: &RepositoryId) -> Result<()> {
+        let read_record = async || {
+            let root = self.read_root(repository).await?;
+            Ok::<(_, ObservedRoot), Error>((find_record(repository, &root.value), root))
+        };
+        let (Some(record), _) = read_record().await? else { return Ok(()) };
+        if self.is_reachable_by_name(&record).await? {
+            return Ok(());
+        }
+        let (name, free_name) = self.select_name(&record).await?;
+        // Namings never repeat. If this one is still current, it was so while its name did not lead to it.
+        if let (Some(current), root) = read_record().await?
+            && current.state == record.state
+            && current.entry.is_equivalent(&record.entry)
+        {
+            let last_deleted = free_name.last_deleted.filter(|id| id != repository);
+            let entry = CatalogEntry {
+                rename_nonce: Some(self.context.environment.generate_random()),
+                predecessor: last_deleted.or(record
+                    .entry
+                    .predecessor
+                    .clone()
+                    .filter(|_| name == record.entry.name)),
+                name: name.clone(),
+                ..current.entry.clone()
+            };
+            if self.assign_name(free_name.entry_bytes, &root, RootRecord { entry, ..current }).await? {
+                let lost_name = &record.entry.name;
+                tracing::warn!(%lost_name, %name, "restored the name of a repository after a recovery");
+                return Ok(());
+            }
+        }
+        Err(build_contention_error(&record.entry.name))
+    }
+
+    async fn is_reachable_by_name(&self, record: &RootRecord) -> Result<bool> {
+        let CatalogEntry { name, repository, .. } = &record.entry;
+        if record.state == RepositoryState::Live {
+            let resolution = self.resolve_name(name).await?;
+            return Ok(
+                resolution.is_some_and(|found| found.is_valid() && found.entry.repository == *repository)
+            );
+        }
+        let stack = self.read_stack(name, PurgeScope::DeletedOnly).await?;
+        Ok(stack
+            .ok_or_else(|| build_contention_error(name))?
+            .iter()
+            .any(|(root, _)| root.repository == *repository))
+    }
+
+    /// Returns the name of `record`, unless that would displace another repository, live or deleted.
+    async fn select_name(&self, record: &RootRecord) -> Result<(RepositoryName, FreeName)> {
+        match self.prepare_entry_replacement(&record.entry.name).await {
+            Ok(free_name)
+                if record.state == RepositoryState::Live
+                    || [&None, &record.entry.predecessor].contains(&&free_name.last_deleted) =>
+            {
+                Ok((record.entry.name.clone(), free_name))
+            }
+            Ok(_) | Err(Error::RepositoryExists(_)) => {
+                let name = build_substitute_name(&record.entry);
+                Ok((name.clone(), self.prepare_entry_replacement(&name).await?))
+            }
+            Err(error) => Err(error),
+        }
+    }
+}
