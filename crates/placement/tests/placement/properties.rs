@@ -46,8 +46,11 @@ fn apply_checked_step(map: &ClusterMap, random: &mut StdRng, seed: u64) -> Clust
     for seat_move in &moves {
         let index = seat_move.group.0 as usize;
         let seats = map.groups[index].seats.iter().zip(votes[index]);
-        let voter_count = seats.filter(|(seat, is_voting)| *is_voting && !is_dead(seat.node)).count();
-        assert!(voter_count >= if is_dead(seat_move.from) { 3 } else { 5 }, "seed={seed}");
+        let voter_count = seats.filter(|(seat, is_voting)| *is_voting && seat.node != seat_move.from).count();
+        match is_dead(seat_move.from) {
+            true => assert!(voter_count >= 3, "seed={seed}"),
+            false => assert_eq!(votes[index], [true; 5], "seed={seed}"),
+        }
         assert!(
             moves.iter().filter(|other| other.to == seat_move.to).count() <= limits.max_moves_per_node,
             "seed={seed}"
@@ -123,6 +126,12 @@ fn pending_moves_stay_valid_and_complete_under_random_edits() {
         let steps = std::iter::successors(Some(map), |map| {
             map.advance_moves(&PREPARED, MoveLimits::default()).unwrap()
         });
-        assert!(steps.take(100).last().unwrap().is_balanced(), "seed={seed}");
+        let map = steps.take(100).last().unwrap();
+        assert!(map.pending_moves.is_empty(), "seed={seed}");
+        assert_eq!(map.plan_moves(|_, _| true, MoveLimits::default()), [], "seed={seed}");
+        let counts = count_seats(&map);
+        let is_vacated =
+            map.nodes.iter().all(|node| node.state == NodeState::Active || counts[&node.id] == 0);
+        assert_eq!(map.is_balanced(), is_vacated, "seed={seed}");
     }
 }
