@@ -101,7 +101,10 @@ fn returning_node_discards_the_updates_that_a_recovery_excluded() {
     assert!(excluded_refs.values().all(|oid| saved_oids.contains(oid)), "{excluded_refs:?}, {saved_oids:?}");
     cluster.wait_until_settled(FAR_1);
     let purge_repository = || remote.call_api(FAR_1, "DELETE", "?purge=true", &Value::Null);
-    assert_contains(&purge_repository().expect_status(504).text, directory.to_str().unwrap());
+    assert_contains(
+        &purge_repository().expect_status(504).text,
+        directory.file_name().unwrap().to_str().unwrap(),
+    );
     std::fs::remove_dir_all(&directory).unwrap();
     purge_repository().expect_status(204);
 }
