@@ -270,3 +270,13 @@ fn restores_a_repository_beside_one_whose_name_is_that_of_its_bundle() {
     expect_success(&mut create_repo_command(&cluster, &directory, "export . suffix"));
     assert_eq!(restore_refs(&cluster, &directory, "suffix/a"), expected);
 }
+
+#[test]
+fn accepts_a_name_with_a_leading_dot_and_a_url_with_two_slashes() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    let expected = create_distinct_repository(&cluster, "dotted/.github");
+    expect_success(&mut create_repo_command(&cluster, &directory, "export . dotted"));
+    assert_eq!(restore_refs(&cluster, &directory, "dotted/.github"), expected);
+    let url = cluster.open_remote("dotted/.github").get_url(EAST_1).replace("/dotted/", "//dotted/");
+    assert_eq!(GitRepository::clone_remote(&["--mirror", &url]).list_refs(), expected);
+}

@@ -1,6 +1,7 @@
-//! The connection limit.
+//! The connection limit, and slow readers.
 
 use std::io::{Read, Write};
+use std::time::Duration;
 
 use crate::harness::*;
 
@@ -48,4 +49,29 @@ fn refuses_reads_but_not_pushes_while_all_connections_are_in_use() {
         assert_contains(&upload.finish_upload(), "ok refs/heads/");
     }
     assert_eq!(remote.wait_for_refs(WEST_1).len(), MAX_CONNECTION_COUNT + 1);
+}
+
+#[test]
+fn keeps_the_connection_of_a_slow_but_steady_reader() {
+    const FILE_SIZE: usize = 16 << 20;
+    let cluster = TestCluster::start_private(&["--set=limits.slow_client_timeout=6s"]);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let oid = local.commit_file("file", generate_random_bytes(FILE_SIZE));
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    let body = format!("0032want {oid}\n00000009done\n");
+    let mut socket = remote.send_raw_request(
+        EAST_1,
+        "POST",
+        "git-upload-pack",
+        &format!("Content-Length: {}", body.len()),
+    );
+    socket.write_all(body.as_bytes()).unwrap();
+    // At 128 KiB/s, a third of a send buffer of 4 MiB takes longer than the timeout.
+    let mut buffer = vec![0; 32 << 10];
+    for _ in 0..48 {
+        socket.read_exact(&mut buffer).unwrap();
+        std::thread::sleep(Duration::from_millis(250));
+    }
+    let size = 48 * buffer.len() + socket.read_to_end(&mut buffer).unwrap();
+    assert!(size > FILE_SIZE, "size={size}");
 }

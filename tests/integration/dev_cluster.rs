@@ -95,3 +95,14 @@ fn rejects_invalid_settings_and_foreign_directories() {
     fs::create_dir(directory.path().join("keys")).unwrap();
     assert_contains(&run_up("--far-rtt=30ms"), "is not part of a dev cluster");
 }
+
+#[test]
+fn reopens_a_cluster_whose_founder_was_removed() {
+    let mut cluster = TestCluster::start_private(&["--sites=east=3,west=2,far=1", "--set=group_count=4"]);
+    cluster.run_admin("cluster drain east-1");
+    let remove_node = || cluster.call_api(WEST_1, "DELETE", "cluster/nodes/east-1", &serde_json::Value::Null);
+    wait_until("east-1 is removed", || remove_node().status == 200);
+    assert!(cluster.process.stop_cluster().unwrap().success());
+    cluster.reopen_cluster();
+    assert!(cluster.open_remote("demo/hello").list_refs(WEST_1).is_empty());
+}

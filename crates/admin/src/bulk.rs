@@ -23,7 +23,7 @@ pub(crate) enum Selector {
 }
 
 pub(crate) fn parse_owner(text: &str) -> Result<String> {
-    ensure!(RepositoryName::is_valid_component(text), "expected letters, digits, '-', '_' and '.'");
+    ensure!(RepositoryName::is_valid_owner(text), "expected letters, digits, '-', '_' and '.'");
     Ok(text.into())
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use ureq::http::Response;
 use ureq::{Agent, Body};
 
@@ -23,6 +23,25 @@ fn check_status(mut response: Response<Body>, expected_statuses: &[u16]) -> Resu
 /// Succeeds if a GET of `url` answers 200.
 pub(crate) fn probe_endpoint(agent: &Agent, url: &str) -> Result<()> {
     check_status(agent.get(url).config().timeout_global(Some(PROBE_TIMEOUT)).build().call()?, &[200])
+}
+
+/// Returns whether the cluster map of the node at `node_url` lists `node_name`.
+pub(crate) fn check_membership(
+    agent: &Agent,
+    node_url: &str,
+    admin_token: &str,
+    node_name: &str,
+) -> Result<bool> {
+    let request = agent.get(format!("{node_url}/api/v1/cluster"));
+    let request = request.config().timeout_global(Some(PROBE_TIMEOUT)).build();
+    let text = request
+        .header("Authorization", format!("Bearer {admin_token}"))
+        .call()?
+        .body_mut()
+        .read_to_string()?;
+    let status: serde_json::Value = serde_json::from_str(&text)?;
+    let nodes = status["nodes"].as_array().with_context(|| format!("invalid cluster status {text}"))?;
+    Ok(nodes.iter().any(|node| node["name"] == node_name))
 }
 
 /// Succeeds if the repository was created or already exists.

@@ -18,7 +18,7 @@ use crate::control::{SocketPath, serve_request};
 use crate::layout::Layout;
 use crate::ports::PortReservations;
 use crate::proxy::shards::calculate_shard_count;
-use crate::readiness::{POLL_INTERVAL, create_repository, probe_endpoint};
+use crate::readiness::{POLL_INTERVAL, check_membership, create_repository, probe_endpoint};
 use crate::setup::{self, ignore_not_found};
 use crate::state::ClusterState;
 use crate::supervisor::{Supervisor, execute_request, stop_all_nodes};
@@ -126,13 +126,33 @@ async fn wait_until_serving(
     state: &ClusterState,
 ) -> Result<()> {
     let agent = refquorum_client::create_agent(state.get_ca_file(layout).as_deref())?;
-    let mut report_time = Instant::now();
+    let (mut report_time, mut member_url) = (Instant::now(), None);
     for node in &state.nodes {
         // An added node is not ready until it has joined.
         let url = state.get_url(node) + if node.is_founder { "/readyz" } else { "/healthz" };
         while supervisor.lock().get_pid(&node.name).is_some() {
             let (agent, url) = (agent.clone(), url.clone());
-            let Err(error) = spawn_blocking(move || probe_endpoint(&agent, &url)).await? else { break };
+            let (node_name, admin_token) = (node.name.clone(), state.admin_token.clone());
+            let node_urls: Vec<_> = state.nodes.iter().map(|node| state.get_url(node)).collect();
+            // A removed node never becomes ready.
+            let check_node = move || match probe_endpoint(&agent, &url) {
+                Ok(()) => Ok(true),
+                Err(error) => {
+                    let is_removed = |url: &String| {
+                        probe_endpoint(&agent, &format!("{url}/readyz")).is_ok()
+                            && check_membership(&agent, url, &admin_token, &node_name)
+                                .is_ok_and(|is_member| !is_member)
+                    };
+                    if node_urls.iter().any(is_removed) { Ok(false) } else { Err(error) }
+                }
+            };
+            let error = match spawn_blocking(check_node).await? {
+                Ok(is_member) => {
+                    member_url = member_url.or(is_member.then(|| state.get_url(node)));
+                    break;
+                }
+                Err(error) => error,
+            };
             if report_time.elapsed() >= PROGRESS_INTERVAL {
                 report_time = Instant::now();
                 report_event(format_args!("waiting for {}: {error:#}", node.name));
@@ -140,7 +160,8 @@ async fn wait_until_serving(
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
-    let (node_url, admin_token) = (state.get_url(&state.nodes[0]), state.admin_token.clone());
+    let node_url = member_url.unwrap_or_else(|| state.get_url(&state.nodes[0]));
+    let admin_token = state.admin_token.clone();
     if let Err(error) =
         spawn_blocking(move || create_repository(&agent, &node_url, &admin_token, EXAMPLE_REPOSITORY)).await?
     {

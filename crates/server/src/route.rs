@@ -178,7 +178,7 @@ fn find_route<'a>(method: &str, path: &'a str, query: Option<&str>) -> Option<Ro
         ("GET", "/servingz") => Some(Route::Public(PublicRoute::Serving)),
         ("GET", "/readyz") => Some(Route::Public(PublicRoute::Readiness)),
         ("GET", "/metrics") => Some(Route::Public(PublicRoute::Metrics)),
-        _ => find_git_route(method, path.strip_prefix('/')?, query),
+        _ => find_git_route(method, path.strip_prefix('/')?.trim_start_matches('/'), query),
     })
 }
 

@@ -43,24 +43,27 @@ pub struct RepositoryName(Arc<str>);
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "invalid repository name {0:?}: expected owner/name, each of 1 to {MAX_COMPONENT_LENGTH} letters, digits, \
-     '-', '_' or '.', not starting with '.' and not ending in .git"
+     '-', '_' or '.', not ending in .git; the owner must not start with '.', and the name must not be . or .."
 )]
 pub struct InvalidRepositoryName(pub String);
 
 impl RepositoryName {
     pub fn parse_str(name: &str) -> Result<Self, InvalidRepositoryName> {
         match name.split_once('/') {
-            Some((owner, suffix)) if Self::is_valid_component(owner) && Self::is_valid_component(suffix) => {
+            Some((owner, suffix)) if Self::is_valid_owner(owner) && Self::is_valid_component(suffix) => {
                 Ok(Self(name.into()))
             }
             _ => Err(InvalidRepositoryName(name.chars().take(3 * MAX_COMPONENT_LENGTH).collect())),
         }
     }
 
-    /// Returns whether `component` is valid as the owner or as the part after the slash.
-    pub fn is_valid_component(component: &str) -> bool {
+    pub fn is_valid_owner(owner: &str) -> bool {
+        Self::is_valid_component(owner) && !owner.starts_with('.')
+    }
+
+    fn is_valid_component(component: &str) -> bool {
         (1..=MAX_COMPONENT_LENGTH).contains(&component.len())
-            && !component.starts_with('.')
+            && !matches!(component, "." | "..")
             && !component.ends_with(".git")
             && component.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
     }

@@ -218,7 +218,7 @@ fn list_exported_names(export_directory: &Path) -> Result<Vec<RepositoryName>> {
     for owner in fs::read_dir(export_directory)? {
         let owner = owner?;
         let owner_name = owner.file_name().to_string_lossy().into_owned();
-        if !RepositoryName::is_valid_component(&owner_name) || !owner.path().is_dir() {
+        if !RepositoryName::is_valid_owner(&owner_name) || !owner.path().is_dir() {
             continue;
         }
         for file in fs::read_dir(owner.path())? {

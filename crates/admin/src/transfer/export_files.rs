@@ -156,7 +156,7 @@ impl<'a> ExportFiles<'a> {
 
     /// Durably copies the files, if there are any, into `REPLACED_DIRECTORY`.
     fn copy_replaced_files(&self, id: Option<String>) -> Result<()> {
-        let key = match id.filter(|id| RepositoryName::is_valid_component(id)) {
+        let key = match id.filter(|id| RepositoryName::is_valid_owner(id)) {
             Some(id) => id,
             None => format!("unknown-{}", UNIX_EPOCH.elapsed()?.as_secs()),
         };

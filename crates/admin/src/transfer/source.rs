@@ -61,6 +61,21 @@ impl Source {
     }
 }
 
+/// A comment starts with `#` after white space, unless that is a part of an existing path.
+fn strip_comment<'a>(text: &'a str, base_directory: &Path) -> &'a str {
+    let prefixes = text.match_indices('#').map(|(index, _)| &text[..index]);
+    let mut candidates =
+        prefixes.filter(|prefix| prefix.ends_with(char::is_whitespace)).map(str::trim_end).peekable();
+    let Some(&shortest) = candidates.peek() else { return text };
+    candidates.chain([text]).rfind(|path| base_directory.join(path).exists()).unwrap_or(shortest)
+}
+
+/// Removes the quotes that a shell or a file manager puts around a path, unless they are a part of an existing one.
+fn strip_quotes<'a>(text: &'a str, base_directory: &Path) -> &'a str {
+    let inner = ['"', '\''].into_iter().find_map(|quote| text.strip_prefix(quote)?.strip_suffix(quote));
+    inner.filter(|inner| !inner.is_empty() && !base_directory.join(text).exists()).unwrap_or(text)
+}
+
 /// Parses lines of `OWNER/NAME SOURCE`. Errors never quote a line, because it may hold a password.
 pub(super) fn parse_source_list(text: &str, base_directory: &Path) -> Result<Vec<(RepositoryName, Source)>> {
     let (mut entries, mut line_numbers) = (Vec::new(), HashMap::new());
@@ -73,10 +88,15 @@ pub(super) fn parse_source_list(text: &str, base_directory: &Path) -> Result<Vec
         else {
             bail!("line {line_number}: expected a valid OWNER/NAME, a space or a tab, and a path or URL");
         };
+        ensure!(
+            !source.trim_start().starts_with("# "),
+            "line {line_number}: expected a path or URL before the comment"
+        );
         if let Some(earlier_number) = line_numbers.insert(name.clone(), line_number) {
             bail!("line {line_number}: {name} is also on line {earlier_number}");
         }
-        let source = Source::parse_str(source.trim_start(), base_directory);
+        let source = strip_quotes(strip_comment(source.trim_start(), base_directory), base_directory);
+        let source = Source::parse_str(source, base_directory);
         entries.push((name, source.with_context(|| format!("line {line_number}"))?));
     }
     ensure!(!entries.is_empty(), "expected at least one line of OWNER/NAME SOURCE");
@@ -91,7 +111,7 @@ mod tests {
     use super::*;
 
     const LIST: &str = "# Sources\r\na/disk  old repositories/disk.git \r\n\r\n\
-        a/https\tHTTPS://user:se%2Fcret@example.com/a.git\r\na/ssh git@example.com:a.git";
+        a/https\tHTTPS://user:se%2Fcret@example.com/a.git\r\na/ssh \"git@example.com:a.git\" # quoted";
 
     #[test]
     fn parses_paths_and_urls_and_extracts_credentials() {
@@ -113,10 +133,22 @@ mod tests {
     }
 
     #[test]
+    fn strips_comments_but_keeps_an_existing_path() {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::create_dir(directory.path().join("copy #2")).unwrap();
+        let list = "a/a old  # moved # twice\na/b copy #2\na/c copy #2\t# new\na/d c#\na/e https://host/a # ask @team";
+        let entries = parse_source_list(list, directory.path()).unwrap();
+        let actual: Vec<_> =
+            entries.iter().map(|(_, source)| source.location.rsplit('/').next().unwrap()).collect();
+        assert_eq!(actual, ["old", "copy #2", "copy #2", "c#", "a"]);
+    }
+
+    #[test]
     fn names_the_invalid_line_without_quoting_it() {
         let cases = [
             ("a/b x\nhttps://user:secret@example.com/a.git a/c", "line 2: expected a valid OWNER/NAME"),
             ("a/b https://user:secret/1@example.com/a.git", "line 1: a URL has '@' in its path"),
+            ("a/b # no source", "line 1: expected a path or URL"),
             ("a/b", "line 1: expected a valid OWNER/NAME"),
             ("a/b x\ra/c", "line 2: expected a valid OWNER/NAME"),
             ("a/b x\n\na/b y", "line 3: a/b is also on line 1"),

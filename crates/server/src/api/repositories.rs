@@ -207,7 +207,7 @@ struct RepositoryList {
     ("limit" = Option<u32>, Query, description = "1 to 1000; the default is 100"),
 ), responses((status = 200, description = "One page", body = RepositoryList)))]
 pub(crate) async fn list_repositories(call: &Call<'_>, owner: &str) -> Result<Response> {
-    if !RepositoryName::is_valid_component(owner) {
+    if !RepositoryName::is_valid_owner(owner) {
         return Err(Error::from_invalid(format_args!("invalid owner {owner:?}")));
     }
     list_page(call, &format!("{owner}/")).await

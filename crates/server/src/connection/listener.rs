@@ -33,13 +33,17 @@ use crate::response::Response;
 const LISTEN_BACKLOG: u32 = 4096;
 /// Limits the request line with the headers, and each buffer of a connection.
 const MAX_BUFFER_SIZE: usize = 128 << 10;
+/// A socket accepts more bytes once it has sent half of these. By default that takes megabytes, which a slow but
+/// steady client does not read within `slow_client_timeout`.
+const MAX_UNSENT_SIZE: u32 = 256 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
-    // Accepted sockets inherit this option.
+    // Accepted sockets inherit these options.
     socket.set_nodelay(true)?;
+    socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_SIZE)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
 }
