@@ -26,6 +26,9 @@ pub enum Error {
     Moved,
     #[error("the token has been revoked")]
     RevokedToken,
+    /// The token has become invalid during the request.
+    #[error("{0}")]
+    InvalidToken(String),
     #[error("no quorum: {0}")]
     NoQuorum(String),
     #[error("overloaded: {0}")]

@@ -5,6 +5,7 @@ mod error;
 mod file;
 mod memory;
 mod node;
+mod request_signature;
 mod token_keys;
 pub mod units;
 mod validation;
@@ -16,5 +17,6 @@ pub use node::{
     CacheConfig, HttpConfig, HttpsConfig, Limits, LogFormat, NodeConfig, PackingConfig, PeerConfig,
     PeerNetworkConfig,
 };
+pub use request_signature::SIGNATURE_HEADER;
 pub use token_keys::{TokenKey, TokenKeys};
 pub use validation::validate_name;

@@ -26,6 +26,10 @@ impl DevCluster {
         &self.layout.directory
     }
 
+    pub fn get_token_key_file(&self) -> PathBuf {
+        self.layout.get_token_key_file()
+    }
+
     /// Reads the current `cluster.json`.
     pub fn read_description(&self) -> Result<ClusterDescription> {
         ClusterDescription::read_file(&self.layout.get_description_file())

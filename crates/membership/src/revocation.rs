@@ -11,33 +11,80 @@ const MAX_REVOCATION_COUNT: usize = 50_000;
 /// An entry outlives its token by this many seconds, so that clock skew does not make it valid again.
 const EXPIRY_MARGIN_SECONDS: u64 = 3600;
 
+/// A token that one list revokes is revoked by every list that is derived from it.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Revocations {
     pub version: u64,
     /// The Unix time at which each token expires.
     expiry_times: BTreeMap<u128, u64>,
+    /// The latest expiry time of a pruned entry. Every token that expires no later counts as revoked.
+    #[serde(with = "refquorum_types::added_field")]
+    pruned_until: u64,
+    /// Set if the list revokes more than the committed one of its version, which a recovery has made lose entries.
+    #[serde(with = "refquorum_types::added_field")]
+    pub has_uncommitted_entries: bool,
     unknown_fields: UnknownFields,
 }
 
+fn is_prunable(expires_at: u64, now: u64) -> bool {
+    expires_at.saturating_add(EXPIRY_MARGIN_SECONDS) < now
+}
+
 impl Revocations {
-    /// Returns the next version without the expired entries, or `None` if the token is already revoked.
-    pub fn add_token(&self, id: u128, expires_at: u64, now: u64) -> Result<Option<Self>> {
-        if self.expiry_times.get(&id).is_some_and(|time| *time >= expires_at) {
+    /// Returns the list that replaces this one in the register, or `None` if that needs no change. It includes
+    /// `adopted` and `token`, an id with its expiry time, and omits the entries that have expired at `now`.
+    /// Its version exceeds `bypass_version`, so that no version from before a bypass of the register is used again.
+    pub fn build_next_version(
+        &self,
+        adopted: &Self,
+        token: Option<(u128, u64)>,
+        now: u64,
+        bypass_version: u64,
+    ) -> Result<Option<Self>> {
+        let token = token.filter(|(id, time)| self.expiry_times.get(id).is_none_or(|stored| stored < time));
+        let merged = self.merge_list(adopted);
+        let is_flag_outdated = adopted.has_uncommitted_entries && adopted.version >= self.version;
+        if token.is_none() && merged.is_none() && !self.has_uncommitted_entries && !is_flag_outdated {
             return Ok(None);
         }
-        let mut expiry_times = self.expiry_times.clone();
-        expiry_times.retain(|_, time| time.saturating_add(EXPIRY_MARGIN_SECONDS) >= now);
-        expiry_times.insert(id, expires_at);
-        if expiry_times.len() > MAX_REVOCATION_COUNT {
-            return Err(MembershipError::Invalid(format!(
-                "{MAX_REVOCATION_COUNT} unexpired tokens are already revoked; rotate the token key instead"
-            )));
+        let Self { mut expiry_times, pruned_until, .. } = merged.unwrap_or_else(|| self.clone());
+        let pruned_entries = expiry_times.extract_if(.., |_, time| is_prunable(*time, now));
+        let pruned_until = pruned_entries.map(|(_, time)| time).fold(pruned_until, u64::max);
+        if let Some((id, expires_at)) = token {
+            expiry_times.entry(id).and_modify(|time| *time = expires_at.max(*time)).or_insert(expires_at);
+            if expiry_times.len() > MAX_REVOCATION_COUNT {
+                return Err(MembershipError::Invalid(format!(
+                    "{MAX_REVOCATION_COUNT} unexpired tokens are already revoked; rotate the token key instead"
+                )));
+            }
         }
-        Ok(Some(Self { version: self.version + 1, expiry_times, unknown_fields: UnknownFields::default() }))
+        let version = self.version.max(adopted.version).max(bypass_version) + 1;
+        Ok(Some(Self { version, expiry_times, pruned_until, ..Self::default() }))
     }
 
-    pub fn contains_token(&self, id: u128) -> bool {
-        self.expiry_times.contains_key(&id)
+    /// Returns the union under the version of this list, or `None` if `other` adds nothing.
+    pub(crate) fn merge_list(&self, other: &Self) -> Option<Self> {
+        let is_new = |(id, time): &(&u128, &u64)| {
+            **time > self.pruned_until && self.expiry_times.get(id).is_none_or(|own| own < time)
+        };
+        let mut new_entries = other.expiry_times.iter().filter(is_new).peekable();
+        (new_entries.peek().is_some() || other.pruned_until > self.pruned_until).then(|| Self {
+            version: self.version,
+            expiry_times: self.expiry_times.iter().chain(new_entries).map(|(id, time)| (*id, *time)).collect(),
+            pruned_until: self.pruned_until.max(other.pruned_until),
+            has_uncommitted_entries: true,
+            unknown_fields: UnknownFields::default(),
+        })
+    }
+
+    /// Returns whether a change at the Unix time `now` would prune an entry.
+    pub fn has_expired_entry(&self, now: u64) -> bool {
+        self.expiry_times.values().any(|time| is_prunable(*time, now))
+    }
+
+    /// `expires_at` is the Unix time at which the token expires.
+    pub fn contains_token(&self, id: u128, expires_at: u64) -> bool {
+        expires_at <= self.pruned_until || self.expiry_times.contains_key(&id)
     }
 }
 
@@ -45,13 +92,30 @@ impl Revocations {
 mod tests {
     use super::*;
 
+    fn add_token(list: &Revocations, id: u128, expires_at: u64, now: u64) -> Option<Revocations> {
+        list.build_next_version(list, Some((id, expires_at)), now, 0).unwrap()
+    }
+
     #[test]
     fn prunes_an_entry_only_after_the_margin() {
-        let list = Revocations::default().add_token(1, 100, 0).unwrap().unwrap();
-        assert!(list.add_token(1, 100, 0).unwrap().is_none());
+        let list = add_token(&Revocations::default(), 1, 100, 0).unwrap();
+        assert!(add_token(&list, 1, 100, 0).is_none());
         for (now, expected) in [(100 + EXPIRY_MARGIN_SECONDS, true), (101 + EXPIRY_MARGIN_SECONDS, false)] {
-            let next = list.add_token(2, u64::MAX, now).unwrap().unwrap();
+            let next = add_token(&list, 2, u64::MAX, now).unwrap();
             assert_eq!((next.version, next.expiry_times.contains_key(&1)), (2, expected), "now={now}");
+            assert!(next.contains_token(1, 100) && !next.contains_token(3, 101), "now={now}");
+            assert!(next.merge_list(&list).is_none(), "now={now}");
         }
+    }
+
+    #[test]
+    fn commits_the_union_of_two_branches_once() {
+        let [left, right] = [1, 2].map(|id| add_token(&Revocations::default(), id, 100, 0).unwrap());
+        let adopted = left.merge_list(&right).unwrap();
+        assert!(adopted.has_uncommitted_entries);
+        let next = left.build_next_version(&adopted, None, 0, 50).unwrap().unwrap();
+        assert!(next.contains_token(1, 100) && next.contains_token(2, 100));
+        assert_eq!((next.version, next.has_uncommitted_entries), (51, false));
+        assert!(next.build_next_version(&adopted, None, 0, 50).unwrap().is_none());
     }
 }

@@ -57,6 +57,14 @@ impl State {
         map_version == self.get_map_version() && !nodes.is_subset(&self.declared_nodes)
     }
 
+    /// Returns the union of both lists under the higher version, or `None` if that is the own list.
+    fn merge_revocations(&self, list: &Arc<Revocations>) -> Option<Arc<Revocations>> {
+        match list.version > self.revocations.version {
+            true => Some(list.merge_list(&self.revocations).map_or_else(|| list.clone(), Arc::new)),
+            false => self.revocations.merge_list(list).map(Arc::new),
+        }
+    }
+
     /// Returns whether [`Self::handle_update`] would change anything.
     pub fn needs_update(&self, update: &StateUpdate) -> bool {
         // The first map comes with the revocations, so that the node never accepts a revoked token.
@@ -65,7 +73,7 @@ impl State {
         }
         !self.is_foreign_update(update)
             && (update.map.as_ref().is_some_and(|map| self.is_superseded_by(map))
-                || update.revocations.as_ref().is_some_and(|list| list.version > self.revocations.version)
+                || update.revocations.as_ref().is_some_and(|list| self.merge_revocations(list).is_some())
                 || self.lacks_declarations(update.declarations.0, &update.declarations.1))
     }
 
@@ -77,7 +85,7 @@ impl State {
             tracing::info!(version = map.version, "adopting a cluster map");
             self.adopt_map(node_id, map, random_id);
         }
-        if let Some(list) = update.revocations.filter(|list| list.version > self.revocations.version) {
+        if let Some(list) = update.revocations.and_then(|list| self.merge_revocations(&list)) {
             self.revocations = list;
         }
         if update.declarations.0 == self.get_map_version() {

@@ -39,6 +39,18 @@ pub struct UpdateRequest {
     /// The result of [`Self::build_transaction`], if the update may commit only as that transaction.
     /// Whoever knows it can learn the outcome from [`Replica::start_settlement`](crate::Replica::start_settlement).
     pub fixed_transaction: Option<Arc<Transaction>>,
+    /// Evaluated directly before a transaction is first sent. If it fails, the outcome is `Superseded`.
+    pub authorization: Option<Authorization>,
+}
+
+/// Returns whether the caller of an update may still write. It must not call into the replica.
+#[derive(Clone)]
+pub struct Authorization(pub Arc<dyn Fn() -> bool + Send + Sync>);
+
+impl std::fmt::Debug for Authorization {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("Authorization")
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -65,7 +77,8 @@ pub enum UpdateOutcome {
     Rejected(Vec<(usize, Rejection)>),
     /// Did not happen and never will: no majority answered in time, or other updates held it up.
     Refused,
-    /// Did not happen and never will: the fixed transaction is outdated, although the commands may still pass.
+    /// Did not happen and never will: the fixed transaction or the authorization is outdated, although
+    /// the commands may still pass.
     Superseded,
     /// May have happened, or may still happen.
     Unknown,

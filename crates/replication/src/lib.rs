@@ -39,7 +39,7 @@ mod transaction;
 mod weight;
 
 pub use ballot::{Ballot, BallotClock, Priority};
-pub use command::{Command, Guard, Rejection, UpdateOutcome, UpdateRequest};
+pub use command::{Authorization, Command, Guard, Rejection, UpdateOutcome, UpdateRequest};
 pub use divergence::Divergence;
 pub use host::{Cursor, FetchKind, FetchRequest, Host, Record, StoredState, Timestamp};
 pub use message::{Message, Vote};

@@ -1,20 +1,25 @@
-//! Ends a token's access at its expiry or revocation, also for a request that began earlier.
+//! Ends a token's access at its expiry, its revocation or the removal of its key, also for a request that began
+//! earlier.
 
-use refquorum_cluster::Error as ClusterError;
+use std::sync::Arc;
+
+use refquorum_cluster::{Error as ClusterError, TokenCheck};
+use refquorum_config::SIGNATURE_HEADER;
 
 use crate::call::{Call, parse_repository_name};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::node::Server;
 use crate::route::AdminRoute;
 use crate::token::Claims;
 
-/// Checks the token against this node's clock and revocation list. After a read, that list is current.
+/// Checks the token against this node's keys, clock and revocation list. After a read, that list is current.
 /// Only the node that the client called checks the expiry, so that it can proxy an upload that began in time.
-pub(crate) fn check_token(server: &Server, claims: &Claims, hop_count: u8) -> Result<()> {
-    if hop_count == 0 {
+pub(crate) fn check_token(server: &Server, claims: &Claims, checks_expiry: bool) -> Result<()> {
+    server.tokens.check_verifying_key(claims)?;
+    if checks_expiry {
         claims.check_expiry()?;
     }
-    match server.cluster.context.is_token_revoked(claims.get_id()) {
+    match server.cluster.context.is_token_revoked(claims.get_id(), claims.get_expiry_time()) {
         true => Err(ClusterError::RevokedToken.into()),
         false => Ok(()),
     }
@@ -23,15 +28,36 @@ pub(crate) fn check_token(server: &Server, claims: &Claims, hop_count: u8) -> Re
 impl Call<'_> {
     /// See [`check_token`].
     pub fn check_token(&self) -> Result<()> {
-        check_token(self.server, self.claims, self.hop_count)
+        check_token(self.server, self.claims, self.checks_expiry)
+    }
+
+    /// Returns [`Self::check_token`] for the cluster to call after each wait of a write.
+    pub fn build_token_check(&self) -> TokenCheck {
+        let (server, claims, checks_expiry) = (self.server.clone(), self.claims.clone(), self.checks_expiry);
+        Arc::new(move || {
+            check_token(&server, &claims, checks_expiry).map_err(|error| ClusterError::InvalidToken(error.to_string()))
+        })
+    }
+
+    /// Without a majority, this node may lack the revocation of the token. A destructive request that needs none
+    /// must therefore be signed with a token key, which no token reveals.
+    pub fn check_signature(&self) -> Result<()> {
+        let signature = self.head.headers.get(SIGNATURE_HEADER).and_then(|value| value.to_str().ok());
+        let result = match signature {
+            Some(signature) => self.server.tokens.verify_request(signature, self.head.uri.path(), &self.body),
+            None => Err("this request must be signed with a token key: pass --token-key-file".into()),
+        };
+        result.map_err(|reason| Error::from_forbidden(format_args!("header {SIGNATURE_HEADER}: {reason}")))
     }
 
     /// Asks a majority that `route` needs anyway whether the token is revoked.
     pub async fn confirm_admin_token(&self, route: AdminRoute<'_>) -> Result<()> {
         let name = match route {
-            // This reads the repository.
-            AdminRoute::IssueToken => return Ok(()),
-            // These must work without a majority.
+            // These open the repository, which reads it.
+            AdminRoute::IssueToken | AdminRoute::ListUnclonableRefs(_) | AdminRoute::CollectGarbage(_) => {
+                return Ok(());
+            }
+            // These must work without a majority. See `check_signature`.
             AdminRoute::DescribeCluster | AdminRoute::DeclareNodeLost(_) | AdminRoute::RecoverGroups => {
                 return Ok(());
             }
@@ -39,9 +65,7 @@ impl Call<'_> {
             | AdminRoute::UpdateRepository(name)
             | AdminRoute::DeleteRepository(name)
             | AdminRoute::UndeleteRepository(name)
-            | AdminRoute::RenameRepository(name)
-            | AdminRoute::ListUnclonableRefs(name)
-            | AdminRoute::CollectGarbage(name) => parse_repository_name(name).ok(),
+            | AdminRoute::RenameRepository(name) => parse_repository_name(name).ok(),
             AdminRoute::ListAllRepositories
             | AdminRoute::ListRepositories { .. }
             | AdminRoute::RevokeToken
@@ -54,6 +78,8 @@ impl Call<'_> {
             | AdminRoute::ResolveDivergence
             | AdminRoute::DeleteDedication(_) => None,
         };
-        Ok(self.server.cluster.repositories.check_token(name.as_ref(), self.claims.get_id()).await?)
+        let (id, expires_at) = (self.claims.get_id(), self.claims.get_expiry_time());
+        self.server.cluster.repositories.check_token(name.as_ref(), id, expires_at).await?;
+        self.check_token()
     }
 }

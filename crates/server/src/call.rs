@@ -55,6 +55,8 @@ pub(crate) struct Call<'a> {
     pub request_id: RequestId,
     /// The number of other nodes that the request has passed.
     pub hop_count: u8,
+    /// False on a node that a peer has called, and once the commands of a push have arrived.
+    pub checks_expiry: bool,
     /// The decompressed body. It is empty for a push, which reads its body itself.
     pub body: Bytes,
 }
@@ -69,21 +71,36 @@ pub(crate) fn parse_repository_name(component: &str) -> Result<RepositoryName> {
         .map_err(|error| Error::from_not_found("repository_not_found", error))
 }
 
+/// Returns a success or a rejection only if `repository` has its name. A cached name may belong to an earlier
+/// repository, with other settings and tokens, in which case this fails with `Moved`.
+pub(crate) async fn confirm_answer<T>(repository: &Repository, result: Result<T>) -> Result<T> {
+    if result.as_ref().err().is_none_or(Error::is_rejection) {
+        repository.confirm_root().await?;
+    }
+    result
+}
+
 impl Call<'_> {
-    /// Opens the local replica, if the token is valid for it.
+    /// Opens the local replica, and confirms with a majority that it has the name and that the token is valid.
     pub async fn open_repository(&self, name: &RepositoryName) -> Result<Repository> {
+        let repository = self.open_cached_repository(name).await?;
+        repository.confirm_root().await?;
+        self.check_token().map(|()| repository)
+    }
+
+    /// Opens the local replica that this node last knew under `name`, if the token is for it. Reads and updates
+    /// confirm the name themselves. Pass the result of the request to [`confirm_answer`].
+    pub async fn open_cached_repository(&self, name: &RepositoryName) -> Result<Repository> {
         let mut repository = self.server.cluster.repositories.open_repository(name, self.hop_count).await?;
-        repository.set_token_id(self.claims.get_id());
         if self.head.method == http::Method::POST {
+            repository.set_token_check(self.build_token_check());
             repository.set_write_prefixes(self.claims.get_write_scope().iterate_prefixes());
         }
         repository.set_proxied_write(self.head.extensions.get().copied());
-        if let Err(error) = self.claims.check_key(&repository.get_token_key()) {
-            // The cached name may belong to an earlier repository, in which case this fails with `Moved`.
-            Box::pin(repository.read_refs([])).await?;
-            return Err(error);
+        match self.claims.check_key(&repository.get_token_key()) {
+            Ok(()) => Ok(repository),
+            Err(error) => confirm_answer(&repository, Err(error)).await,
         }
-        Ok(repository)
     }
 
     pub fn parse_parameter<T: FromStr<Err: Display>>(&self, name: &str) -> Result<Option<T>> {
@@ -103,6 +120,14 @@ impl Call<'_> {
             true => Ok(limit),
             false => Err(Error::from_invalid(format_args!("limit={limit}, expected 1 to {max_limit}"))),
         }
+    }
+
+    /// Accepts only a body without fields.
+    pub async fn check_empty_body(&self) -> Result<()> {
+        #[derive(serde::Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct EmptyBody {}
+        self.parse_json::<Option<EmptyBody>>().await.map(drop)
     }
 
     /// An empty body counts as `{}`.

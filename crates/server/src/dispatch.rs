@@ -8,13 +8,14 @@ use http::header::{AUTHORIZATION, CONNECTION};
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Request, StatusCode};
 use refquorum_cluster::Error as ClusterError;
+use refquorum_git::upload_pack::ProtocolVersion;
 use refquorum_transport::Body;
 use refquorum_types::RepositoryName;
 
 use crate::access::check_token;
 use crate::api::{audit, cluster, commits, contents, divergences, openapi, refs, repositories, tokens};
 use crate::body::RequestBody;
-use crate::call::{Call, Origin, RequestId, parse_repository_name};
+use crate::call::{Call, Origin, RequestId, confirm_answer, parse_repository_name};
 use crate::error::{Error, Result};
 use crate::metrics::RouteClass;
 use crate::node::Server;
@@ -22,7 +23,7 @@ use crate::proxy::forward_route;
 use crate::read_batch::ReadBatch;
 use crate::response::{Response, TEXT_TYPE, build_error_response, build_ok_response};
 use crate::route::{API_PREFIX, AdminRoute, PublicRoute, RepositoryRoute, Route};
-use crate::smart_http::{advertisement, fetch, push};
+use crate::smart_http::{advertisement, fetch, get_protocol_version, push};
 
 pub(crate) const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-request-id");
 /// Names the node in its response to `/servingz`. `deploy/nginx.conf` routes by it.
@@ -82,10 +83,11 @@ async fn serve_route(
     request_id: RequestId,
 ) -> Result<Response> {
     let hop_count = if let Origin::Peer { hop_count } = origin { hop_count } else { 0 };
+    let checks_expiry = hop_count == 0;
     let authenticate = || {
         admit_request(server, route, origin)?;
         let claims = server.tokens.verify_header(head.headers.get(AUTHORIZATION))?;
-        check_token(server, &claims, hop_count).map(|()| claims)
+        check_token(server, &claims, checks_expiry).map(|()| claims)
     };
     let (claims, name) = match route {
         Route::Public(route) => return serve_public_route(server, route),
@@ -103,7 +105,7 @@ async fn serve_route(
     if let Origin::Client(connection) = origin {
         connection.classify_request(is_hot);
     }
-    let mut call = Call { server, head, claims: &claims, request_id, hop_count, body: Bytes::new() };
+    let mut call = Call { server, head, claims: &claims, request_id, hop_count, checks_expiry, body: Bytes::new() };
     if let (Route::Push(_), Some(name)) = (route, &name) {
         return Box::pin(push::serve_push(&call, name, body, origin)).await;
     }
@@ -116,13 +118,18 @@ async fn serve_route(
         }
         (result, _) => result?,
     };
+    if !route.has_body() && !call.body.is_empty() {
+        Box::pin(call.check_empty_body()).await?;
+    }
     if route.is_write() {
         call.check_token()?;
-        return serve_call(&call, route, name).await;
     }
-    // The barrier of the read has made the revocation list current. An error may reveal something too.
-    let result = serve_call(&call, route, name).await;
-    call.check_token().and(result)
+    match serve_call(&call, route, name).await {
+        // A write that may have had an effect keeps its outcome.
+        result if route.is_write() && !result.as_ref().is_err_and(Error::is_rejection) => result,
+        // The barrier of the request has made the revocation list current. An error may reveal something too.
+        result => call.check_token().and(result),
+    }
 }
 
 async fn serve_call(call: &Call<'_>, route: Route<'_>, name: Option<RepositoryName>) -> Result<Response> {
@@ -248,12 +255,20 @@ async fn serve_repository_route(
         true => ReadBatch::open_shared(call, name).await?,
         false => ReadBatch::open_alone(call, name).await?,
     };
-    match route {
+    let result = match route {
         RepositoryRoute::ReadRef { name } => refs::read_ref(call, repository, name).await,
         RepositoryRoute::UploadPack => fetch::serve_upload_pack(call, repository).await,
+        // This reveals only the object format, and the `ls-refs` that follows confirms the name.
+        RepositoryRoute::FetchDiscovery if get_protocol_version(call) == ProtocolVersion::V2 => {
+            return Ok(advertisement::advertise_capabilities(repository));
+        }
         RepositoryRoute::FetchDiscovery => Box::pin(advertisement::advertise_fetch(call, repository)).await,
         RepositoryRoute::PushDiscovery => Box::pin(advertisement::advertise_push(call, repository)).await,
         RepositoryRoute::Describe => Box::pin(repositories::describe_repository(repository)).await,
+        // Like the cluster status, this must show an operator why there is no majority.
+        RepositoryRoute::ListReplicas if call.claims.check_admin().is_ok() => {
+            return Box::pin(repositories::list_replicas(repository)).await;
+        }
         RepositoryRoute::ListReplicas => Box::pin(repositories::list_replicas(repository)).await,
         RepositoryRoute::ListRefs => Box::pin(refs::list_refs(call, repository)).await,
         RepositoryRoute::UpdateRefs => Box::pin(refs::update_refs(call, repository)).await,
@@ -263,10 +278,7 @@ async fn serve_repository_route(
         }
         RepositoryRoute::ReadTree { path } => Box::pin(contents::read_tree(call, repository, path)).await,
         RepositoryRoute::ReadFile { path } => Box::pin(contents::read_file(call, repository, path)).await,
-        RepositoryRoute::CreateCommit => {
-            // It reads receipts and trees before it writes.
-            Box::pin(repository.check_token()).await?;
-            Box::pin(commits::create_commit(call, repository)).await
-        }
-    }
+        RepositoryRoute::CreateCommit => Box::pin(commits::create_commit(call, repository)).await,
+    };
+    confirm_answer(repository, result).await
 }

@@ -118,7 +118,7 @@ impl Error {
             | ClusterError::Git(GitError::MemoryShortage { .. }) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "overloaded")
             }
-            ClusterError::RevokedToken => (StatusCode::UNAUTHORIZED, "unauthorized"),
+            ClusterError::RevokedToken | ClusterError::InvalidToken(_) => (StatusCode::UNAUTHORIZED, "unauthorized"),
             ClusterError::OutcomeUnknown(_) => (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown"),
             ClusterError::Git(GitError::MissingObject { .. }) => {
                 (StatusCode::UNPROCESSABLE_ENTITY, "missing_object")
@@ -164,6 +164,11 @@ impl Error {
             self,
             Self::Cluster(ClusterError::Git(GitError::Io(error))) if error.kind() == io::ErrorKind::BrokenPipe
         )
+    }
+
+    /// Returns whether the error says that the request is wrong, so that no repetition succeeds.
+    pub fn is_rejection(&self) -> bool {
+        self.classify_error().0.is_client_error()
     }
 
     pub fn is_outcome_unknown(&self) -> bool {

@@ -9,6 +9,7 @@ use hyper::body::Body as _;
 use refquorum_cluster::{
     Error as ClusterError, Forwarded, ProxiedWrite, ProxyHandler, ProxyLimit, UnclaimedWrite,
 };
+use refquorum_config::SIGNATURE_HEADER;
 use refquorum_transport::body::{box_body, create_full_body};
 use refquorum_transport::{Body, BoxFuture, ShortRequest};
 use refquorum_types::NodeId;
@@ -104,7 +105,7 @@ pub(crate) async fn forward_route(call: &Call<'_>, nodes: &[NodeId], route: Rout
         let mut request = Request::new(create_full_body(call.body.clone()));
         if is_ref_read(call, route) {
             request.extensions_mut().insert(ShortRequest);
-        } else if matches!(route, Route::Admin(_)) && route.is_write() && !call.head.method.is_safe() {
+        } else if matches!(route, Route::Admin(_)) && route.is_write() {
             request.extensions_mut().insert(UnclaimedWrite);
         }
         Ok(request)
@@ -134,7 +135,7 @@ pub(crate) async fn forward_call(
         let mut request = create_request()?;
         *request.method_mut() = call.head.method.clone();
         *request.uri_mut() = call.head.uri.path_and_query().cloned().map(Into::into).unwrap_or_default();
-        for name in [AUTHORIZATION, ACCEPT_ENCODING, GIT_PROTOCOL_HEADER] {
+        for name in [AUTHORIZATION, ACCEPT_ENCODING, GIT_PROTOCOL_HEADER, const { HeaderName::from_static(SIGNATURE_HEADER) }] {
             if let Some(value) = call.head.headers.get(&name) {
                 request.headers_mut().insert(name, value.clone());
             }

@@ -45,7 +45,7 @@ impl Deref for ReadBatch {
 impl ReadBatch {
     /// Opens a repository for a request whose reads are its own.
     pub async fn open_alone(call: &Call<'_>, name: &RepositoryName) -> Result<Arc<Self>> {
-        let repository = Box::pin(call.open_repository(name)).await?;
+        let repository = Box::pin(call.open_cached_repository(name)).await?;
         Ok(Arc::new(Self { repository, selectors: Mutex::new(None), result: SetOnce::new() }))
     }
 
@@ -53,6 +53,7 @@ impl ReadBatch {
     pub async fn open_shared(call: &Call<'_>, name: &RepositoryName) -> Result<Arc<Self>> {
         let is_joinable = |batch: &Arc<Self>| {
             call.claims.check_key(&batch.get_token_key()).is_ok()
+                && !batch.has_started_read()
                 && batch.get_hop_count() == call.hop_count
                 && batch
                     .selectors

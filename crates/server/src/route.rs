@@ -102,17 +102,19 @@ impl<'a> Route<'a> {
         }
     }
 
-    /// Returns whether a repeated request can have an effect that the first one did not have.
+    /// Returns whether the request can change stored state. It is then never repeated after an unknown outcome, and
+    /// its success is never replaced by an error.
     pub fn is_write(self) -> bool {
         match self {
             Self::Public(_) => false,
             Self::Admin(route) => !matches!(
                 route,
                 AdminRoute::IssueToken
+                    | AdminRoute::ListAllRepositories
                     | AdminRoute::ListRepositories { .. }
-                    | AdminRoute::CollectGarbage(_)
                     | AdminRoute::ListUnclonableRefs(_)
                     | AdminRoute::DescribeCluster
+                    | AdminRoute::ListDivergences
             ),
             Self::Repository(_, route) => {
                 matches!(route, RepositoryRoute::UpdateRefs | RepositoryRoute::CreateCommit)
@@ -127,7 +129,21 @@ impl<'a> Route<'a> {
             && !self.is_write()
     }
 
-    /// Rejects a query parameter that a JSON route does not have, so that a misspelled one is not ignored.
+    /// Returns whether the handler reads the body. A route that does not list itself here rejects one.
+    pub fn has_body(self) -> bool {
+        use {AdminRoute::*, RepositoryRoute::*};
+        matches!(
+            self,
+            Self::Push(_)
+                | Self::Repository(_, UploadPack | UpdateRefs | CreateCommit)
+                | Self::Admin(
+                    IssueToken | RevokeToken | CreateRepository(_) | UpdateRepository(_) | RenameRepository(_)
+                        | CollectGarbage(_) | DeclareNodeLost(_) | RecoverGroups | ResolveDivergence | CreateDedication(_)
+                )
+        )
+    }
+
+    /// Rejects a query parameter that a JSON route does not have or that is repeated, so that none is ignored.
     pub fn check_parameters(self, query: Option<&str>) -> Result<()> {
         use RepositoryRoute::*;
         let expected_names: &[&str] = match self {
@@ -148,8 +164,15 @@ impl<'a> Route<'a> {
             Self::Admin(_) | Self::Repository(..) => &[],
         };
         let mut pairs = query.into_iter().flat_map(|query| query.split('&')).filter(|pair| !pair.is_empty());
+        let mut seen_names = smallvec::SmallVec::<[&str; 2]>::new();
         pairs.try_for_each(|pair| match pair.split_once('=') {
-            Some((name, _)) if expected_names.contains(&name) => Ok(()),
+            Some((name, _)) if seen_names.contains(&name) => {
+                Err(Error::from_invalid(format_args!("query parameter {name} is repeated")))
+            }
+            Some((name, _)) if expected_names.contains(&name) => {
+                seen_names.push(name);
+                Ok(())
+            }
             parts => Err(Error::from_invalid(format_args!(
                 "unknown query parameter {:?}, expected NAME=VALUE with a name in {expected_names:?}",
                 redact_tokens(parts.map_or(pair, |(name, _)| name))

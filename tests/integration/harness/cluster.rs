@@ -110,6 +110,11 @@ impl TestCluster {
         expect_success(&mut self.create_admin_command(line))
     }
 
+    /// Returns an admin token other than that of the description.
+    pub fn sign_admin_token(&self) -> String {
+        expect_success(create_command(&["keys", "admin-token", "--file"]).arg(self.get_token_key_file()))
+    }
+
     pub fn kill_nodes(&self, node_names: &[&str]) {
         node_names.iter().for_each(|node_name| self.kill_node(node_name).unwrap());
     }

@@ -1,6 +1,7 @@
 //! Clusters, HTTP requests and Git clients for the tests.
 
 mod cluster;
+mod commits;
 mod deployment;
 mod git;
 mod http;
@@ -16,6 +17,7 @@ use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
 pub use cluster::{EAST_1, EAST_2, FAR_1, NODES, TestCluster, WEST_1, WEST_2};
+pub use commits::build_file_commit;
 pub use deployment::Deployment;
 pub use git::GitRepository;
 pub use http::Response;

@@ -168,6 +168,7 @@ impl Service for MembershipDriver {
         router.add_rpc::<administration::DescribeNode>(self);
         router.add_rpc::<founding::PromiseFounding>(self);
         router.add_rpc::<history_copy::ExportHistory>(self);
+        router.add_rpc::<revocation::ReadUnixTime>(self);
         router.add_rpc::<recovery::ListOccupancies>(self);
         router.add_rpc::<registration::RegisterNode>(self);
         router.add_rpc::<restart::AcceptRestart>(self);
@@ -200,6 +201,7 @@ impl MembershipDriver {
         self.context.spawn_task(self.clone().run_state_fetches());
         self.context.spawn_task(self.clone().run_state_offers());
         self.context.spawn_task(self.clone().run_register_polls());
+        self.context.spawn_task(self.clone().run_revocation_commits());
         self.context.spawn_task(self.clone().run_seat_tasks());
         self.context.spawn_task(self.clone().run_rebalancer());
     }

@@ -3,35 +3,84 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use refquorum_membership::{Revocations, View};
+use futures_util::future::join_all;
+use refquorum_membership::{Revocations, SYSTEM_GROUP, View};
 use refquorum_types::{GroupId, NodeId, QUORUM_SIZE};
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::synchronization::REVOCATION_REGISTER;
 use super::{Membership, MembershipDriver};
 use crate::replica_host::revocation::CONFIRMATION_LIFETIME;
+use crate::rpc::{Rpc, RpcResult, Service};
 use crate::{Error, NodeContext, Result};
 
 const MAJORITY_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const COMMIT_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Asks for the receiver's Unix time in seconds.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadUnixTime;
+
+impl Rpc for ReadUnixTime {
+    const PATH: &'static str = "/read-unix-time";
+    const TIMEOUT: Duration = Duration::from_millis(500);
+    type Service = MembershipDriver;
+    type Response = u64;
+
+    async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<u64> {
+        Ok(driver.get_unix_time())
+    }
+}
 
 impl MembershipDriver {
     /// Revokes the token `id`, which expires at the Unix time `expires_at`. After a success, no node serves a
     /// new request with it. After an unknown outcome, heartbeats may still spread the revocation.
     pub async fn revoke_token(self: &Arc<Self>, id: u128, expires_at: u64) -> Result<()> {
-        let now = self
-            .context
-            .get_system_time()
-            .duration_since(SystemTime::UNIX_EPOCH)
-            .unwrap_or_default()
-            .as_secs();
-        let add_token = |list: &Revocations| Ok(list.add_token(id, expires_at, now)?);
+        let version = self.commit_revocations(Some((id, expires_at))).await?;
+        self.wait_until_enforced(version).await
+    }
+
+    /// Commits the entries that this node has kept through a recovery which lost them.
+    pub(super) async fn run_revocation_commits(self: Arc<Self>) {
+        let membership = &self.context.membership;
+        let mut view_changes = membership.view_changes.subscribe();
+        loop {
+            view_changes.wait_for(|()| membership.view.load().state.revocations.has_uncommitted_entries).await.ok();
+            if let Err(error) = self.commit_revocations(None).await {
+                tracing::debug!(%error, "cannot commit the merged revocation list");
+            }
+            tokio::time::sleep(COMMIT_RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Adds this node's entries and `token` to the register, broadcasts the list, and returns its version.
+    async fn commit_revocations(self: &Arc<Self>, token: Option<(u128, u64)>) -> Result<u64> {
         let adopted = self.context.membership.view.load().state.revocations.clone();
+        let (now, bypass_version) = (self.read_pruning_time(&adopted).await, self.context.require_map()?.bypass_version);
+        let edit_list = |list: &Revocations| Ok(list.build_next_version(&adopted, token, now, bypass_version)?);
         let revocations =
-            self.update_system_register(REVOCATION_REGISTER, adopted, |list| list.version, add_token).await?;
+            self.update_system_register(REVOCATION_REGISTER, adopted.clone(), |list| list.version, edit_list).await?;
         let version = revocations.version;
         self.broadcast_update(None, Some(revocations)).await?;
-        self.wait_until_enforced(version).await
+        Ok(version)
+    }
+
+    fn get_unix_time(&self) -> u64 {
+        self.context.get_system_time().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
+    }
+
+    /// Returns a Unix time that the clocks of a majority of the system group have reached, or 0 if there is none
+    /// or `list` has nothing to prune.
+    async fn read_pruning_time(self: &Arc<Self>, list: &Revocations) -> u64 {
+        if !list.has_expired_entry(self.get_unix_time()) {
+            return 0;
+        }
+        let calls = self.context.list_coordinators(SYSTEM_GROUP).map(|node| self.call_node(node, ReadUnixTime));
+        let mut times: Vec<u64> = join_all(calls).await.into_iter().flatten().collect();
+        times.sort_unstable();
+        times.into_iter().nth_back(QUORUM_SIZE - 1).unwrap_or(0)
     }
 
     async fn wait_until_enforced(&self, version: u64) -> Result<()> {
@@ -97,7 +146,7 @@ impl Membership {
 
 impl NodeContext {
     /// Uses this node's list, which is current after a read.
-    pub fn is_token_revoked(&self, id: u128) -> bool {
-        self.membership.view.load().state.revocations.contains_token(id)
+    pub fn is_token_revoked(&self, id: u128, expires_at: u64) -> bool {
+        self.membership.view.load().state.revocations.contains_token(id, expires_at)
     }
 }

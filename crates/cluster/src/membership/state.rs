@@ -59,7 +59,7 @@ pub(super) fn load_state(storage: &Storage) -> io::Result<State> {
 /// Appends the differences of `new` from `old`. No prefix of the records lets the node vote wrongly.
 pub(super) fn append_changes(storage: &Storage, old: &State, new: &State) {
     let build_key = |group: &GroupId| [OCCUPANCY_KEY_PREFIX, &encode_value(group)].concat();
-    if new.revocations.version != old.revocations.version {
+    if !Arc::ptr_eq(&new.revocations, &old.revocations) {
         put_value(storage, REVOCATIONS_KEY, Some(&new.revocations));
     }
     if old.identity.is_registered && old.founding != Founding::Joined {

@@ -1,8 +1,9 @@
 //! Keeps a node that has missed a revocation from serving the token. See `journal/revocation.md`.
 //!
 //! An acknowledged revocation is durable on a majority of every group, and every frame carries the version of its
-//! sender's list. A barrier therefore reveals it. A write may have no barrier, so it relies on one of its group that
-//! began within [`CONFIRMATION_LIFETIME`], and a revocation that a node may have missed waits longer than that.
+//! sender's list. A barrier therefore reveals it, and every request has one. A write that waits after its barrier
+//! relies on one of its group that began within [`CONFIRMATION_LIFETIME`], and a revocation that a node may have
+//! missed waits longer than that.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -27,7 +28,7 @@ const ADOPTION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Times at which barriers of one group began, in milliseconds since the start of the node.
 #[derive(Default)]
-pub(super) struct Confirmation {
+pub(crate) struct Confirmation {
     /// [`CONFIRMATION_LIFETIME`] after the latest barrier whose revocations this node has adopted.
     valid_until: AtomicU64,
     /// The value of `valid_until` for which a renewal was last started.
@@ -54,6 +55,7 @@ impl RevocationTracker {
 pub(super) struct CheckToken {
     repository: RepositoryId,
     token_id: u128,
+    expires_at: u64,
 }
 
 impl Rpc for CheckToken {
@@ -62,8 +64,8 @@ impl Rpc for CheckToken {
     type Response = Result<bool, String>;
 
     async fn execute(self, replicas: &Arc<ReplicaHost>, _caller: NodeId) -> RpcResult<Self::Response> {
-        match replicas.confirm_revocations(&replicas.open_voting_replica(&self.repository).await?).await {
-            Ok(()) => Ok(Ok(replicas.context.is_token_revoked(self.token_id))),
+        match replicas.clone().renew_confirmation(replicas.open_voting_replica(&self.repository).await?).await {
+            Ok(()) => Ok(Ok(replicas.context.is_token_revoked(self.token_id, self.expires_at))),
             Err(ReadError::NotVoter) => Err(ReadError::NotVoter.into()),
             Err(error) => Ok(Err(error.to_string())),
         }
@@ -124,6 +126,12 @@ impl ReplicaHost {
         Ok(())
     }
 
+    /// Returns whether a peer has announced a list that may have been acknowledged without this node.
+    pub(crate) fn lacks_revocations(&self, confirmation: &Confirmation) -> bool {
+        self.revocations.announced_version.load(Acquire) > self.context.membership.get_revocation_version()
+            && Duration::from_millis(confirmation.valid_until.load(Acquire)) <= self.context.started_at.elapsed()
+    }
+
     /// Reads a name that no update overlaps, so that the read waits for its barrier only.
     async fn renew_confirmation(self: Arc<Self>, handle: Arc<ReplicaHandle>) -> Result<(), ReadError> {
         let selectors = smallvec![select_register(&RefName::from_trusted("confirmation"))];
@@ -136,8 +144,9 @@ impl ReplicaHost {
         self: &Arc<Self>,
         repository: RepositoryId,
         token_id: u128,
+        expires_at: u64,
     ) -> Result<()> {
-        match self.call_coordinator(repository.group, CheckToken { repository, token_id }).await? {
+        match self.call_coordinator(repository.group, CheckToken { repository, token_id, expires_at }).await? {
             true => Err(Error::RevokedToken),
             false => Ok(()),
         }

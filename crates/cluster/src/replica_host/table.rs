@@ -45,7 +45,7 @@ pub(crate) struct ReplicaHandle {
     /// Known once a client has opened the repository on this node.
     pub default_branch: OnceLock<RefName>,
     pub caller_cache: OnceLock<Box<dyn Any + Send + Sync>>,
-    pub(super) confirmation: Arc<Confirmation>,
+    pub(crate) confirmation: Arc<Confirmation>,
     pub(super) queue: SpinningMutex<EventQueue>,
     pub(super) send_queues: Arc<SendQueues>,
     pub(super) view: RwLock<ReplicaView>,

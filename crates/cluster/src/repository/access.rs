@@ -1,36 +1,44 @@
-//! Checks for revocations where no read of the request does.
+//! Checks a token where no read of the request does, and again after the waits of a write.
 
-use refquorum_replication::ReadError;
+use std::sync::Arc;
+
+use refquorum_replication::{Authorization, ReadError};
 use refquorum_types::{RepositoryId, RepositoryName};
 
 use super::{Repositories, Repository};
 use crate::{Error, Result};
 
+/// Fails if the token of a request is invalid by this node's keys, clock and revocation list.
+pub type TokenCheck = Arc<dyn Fn() -> Result<()> + Send + Sync>;
+
 impl Repositories {
     /// Fails if a revocation of the token was acknowledged before the call. It needs a majority of the group of
     /// `name`, or without a name, of the system group.
-    pub async fn check_token(&self, name: Option<&RepositoryName>, token_id: u128) -> Result<()> {
+    pub async fn check_token(&self, name: Option<&RepositoryName>, token_id: u128, expires_at: u64) -> Result<()> {
         let repository = name.map_or(Ok(RepositoryId::SYSTEM), |name| self.get_catalog_id(name))?;
-        self.replicas.check_token(repository, token_id).await
+        self.replicas.check_token(repository, token_id, expires_at).await
     }
 }
 
 impl Repository {
-    /// Makes updates and long polls fail once a revocation of the token is acknowledged.
-    pub fn set_token_id(&mut self, token_id: u128) {
-        self.token_id = Some(token_id);
+    /// Makes updates fail if `check` does before they are proposed.
+    pub fn set_token_check(&mut self, check: TokenCheck) {
+        self.token_check = Some(check);
     }
 
-    /// Returns once this node's revocation list is current, and fails if it has the token.
-    pub async fn check_token(&self) -> Result<()> {
-        let Repositories { context, replicas, .. } = &*self.repositories;
-        match replicas.confirm_revocations(&self.handle).await {
-            Ok(()) if self.token_id.is_some_and(|id| context.is_token_revoked(id)) => {
-                Err(Error::RevokedToken)
-            }
-            Ok(()) => Ok(()),
+    /// Returns once this node's revocation list is current, and fails if the token is invalid.
+    pub(super) async fn check_token(&self) -> Result<()> {
+        match self.repositories.replicas.confirm_revocations(&self.handle).await {
+            Ok(()) => self.token_check.as_ref().map_or(Ok(()), |check| check()),
             Err(ReadError::NotVoter) => Err(Error::Moved),
             Err(error) => Err(Error::NoQuorum(error.to_string())),
         }
+    }
+
+    /// Repeats the check after the replica's own waits for a lock and a ballot.
+    pub(super) fn build_authorization(&self) -> Option<Authorization> {
+        let (check, replicas) = (self.token_check.clone()?, self.repositories.replicas.clone());
+        let confirmation = self.handle.confirmation.clone();
+        Some(Authorization(Arc::new(move || !replicas.lacks_revocations(&confirmation) && check().is_ok())))
     }
 }

@@ -53,9 +53,9 @@ impl Repository {
     /// Removes this replica's unreachable objects, frees their space and returns their count. Values that a
     /// ref had within `retention`, by default the configured one, count as reachable.
     pub async fn collect_garbage(&self, retention: Option<Duration>) -> Result<u64> {
-        self.purge_history(retention).await?;
         self.run_read([crate::Selector::Prefix("".into())].into_iter().collect(), &[], ReadOptions::WAITING)
             .await?;
+        self.purge_history(retention).await?;
         let retention = retention.unwrap_or(self.repositories.context.config.retention);
         Ok(self
             .repositories

@@ -19,6 +19,7 @@ mod snapshot;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+pub use self::access::TokenCheck;
 pub use self::audit::UnclonableRef;
 use self::catalog::NameCache;
 pub use self::catalog::{MutableSettings, PurgeScope, RepositorySettings};

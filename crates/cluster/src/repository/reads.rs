@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use refquorum_git::ObjectReader;
@@ -14,12 +15,19 @@ use super::Repositories;
 use super::catalog::{CatalogEntry, ROOT_NAME};
 use crate::replica_host::register::select_register;
 use crate::replica_host::{Event, ReadOptions, ReplicaHandle};
-use crate::{Error, ProxiedWrite, RefSnapshot, Result};
+use crate::{Error, ProxiedWrite, RefSnapshot, Result, TokenCheck};
 
 /// A push advertisement prepares ballots for at most this many scopes.
 const MAX_PREPARED_SCOPE_COUNT: usize = 2;
 /// A scope with more registers is probably shared by many writers, whose ballots a Prepare would void.
 const MAX_PREPARED_REGISTER_COUNT: usize = 64;
+
+/// The reads through one opened [`Repository`] and its clones. Each read checks the root.
+#[derive(Default)]
+pub(crate) struct RootCheck {
+    has_started: AtomicBool,
+    has_passed: AtomicBool,
+}
 
 /// The local replica of a repository, opened for one request. Cloning it is cheap.
 #[derive(Clone)]
@@ -29,7 +37,8 @@ pub struct Repository {
     pub(crate) entry: Arc<CatalogEntry>,
     pub(crate) hop_count: u8,
     pub(crate) proxied_write: Option<ProxiedWrite>,
-    pub(crate) token_id: Option<u128>,
+    pub(crate) token_check: Option<TokenCheck>,
+    pub(crate) root_check: Arc<RootCheck>,
     /// See [`Self::set_write_prefixes`].
     pub(crate) limited_prefixes: smallvec::SmallVec<[Arc<str>; 1]>,
     /// Set by [`Self::confirm_all_refs`].
@@ -123,6 +132,20 @@ impl Repository {
         if self.entry.is_valid(root) { Ok(()) } else { Err(Error::Moved) }
     }
 
+    /// Returns once a read that began after the opening has shown that the name, which may have come from a cache,
+    /// leads to this repository. That read has also made the revocation list current.
+    pub async fn confirm_root(&self) -> Result<()> {
+        if !self.root_check.has_passed.load(Ordering::Acquire) {
+            Box::pin(self.read_refs([])).await?;
+        }
+        Ok(())
+    }
+
+    /// Once this is true, [`Self::confirm_root`] proves nothing to a request that arrives later.
+    pub fn has_started_read(&self) -> bool {
+        self.root_check.has_started.load(Ordering::Acquire)
+    }
+
     /// Returns a snapshot in which the selected refs are at least as new as every update that was
     /// acknowledged before the call. With no selector, it only proves that the repository exists.
     pub async fn read_refs(&self, selectors: impl IntoIterator<Item = Selector>) -> Result<RefSnapshot> {
@@ -183,8 +206,13 @@ impl Repository {
             )
         };
         let holds = scopes.iter().filter(|scope| self.is_private_scope(scope)).map(hold_ballot).collect();
+        self.root_check.has_started.store(true, Ordering::Release);
         match self.repositories.replicas.read_registers(&self.handle, selectors, options, holds).await {
-            Ok(registers) => self.check_root(&registers).map(|()| RefSnapshot(registers)),
+            Ok(registers) => {
+                self.check_root(&registers)?;
+                self.root_check.has_passed.store(true, Ordering::Release);
+                Ok(RefSnapshot(registers))
+            }
             Err(ReadError::Lagging | ReadError::NotVoter) if !options.waits_while_lagging => {
                 Err(Error::Elsewhere(self.list_proxy_targets()))
             }
@@ -234,14 +262,16 @@ impl Repository {
                 tokio::time::timeout_at(deadline, change).await.ok();
             }
             // Local registers hold only committed values. One that is newer than the result of the read
-            // was therefore current at some time during this call, and needs no second barrier.
+            // was therefore current at some time during this call.
             let local = self.get_local_refs();
             let target = local.get_ref(name.as_str());
             if local.0.get_version(name.as_str()) > version
                 && target.map(|target| target.oid) != known_oid
                 && self.check_root(&local.0).is_ok()
             {
-                return self.check_token().await.map(|()| target);
+                drop(local);
+                // The barrier reveals the revocations that were acknowledged during the wait.
+                return self.read_refs([]).await.map(|_| target);
             }
         }
     }

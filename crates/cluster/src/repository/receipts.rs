@@ -2,6 +2,7 @@
 //!
 //! Each ref has one internal register with its newest receipts. It is written in the same transaction as
 //! the ref, so of two updates with one request digest at most one commits, whatever value the ref has.
+//! The transaction that evicts a receipt from that register writes it to a register of its own.
 
 use std::time::{Duration, SystemTime};
 
@@ -58,6 +59,10 @@ fn build_register_name(ref_name: &RefName) -> RefName {
     RefName::from_trusted(&(build_register_prefix(ref_name.as_str()) + ":"))
 }
 
+fn build_overflow_name(register_name: &RefName, digest: RequestDigest) -> RefName {
+    RefName::from_trusted(&format!("{register_name}{:032x}", u128::from_be_bytes(digest.0)))
+}
+
 /// Returns the name under which version 0.1.0 stored the receipts. That register is only read and deleted.
 fn build_hashed_name(ref_name: &RefName) -> RefName {
     let digest = u128::from_be_bytes(RequestDigest::from_bytes(ref_name.as_str().as_bytes()).0);
@@ -70,9 +75,17 @@ fn decode_receipts(value: Option<&Value>) -> Result<Vec<Receipt>> {
 }
 
 fn find_receipt(registers: &Registers, ref_name: &RefName, digest: RequestDigest) -> Result<Option<Receipt>> {
-    let decode_register = |name: RefName| decode_receipts(registers.get_value(name.as_str()));
-    let receipts =
-        [decode_register(build_register_name(ref_name))?, decode_register(build_hashed_name(ref_name))?];
+    // No request can have moved such a ref, although version 0.2.0 stored a receipt for it.
+    if ref_name.check_clonable().is_err() {
+        return Ok(None);
+    }
+    let decode_register = |name: &RefName| decode_receipts(registers.get_value(name.as_str()));
+    let name = build_register_name(ref_name);
+    let receipts = [
+        decode_register(&name)?,
+        decode_register(&build_overflow_name(&name, digest))?,
+        decode_register(&build_hashed_name(ref_name))?,
+    ];
     Ok(receipts.into_iter().flatten().find(|receipt| receipt.digest == digest))
 }
 
@@ -98,8 +111,8 @@ fn iterate_registers<'a>(
     following.chain(preceding).filter_map(|(name, register)| Some((name, register.value.as_ref()?)))
 }
 
-/// Returns the commands that add `receipt` to the register `name`, whose value is `expected`. A creation also
-/// deletes the expired ones among the first of `other_registers`.
+/// Returns the commands that add `receipt` to the register `name`, whose value is `expected`. If they create a
+/// register, they also delete the expired ones among the first of `other_registers`.
 fn build_commands<'a>(
     name: &RefName,
     expected: Option<&Value>,
@@ -109,13 +122,17 @@ fn build_commands<'a>(
     let (mut commands, mut receipts) = (Vec::new(), vec![receipt]);
     if let Some(data) = expected.and_then(Value::get_data) {
         receipts.extend(decode_for_update::<Vec<Receipt>>(data)?);
-    } else {
-        for (name, value) in other_registers.take(SWEPT_REGISTER_COUNT) {
+    }
+    receipts.retain(|other| !other.is_expired(receipt.time));
+    for evicted in receipts.split_off(receipts.len().min(MAX_RECEIPTS_PER_REF)) {
+        let new = Some(Value::Data(encode_value(&vec![evicted]).into()));
+        commands.push(Command { name: build_overflow_name(name, evicted.digest), expected: None, new });
+    }
+    if expected.is_none() || !commands.is_empty() {
+        for (name, value) in other_registers.filter(|(other, _)| *other != name).take(SWEPT_REGISTER_COUNT) {
             commands.extend(build_expiry_command(name, value, receipt.time)?);
         }
     }
-    receipts.retain(|other| !other.is_expired(receipt.time));
-    receipts.truncate(MAX_RECEIPTS_PER_REF);
     commands.push(Command {
         name: name.clone(),
         expected: expected.cloned(),
@@ -193,7 +210,9 @@ mod tests {
         let digest = RequestDigest::from_bytes(&request.to_le_bytes());
         let receipt =
             Receipt { digest, oid, tree: oid, time: SystemTime::UNIX_EPOCH + Duration::from_hours(hours) };
-        if decode_receipts(registers.get(&name)).unwrap().iter().any(|other| other.digest == digest) {
+        if registers.contains_key(&build_overflow_name(&name, digest))
+            || decode_receipts(registers.get(&name)).unwrap().iter().any(|other| other.digest == digest)
+        {
             return false;
         }
         let commands = build_commands(&name, registers.get(&name), registers.iter(), receipt).unwrap();
@@ -216,11 +235,11 @@ mod tests {
     }
 
     #[test]
-    fn keeps_the_newest_receipts_until_they_expire() {
+    fn keeps_all_receipts_until_they_expire() {
         let registers = &mut BTreeMap::new();
         assert!((0..=MAX_RECEIPTS_PER_REF).all(|request| add_receipt(registers, "c", request, 0)));
         assert!(!add_receipt(registers, "c", 1, 0));
-        assert!(add_receipt(registers, "c", 0, 0));
+        assert!(!add_receipt(registers, "c", 0, 0));
 
         assert!(add_receipt(registers, "b", 0, 23));
         assert!(!add_receipt(registers, "c", 0, 23));
@@ -281,6 +300,19 @@ mod tests {
                 expected,
                 "index={index}"
             );
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn ignores_a_stored_receipt_of_a_disallowed_name() {
+        let nodes = TestNode::start_cluster().await;
+        let repository = create_repository(&nodes[0]).await;
+        for (name, expected) in [("refs/heads/a", true), ("refs/heads/HEAD", false)] {
+            let name = RefName::from_trusted(name);
+            let command = build_creation(build_register_name(&name), 1, SystemTime::now());
+            run_command(&repository, command, None).await.unwrap();
+            let receipt = repository.find_local_receipt(&name, RequestDigest([0; 16])).unwrap();
+            assert_eq!(receipt.is_some(), expected, "name={name}");
         }
     }
 

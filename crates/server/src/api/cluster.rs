@@ -70,11 +70,13 @@ pub(crate) async fn replace_node(call: &Call<'_>, node: &str) -> Result<Response
 }
 
 /// Let rebooted nodes merge without an unreachable node, and mark it dead. No acknowledged update is lost if at most
-/// two members of each group are declared lost, empty or restored from an older image. Needs an admin token.
+/// two members of each group are declared lost, empty or restored from an older image. Needs an admin token
+/// and the header `Refquorum-Signature`.
 #[utoipa::path(post, path = "/cluster/nodes/{node}/declare-lost", request_body = LossDeclaration, responses(
     (status = 200, description = "The merges continue in the background", body = MapChange),
 ))]
 pub(crate) async fn declare_node_lost(call: &Call<'_>, node: &str) -> Result<Response> {
+    call.check_signature()?;
     let LossDeclaration { accept_data_loss } = call.parse_json().await?;
     Ok(build_change_response(call.server.cluster.membership.declare_node_lost(node, accept_data_loss).await?))
 }
@@ -96,12 +98,15 @@ pub(crate) async fn remove_node(call: &Call<'_>, node: &str) -> Result<Response>
 }
 
 /// Restart the groups that have fewer than three intact replicas from the remaining data. Acknowledged updates
-/// may be lost. Needs an admin token.
+/// may be lost. Needs an admin token, and with `accept_data_loss` the header `Refquorum-Signature`.
 #[utoipa::path(post, path = "/cluster/recover", request_body = RecoveryRequest, responses(
     (status = 200, description = "The affected `groups`, and the `map_version` if they were restarted", body = Object),
 ))]
 pub(crate) async fn recover_groups(call: &Call<'_>) -> Result<Response> {
     let request = call.parse_json::<RecoveryRequest>().await?;
+    if request.accept_data_loss {
+        call.check_signature()?;
+    }
     let report =
         call.server.cluster.membership.recover_groups(&request.lost_nodes, request.accept_data_loss).await?;
     Ok(build_json_response(StatusCode::OK, &report))

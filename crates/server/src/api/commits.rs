@@ -1,35 +1,30 @@
 //! Creates a commit from file changes, and moves a branch to it.
 //!
 //! A request with an idempotency key stores a [`Receipt`] with its update, from which a retry is answered.
-//! The key is also a trailer of the message, so a retry without a receipt can find the commit on the branch.
 
-use std::collections::{HashSet, VecDeque};
 use std::time::SystemTime;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use http::StatusCode;
-use refquorum_cluster::{Error as ClusterError, Receipt, RefError, RefUpdate, Repository, RequestDigest};
-use refquorum_git::object::{Commit, FileMode, Signature};
+use refquorum_cluster::{Error as ClusterError, Receipt, RefUpdate, Repository, RequestDigest};
+use refquorum_git::object::{FileMode, Signature};
 use refquorum_git::{
-    BuiltCommit, CommitRequest, FileChange, ObjectKind, ObjectReader, PackData, ShortagePolicy, build_commit,
+    BuiltCommit, CommitRequest, FileChange, ObjectReader, PackData, ShortagePolicy, build_commit,
 };
 use refquorum_types::{ObjectId, RefName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::contents::{load_commit, pin_object};
+use super::contents::pin_object;
 use super::refs::apply_transaction;
-use super::{confirm_error, parse_oid_field, parse_ref_name};
+use super::{parse_oid_field, parse_ref_name};
 use crate::call::Call;
 use crate::error::{Error, Result};
 use crate::response::{Response, build_json_response};
 use crate::token::get_unix_milliseconds;
 
 const MAX_KEY_LENGTH: usize = 128;
-/// A retry starts from this many recent values of the branch, and reads at most this many commits.
-const SEARCHED_CHANGE_COUNT: usize = 250;
-const SEARCHED_COMMIT_COUNT: usize = 10_000;
 
 #[derive(Deserialize, Serialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -158,6 +153,7 @@ pub(crate) async fn create_commit(call: &Call<'_>, repository: &Repository) -> R
         Err(error) => match digest.map(|digest| repository.find_local_receipt(&name, digest)).transpose()? {
             Some(Some(receipt)) => {
                 repository.read_refs([]).await?;
+                call.check_token()?;
                 (StatusCode::OK, receipt.oid, receipt.tree)
             }
             _ => return Err(error),
@@ -177,11 +173,8 @@ async fn apply_request(
     let parse_field = |field, value: &Option<String>| {
         parse_oid_field(repository.get_object_format(), field, value.as_deref())
     };
-    let (old_oid, parent) =
-        match (parse_field("old_oid", &request.old_oid), parse_field("parent_oid", &request.parent_oid)) {
-            (Ok(old_oid), Ok(parent)) => (old_oid, parent.or(old_oid)),
-            (Err(error), _) | (_, Err(error)) => return Err(confirm_error(repository, error).await),
-        };
+    let old_oid = parse_field("old_oid", &request.old_oid)?;
+    let parent = parse_field("parent_oid", &request.parent_oid)?.or(old_oid);
     repository.check_current()?;
     let _pin = match parent {
         Some(oid) => {
@@ -195,81 +188,17 @@ async fn apply_request(
     let build_pack = move || {
         let reader = task_repository.get_reader().with_reservation(&reservation);
         let request = request.into_commit_request(reader, parent)?;
-        Ok((build_commit(&reader, &request)?, request))
+        Ok(build_commit(&reader, &request)?)
     };
-    let (BuiltCommit { oid, tree, pack }, request) =
-        match call.server.blocking_tasks.run_task(build_pack).await {
-            Ok(built) => built,
-            Err(error) => return Err(confirm_error(repository, error).await),
-        };
+    let BuiltCommit { oid, tree, pack } = call.server.blocking_tasks.run_task(build_pack).await?;
     let update = RefUpdate { name: name.clone(), old_oid, new_oid: Some(oid) };
     let Some(digest) = digest else {
         apply_transaction(repository, &[update], Some(PackData::Memory(pack))).await?;
         return Ok((StatusCode::CREATED, oid, tree));
     };
     let receipt = Receipt { digest, oid, tree, time: SystemTime::now() };
-    let Err(error) = repository.update_ref_once(&update, pack, receipt).await? else {
-        return Ok((StatusCode::CREATED, oid, tree));
-    };
-    if matches!(error, RefError::Stale { .. })
-        && repository.find_local_receipt(name, digest)?.is_none()
-        && let Some(earlier_oid) = find_earlier_commit(call, repository, name, request, tree).await?
-    {
-        return Ok((StatusCode::OK, earlier_oid, tree));
+    match repository.update_ref_once(&update, pack, receipt).await? {
+        Ok(()) => Ok((StatusCode::CREATED, oid, tree)),
+        Err(error) => Err(Error::from_ref_error(name, &error)),
     }
-    Err(Error::from_ref_error(name, &error))
-}
-
-/// Looks for a commit that differs from `request` only in its time, and that the ref has pointed to.
-/// The rejection of the update followed a read of the ref, so the local replica has that commit.
-async fn find_earlier_commit(
-    call: &Call<'_>,
-    repository: &Repository,
-    name: &RefName,
-    request: CommitRequest,
-    tree: ObjectId,
-) -> Result<Option<ObjectId>> {
-    // The history finds a commit that a forced update has since removed from the branch.
-    let mut starts = repository.list_local_history(name, SEARCHED_CHANGE_COUNT).await?;
-    let (pin, repository) = (repository.pin_objects(starts.clone()).await?, repository.clone());
-    starts.retain(|oid| !pin.get_missing().contains(oid));
-    let reservation = call.server.budgets.request_memory.create_reservation(ShortagePolicy::WaitOrFail);
-    let search_commits = move || {
-        let _pin = pin;
-        search_first_parents(
-            repository.get_reader().with_reservation(&reservation),
-            starts.into(),
-            &request,
-            tree,
-        )
-    };
-    call.server.blocking_tasks.run_task(search_commits).await
-}
-
-/// Searches breadth first from the commits in `queue`, and not below the parent of `request`.
-fn search_first_parents(
-    reader: ObjectReader<'_>,
-    mut queue: VecDeque<ObjectId>,
-    request: &CommitRequest,
-    tree: ObjectId,
-) -> Result<Option<ObjectId>> {
-    let is_same_identity = |header: &[u8], Signature { name, email, .. }: &Signature| {
-        header.starts_with(format!("{name} <{email}> ").as_bytes())
-    };
-    let mut visited_oids: HashSet<_> = request.parent.into_iter().collect();
-    while let Some(oid) = queue.pop_front().filter(|_| visited_oids.len() < SEARCHED_COMMIT_COUNT) {
-        let is_commit = || Ok::<_, Error>(reader.peel_object(&oid)?.0 == ObjectKind::Commit);
-        let is_match = |commit: Commit<'_>| {
-            queue.extend(commit.parents.first());
-            commit.tree == tree
-                && commit.parents[..] == *request.parent.as_slice()
-                && commit.get_message() == request.message.as_bytes()
-                && is_same_identity(commit.author, &request.author)
-                && is_same_identity(commit.committer, &request.committer)
-        };
-        if visited_oids.insert(oid) && is_commit()? && load_commit(reader, oid, is_match)? {
-            return Ok(Some(oid));
-        }
-    }
-    Ok(None)
 }

@@ -9,7 +9,6 @@ use refquorum_types::{ObjectId, RefName};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::confirm_error;
 use super::refs::build_missing_ref_error;
 use crate::call::{Call, decode_component};
 use crate::error::{Error, Result};
@@ -57,7 +56,7 @@ async fn resolve_revision(repository: &Repository, revision: &str) -> Result<(Ob
         Err(_) if *revision == *b"HEAD" => repository.get_default_branch().clone(),
         Err(error) => {
             let message = format!("revision={:?}, expected HEAD, a full ref name or a full oid", error.name);
-            return Err(confirm_error(repository, Error::from_invalid(message)).await);
+            return Err(Error::from_invalid(message));
         }
     };
     pin_ref(repository, &name).await?.ok_or_else(|| build_missing_ref_error(&name))
@@ -124,7 +123,7 @@ fn get_entry_type(mode: FileMode) -> &'static str {
 }
 
 /// Passes the parsed commit `oid` to `extract_fields`.
-pub(super) fn load_commit<T>(
+fn load_commit<T>(
     reader: ObjectReader<'_>,
     oid: ObjectId,
     extract_fields: impl FnOnce(Commit<'_>) -> T,

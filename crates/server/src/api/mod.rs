@@ -12,7 +12,6 @@ pub(crate) mod refs;
 pub(crate) mod repositories;
 pub(crate) mod tokens;
 
-use refquorum_cluster::Repository;
 use refquorum_git::object::parse_oid;
 use refquorum_types::{ObjectFormat, ObjectId, RefName};
 
@@ -40,10 +39,4 @@ fn parse_oid_field(format: ObjectFormat, field: &str, value: Option<&str>) -> Re
         })
     };
     value.map(parse_value).transpose()
-}
-
-/// Returns `error` only if the repository still exists. The local replica may belong to an earlier
-/// repository with the same name and another object format.
-async fn confirm_error(repository: &Repository, error: Error) -> Error {
-    Box::pin(repository.read_refs([])).await.map_or_else(Error::from, |_| error)
 }

@@ -9,7 +9,7 @@ use refquorum_types::{ObjectId, RefName, RefTarget};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{confirm_error, parse_oid_field, parse_ref_name};
+use super::{parse_oid_field, parse_ref_name};
 use crate::call::{Call, decode_component};
 use crate::error::{Error, Result};
 use crate::listing::{LineFormat, ListingWriter, encode_json_ref};
@@ -38,11 +38,8 @@ pub(super) fn build_missing_ref_error(name: &RefName) -> Error {
     Error::from_not_found("ref_not_found", format_args!("ref {name} not found"))
 }
 
-async fn parse_ref_path(repository: &Repository, component: &str) -> Result<RefName> {
-    match RefName::parse_bytes(&decode_component(component)) {
-        Ok(name) => Ok(name),
-        Err(error) => Err(confirm_error(repository, Error::from_not_found("ref_not_found", error)).await),
-    }
+fn parse_ref_path(component: &str) -> Result<RefName> {
+    RefName::parse_bytes(&decode_component(component)).map_err(|error| Error::from_not_found("ref_not_found", error))
 }
 
 /// Read a ref, or wait until it changes.
@@ -51,7 +48,7 @@ async fn parse_ref_path(repository: &Repository, component: &str) -> Result<RefN
     ("known_oid" = Option<String>, Query, description = "Without it, `wait_seconds` waits while the ref is absent"),
 ), responses((status = 200, description = "The current value", body = Ref)))]
 pub(crate) async fn read_ref(call: &Call<'_>, repository: &ReadBatch, name: &str) -> Result<Response> {
-    let name = parse_ref_path(repository, name).await?;
+    let name = parse_ref_path(name)?;
     let target = match call.parse_parameter("wait_seconds")? {
         None if call.parse_parameter::<String>("known_oid")?.is_some() => {
             return Err(Error::from_invalid("query parameter known_oid needs wait_seconds"));
@@ -145,11 +142,10 @@ pub(crate) async fn update_refs(call: &Call<'_>, repository: &Repository) -> Res
         })
     };
     let parse_updates = move || request.updates.iter().map(parse_update).collect::<Result<Vec<_>>>();
-    let updates = match call.server.blocking_tasks.run_sized_task(call.body.len(), parse_updates).await {
-        Ok(updates) if updates.is_empty() => return Err(Error::from_invalid("updates is empty")),
-        Ok(updates) => updates,
-        Err(error) => return Err(confirm_error(repository, error).await),
-    };
+    let updates = call.server.blocking_tasks.run_sized_task(call.body.len(), parse_updates).await?;
+    if updates.is_empty() {
+        return Err(Error::from_invalid("updates is empty"));
+    }
     repository.check_current()?;
     apply_transaction(repository, &updates, None).await?;
     Ok(build_transaction_response(updates.len()))
@@ -197,7 +193,7 @@ struct RefChange {
 ), responses((status = 200, description = "The changes", body = RefHistory)))]
 pub(crate) async fn list_history(call: &Call<'_>, repository: &Repository, name: &str) -> Result<Response> {
     let limit = call.parse_limit(DEFAULT_HISTORY_LENGTH, MAX_HISTORY_LENGTH)?;
-    let (name, cursor) = (parse_ref_path(repository, name).await?, call.parse_parameter("cursor")?);
+    let (name, cursor) = (parse_ref_path(name)?, call.parse_parameter("cursor")?);
     let page = repository.list_history(&name, cursor, limit).await?;
     let format_oid = |oid: Option<ObjectId>| oid.map(|oid| oid.to_string());
     let convert_entry = |entry: refquorum_cluster::RefChange| RefChange {

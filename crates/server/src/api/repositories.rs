@@ -241,7 +241,7 @@ struct Replica {
     ref_digest: Option<String>,
 }
 
-/// Report the state of each replica. Needs no majority.
+/// Report the state of each replica. With an admin token, it needs no majority.
 #[utoipa::path(get, path = "/repos/{owner}/{name}/replicas", responses(
     (status = 200, description = "The replicas", body = ReplicaList),
 ))]

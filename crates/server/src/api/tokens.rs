@@ -11,7 +11,7 @@ use super::parse_oid_field;
 use crate::call::Call;
 use crate::error::{Error, Result};
 use crate::response::{Response, build_empty_response, build_json_response};
-use crate::token::{Claims, Grant, RefPattern, WriteScope, get_unix_milliseconds};
+use crate::token::{Claims, Grant, RefPattern, WriteScope};
 
 const DEFAULT_TTL_SECONDS: u64 = 3600;
 const MAX_TTL_SECONDS: u64 = 10 * 366 * 24 * 3600;
@@ -22,7 +22,7 @@ const MAX_TOTAL_PATTERN_LENGTH: usize = 4096;
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct TokenRequest {
-    /// `OWNER/NAME` of an existing repository. The token is valid only until that repository is deleted.
+    /// `OWNER/NAME` of an existing repository. The token is valid only until that repository is renamed or deleted.
     repository: String,
     /// Full ref names, or prefixes that end in `*`. Without any, the token is read-only.
     #[serde(default)]
@@ -65,7 +65,6 @@ pub(crate) async fn issue_token(call: &Call<'_>) -> Result<Response> {
     let patterns =
         request.write.iter().map(|pattern| RefPattern::parse_str(pattern)).collect::<Result<_>>()?;
     let repository = call.open_repository(&name).await?;
-    repository.read_refs([]).await?;
     let key = Some(repository.get_token_key());
     let grant = Grant::Repository { name, key, write_scope: WriteScope::new(patterns) };
     let mut claims = Claims::new(grant, Duration::from_secs(ttl_seconds));
@@ -74,7 +73,7 @@ pub(crate) async fn issue_token(call: &Call<'_>) -> Result<Response> {
     let token = IssuedToken {
         token: call.server.tokens.sign_claims(&claims),
         id: format!("{:032x}", claims.get_id()),
-        expires_at: claims.expiry_unix_milliseconds.div_ceil(1000),
+        expires_at: claims.get_expiry_time(),
     };
     Ok(build_json_response(StatusCode::CREATED, &token))
 }
@@ -85,7 +84,7 @@ pub(crate) async fn issue_token(call: &Call<'_>) -> Result<Response> {
 struct RevocationRequest {
     token: Option<String>,
     id: Option<String>,
-    /// With `id`: the token's `expires_at`, after which the revocation is forgotten. The default is in ten years.
+    /// With `id`: the token's `expires_at`, after which the revocation is forgotten. Without it, it never is.
     expires_at: Option<u64>,
 }
 
@@ -98,12 +97,12 @@ pub(crate) async fn revoke_token(call: &Call<'_>) -> Result<Response> {
         RevocationRequest { token: Some(token), id: None, expires_at: None } => {
             let claims = call.server.tokens.decode_token(token.trim());
             let claims = claims.ok_or_else(|| Error::from_invalid("token is not signed by a current key"))?;
-            (claims.get_id(), claims.expiry_unix_milliseconds.div_ceil(1000))
+            (claims.get_id(), claims.get_expiry_time())
         }
         RevocationRequest { token: None, id: Some(id), expires_at } => {
             let id = u128::from_str_radix(&id, 16).ok().filter(|_| id.len() == 32);
             let id = id.ok_or_else(|| Error::from_invalid("id is not 32 hexadecimal digits"))?;
-            (id, expires_at.unwrap_or(get_unix_milliseconds() / 1000 + MAX_TTL_SECONDS))
+            (id, expires_at.unwrap_or(u64::MAX))
         }
         _ => return Err(Error::from_invalid("expected either token, or id with an optional expires_at")),
     };

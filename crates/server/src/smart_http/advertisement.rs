@@ -4,11 +4,11 @@ use http::HeaderValue;
 use refquorum_cluster::{Repository, Selector};
 use refquorum_git::pkt_line::encode_flush;
 use refquorum_git::receive_pack::encode_advertisement_start;
-use refquorum_git::upload_pack::{ProtocolVersion, encode_v0_advertisement_start, encode_v2_advertisement};
+use refquorum_git::upload_pack::{encode_v0_advertisement_start, encode_v2_advertisement};
 use refquorum_types::RefTarget;
 
 use super::haves::{append_base_line, append_history_lines};
-use super::{FetchRefs, get_protocol_version};
+use super::FetchRefs;
 use crate::call::Call;
 use crate::error::Result;
 use crate::listing::{LineFormat, ListingWriter};
@@ -18,14 +18,16 @@ use crate::token::{RefPattern, WriteScope};
 const FETCH_TYPE: HeaderValue = HeaderValue::from_static("application/x-git-upload-pack-advertisement");
 const PUSH_TYPE: HeaderValue = HeaderValue::from_static("application/x-git-receive-pack-advertisement");
 
+/// Answers the discovery of protocol version 2.
+pub(crate) fn advertise_capabilities(repository: &Repository) -> Response {
+    let mut output = Vec::with_capacity(256);
+    encode_v2_advertisement(&mut output, repository.get_object_format());
+    build_ok_response(FETCH_TYPE, output)
+}
+
+/// Answers the discovery of protocol version 0.
 pub(crate) async fn advertise_fetch(call: &Call<'_>, repository: &Repository) -> Result<Response> {
     let format = repository.get_object_format();
-    if get_protocol_version(call) == ProtocolVersion::V2 {
-        // This lists no ref. The `ls-refs` that follows proves that the repository still exists.
-        let mut output = Vec::with_capacity(256);
-        encode_v2_advertisement(&mut output, format);
-        return Ok(build_ok_response(FETCH_TYPE, output));
-    }
     let snapshot = &repository.read_all_refs().await?;
     let encode_start = |output: &mut Vec<u8>, first_ref: Option<(&str, &RefTarget)>| {
         encode_v0_advertisement_start(output, format, &FetchRefs { repository, snapshot }, first_ref);

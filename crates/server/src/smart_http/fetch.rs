@@ -30,10 +30,6 @@ const MAX_INLINE_TAG_COUNT: usize = 512;
 pub(crate) async fn serve_upload_pack(call: &Call<'_>, repository: &ReadBatch) -> Result<Response> {
     match serve_command(call, repository).await {
         Err(Error::Cluster(ClusterError::Git(error))) if error.is_client_error() => {
-            // An outdated replica of an earlier repository with this name must not reject the request.
-            if matches!(error, GitError::InvalidRequest(_)) {
-                Box::pin(repository.read_refs([])).await?;
-            }
             Ok(build_error_packet_response(error))
         }
         result => result,

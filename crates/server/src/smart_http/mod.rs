@@ -23,7 +23,7 @@ pub(crate) struct RepositoryCache {
     haves: haves::HaveCache,
 }
 
-fn get_protocol_version(call: &Call<'_>) -> ProtocolVersion {
+pub(crate) fn get_protocol_version(call: &Call<'_>) -> ProtocolVersion {
     ProtocolVersion::from_header(call.head.headers.get(GIT_PROTOCOL_HEADER).map(|value| value.as_bytes()))
 }
 

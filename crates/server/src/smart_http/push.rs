@@ -24,7 +24,7 @@ use tokio::sync::Notify;
 
 use super::upload::{CommandSection, Upload};
 use crate::body::RequestBody;
-use crate::call::{Call, Origin};
+use crate::call::{Call, Origin, confirm_answer};
 use crate::dispatch::MAX_ATTEMPT_COUNT;
 use crate::error::{Error, Result};
 use crate::metrics::PushOutcome;
@@ -44,7 +44,7 @@ pub(crate) async fn serve_push(
     origin: Origin<'_>,
 ) -> Result<Response> {
     call.claims.check_push()?;
-    let open_result = match call.open_repository(name).await {
+    let open_result = match call.open_cached_repository(name).await {
         Ok(_) | Err(Error::Cluster(ClusterError::Elsewhere(_) | ClusterError::Moved)) => Ok(()),
         // Git shows the reason of a refusal only in a report. A second attempt would double the time to it.
         Err(error) if error.classify_error().0 == StatusCode::SERVICE_UNAVAILABLE => Err(error),
@@ -102,6 +102,7 @@ pub(crate) async fn serve_push(
             claims: &claims,
             request_id,
             hop_count: 0,
+            checks_expiry: false,
             body: Bytes::new(),
         };
         complete_push(&call, &name, &section, upload).await
@@ -159,7 +160,7 @@ async fn complete_push(
         attempt_count += 1;
         let is_spooled = upload.is_spooled();
         let result = match open_current_repository(call, name, section, is_spooled).await {
-            Ok(repository) => apply_commands(call, &repository, request, &mut upload).await,
+            Ok(repository) => confirm_answer(&repository, apply_commands(call, &repository, request, &mut upload).await).await,
             Err(error) => Err(error),
         };
         match result {
@@ -190,7 +191,7 @@ async fn open_current_repository(
     section: &CommandSection,
     is_spooled: bool,
 ) -> Result<Repository> {
-    let mut repository = call.open_repository(name).await?;
+    let mut repository = call.open_cached_repository(name).await?;
     repository.check_current()?;
     repository.allows_unordered_trees =
         section.request.push_options.iter().any(|option| option[..] == *b"import")

@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
+use refquorum_config::TokenKey;
 use refquorum_types::{ObjectId, RefName, RepositoryKey, RepositoryName};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,9 @@ pub(crate) struct Claims {
     /// A commit that the client has. If present, it follows the other claims in the token.
     #[serde(skip)]
     pub base_oid: Option<ObjectId>,
+    /// The key that has verified the token.
+    #[serde(skip)]
+    pub(super) verifying_key: Option<TokenKey>,
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,11 +48,16 @@ impl Claims {
     pub fn new(grant: Grant, ttl: Duration) -> Self {
         let ttl_milliseconds = u64::try_from(ttl.as_millis()).unwrap_or(u64::MAX);
         let expiry_unix_milliseconds = get_unix_milliseconds().saturating_add(ttl_milliseconds);
-        Self { id: rand::random(), expiry_unix_milliseconds, grant, base_oid: None }
+        Self { id: rand::random(), expiry_unix_milliseconds, grant, base_oid: None, verifying_key: None }
     }
 
     pub fn get_id(&self) -> u128 {
         u128::from_be_bytes(self.id)
+    }
+
+    /// Returns the Unix time of the expiry in seconds, rounded up.
+    pub fn get_expiry_time(&self) -> u64 {
+        self.expiry_unix_milliseconds.div_ceil(1000)
     }
 
     pub fn check_expiry(&self) -> Result<()> {
@@ -79,7 +88,7 @@ impl Claims {
         match &self.grant {
             Grant::Repository { name, key, .. } if key.as_ref() != Some(token_key) => {
                 Err(Error::from_forbidden(format_args!(
-                    "the token is for an earlier repository with the name {name}, or was issued before its deletion"
+                    "the token is for an earlier repository with the name {name}, or was issued before its rename or deletion"
                 )))
             }
             _ => Ok(()),

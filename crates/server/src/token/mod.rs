@@ -29,10 +29,6 @@ pub fn sign_admin_token(keys: &TokenKeys, ttl: Duration) -> String {
     sign_claims(keys, &Claims::new(Grant::Admin, ttl))
 }
 
-fn create_mac_key(key: &TokenKey) -> hmac::Key {
-    hmac::Key::new(hmac::HMAC_SHA256, &key.secret)
-}
-
 fn sign_claims(keys: &TokenKeys, claims: &Claims) -> String {
     let mut payload = Vec::new();
     postcard::to_extend(claims, &mut payload).expect("encoding into a vector cannot fail");
@@ -41,21 +37,23 @@ fn sign_claims(keys: &TokenKeys, claims: &Claims) -> String {
     }
     let key = keys.get_signing_key();
     let message = format!("{TOKEN_PREFIX}{}.{}", key.id, URL_SAFE_NO_PAD.encode(payload));
-    format!("{message}.{}", URL_SAFE_NO_PAD.encode(hmac::sign(&create_mac_key(key), message.as_bytes())))
+    format!("{message}.{}", URL_SAFE_NO_PAD.encode(hmac::sign(&key.create_mac_key(), message.as_bytes())))
 }
 
 /// Checks the MAC in constant time, before the claims are parsed.
 fn verify_token(keys: &TokenKeys, token: &str) -> Option<Claims> {
     let (message, mac) = token.rsplit_once('.')?;
     let (key_id, payload) = message.strip_prefix(TOKEN_PREFIX)?.split_once('.')?;
-    let mac_key = create_mac_key(keys.find_key(key_id)?);
-    hmac::verify(&mac_key, message.as_bytes(), &URL_SAFE_NO_PAD.decode(mac).ok()?).ok()?;
+    let key = keys.find_key(key_id)?;
+    hmac::verify(&key.create_mac_key(), message.as_bytes(), &URL_SAFE_NO_PAD.decode(mac).ok()?).ok()?;
     let payload = URL_SAFE_NO_PAD.decode(payload).ok()?;
-    postcard::from_bytes_exact(&payload).ok().or_else(|| {
+    let mut claims = postcard::from_bytes_exact(&payload).ok().or_else(|| {
         let (mut claims, base_oid): (Claims, _) = postcard::from_bytes_exact(&payload).ok()?;
         claims.base_oid = Some(base_oid);
         Some(claims)
-    })
+    })?;
+    claims.verifying_key = Some(key.clone());
+    Some(claims)
 }
 
 /// Returns `text` without the tokens in it, for a message that quotes a client's input.
@@ -78,6 +76,10 @@ fn extract_token(header: &HeaderValue) -> Option<String> {
 
 pub(crate) fn build_unauthorized_error(message: &str) -> Error {
     Error::new(StatusCode::UNAUTHORIZED, "unauthorized", message)
+}
+
+fn build_invalid_token_error() -> Error {
+    build_unauthorized_error("the token is invalid")
 }
 
 /// SHA-256 of an `Authorization` header. The time of a comparison of digests reveals nothing about a token.
@@ -138,7 +140,18 @@ impl TokenAuthority {
             state.verified_headers.insert(digest, claims.clone());
             Some(claims)
         });
-        claims.ok_or_else(|| build_unauthorized_error("the token is invalid"))
+        claims.ok_or_else(build_invalid_token_error)
+    }
+
+    /// Fails if the key that has verified `claims` has since been removed.
+    pub fn check_verifying_key(&self, claims: &Claims) -> Result<()> {
+        let is_current = |key: &TokenKey| self.0.read().keys.get_keys().contains(key);
+        claims.verifying_key.as_ref().is_some_and(is_current).then_some(()).ok_or_else(build_invalid_token_error)
+    }
+
+    /// See [`TokenKeys::verify_request`].
+    pub fn verify_request(&self, signature: &str, path: &str, body: &[u8]) -> Result<(), String> {
+        self.0.read().keys.verify_request(signature, path, body)
     }
 }
 

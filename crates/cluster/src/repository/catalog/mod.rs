@@ -72,7 +72,7 @@ impl Repository {
         root.map(|root| root.get_settings()).unwrap_or_default()
     }
 
-    /// Returns what binds a token to this repository until its next deletion.
+    /// Returns what binds a token to this repository until its next rename or deletion.
     pub fn get_token_key(&self) -> RepositoryKey {
         self.entry.get_token_key()
     }
@@ -84,7 +84,7 @@ impl Repositories {
     }
 
     /// Opens the local replica of a repository for a request that has passed `hop_count` other nodes.
-    /// Only the result of a read or an update through it proves that the repository exists.
+    /// Only a read through it proves that the repository exists: see [`Repository::confirm_root`].
     pub async fn open_repository(
         self: &Arc<Self>,
         name: &RepositoryName,
@@ -135,7 +135,8 @@ impl Repositories {
             hop_count,
             proxied_write: None,
             limited_prefixes: Default::default(),
-            token_id: None,
+            token_check: None,
+            root_check: Arc::default(),
             has_full_barrier: false,
             allows_unordered_trees: false,
         })
@@ -167,6 +168,7 @@ impl Repositories {
             predecessor: None,
             undelete_count: 0,
             undelete_nonce: 0,
+            rename_count: 0,
         };
         let mut expected = None;
         for _ in 0..MAX_ATTEMPT_COUNT {
@@ -195,6 +197,7 @@ impl Repositories {
                 name: new_name.clone(),
                 rename_nonce: Some(self.context.environment.generate_random()),
                 predecessor: free_name.last_deleted,
+                rename_count: resolution.entry.rename_count.wrapping_add(1),
                 ..resolution.entry.clone()
             };
             let record = RootRecord { entry, ..resolution.build_record() };

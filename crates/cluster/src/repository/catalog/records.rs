@@ -37,6 +37,9 @@ pub(crate) struct CatalogEntry {
     /// Unique to one attempt to undelete the repository, so that no entry is ever written twice.
     #[serde(with = "refquorum_types::added_field")]
     pub(super) undelete_nonce: u64,
+    /// Omits the renames under disk formats 2 and 3.
+    #[serde(with = "refquorum_types::added_field")]
+    pub(super) rename_count: u32,
 }
 
 /// The value of the root register. It is absent until the first rename, deletion or change of the settings.
@@ -166,11 +169,12 @@ impl CatalogEntry {
         self.has_same_naming(other) && self.undelete_count == other.undelete_count
     }
 
-    /// Returns the key of the repository, with a serial that each undeletion changes.
+    /// Returns the key of the repository, with a serial that each undeletion and rename changes.
     pub(super) fn get_token_key(&self) -> RepositoryKey {
         let mut key = self.repository.key.clone();
         if let RepositoryKey::Git { serial, .. } = &mut key {
-            serial.iter_mut().zip(self.undelete_count.to_le_bytes()).for_each(|(byte, mask)| *byte ^= mask);
+            let masks = self.undelete_count.to_le_bytes().into_iter().chain(self.rename_count.to_le_bytes());
+            serial.iter_mut().zip(masks).for_each(|(byte, mask)| *byte ^= mask);
         }
         key
     }

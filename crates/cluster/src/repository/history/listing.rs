@@ -194,18 +194,6 @@ impl Repository {
         entries.dedup_by_key(|entry| entry.version);
         Ok(EntryPage { entries, start_version })
     }
-
-    /// Returns this replica's value of a ref and those of its last `limit` entries, newest first, without a barrier.
-    pub async fn list_local_history(&self, name: &RefName, limit: usize) -> Result<Vec<ObjectId>> {
-        let request = ListEntries {
-            repository: self.handle.id.clone(),
-            name: name.clone(),
-            end_version: u64::MAX,
-            limit,
-        };
-        let page = request.read_page(&self.repositories, &self.handle).await?;
-        Ok(page.entries.into_iter().filter_map(|entry| entry.oid).collect())
-    }
 }
 
 #[cfg(test)]

@@ -160,12 +160,8 @@ impl Repository {
         pack: Option<PackData>,
     ) -> Result<Vec<Result<(), RefError>>> {
         self.repositories.context.check_load()?;
-        self.check_token().await?;
-        let mut push = Push::new(self, updates, is_atomic)?;
-        push.results.resize(updates.len() + commands.len(), Ok(()));
-        push.size += commands.iter().map(|command| estimate_size(&command.name, None)).sum::<usize>();
+        let mut push = Push::new(self, updates, commands, is_atomic)?;
         push.local_guard = local_guard;
-        push.commands.extend((updates.len()..).zip(commands));
         match push.run_steps(pack).await {
             Err(Error::NoQuorum(_)) if self.has_left_seat() => return Err(Error::Moved),
             result => result?,
@@ -206,7 +202,7 @@ impl Repository {
 }
 
 impl<'a> Push<'a> {
-    fn new(repository: &'a Repository, updates: &[RefUpdate], is_atomic: bool) -> Result<Self> {
+    fn new(repository: &'a Repository, updates: &[RefUpdate], commands: Vec<Command>, is_atomic: bool) -> Result<Self> {
         let max_count = repository.repositories.context.config.limits.max_refs_per_push;
         if updates.len() > max_count {
             return Err(Error::InvalidRequest(format!(
@@ -220,13 +216,14 @@ impl<'a> Push<'a> {
             expected: to_value(update.old_oid),
             new: to_value(update.new_oid),
         };
+        let commands_size: usize = commands.iter().map(|command| estimate_size(&command.name, None)).sum();
         let mut push = Self {
             repository,
             is_atomic,
-            results: vec![Ok(()); updates.len()],
-            commands: updates.iter().map(to_command).enumerate().collect(),
+            results: vec![Ok(()); updates.len() + commands.len()],
+            commands: updates.iter().map(to_command).chain(commands).enumerate().collect(),
             local_guard: None,
-            size: measure_updates(updates, &repository.handle.get_registers())?,
+            size: measure_updates(updates, &repository.handle.get_registers())? + commands_size,
             has_barrier: repository.has_full_barrier,
             has_full_barrier: repository.has_full_barrier,
             turn: None,
@@ -346,12 +343,10 @@ impl<'a> Push<'a> {
     async fn run_steps(&mut self, pack: Option<PackData>) -> Result<()> {
         let repository = self.repository;
         let is_small = !matches!(pack, Some(PackData::File(_)));
-        // The default branch may be that of an earlier repository with this name.
-        if self.results.contains(&Err(RefError::DeletesDefaultBranch)) {
-            self.run_barrier(false).await?;
-        }
         self.turn = loop {
             if self.check_commands().await? {
+                // Nothing is stored or proposed under a cached name or an outdated revocation list.
+                repository.confirm_root().await?;
                 let turn = match &self.commands[..] {
                     [(_, command), others @ ..] if is_small && others.iter().all(is_internal) => {
                         Some(repository.handle.admission.wait_for_turn(&command.name).await?)
@@ -370,6 +365,7 @@ impl<'a> Push<'a> {
             true => Some(repository.handle.admission.wait_for_share().await?),
             false => None,
         };
+        repository.check_token().await?;
         let attachment = match pack {
             Some(data) if !self.commands.is_empty() => self.store_pack(data).await?,
             _ => Some(Bytes::new()),
@@ -441,6 +437,8 @@ impl<'a> Push<'a> {
                     }
                 }
             }
+            self.repository.check_token().await?;
+            request.authorization = self.repository.build_authorization();
             match repositories.replicas.update_registers(handle, request).await {
                 UpdateOutcome::Committed => break,
                 UpdateOutcome::Rejected(rejections) if matches!(rejections.last(), Some((index, Rejection::Stale { .. })) if *index == self.commands.len()) =>

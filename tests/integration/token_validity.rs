@@ -1,0 +1,204 @@
+//! A token that has become invalid stays invalid, also for requests that wait, and other tokens are unaffected.
+
+use std::io::Write;
+
+use refquorum_config::TokenKeys;
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+const SMALL_CLUSTER: &[&str] = &["--set", "group_count=8"];
+
+fn revoke_token(cluster: &TestCluster, node_name: &str, token: &str) {
+    wait_until("the revocation is acknowledged", || {
+        cluster.call_api(node_name, "POST", "tokens/revoke", &json!({"token": token})).status == 204
+    });
+}
+
+#[test]
+fn long_polls_are_independent_of_the_revocation_of_other_tokens() {
+    let cluster = TestCluster::start_private(SMALL_CLUSTER);
+    let remote = cluster.create_remote();
+    let oid = remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "1"));
+    let agents: Vec<_> = (0..16).map(|_| remote.issue_token(&[], 3600)).collect();
+    let sockets: Vec<_> = agents.iter().map(|_| cluster.connect_socket(WEST_1)).collect();
+    // Reads move a connection to a reader thread, which combines the requests that are ready at the same time.
+    for (agent, socket) in agents.iter().zip(&sockets).cycle().take(6 * agents.len()) {
+        exchange_request(socket, agent, "GET", &format!("/{MAIN}"), "");
+    }
+    cluster.pause_node(WEST_1).unwrap();
+    for (agent, mut socket) in agents.iter().zip(&sockets) {
+        let request = format!(
+            "GET /api/v1/repos/{}/{MAIN}?wait_seconds=80&known_oid={oid} HTTP/1.1\r\nHost: test\r\n\
+             Connection: close\r\nAuthorization: Bearer {}\r\n\r\n",
+            agent.name, agent.token
+        );
+        socket.write_all(request.as_bytes()).unwrap();
+    }
+    cluster.resume_node(WEST_1).unwrap();
+    remote.wait_for_refs(WEST_1);
+    agents[..12].iter().for_each(|agent| revoke_token(&cluster, EAST_1, &agent.token));
+    let new_oid = remote.create_commit(EAST_1, &build_file_commit(MAIN, Some(&oid), "2"));
+    for (index, socket) in sockets.iter().enumerate() {
+        let response = std::io::read_to_string(socket).unwrap();
+        // The pause may cause a refusal, but no rejection.
+        if !response.starts_with("HTTP/1.1 503") {
+            assert_contains(&response, if index < 12 { "revoked" } else { &new_oid });
+        }
+    }
+}
+
+#[test]
+fn proposes_no_waiting_transaction_after_the_revocation() {
+    let cluster = TestCluster::start_private(&[SMALL_CLUSTER, &["--far-rtt", "100ms"]].concat());
+    let remote = cluster.create_remote();
+    let oid = remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "1"));
+    let agent = remote.issue_token(&["refs/tags/*"], 3600);
+    let count_transactions = || remote.wait_for_refs(EAST_1).keys().filter(|name| name.ends_with("/0")).count();
+    // Transactions above 64 KiB commit one at a time.
+    let send_transaction = |index: usize| {
+        let names: Vec<_> = (0..300).map(|number| format!("refs/tags/{index:0200}/{number}")).collect();
+        let updates: Vec<_> = names.iter().map(|name| (&**name, None, Some(&*oid))).collect();
+        agent.update_refs(FAR_1, &updates).status
+    };
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..10).map(|index| scope.spawn(move || send_transaction(index))).collect();
+        wait_until("a transaction has committed", || count_transactions() > 0);
+        revoke_token(&cluster, EAST_1, &agent.token);
+        let max_count = count_transactions() + 1;
+        let statuses: Vec<_> = threads.into_iter().map(|thread| thread.join().unwrap()).collect();
+        let committed_count = statuses.iter().filter(|status| **status == 200).count();
+        assert!(committed_count <= max_count, "max_count={max_count}, statuses={statuses:?}");
+        assert_eq!(count_transactions(), committed_count, "statuses={statuses:?}");
+    });
+}
+
+/// A node whose clocks stood still cannot tell how old its last barrier is.
+#[test]
+fn proposes_no_write_without_a_barrier_that_follows_its_request() {
+    let cluster = TestCluster::start_private(SMALL_CLUSTER);
+    let remote = cluster.create_remote();
+    let oid = remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "1"));
+    let agent = remote.issue_token(&["refs/heads/work"], 3600);
+    agent.read_push_advertisement(WEST_1);
+    cluster.partition_nodes(&[WEST_1]).unwrap();
+    agent.update_refs(WEST_1, &[("refs/heads/work", None, Some(&oid))]).expect_status(503);
+}
+
+#[test]
+fn removed_key_authorizes_no_open_request() {
+    let cluster = TestCluster::start_private(SMALL_CLUSTER);
+    let remote = cluster.create_remote();
+    let oid = remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "1"));
+    let update = json!({"name": "refs/heads/late", "old_oid": null, "new_oid": oid});
+    let requests = [
+        ("tokens".to_owned(), json!({"repository": remote.name})),
+        (format!("repos/{}/ref-transactions", remote.name), json!({"updates": [update]})),
+    ];
+    let open_requests = requests.map(|(path, body)| {
+        let (mut socket, body) = (cluster.connect_socket(WEST_1), body.to_string());
+        let head = format!(
+            "POST /api/v1/{path} HTTP/1.1\r\nHost: test\r\nConnection: close\r\nExpect: 100-continue\r\n\
+             Authorization: Bearer {}\r\nContent-Length: {}\r\n\r\n",
+            remote.token,
+            body.len()
+        );
+        socket.write_all(head.as_bytes()).unwrap();
+        socket.peek(&mut [0]).unwrap();
+        (socket, body)
+    });
+    let push = build_creation("refs/heads/pushed", &oid, &GitRepository::create_empty().create_pack(&[]));
+    let mut upload = remote.start_upload(WEST_1, &push);
+
+    TokenKeys::generate_new().replace_file(&cluster.get_token_key_file()).unwrap();
+    send_signal(cluster.get_node(WEST_1).pid.unwrap(), "HUP");
+    wait_until("the node has reloaded the keys", || remote.send_get(WEST_1, "").status == 401);
+    for (mut socket, body) in open_requests {
+        socket.write_all(body.as_bytes()).unwrap();
+        assert_contains(&std::io::read_to_string(socket).unwrap(), "HTTP/1.1 401");
+    }
+    assert_contains(&upload.finish_upload(), "ng refs/heads/pushed the token is invalid");
+    assert_eq!(remote.list_refs(EAST_1).len(), 1);
+}
+
+#[test]
+fn one_clock_ends_no_revocation() {
+    let cluster = TestCluster::start_private(SMALL_CLUSTER);
+    let node = PreloadedNode::replace_process(&cluster, WEST_1);
+    let remote = cluster.create_remote();
+    let (agent, other_agent) = (remote.issue_token(&[], 3600), remote.issue_token(&[], 3600));
+    revoke_token(&cluster, EAST_1, &agent.token);
+    node.set_clock_offset(3 * 3600);
+    revoke_token(&cluster, WEST_1, &other_agent.token);
+    node.set_clock_offset(0);
+    let valid_agent = remote.issue_token(&[], 60);
+    for node_name in NODES {
+        agent.send_get(node_name, "").expect_status(401);
+        valid_agent.wait_for_refs(node_name);
+    }
+}
+
+#[test]
+fn bearer_token_alone_neither_recovers_nor_declares() {
+    let cluster = TestCluster::start_private(SMALL_CLUSTER);
+    let token = &cluster.description.admin_token;
+    for path in ["cluster/recover", "cluster/nodes/far-1/declare-lost"] {
+        let request = json!({"accept_data_loss": true});
+        assert_eq!(cluster.call_api_with_token(token, EAST_1, "POST", path, &request).expect_error(403), "forbidden");
+    }
+    cluster.call_api_with_token(token, EAST_1, "POST", "cluster/recover", &json!({})).expect_status(200);
+    let create_recovery = || {
+        let url = &cluster.get_node(EAST_1).url;
+        let mut command = create_command(&["cluster", "recover", "--accept-data-loss", "--url", url]);
+        command.env("REFQUORUM_TOKEN", token);
+        command
+    };
+    assert_contains(&expect_failure(&mut create_recovery()), "--token-key-file");
+    expect_success(create_recovery().arg("--token-key-file").arg(cluster.get_token_key_file()));
+}
+
+#[test]
+fn recovery_keeps_the_revocations_of_returning_nodes() {
+    let cluster = TestCluster::start_private(SMALL_CLUSTER);
+    let remote = cluster.create_remote();
+    let agent = remote.issue_token(&[], 3600);
+    remote.wait_until_converged(EAST_1);
+    cluster.kill_nodes(&[WEST_2, FAR_1]);
+    revoke_token(&cluster, EAST_1, &agent.token);
+    cluster.kill_nodes(&[EAST_2, WEST_1]);
+    cluster.erase_nodes(&[EAST_1]);
+    [EAST_1, WEST_2, FAR_1].iter().for_each(|node_name| cluster.start_node(node_name).unwrap());
+    let mut command = cluster.create_admin_command("cluster recover --lost east-2,west-1 --accept-data-loss");
+    wait_until("`cluster recover` succeeds", || command.output().unwrap().status.success());
+    // No running node has the revocation.
+    agent.wait_for_refs(WEST_2);
+    [EAST_2, WEST_1].iter().for_each(|node_name| cluster.start_node(node_name).unwrap());
+    for node_name in NODES {
+        wait_until("the node has the revocation", || {
+            agent.try_get(node_name, "").is_some_and(|response| response.status == 401)
+        });
+    }
+}
+
+#[test]
+fn token_stays_invalid_after_a_rename_back() {
+    let cluster = TestCluster::get_shared();
+    let remote = cluster.create_remote();
+    let (agent, renamed) = (remote.issue_token(&[], 3600), cluster.open_remote(&format!("{}-renamed", remote.name)));
+    for (source, destination) in [(&remote, &renamed), (&renamed, &remote)] {
+        source.call_api(EAST_1, "POST", "/rename", &json!({"name": destination.name})).expect_status(200);
+    }
+    agent.send_get(EAST_1, "").expect_status(403);
+    remote.issue_token(&[], 3600).send_get(WEST_1, "").expect_status(200);
+}
+
+#[test]
+fn isolated_node_lists_no_replicas_for_a_revoked_token() {
+    let cluster = TestCluster::start_private(SMALL_CLUSTER);
+    let remote = cluster.create_remote();
+    let agent = remote.issue_token(&[], 3600);
+    agent.wait_until_converged(FAR_1);
+    cluster.partition_nodes(&[FAR_1]).unwrap();
+    revoke_token(&cluster, EAST_1, &agent.token);
+    agent.call_api(FAR_1, "GET", "/replicas", &Value::Null).expect_status(503);
+}
