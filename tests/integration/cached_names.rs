@@ -33,7 +33,10 @@ fn collection_keeps_the_history_of_the_earlier_owner() {
     let renamed = rename_cached_repository(&remote);
     post_until_answered(&remote, "/gc", &json!({"retention_seconds": 0})).expect_status(404);
     renamed.wait_until_converged(EAST_1);
-    assert_contains(&renamed.send_get(EAST_1, &format!("/history/{MAIN}")).expect_status(200).text, &first_oid);
+    assert_contains(
+        &renamed.send_get(EAST_1, &format!("/history/{MAIN}")).expect_status(200).text,
+        &first_oid,
+    );
 }
 
 #[test]

@@ -17,7 +17,10 @@ fn rejects_a_keyed_commit_to_a_disallowed_name() {
     let request = build_keyed_request("refs/heads/HEAD", None, "key");
     let digest = remote.wait_until_converged(EAST_1);
     for node_name in NODES {
-        assert_eq!(remote.call_api(node_name, "POST", "/commits", &request).expect_error(422), "invalid_request");
+        assert_eq!(
+            remote.call_api(node_name, "POST", "/commits", &request).expect_error(422),
+            "invalid_request"
+        );
     }
     assert_eq!(remote.wait_until_converged(EAST_1), digest);
 }
@@ -79,7 +82,8 @@ fn never_rejects_a_collection_that_has_dropped_history() {
     std::thread::scope(|scope| {
         // The erasure waits for the far node after it has dropped the history.
         let collection = scope.spawn(|| {
-            let (path, request) = (format!("repos/{}/gc", remote.name), json!({"retention_seconds": 0, "erase": true}));
+            let (path, request) =
+                (format!("repos/{}/gc", remote.name), json!({"retention_seconds": 0, "erase": true}));
             cluster.call_api_with_token(&token, EAST_1, "POST", &path, &request)
         });
         wait_until("the history is dropped", || {

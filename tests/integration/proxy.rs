@@ -6,9 +6,10 @@ use serde_json::json;
 
 use crate::harness::*;
 
-/// With round trips of 200 ms, a coordinator is in its Prepare after the first delay and in its Accept after
-/// the second. The expected results do not depend on that.
-const FAULT_DELAYS: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(300)];
+/// With round trips of 200 ms, a coordinator is in its barrier after the first delay, in its Prepare after the second
+/// and in its Accept after the third. The expected results do not depend on that.
+const FAULT_DELAYS: [Duration; 3] =
+    [Duration::from_millis(100), Duration::from_millis(300), Duration::from_millis(500)];
 
 #[test]
 fn acknowledges_a_write_whose_coordinator_stops() {

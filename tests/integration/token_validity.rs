@@ -54,7 +54,8 @@ fn proposes_no_waiting_transaction_after_the_revocation() {
     let remote = cluster.create_remote();
     let oid = remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "1"));
     let agent = remote.issue_token(&["refs/tags/*"], 3600);
-    let count_transactions = || remote.wait_for_refs(EAST_1).keys().filter(|name| name.ends_with("/0")).count();
+    let count_transactions =
+        || remote.wait_for_refs(EAST_1).keys().filter(|name| name.ends_with("/0")).count();
     // Transactions above 64 KiB commit one at a time.
     let send_transaction = |index: usize| {
         let names: Vec<_> = (0..300).map(|number| format!("refs/tags/{index:0200}/{number}")).collect();
@@ -144,7 +145,10 @@ fn bearer_token_alone_neither_recovers_nor_declares() {
     let token = &cluster.description.admin_token;
     for path in ["cluster/recover", "cluster/nodes/far-1/declare-lost"] {
         let request = json!({"accept_data_loss": true});
-        assert_eq!(cluster.call_api_with_token(token, EAST_1, "POST", path, &request).expect_error(403), "forbidden");
+        assert_eq!(
+            cluster.call_api_with_token(token, EAST_1, "POST", path, &request).expect_error(403),
+            "forbidden"
+        );
     }
     cluster.call_api_with_token(token, EAST_1, "POST", "cluster/recover", &json!({})).expect_status(200);
     let create_recovery = || {
@@ -184,7 +188,8 @@ fn recovery_keeps_the_revocations_of_returning_nodes() {
 fn token_stays_invalid_after_a_rename_back() {
     let cluster = TestCluster::get_shared();
     let remote = cluster.create_remote();
-    let (agent, renamed) = (remote.issue_token(&[], 3600), cluster.open_remote(&format!("{}-renamed", remote.name)));
+    let (agent, renamed) =
+        (remote.issue_token(&[], 3600), cluster.open_remote(&format!("{}-renamed", remote.name)));
     for (source, destination) in [(&remote, &renamed), (&renamed, &remote)] {
         source.call_api(EAST_1, "POST", "/rename", &json!({"name": destination.name})).expect_status(200);
     }

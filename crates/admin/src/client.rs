@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use refquorum_config::{SIGNATURE_HEADER, TokenKeys};
 use refquorum_types::{ObjectFormat, RepositoryName};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -73,13 +74,15 @@ pub(crate) struct Client {
     pub urls: Vec<String>,
     pub token: String,
     pub ca_file: Option<PathBuf>,
+    /// Signs the API requests. Only the destructive commands that work without a majority need that.
+    pub token_keys: Option<TokenKeys>,
     /// Indexes `urls`. It stays on a URL until a request to it fails.
     current_url_index: AtomicUsize,
 }
 
 impl Client {
     pub fn new(agent: Agent, urls: Vec<String>, token: String, ca_file: Option<PathBuf>) -> Self {
-        Self { agent, urls, token, ca_file, current_url_index: AtomicUsize::new(0) }
+        Self { agent, urls, token, ca_file, token_keys: None, current_url_index: AtomicUsize::new(0) }
     }
 
     /// Calls `attempt` with successive URLs until it succeeds, fails with an error that is not
@@ -135,11 +138,15 @@ impl Client {
         body: &Value,
         timeout: Option<Duration>,
     ) -> Result<T> {
-        let request = Request::builder()
+        let mut request = Request::builder()
             .method(method)
             .uri(format!("{url}/api/v1/{path}"))
             .header("Content-Type", "application/json");
         let body = if body.is_null() { String::new() } else { body.to_string() };
+        if let Some(keys) = &self.token_keys {
+            request = request
+                .header(SIGNATURE_HEADER, keys.sign_request(&format!("/api/v1/{path}"), body.as_bytes()));
+        }
         let body = self.exchange_bytes(url, request, body, timeout)?;
         serde_json::from_slice(if body.is_empty() { b"null" } else { &body })
             .with_context(|| format!("invalid response from {url} to {method} {path}"))

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use refquorum_client::create_agent;
-use refquorum_config::read_text;
+use refquorum_config::{TokenKeys, read_text};
 use refquorum_dev::DevCluster;
 use ureq::http::Uri;
 
@@ -22,6 +22,9 @@ pub(crate) struct ConnectionArguments {
     /// File that holds an admin token; without it, the token is $REFQUORUM_TOKEN
     #[arg(long, value_name = "FILE", global = true, env = "REFQUORUM_TOKEN_FILE")]
     token_file: Option<PathBuf>,
+    /// The nodes' token key file, which `cluster declare-lost` and `cluster recover --accept-data-loss` need
+    #[arg(long, value_name = "FILE", global = true)]
+    token_key_file: Option<PathBuf>,
     /// Certificates that HTTPS trusts instead of the system's
     #[arg(long, value_name = "FILE", global = true, env = "REFQUORUM_CA_FILE")]
     ca_file: Option<PathBuf>,
@@ -36,29 +39,34 @@ pub(crate) struct ConnectionArguments {
 impl ConnectionArguments {
     pub fn create_client(self) -> Result<Client> {
         let urls = self.urls.or_else(|| std::env::var("REFQUORUM_URL").ok());
-        let (urls, token) = match (self.directory, urls) {
+        let (urls, token, dev_keys) = match (self.directory, urls) {
             (Some(directory), _) => describe_dev_cluster(&directory)?,
             (None, Some(urls)) => {
                 let parse_url = |url| parse_base_url(url, self.allow_plain_http);
                 (
                     urls.split(',').map(parse_url).collect::<Result<_>>()?,
                     read_token(self.token_file.as_deref())?,
+                    None,
                 )
             }
             (None, None) => describe_dev_cluster(Path::new(DEFAULT_DEV_DIRECTORY))
                 .context("no cluster is selected: pass --url or --dir, or set REFQUORUM_URL")?,
         };
         let ca_file = self.ca_file.map(std::path::absolute).transpose()?;
-        Ok(Client::new(create_agent(ca_file.as_deref())?, urls, token, ca_file))
+        let mut client = Client::new(create_agent(ca_file.as_deref())?, urls, token, ca_file);
+        client.token_keys =
+            self.token_key_file.map(|path| TokenKeys::load_file(&path)).transpose()?.or(dev_keys);
+        Ok(client)
     }
 }
 
-fn describe_dev_cluster(directory: &Path) -> Result<(Vec<String>, String)> {
-    let description = DevCluster::new(directory).read_description()?;
+fn describe_dev_cluster(directory: &Path) -> Result<(Vec<String>, String, Option<TokenKeys>)> {
+    let cluster = DevCluster::new(directory);
+    let description = cluster.read_description()?;
     let running_nodes = description.nodes.into_iter().filter(|node| node.pid.is_some());
     let urls: Vec<_> = running_nodes.map(|node| node.url).collect();
     ensure!(!urls.is_empty(), "no node of the cluster in {} is running", directory.display());
-    Ok((urls, description.admin_token))
+    Ok((urls, description.admin_token, TokenKeys::load_file(&cluster.get_token_key_file()).ok()))
 }
 
 fn read_token(token_file: Option<&Path>) -> Result<String> {

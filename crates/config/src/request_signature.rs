@@ -34,13 +34,15 @@ impl TokenKeys {
     }
 
     fn sign_with_expiry(&self, expires_at: u64, path: &str, body: &[u8]) -> String {
-        let mac = hmac::sign(&self.get_signing_key().create_mac_key(), &build_message(expires_at, path, body));
+        let mac =
+            hmac::sign(&self.get_signing_key().create_mac_key(), &build_message(expires_at, path, body));
         format!("{expires_at}.{}", BASE64.encode(mac))
     }
 
     /// Checks a result of [`Self::sign_request`]. The error is the reason.
     pub fn verify_request(&self, signature: &str, path: &str, body: &[u8]) -> Result<(), String> {
-        let parts = signature.split_once('.').and_then(|(time, mac)| time.parse().ok().zip(BASE64.decode(mac).ok()));
+        let parts =
+            signature.split_once('.').and_then(|(time, mac)| time.parse().ok().zip(BASE64.decode(mac).ok()));
         let (expires_at, mac) = parts.ok_or("expected EXPIRES_AT.MAC, with the MAC in base64")?;
         let (message, now) = (build_message(expires_at, path, body), get_unix_time());
         if !self.get_keys().iter().any(|key| hmac::verify(&key.create_mac_key(), &message, &mac).is_ok()) {

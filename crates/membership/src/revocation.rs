@@ -70,7 +70,12 @@ impl Revocations {
         let mut new_entries = other.expiry_times.iter().filter(is_new).peekable();
         (new_entries.peek().is_some() || other.pruned_until > self.pruned_until).then(|| Self {
             version: self.version,
-            expiry_times: self.expiry_times.iter().chain(new_entries).map(|(id, time)| (*id, *time)).collect(),
+            expiry_times: self
+                .expiry_times
+                .iter()
+                .chain(new_entries)
+                .map(|(id, time)| (*id, *time))
+                .collect(),
             pruned_until: self.pruned_until.max(other.pruned_until),
             has_uncommitted_entries: true,
             unknown_fields: UnknownFields::default(),

@@ -139,7 +139,11 @@ impl<H: Host> Replica<H> {
             Some(Arc::new(Transaction::new(id, vec![write], false, registers)))
         };
         match goal {
-            Goal::Update { request: UpdateRequest { authorization: Some(check), .. }, .. } if !(check.0)() => None,
+            Goal::Update { request: UpdateRequest { authorization: Some(check), .. }, .. }
+                if !(check.0)() =>
+            {
+                None
+            }
             Goal::Update { request: UpdateRequest { fixed_transaction: Some(fixed), .. }, .. }
             | Goal::Delegated(fixed) => (fixed.get_status(registers) == Status::Ready).then(|| fixed.clone()),
             Goal::Update { request, .. } => Some(Arc::new(request.build_transaction(id, registers))),

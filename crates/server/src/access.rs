@@ -35,7 +35,8 @@ impl Call<'_> {
     pub fn build_token_check(&self) -> TokenCheck {
         let (server, claims, checks_expiry) = (self.server.clone(), self.claims.clone(), self.checks_expiry);
         Arc::new(move || {
-            check_token(&server, &claims, checks_expiry).map_err(|error| ClusterError::InvalidToken(error.to_string()))
+            check_token(&server, &claims, checks_expiry)
+                .map_err(|error| ClusterError::InvalidToken(error.to_string()))
         })
     }
 

@@ -105,7 +105,8 @@ async fn serve_route(
     if let Origin::Client(connection) = origin {
         connection.classify_request(is_hot);
     }
-    let mut call = Call { server, head, claims: &claims, request_id, hop_count, checks_expiry, body: Bytes::new() };
+    let mut call =
+        Call { server, head, claims: &claims, request_id, hop_count, checks_expiry, body: Bytes::new() };
     if let (Route::Push(_), Some(name)) = (route, &name) {
         return Box::pin(push::serve_push(&call, name, body, origin)).await;
     }

@@ -118,7 +118,9 @@ impl Error {
             | ClusterError::Git(GitError::MemoryShortage { .. }) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "overloaded")
             }
-            ClusterError::RevokedToken | ClusterError::InvalidToken(_) => (StatusCode::UNAUTHORIZED, "unauthorized"),
+            ClusterError::RevokedToken | ClusterError::InvalidToken(_) => {
+                (StatusCode::UNAUTHORIZED, "unauthorized")
+            }
             ClusterError::OutcomeUnknown(_) => (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown"),
             ClusterError::Git(GitError::MissingObject { .. }) => {
                 (StatusCode::UNPROCESSABLE_ENTITY, "missing_object")

@@ -135,7 +135,12 @@ pub(crate) async fn forward_call(
         let mut request = create_request()?;
         *request.method_mut() = call.head.method.clone();
         *request.uri_mut() = call.head.uri.path_and_query().cloned().map(Into::into).unwrap_or_default();
-        for name in [AUTHORIZATION, ACCEPT_ENCODING, GIT_PROTOCOL_HEADER, const { HeaderName::from_static(SIGNATURE_HEADER) }] {
+        for name in [
+            AUTHORIZATION,
+            ACCEPT_ENCODING,
+            GIT_PROTOCOL_HEADER,
+            const { HeaderName::from_static(SIGNATURE_HEADER) },
+        ] {
             if let Some(value) = call.head.headers.get(&name) {
                 request.headers_mut().insert(name, value.clone());
             }

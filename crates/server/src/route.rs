@@ -137,8 +137,16 @@ impl<'a> Route<'a> {
             Self::Push(_)
                 | Self::Repository(_, UploadPack | UpdateRefs | CreateCommit)
                 | Self::Admin(
-                    IssueToken | RevokeToken | CreateRepository(_) | UpdateRepository(_) | RenameRepository(_)
-                        | CollectGarbage(_) | DeclareNodeLost(_) | RecoverGroups | ResolveDivergence | CreateDedication(_)
+                    IssueToken
+                        | RevokeToken
+                        | CreateRepository(_)
+                        | UpdateRepository(_)
+                        | RenameRepository(_)
+                        | CollectGarbage(_)
+                        | DeclareNodeLost(_)
+                        | RecoverGroups
+                        | ResolveDivergence
+                        | CreateDedication(_)
                 )
         )
     }

@@ -1,5 +1,6 @@
 //! HTTP requests to a node.
 
+use refquorum_config::{SIGNATURE_HEADER, TokenKeys};
 use serde_json::Value;
 use ureq::http::{HeaderMap, Request};
 
@@ -71,13 +72,31 @@ impl TestCluster {
         path: &str,
         body: &Value,
     ) -> Response {
-        let headers = [("Authorization", &*format!("Bearer {token}")), ("Content-Type", "application/json")];
-        let body = if body.is_null() { String::new() } else { body.to_string() };
-        self.send_request(node_name, method, &format!("/api/v1/{path}"), &headers, body.as_bytes()).unwrap()
+        self.send_api_request(token, None, node_name, method, path, body)
     }
 
+    /// Calls the API as an operator, who has the admin token and signs the requests under `cluster/`.
     pub fn call_api(&self, node_name: &str, method: &str, path: &str, body: &Value) -> Response {
-        self.call_api_with_token(&self.description.admin_token, node_name, method, path, body)
+        let keys =
+            path.starts_with("cluster/").then(|| TokenKeys::load_file(&self.get_token_key_file()).unwrap());
+        self.send_api_request(&self.description.admin_token, keys, node_name, method, path, body)
+    }
+
+    fn send_api_request(
+        &self,
+        token: &str,
+        keys: Option<TokenKeys>,
+        node_name: &str,
+        method: &str,
+        path: &str,
+        body: &Value,
+    ) -> Response {
+        let (path, authorization) = (format!("/api/v1/{path}"), format!("Bearer {token}"));
+        let body = if body.is_null() { String::new() } else { body.to_string() };
+        let signature = keys.map(|keys| keys.sign_request(&path, body.as_bytes()));
+        let mut headers = vec![("Authorization", &*authorization), ("Content-Type", "application/json")];
+        headers.extend(signature.as_deref().map(|signature| (SIGNATURE_HEADER, signature)));
+        self.send_request(node_name, method, &path, &headers, body.as_bytes()).unwrap()
     }
 
     /// Returns the cluster status of `node_name`, or `Value::Null` if that node is still starting.

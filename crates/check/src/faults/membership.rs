@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use rand::RngExt;
+use refquorum_config::{SIGNATURE_HEADER, TokenKeys};
 use refquorum_dev::NodeDescription;
 use serde_json::Value;
 
@@ -64,8 +65,11 @@ impl Injector<'_> {
         path: &str,
         is_expected: impl Fn(&Result<Value, Response>) -> bool,
     ) -> Result<()> {
+        let path = format!("/api/v1/cluster{path}");
+        let signature = TokenKeys::load_file(&self.cluster.get_token_key_file())?.sign_request(&path, &[]);
+        let headers = &[(SIGNATURE_HEADER, &*signature)];
         let (agent, request) =
-            (create_agent(), HttpRequest::from_path(method, format!("/api/v1/cluster{path}")));
+            (create_agent(), HttpRequest { headers, ..HttpRequest::from_path(method, path) });
         let mut result = Err(Response::NotSent);
         let is_answered = wait_until(|| {
             result = self

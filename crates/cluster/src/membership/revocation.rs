@@ -47,7 +47,10 @@ impl MembershipDriver {
         let membership = &self.context.membership;
         let mut view_changes = membership.view_changes.subscribe();
         loop {
-            view_changes.wait_for(|()| membership.view.load().state.revocations.has_uncommitted_entries).await.ok();
+            view_changes
+                .wait_for(|()| membership.view.load().state.revocations.has_uncommitted_entries)
+                .await
+                .ok();
             if let Err(error) = self.commit_revocations(None).await {
                 tracing::debug!(%error, "cannot commit the merged revocation list");
             }
@@ -58,10 +61,13 @@ impl MembershipDriver {
     /// Adds this node's entries and `token` to the register, broadcasts the list, and returns its version.
     async fn commit_revocations(self: &Arc<Self>, token: Option<(u128, u64)>) -> Result<u64> {
         let adopted = self.context.membership.view.load().state.revocations.clone();
-        let (now, bypass_version) = (self.read_pruning_time(&adopted).await, self.context.require_map()?.bypass_version);
-        let edit_list = |list: &Revocations| Ok(list.build_next_version(&adopted, token, now, bypass_version)?);
-        let revocations =
-            self.update_system_register(REVOCATION_REGISTER, adopted.clone(), |list| list.version, edit_list).await?;
+        let (now, bypass_version) =
+            (self.read_pruning_time(&adopted).await, self.context.require_map()?.bypass_version);
+        let edit_list =
+            |list: &Revocations| Ok(list.build_next_version(&adopted, token, now, bypass_version)?);
+        let revocations = self
+            .update_system_register(REVOCATION_REGISTER, adopted.clone(), |list| list.version, edit_list)
+            .await?;
         let version = revocations.version;
         self.broadcast_update(None, Some(revocations)).await?;
         Ok(version)
@@ -77,7 +83,8 @@ impl MembershipDriver {
         if !list.has_expired_entry(self.get_unix_time()) {
             return 0;
         }
-        let calls = self.context.list_coordinators(SYSTEM_GROUP).map(|node| self.call_node(node, ReadUnixTime));
+        let calls =
+            self.context.list_coordinators(SYSTEM_GROUP).map(|node| self.call_node(node, ReadUnixTime));
         let mut times: Vec<u64> = join_all(calls).await.into_iter().flatten().collect();
         times.sort_unstable();
         times.into_iter().nth_back(QUORUM_SIZE - 1).unwrap_or(0)

@@ -64,7 +64,8 @@ impl Rpc for CheckToken {
     type Response = Result<bool, String>;
 
     async fn execute(self, replicas: &Arc<ReplicaHost>, _caller: NodeId) -> RpcResult<Self::Response> {
-        match replicas.clone().renew_confirmation(replicas.open_voting_replica(&self.repository).await?).await {
+        match replicas.clone().renew_confirmation(replicas.open_voting_replica(&self.repository).await?).await
+        {
             Ok(()) => Ok(Ok(replicas.context.is_token_revoked(self.token_id, self.expires_at))),
             Err(ReadError::NotVoter) => Err(ReadError::NotVoter.into()),
             Err(error) => Ok(Err(error.to_string())),
@@ -129,7 +130,8 @@ impl ReplicaHost {
     /// Returns whether a peer has announced a list that may have been acknowledged without this node.
     pub(crate) fn lacks_revocations(&self, confirmation: &Confirmation) -> bool {
         self.revocations.announced_version.load(Acquire) > self.context.membership.get_revocation_version()
-            && Duration::from_millis(confirmation.valid_until.load(Acquire)) <= self.context.started_at.elapsed()
+            && Duration::from_millis(confirmation.valid_until.load(Acquire))
+                <= self.context.started_at.elapsed()
     }
 
     /// Reads a name that no update overlaps, so that the read waits for its barrier only.
@@ -146,7 +148,8 @@ impl ReplicaHost {
         token_id: u128,
         expires_at: u64,
     ) -> Result<()> {
-        match self.call_coordinator(repository.group, CheckToken { repository, token_id, expires_at }).await? {
+        match self.call_coordinator(repository.group, CheckToken { repository, token_id, expires_at }).await?
+        {
             true => Err(Error::RevokedToken),
             false => Ok(()),
         }

@@ -14,7 +14,12 @@ pub type TokenCheck = Arc<dyn Fn() -> Result<()> + Send + Sync>;
 impl Repositories {
     /// Fails if a revocation of the token was acknowledged before the call. It needs a majority of the group of
     /// `name`, or without a name, of the system group.
-    pub async fn check_token(&self, name: Option<&RepositoryName>, token_id: u128, expires_at: u64) -> Result<()> {
+    pub async fn check_token(
+        &self,
+        name: Option<&RepositoryName>,
+        token_id: u128,
+        expires_at: u64,
+    ) -> Result<()> {
         let repository = name.map_or(Ok(RepositoryId::SYSTEM), |name| self.get_catalog_id(name))?;
         self.replicas.check_token(repository, token_id, expires_at).await
     }

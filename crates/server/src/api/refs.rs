@@ -39,7 +39,8 @@ pub(super) fn build_missing_ref_error(name: &RefName) -> Error {
 }
 
 fn parse_ref_path(component: &str) -> Result<RefName> {
-    RefName::parse_bytes(&decode_component(component)).map_err(|error| Error::from_not_found("ref_not_found", error))
+    RefName::parse_bytes(&decode_component(component))
+        .map_err(|error| Error::from_not_found("ref_not_found", error))
 }
 
 /// Read a ref, or wait until it changes.

@@ -7,8 +7,8 @@ use refquorum_git::receive_pack::encode_advertisement_start;
 use refquorum_git::upload_pack::{encode_v0_advertisement_start, encode_v2_advertisement};
 use refquorum_types::RefTarget;
 
-use super::haves::{append_base_line, append_history_lines};
 use super::FetchRefs;
+use super::haves::{append_base_line, append_history_lines};
 use crate::call::Call;
 use crate::error::Result;
 use crate::listing::{LineFormat, ListingWriter};

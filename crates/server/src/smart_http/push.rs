@@ -160,7 +160,10 @@ async fn complete_push(
         attempt_count += 1;
         let is_spooled = upload.is_spooled();
         let result = match open_current_repository(call, name, section, is_spooled).await {
-            Ok(repository) => confirm_answer(&repository, apply_commands(call, &repository, request, &mut upload).await).await,
+            Ok(repository) => {
+                confirm_answer(&repository, apply_commands(call, &repository, request, &mut upload).await)
+                    .await
+            }
             Err(error) => Err(error),
         };
         match result {

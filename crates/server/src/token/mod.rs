@@ -146,7 +146,12 @@ impl TokenAuthority {
     /// Fails if the key that has verified `claims` has since been removed.
     pub fn check_verifying_key(&self, claims: &Claims) -> Result<()> {
         let is_current = |key: &TokenKey| self.0.read().keys.get_keys().contains(key);
-        claims.verifying_key.as_ref().is_some_and(is_current).then_some(()).ok_or_else(build_invalid_token_error)
+        claims
+            .verifying_key
+            .as_ref()
+            .is_some_and(is_current)
+            .then_some(())
+            .ok_or_else(build_invalid_token_error)
     }
 
     /// See [`TokenKeys::verify_request`].

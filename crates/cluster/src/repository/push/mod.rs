@@ -202,7 +202,12 @@ impl Repository {
 }
 
 impl<'a> Push<'a> {
-    fn new(repository: &'a Repository, updates: &[RefUpdate], commands: Vec<Command>, is_atomic: bool) -> Result<Self> {
+    fn new(
+        repository: &'a Repository,
+        updates: &[RefUpdate],
+        commands: Vec<Command>,
+        is_atomic: bool,
+    ) -> Result<Self> {
         let max_count = repository.repositories.context.config.limits.max_refs_per_push;
         if updates.len() > max_count {
             return Err(Error::InvalidRequest(format!(
