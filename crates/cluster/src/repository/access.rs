@@ -47,3 +47,39 @@ impl Repository {
         Some(Authorization(Arc::new(move || !replicas.lacks_revocations(&confirmation) && check().is_ok())))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use refquorum_replication::{Command, UpdateOutcome, UpdateRequest, Value};
+    use refquorum_types::{ObjectFormat, RefName};
+
+    use super::*;
+    use crate::RepositorySettings;
+    use crate::test_node::TestNode;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn proposes_nothing_without_the_authorization() {
+        let nodes = TestNode::start_cluster().await;
+        let (repositories, name) =
+            (&nodes[0].cluster.repositories, RepositoryName::parse_str("a/b").unwrap());
+        let default_branch = RefName::from_trusted("refs/heads/main");
+        let settings = RepositorySettings { default_branch, object_format: ObjectFormat::Sha1 };
+        repositories.create_repository(&name, settings).await.unwrap();
+        let mut repository = repositories.open_repository(&name, 0).await.unwrap();
+        let checks: [(TokenCheck, _); 2] = [
+            (Arc::new(|| Err(Error::RevokedToken)), UpdateOutcome::Superseded),
+            (Arc::new(|| Ok(())), UpdateOutcome::Committed),
+        ];
+        for (check, expected) in checks {
+            repository.set_token_check(check);
+            let (name, new) = (RefName::from_trusted("refs/.test"), Some(Value::Data("value".into())));
+            let commands = vec![Command { name, expected: None, new }];
+            let request = UpdateRequest {
+                commands,
+                authorization: repository.build_authorization(),
+                ..UpdateRequest::default()
+            };
+            assert_eq!(repositories.replicas.update_registers(&repository.handle, request).await, expected);
+        }
+    }
+}

@@ -1,0 +1,8 @@
+# B61: one clock made revoked tokens valid
+
+- **Finder:** an independent tester (a model).
+- **Symptom:** A revocation through a node whose clock was ahead dropped other revocations everywhere.
+- **Cause:** The list was pruned by the caller's clock.
+- **Fix:** It is pruned by the third-largest clock of the system group. The list keeps the latest expiry that it has pruned, and every token that expires by then counts as revoked, so no clock can revive one. A revocation by id without `expires_at` never ends.
+- **Cost:** One more round trip for a revocation that prunes. Three clocks that are far ahead end valid tokens early. Revocations that were already dropped must be repeated.
+- **Test:** `token_validity::one_clock_ends_no_revocation`.
