@@ -2,6 +2,7 @@
 
 mod administration;
 mod api;
+mod backups;
 mod bench;
 mod cached_names;
 mod clonability;
