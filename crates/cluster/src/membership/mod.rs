@@ -182,6 +182,7 @@ impl Service for MembershipDriver {
         router.add_rpc::<excluded_data::CompareRefs>(self);
         router.add_rpc::<founding::PromiseFounding>(self);
         router.add_rpc::<history_copy::ExportHistory>(self);
+        router.add_rpc::<revocation::ReadUnixTime>(self);
         router.add_rpc::<recovery::ListOccupancies>(self);
         router.add_rpc::<registration::RegisterNode>(self);
         router.add_rpc::<restart::AcceptRestart>(self);
@@ -214,6 +215,7 @@ impl MembershipDriver {
         self.context.spawn_task(self.clone().run_state_fetches());
         self.context.spawn_task(self.clone().run_state_offers());
         self.context.spawn_task(self.clone().run_register_polls());
+        self.context.spawn_task(self.clone().run_revocation_commits());
         self.context.spawn_task(self.clone().run_seat_tasks());
         self.context.spawn_task(self.clone().run_rebalancer());
     }
