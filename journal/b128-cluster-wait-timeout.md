@@ -6,3 +6,4 @@
 - **Fix:** a refusal means "not settled yet". Without `--timeout`, that holds only after the first answer, so that a wrong URL is still an error.
 - **Cost:** none.
 - **Test:** `administration::waits_for_a_cluster_that_refuses_connections_until_the_timeout`.
+- **Second attempt:** an independent tester (a model) showed that a paused node held `--timeout 3s` for over 70 s. A status request now has 15 s, and none is repeated after the timeout.

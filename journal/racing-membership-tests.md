@@ -18,3 +18,8 @@ Under load it took longer, and the cluster rightly replaced the third node.
 
 It now leaves the third node down, and asserts that it is marked dead, but no earlier than `replacement_timeout` after the others were started.
 Load can only prolong that time. The outage lasts two timeouts instead of 7 s, so that it has expired on every observer.
+
+## Review
+
+An independent tester (a model) read both replacements and found them as strict, with two remarks on the second: it no longer shows a node that returns in time and stays
+active, and on a machine where the restarts take over 6 s its bound on the time proves nothing.

@@ -161,4 +161,8 @@ fn waits_for_a_cluster_that_refuses_connections_until_the_timeout() {
         scope.spawn(|| expect_success(&mut create_wait_command("90s")));
         cluster.restart_nodes(&NODES);
     });
+    cluster.pause_node(EAST_1).unwrap();
+    let start_time = Instant::now();
+    assert_contains(&expect_failure(&mut create_wait_command("1s")), "has not settled within --timeout");
+    assert!(start_time.elapsed() < TIMEOUT, "elapsed={:?}", start_time.elapsed());
 }

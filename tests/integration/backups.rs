@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::net::TcpListener;
 use std::path::Path;
 use std::process::Command;
 
@@ -53,6 +54,11 @@ fn restores_ambiguous_names_replace_refs_and_the_size_limit() {
     expect_success(&mut create_repo_command(&cluster, &directory, &format!("export . {}", remote.name)));
     assert_eq!(restore_refs(&cluster, &directory, &remote.name), expected);
     assert_eq!(remote.send_get(EAST_1, "").expect_json(200)["max_stored_size"], 1);
+
+    remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": null})).expect_status(200);
+    let mut restore = create_repo_command(&cluster, &directory, "restore .");
+    assert_contains(&expect_failure(&mut restore), "max_stored_size differs");
+    assert_eq!(remote.send_get(EAST_1, "").expect_json(200)["max_stored_size"], Value::Null);
 }
 
 #[test]
@@ -184,9 +190,46 @@ fn restores_a_repository_that_exceeds_the_limits_of_one_push() {
         let tags: Vec<_> = tags.iter().map(String::as_str).filter(|_| index > 3).collect();
         local.run_git(&[&["push", &remote.get_url(EAST_1), "main"], &tags[..]].concat());
     }
+    // These names mean something to `git rev-list --bisect`.
+    local.run_git(&["push", &remote.get_url(EAST_1), "main:refs/bisect/good-1", "main~:refs/bisect/bad"]);
     let expected = remote.list_refs(EAST_1);
     expect_success(&mut create_repo_command(&cluster, &directory, &format!("export . {}", remote.name)));
     assert_eq!(restore_refs(&cluster, &directory, &remote.name), expected);
+}
+
+#[test]
+fn overwrites_a_repository_at_its_ref_limit() {
+    let (cluster, local) =
+        (TestCluster::start_private(&["--set=limits.max_refs_size=8MiB"]), GitRepository::create_empty());
+    let (oid, remote) = (local.commit_file("file", "1"), cluster.open_remote("full/a"));
+    expect_success(&mut create_import(&cluster, "full/a", local.get_path()));
+    let (prefix, mut indexes) = (format!("refs/tags/{}", vec!["x".repeat(240); 4].join("/")), 0..);
+    for batch_size in [500, 20, 1] {
+        wait_until("the limit is reached", || {
+            let names: Vec<_> =
+                indexes.by_ref().take(batch_size).map(|index| format!("{prefix}/{index}")).collect();
+            let updates: Vec<_> = names.iter().map(|name| (&**name, None, Some(&*oid))).collect();
+            remote.update_refs(EAST_1, &updates).status == 422
+        });
+    }
+    local.run_git(&["branch", &vec!["y".repeat(250); 4].join("/")]);
+    // The deleted refs count until their tombstones are purged.
+    let mut import = create_import(&cluster, "full/a --overwrite", local.get_path());
+    wait_until("the import succeeds", || import.output().unwrap().status.success());
+    assert_eq!(remote.list_refs(WEST_1), local.list_refs());
+}
+
+#[test]
+fn export_tries_a_failed_url_only_once() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    ["failover/a", "failover/b"].iter().for_each(|name| _ = create_distinct_repository(&cluster, name));
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let urls = format!("http://{},{}", listener.local_addr().unwrap(), cluster.get_node(EAST_1).url);
+    let (sender, connections) = std::sync::mpsc::channel();
+    std::thread::spawn(move || listener.incoming().try_for_each(|_socket| sender.send(())));
+    let mut export = create_command(&["repo", "export", ".", "failover", "--url", &urls]);
+    expect_success(export.current_dir(&directory).env("REFQUORUM_TOKEN", &cluster.description.admin_token));
+    assert_eq!(connections.try_iter().count(), 1);
 }
 
 #[test]
@@ -279,4 +322,18 @@ fn accepts_a_name_with_a_leading_dot_and_a_url_with_two_slashes() {
     assert_eq!(restore_refs(&cluster, &directory, "dotted/.github"), expected);
     let url = cluster.open_remote("dotted/.github").get_url(EAST_1).replace("/dotted/", "//dotted/");
     assert_eq!(GitRepository::clone_remote(&["--mirror", &url]).list_refs(), expected);
+}
+
+#[test]
+fn source_url_may_have_a_token_as_its_user_name() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    let mut import = create_import(&cluster, "token/a", "http://token@localhost/c++.git");
+    // The wrapper prints the credential that Git would use, and connects to nothing.
+    let hook = r#"printf 'url=http://localhost/c++.git\n\n' | PATH=$REAL_PATH git credential fill >"$directory/credential"; exit 1"#;
+    wrap_git(import.env("GIT_CONFIG_GLOBAL", "/dev/null"), directory.path(), hook);
+    expect_failure(&mut import);
+    assert_contains(
+        &fs::read_to_string(directory.path().join("credential")).unwrap(),
+        "username=token\npassword=\n",
+    );
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -59,8 +60,18 @@ impl RequestError {
         Self::Status { status, code: error["code"].as_str().unwrap_or("no code").into(), message }
     }
 
+    /// Returns whether a node that is starting, paused or behind a load balancer may answer a read later.
+    pub fn is_unavailable(&self) -> bool {
+        self.is_refusal()
+            || matches!(
+                self,
+                Self::Status { status: 502 | 504, .. }
+                    | Self::Transport { cause: ureq::Error::Timeout(_), .. }
+            )
+    }
+
     /// Returns whether the request certainly had no effect, and may succeed if it is repeated.
-    pub fn is_refusal(&self) -> bool {
+    fn is_refusal(&self) -> bool {
         match self {
             Self::Status { status, .. } => matches!(status, 429 | 503),
             Self::Transport { cause, .. } => refquorum_client::is_connect_error(cause),
@@ -88,12 +99,12 @@ pub(crate) struct Client {
     /// Signs the API requests. Only the destructive commands that work without a majority need that.
     pub token_keys: Option<TokenKeys>,
     /// Indexes `urls`. It stays on a URL until a request to it fails.
-    current_url_index: AtomicUsize,
+    current_url_index: Arc<AtomicUsize>,
 }
 
 impl Client {
     pub fn new(agent: Agent, urls: Vec<String>, token: String, ca_file: Option<PathBuf>) -> Self {
-        Self { agent, urls, token, ca_file, token_keys: None, current_url_index: AtomicUsize::new(0) }
+        Self { agent, urls, token, ca_file, token_keys: None, current_url_index: Arc::default() }
     }
 
     /// Returns a client that can only read the repository which has `name` now, and only while it keeps the name.
@@ -104,7 +115,8 @@ impl Client {
         }
         let request = serde_json::json!({"repository": name, "ttl_seconds": ttl.as_secs()});
         let IssuedToken { token } = self.call_api(Method::POST, "tokens", &request)?;
-        Ok(Self::new(self.agent.clone(), self.urls.clone(), token, self.ca_file.clone()))
+        let reader = Self::new(self.agent.clone(), self.urls.clone(), token, self.ca_file.clone());
+        Ok(Self { current_url_index: self.current_url_index.clone(), ..reader })
     }
 
     /// Calls `attempt` with successive URLs until it succeeds, fails with an error that is not

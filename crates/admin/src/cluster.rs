@@ -16,6 +16,8 @@ use crate::output::{Output, format_table};
 use crate::recovery::{DeclarationArguments, RecoveryArguments, declare_node_lost, recover_groups};
 use crate::repository::NameArgument;
 
+/// Exceeds the time for which a node waits for the reports of its peers.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Subcommand)]
@@ -241,6 +243,20 @@ fn print_status(output: Output, value: &Value) -> Result<()> {
     output.print_result(value, text)
 }
 
+/// Begins no attempt after `timeout`, except on another URL after an immediate failure.
+fn read_status(client: &Client, timeout: Option<Duration>) -> Result<Value> {
+    let (start_time, timeout) = (Instant::now(), timeout.unwrap_or(Duration::MAX).max(STATUS_TIMEOUT));
+    client.run_with_failover(
+        |error| {
+            start_time.elapsed() < timeout
+                && error.downcast_ref().is_some_and(|error: &RequestError| {
+                    error.is_unavailable() || matches!(error, RequestError::Transport { .. })
+                })
+        },
+        |url| client.send_request(url, &Method::GET, "cluster", &Value::Null, Some(STATUS_TIMEOUT)),
+    )
+}
+
 /// Returns the first settled status with at least `min_map_version` in which `node_names` are ready.
 fn wait_until_settled(
     client: &Client,
@@ -255,8 +271,11 @@ fn wait_until_settled(
         let is_within_timeout = || wait.timeout.is_none_or(|timeout| start_time.elapsed() < timeout);
         // Without a timeout, a wrong URL must not be awaited for ever.
         let awaits_answer = wait.timeout.is_some() || initial_bytes.is_some();
-        let value: Value = match client.get_json("cluster") {
-            Err(error) if awaits_answer && error.downcast_ref().is_some_and(RequestError::is_refusal) => {
+        let value: Value = match read_status(
+            client,
+            wait.timeout.map(|timeout| timeout.saturating_sub(start_time.elapsed())),
+        ) {
+            Err(error) if awaits_answer && error.downcast_ref().is_some_and(RequestError::is_unavailable) => {
                 ensure!(is_within_timeout(), "the cluster has not settled within --timeout: {error}");
                 bar.set_message(error.to_string());
                 continue;

@@ -268,12 +268,16 @@ pub(crate) fn restore_repositories(
             false => import.import_empty(&metadata.settings),
         }?;
         // The limit comes last, because the repository may have exceeded it before it was set.
-        if let Some(max_stored_size) = metadata.max_stored_size {
-            let limit = client.find_description(name)?.and_then(|description| description.max_stored_size);
-            if limit.is_none() || (destination.overwrite && limit != Some(max_stored_size)) {
-                let request = json!({"max_stored_size": max_stored_size});
-                client.call_api::<Value>(Method::PATCH, &format!("repos/{name}"), &request)?;
-            }
+        let limit = client.find_description(name)?.and_then(|description| description.max_stored_size);
+        // Older exports have no id, and do not record the limit.
+        if metadata.id.is_some() && limit != metadata.max_stored_size {
+            ensure!(
+                destination.overwrite || (outcome.status == "imported" && limit.is_none()),
+                "the refs are restored, but max_stored_size differs from the export: pass --overwrite to replace it"
+            );
+            let request = json!({"max_stored_size": metadata.max_stored_size});
+            client.call_api::<Value>(Method::PATCH, &format!("repos/{name}"), &request)?;
+            return Ok(Outcome { status: "imported", ..outcome });
         }
         Ok(outcome)
     };

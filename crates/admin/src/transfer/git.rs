@@ -117,9 +117,12 @@ impl GitCommand {
         match (&source.authorization, &source.user_name) {
             (Some(authorization), _) => self.with_authorization(url, authorization),
             // If no helper of the operator has a password, the user name is a token and needs none.
-            (None, Some(user_name)) => self
-                .with_setting(&format!("credential.{url}.username"), user_name)
-                .with_setting(&format!("credential.{url}.helper"), "!echo password= #"),
+            (None, Some(user_name)) => {
+                // Git encodes a path differently before it matches this pattern.
+                let origin = url.splitn(4, '/').take(3).collect::<Vec<_>>().join("/");
+                self.with_setting(&format!("credential.{origin}.username"), user_name)
+                    .with_setting(&format!("credential.{origin}.helper"), "!echo password= #")
+            }
             (None, None) if url.starts_with('/') || url.starts_with("file://") => {
                 self.with_argument(LOCAL_UPLOAD_PACK_OPTION)
             }

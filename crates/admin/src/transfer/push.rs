@@ -59,11 +59,14 @@ pub(super) fn is_push_retryable(error: &anyhow::Error) -> bool {
         )
 }
 
-pub(super) fn is_push_too_large(error: &anyhow::Error) -> bool {
+pub(super) fn is_rejected_with(error: &anyhow::Error, text: &str) -> bool {
     let is_rejection = matches!(error.downcast_ref(), Some(PushError::Rejected(_)))
         || matches!(error.downcast_ref(), Some(RequestError::Status { status: 400..500, .. }));
-    let message = error.to_string();
-    is_rejection && PUSH_SIZE_LIMITS.iter().any(|name| message.contains(&format!(" {name}=")))
+    is_rejection && error.to_string().contains(text)
+}
+
+pub(super) fn is_push_too_large(error: &anyhow::Error) -> bool {
+    PUSH_SIZE_LIMITS.iter().any(|name| is_rejected_with(error, &format!(" {name}=")))
 }
 
 pub(super) struct Push<'a> {
@@ -95,15 +98,15 @@ impl Push<'_> {
         Ok(updates.iter().map(|update| format!("{}\n", update.new_oid)).chain(exclusions).collect())
     }
 
-    /// Returns the commit that reaches about half of the commits which `update` would send, if it would send any.
+    /// Returns the middle one, in topological order, of the commits which `update` would send, if it would send any.
     pub fn find_middle_commit<'a>(
         &self,
         update: RefUpdate,
         remote_oids: impl Iterator<Item = &'a String>,
     ) -> Result<Option<String>> {
-        let command = self.create_command("rev-list", &["--bisect", "--stdin"]);
-        let oid = command.with_input(self.format_revisions(&[update], remote_oids)?)?.read_text(self.bar)?;
-        Ok((!oid.is_empty()).then_some(oid))
+        let command = self.create_command("rev-list", &["--topo-order", "--stdin"]);
+        let oids = command.with_input(self.format_revisions(&[update], remote_oids)?)?.read_text(self.bar)?;
+        Ok(oids.lines().nth(oids.lines().count() / 2).map(String::from))
     }
 
     /// Applies `updates`. The pack omits the history of `remote_oids`, which the repository already has.

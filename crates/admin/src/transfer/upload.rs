@@ -7,7 +7,7 @@ use refquorum_types::iterate_ancestors;
 use serde_json::{Value, json};
 use ureq::http::Method;
 
-use super::push::{Push, RefUpdate, is_push_too_large};
+use super::push::{Push, RefUpdate, is_push_too_large, is_rejected_with};
 use crate::client::RefMap;
 
 /// The refs in one push or transaction. An interrupted import resumes after its last complete push.
@@ -26,16 +26,26 @@ pub(super) struct Upload<'a> {
 }
 
 impl Upload<'_> {
-    /// Deletes no ref until the repository has all objects of `source_refs`.
+    /// Deletes no ref until the repository has all objects of `source_refs`, unless it has no room for new refs.
     pub fn upload_refs(&mut self, source_refs: &RefMap) -> Result<()> {
-        let missing_refs = source_refs.iter().filter(|(name, oid)| self.remote_refs.get(*name) != Some(oid));
-        let (blocked_refs, free_refs): (Vec<_>, Vec<_>) =
-            missing_refs.partition(|(name, _)| self.has_directory_conflict(name));
-        self.push_refs(&free_refs)?;
-        self.stage_oids(blocked_refs.iter().map(|(_, oid)| *oid))?;
+        let (blocked_refs, free_refs): (Vec<_>, Vec<_>) = self
+            .list_missing_refs(source_refs)
+            .into_iter()
+            .partition(|(name, _)| self.has_directory_conflict(name));
+        match self
+            .push_refs(&free_refs)
+            .and_then(|()| self.stage_oids(blocked_refs.iter().map(|(_, oid)| *oid)))
+        {
+            Err(error) if is_rejected_with(&error, "refs exceed the limit") => {}
+            result => result?,
+        }
         self.delete_refs(|name, oid| !source_refs.contains_key(name) && !is_staging_ref(name, oid))?;
-        self.push_refs(&blocked_refs)?;
+        self.push_refs(&self.list_missing_refs(source_refs))?;
         self.delete_refs(|name, oid| !source_refs.contains_key(name) && is_staging_ref(name, oid))
+    }
+
+    fn list_missing_refs<'a>(&self, source_refs: &'a RefMap) -> Vec<(&'a String, &'a String)> {
+        source_refs.iter().filter(|(name, oid)| self.remote_refs.get(*name) != Some(oid)).collect()
     }
 
     fn has_directory_conflict(&self, name: &str) -> bool {
