@@ -11,6 +11,7 @@ mod connections;
 mod contents;
 mod continuity;
 mod coordinator;
+mod damaged_objects;
 mod deletion;
 mod deployment;
 mod dev_cluster;

@@ -11,3 +11,4 @@ mod push;
 mod reader;
 mod server;
 mod support;
+mod temporary_files;

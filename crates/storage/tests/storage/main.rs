@@ -3,8 +3,10 @@
 
 mod collector;
 mod damage;
+mod damaged_objects;
 mod erasure;
 mod fixture;
+mod io_errors;
 mod model;
 mod objects;
 mod packs;

@@ -1,0 +1,112 @@
+//! Damaged objects of which no peer has a copy.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use refquorum_git::object::FileMode;
+use refquorum_git::{ObjectKind, PackWriter};
+use refquorum_types::ObjectFormat;
+use serde_json::{Value, json};
+
+use crate::harness::pack::{add_commit, add_object, add_tree};
+use crate::harness::*;
+
+const SIDE: &str = "refs/heads/side";
+
+/// Returns a commit of one incompressible blob, the blob's oid and their pack.
+fn build_commit(content: &[u8], parent: Option<&str>) -> (String, String, Vec<u8>) {
+    let mut pack = PackWriter::new(ObjectFormat::Sha1);
+    let blob = add_object(&mut pack, ObjectKind::Blob, content);
+    let tree = add_tree(&mut pack, FileMode::FILE, [blob]);
+    (add_commit(&mut pack, tree, parent), blob.to_string(), pack.finish_pack().unwrap())
+}
+
+fn push_content(remote: &Remote, ref_name: &str, parent: Option<&str>, content: &[u8]) -> String {
+    let (oid, _, pack) = build_commit(content, parent);
+    assert_contains(&remote.send_raw_push(EAST_1, "", &[(ref_name, parent, Some(&oid))], &pack), "ok refs/");
+    oid
+}
+
+/// Stops east-1, so that no replay of its log restores the data files, and inverts a byte of each of `contents`.
+fn stop_and_damage_node(cluster: &TestCluster, contents: &[&[u8]]) {
+    let node = cluster.get_node(EAST_1);
+    send_signal(node.pid.unwrap(), "TERM");
+    cluster.wait_until_stopped(EAST_1);
+    for content in contents {
+        let mut paths = fs::read_dir(node.data_directory.join("data")).unwrap().map(|entry| entry.unwrap().path());
+        let find_content = |path| {
+            let offset = fs::read(&path).unwrap().windows(32).position(|bytes| bytes == &content[..32])?;
+            Some((path, offset as u64))
+        };
+        let (path, offset) = paths.find_map(find_content).unwrap();
+        fs::File::options().write(true).open(path).unwrap().write_all_at(&[!content[0]], offset).unwrap();
+    }
+}
+
+#[test]
+fn damaged_object_of_a_rejected_push_never_counts_in_a_vote() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1", "--set=scrub_interval=1s"]);
+    let (remote, content) = (cluster.create_remote(), generate_random_bytes(2000));
+    let (oid, blob, pack) = build_commit(&content, None);
+    // A branch must point to a commit, so only east-1 stores the objects.
+    assert_contains(&remote.send_raw_push(EAST_1, "", &[(MAIN, None, Some(&blob))], &pack), "ng refs/");
+    stop_and_damage_node(&cluster, &[&content]);
+    cluster.restart_nodes(&[EAST_1]);
+    wait_until("east-1 finds the damage", || cluster.read_log(EAST_1).contains("repairing an object"));
+
+    cluster.kill_nodes(&[WEST_2, FAR_1]);
+    wait_until("the push is acknowledged", || {
+        let report = remote.try_raw_push(WEST_1, "", &[(MAIN, None, Some(&oid))], &pack);
+        report.is_ok_and(|report| report.text.contains("ok refs/"))
+            || remote.try_get(WEST_1, "/refs").is_some_and(|response| response.text.contains(&oid))
+    });
+    cluster.erase_nodes(&[EAST_2, WEST_1]);
+    cluster.restart_nodes(&NODES);
+    remote.wait_until_converged(EAST_1);
+    GitRepository::clone_remote(&["--mirror", &remote.get_url(WEST_1)]).check_objects();
+}
+
+#[test]
+fn recovery_reverts_only_the_refs_that_no_source_can_read() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let (remote, contents) = (cluster.create_remote(), [(); 4].map(|()| generate_random_bytes(2000)));
+    let first_oid = push_content(&remote, MAIN, None, &contents[0]);
+    let second_oid = push_content(&remote, MAIN, Some(&first_oid), &contents[1]);
+    let side_oid = push_content(&remote, SIDE, None, &contents[2]);
+    let intact_oid = push_content(&remote, "refs/heads/intact", None, &contents[3]);
+    remote.wait_until_converged(EAST_1);
+    stop_and_damage_node(&cluster, &[&contents[1], &contents[2]]);
+    cluster.erase_nodes(&NODES[1..]);
+    NODES.iter().for_each(|node_name| cluster.start_node(node_name).unwrap());
+
+    // Only the copies of the first recovery reveal the damage.
+    let recover_groups = |accepts_data_loss: bool| {
+        let mut report = Value::Null;
+        wait_until("the recovery lists the group", || {
+            let request = json!({"accept_data_loss": accepts_data_loss});
+            report = serde_json::from_str(&cluster.call_api(EAST_1, "POST", "cluster/recover", &request).text).unwrap();
+            report["groups"][0].is_object()
+        });
+        report
+    };
+    recover_groups(true);
+    wait_until("the other nodes have skipped the repository", || {
+        NODES[1..].iter().all(|node_name| cluster.read_node_status(EAST_1, node_name)["missing_repository_count"] == 1)
+    });
+    for accepts_data_loss in [false, true] {
+        let report = recover_groups(accepts_data_loss);
+        let describe_ref = |entry: &Value| json!([entry["name"], entry["oid"], entry["readable_oid"]]);
+        let actual: Vec<_> = report["unreadable_refs"].as_array().into_iter().flatten().map(describe_ref).collect();
+        assert_eq!(actual, [json!([MAIN, second_oid, first_oid]), json!([SIDE, side_oid, null])]);
+    }
+    cluster.wait_until_settled(EAST_1);
+    remote.wait_until_converged(EAST_1);
+    remote.assert_refs(&[("refs/heads/intact", &intact_oid), (MAIN, &first_oid)]);
+
+    push_content(&remote, MAIN, Some(&first_oid), &generate_random_bytes(2000));
+    wait_until("the push of the lost commit is acknowledged", || {
+        let (oid, _, pack) = build_commit(&contents[2], None);
+        remote.send_raw_push(EAST_1, "", &[(SIDE, None, Some(&oid))], &pack).contains("ok refs/")
+    });
+    GitRepository::clone_remote(&["--mirror", &remote.get_url(FAR_1)]).check_objects();
+}
