@@ -33,7 +33,8 @@ fn stop_and_damage_node(cluster: &TestCluster, contents: &[&[u8]]) {
     send_signal(node.pid.unwrap(), "TERM");
     cluster.wait_until_stopped(EAST_1);
     for content in contents {
-        let mut paths = fs::read_dir(node.data_directory.join("data")).unwrap().map(|entry| entry.unwrap().path());
+        let mut paths =
+            fs::read_dir(node.data_directory.join("data")).unwrap().map(|entry| entry.unwrap().path());
         let find_content = |path| {
             let offset = fs::read(&path).unwrap().windows(32).position(|bytes| bytes == &content[..32])?;
             Some((path, offset as u64))
@@ -78,25 +79,36 @@ fn recovery_reverts_only_the_refs_that_no_source_can_read() {
     stop_and_damage_node(&cluster, &[&contents[1], &contents[2]]);
     cluster.erase_nodes(&NODES[1..]);
     NODES.iter().for_each(|node_name| cluster.start_node(node_name).unwrap());
+    wait_until("east-1 listens", || cluster.send_request(EAST_1, "GET", "/readyz", &[], &[]).is_ok());
+    for node_name in NODES {
+        wait_until("the node has a map", || {
+            cluster.read_node_status(EAST_1, node_name)["map_version"].as_u64() > Some(0)
+        });
+    }
 
     // Only the copies of the first recovery reveal the damage.
     let recover_groups = |accepts_data_loss: bool| {
         let mut report = Value::Null;
         wait_until("the recovery lists the group", || {
             let request = json!({"accept_data_loss": accepts_data_loss});
-            report = serde_json::from_str(&cluster.call_api(EAST_1, "POST", "cluster/recover", &request).text).unwrap();
+            report =
+                serde_json::from_str(&cluster.call_api(EAST_1, "POST", "cluster/recover", &request).text)
+                    .unwrap();
             report["groups"][0].is_object()
         });
         report
     };
     recover_groups(true);
     wait_until("the other nodes have skipped the repository", || {
-        NODES[1..].iter().all(|node_name| cluster.read_node_status(EAST_1, node_name)["missing_repository_count"] == 1)
+        NODES[1..]
+            .iter()
+            .all(|node_name| cluster.read_node_status(EAST_1, node_name)["missing_repository_count"] == 1)
     });
     for accepts_data_loss in [false, true] {
         let report = recover_groups(accepts_data_loss);
         let describe_ref = |entry: &Value| json!([entry["name"], entry["oid"], entry["readable_oid"]]);
-        let actual: Vec<_> = report["unreadable_refs"].as_array().into_iter().flatten().map(describe_ref).collect();
+        let actual: Vec<_> =
+            report["unreadable_refs"].as_array().into_iter().flatten().map(describe_ref).collect();
         assert_eq!(actual, [json!([MAIN, second_oid, first_oid]), json!([SIDE, side_oid, null])]);
     }
     cluster.wait_until_settled(EAST_1);

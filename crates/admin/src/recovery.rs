@@ -14,6 +14,9 @@ use crate::output::{Output, format_table};
 const WARNING: &str = "Acknowledged updates that none of the sources has are lost: refs can return to older values, \
     and created, deleted or renamed repositories to their earlier state. A group without a source restarts empty.";
 
+const UNREADABLE_WARNING: &str = "These values reach an object that is damaged on every source. Each ref returns to its \
+    latest readable value or is deleted, and the objects that only the unreadable values reach are removed.";
+
 const DECLARATION_CONDITION: &str = "No acknowledged update is lost if, in each group, the members that are declared \
     lost, that have an empty disk and that were restored from an older image total at most two.";
 
@@ -41,6 +44,16 @@ pub struct RecoveryArguments {
 struct RecoveryReport {
     map_version: Option<u64>,
     groups: Vec<RecoveredGroup>,
+    unreadable_refs: Vec<UnreadableRef>,
+}
+
+#[derive(Deserialize)]
+struct UnreadableRef {
+    repository: Option<String>,
+    name: String,
+    node: String,
+    oid: String,
+    readable_oid: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -65,8 +78,9 @@ pub(crate) fn declare_node_lost(
 
 pub(crate) fn recover_groups(client: &Client, output: Output, arguments: &RecoveryArguments) -> Result<()> {
     let request = json!({"lost_nodes": arguments.lost_nodes, "accept_data_loss": arguments.accept_data_loss});
-    let response: Value = client.call_api(Method::POST, "cluster/recover", &request)?;
-    let RecoveryReport { map_version, groups } = RecoveryReport::deserialize(&response)?;
+    // The sources verify every object of a damaged repository.
+    let response: Value = client.call_api_with_timeout(Method::POST, "cluster/recover", &request, None)?;
+    let RecoveryReport { map_version, groups, unreadable_refs } = RecoveryReport::deserialize(&response)?;
     if groups.is_empty() {
         return output
             .print_result(&response, "every group has at least three intact replicas; nothing was changed");
@@ -79,7 +93,21 @@ pub(crate) fn recover_groups(client: &Client, output: Output, arguments: &Recove
         let sources = if sources.is_empty() { "none".into() } else { sources.join(", ") };
         [group_count.to_string(), intact_count.to_string(), sources]
     });
-    let table = format_table(["GROUPS", "INTACT REPLICAS", "SOURCES"], rows);
+    let mut table = format_table(["GROUPS", "INTACT REPLICAS", "SOURCES"], rows);
+    if !unreadable_refs.is_empty() {
+        let rows =
+            unreadable_refs.into_iter().map(|UnreadableRef { repository, name, node, oid, readable_oid }| {
+                [
+                    repository.unwrap_or("(deleted)".into()),
+                    name,
+                    node,
+                    oid,
+                    readable_oid.unwrap_or("none".into()),
+                ]
+            });
+        let refs = format_table(["REPOSITORY", "REF", "SOURCE", "UNREADABLE VALUE", "READABLE VALUE"], rows);
+        table = format!("{table}\n\n{refs}\n\n{UNREADABLE_WARNING}");
+    }
     output.print_result(&response, format_args!("{table}\n\n{WARNING}"))?;
     let Some(map_version) = map_version else {
         bail!(

@@ -15,7 +15,6 @@ use refquorum_storage::Storage;
 use refquorum_types::NodeId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tempfile::NamedTempFile;
 use tokio::time::Instant;
 
 use crate::encoding::{decode_value, encode_value};
@@ -149,7 +148,7 @@ impl NodeContext {
     }
 
     /// Creates a file for a pack that is larger than [`MAX_INLINE_PACK_SIZE`](crate::MAX_INLINE_PACK_SIZE).
-    pub fn create_spool_file(&self) -> io::Result<NamedTempFile> {
+    pub fn create_spool_file(&self) -> io::Result<refquorum_git::SpoolFile> {
         self.storage.create_spool_file()
     }
 

@@ -279,8 +279,8 @@ fn measure_monorepo(output_directory: &str) -> Result<()> {
 }
 
 fn measure_import(pack_path: &str, tip: Option<&str>) -> Result<()> {
-    let mut file = tempfile::NamedTempFile::new()?;
-    io::copy(&mut std::fs::File::open(pack_path)?, file.as_file_mut())?;
+    let mut file = refquorum_git::SpoolFile::create_named(&std::env::temp_dir())?;
+    io::copy(&mut std::fs::File::open(pack_path)?, &mut file)?;
     let (source, cache) = (MemorySource::new(FORMAT), ObjectCache::new(CACHE_SIZE));
     let reader = ObjectReader::new(&source, &cache, CacheKey(1));
     let start = Instant::now();

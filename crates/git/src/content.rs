@@ -1,34 +1,27 @@
 //! Bytes that are in memory if they are small and in a file otherwise.
 
-use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read, Seek, Write};
+use std::io::{self, BufRead, Write};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use tempfile::{NamedTempFile, SpooledData, SpooledTempFile};
 
 use crate::zlib::CHUNK_SIZE;
-use crate::{Limits, PackData, Result};
+use crate::{Limits, PackData, Result, SpoolContent, SpoolFile};
 
-const MAX_READ_BUFFER_SIZE: u64 = 1 << 20;
+const MAX_MEMORY_APPENDIX_SIZE: usize = 4 << 20;
 
 pub(crate) enum Content {
     Memory(Bytes),
-    File { file: File, size: u64 },
+    File(SpoolContent),
 }
 
 impl Content {
-    pub(crate) fn open_pack(data: &PackData) -> io::Result<Self> {
+    pub(crate) fn open_pack(data: &PackData) -> Self {
         match data {
-            PackData::Memory(bytes) => Ok(Self::Memory(bytes.clone())),
-            PackData::File(file) => Self::from_file(file.as_file().try_clone()?),
+            PackData::Memory(bytes) => Self::Memory(bytes.clone()),
+            PackData::File(file) => Self::File(file.get_content().clone()),
         }
-    }
-
-    fn from_file(file: File) -> io::Result<Self> {
-        Ok(Self::File { size: file.metadata()?.len(), file })
     }
 
     /// Collects the output of `write_content` in an unnamed file in `directory`.
@@ -36,15 +29,15 @@ impl Content {
         directory: &Path,
         write_content: impl FnOnce(&mut dyn Write) -> Result<()>,
     ) -> Result<Self> {
-        let mut output = io::BufWriter::with_capacity(CHUNK_SIZE, tempfile::tempfile_in(directory)?);
+        let mut output = io::BufWriter::with_capacity(CHUNK_SIZE, SpoolFile::create_unnamed(directory)?);
         write_content(&mut output)?;
-        Ok(Self::from_file(output.into_inner().map_err(io::Error::from)?)?)
+        Ok(Self::File(output.into_inner().map_err(io::Error::from)?.get_content().clone()))
     }
 
     pub(crate) fn get_size(&self) -> u64 {
         match self {
             Self::Memory(bytes) => bytes.len() as u64,
-            Self::File { size, .. } => *size,
+            Self::File(content) => content.get_size(),
         }
     }
 
@@ -55,11 +48,7 @@ impl Content {
     pub(crate) fn read_range(&self, range: Range<u64>) -> io::Result<Bytes> {
         match self {
             Self::Memory(bytes) => Ok(bytes.slice(range.start as usize..range.end as usize)),
-            Self::File { file, .. } => {
-                let mut data = vec![0; (range.end - range.start) as usize];
-                file.read_exact_at(&mut data, range.start)?;
-                Ok(data.into())
-            }
+            Self::File(content) => content.read_range(range),
         }
     }
 
@@ -70,10 +59,7 @@ impl Content {
     pub(crate) fn open_range(&self, range: Range<u64>) -> Box<dyn BufRead + '_> {
         match self {
             Self::Memory(bytes) => Box::new(&bytes[range.start as usize..range.end as usize]),
-            Self::File { file, .. } => {
-                let capacity = (range.end - range.start).min(MAX_READ_BUFFER_SIZE) as usize;
-                Box::new(BufReader::with_capacity(capacity, FileRange { file, range }))
-            }
+            Self::File(content) => Box::new(content.open_range(range)),
         }
     }
 
@@ -92,46 +78,62 @@ impl Content {
     }
 }
 
-struct FileRange<'a> {
-    file: &'a File,
-    range: Range<u64>,
+/// Bytes for the end of a pack, which move to a file once they exceed `MAX_MEMORY_APPENDIX_SIZE`.
+pub(crate) struct Appendix {
+    directory: PathBuf,
+    memory: Vec<u8>,
+    file: Option<SpoolFile>,
 }
 
-impl Read for FileRange<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let length = (self.range.end - self.range.start).min(buffer.len() as u64) as usize;
-        self.file.read_exact_at(&mut buffer[..length], self.range.start)?;
-        self.range.start += length as u64;
-        Ok(length)
+impl Appendix {
+    pub(crate) fn new(directory: &Path) -> Self {
+        Self { directory: directory.into(), memory: Vec::new(), file: None }
+    }
+
+    pub(crate) fn get_size(&self) -> u64 {
+        self.file.as_ref().map_or(self.memory.len() as u64, |file| file.get_content().get_size())
+    }
+}
+
+impl Write for Appendix {
+    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        if self.file.is_none() && self.memory.len() + data.len() > MAX_MEMORY_APPENDIX_SIZE {
+            let mut file = SpoolFile::create_unnamed(&self.directory)?;
+            file.write_all(&self.memory)?;
+            (self.file, self.memory) = (Some(file), Vec::new());
+        }
+        match &mut self.file {
+            Some(file) => file.write(data),
+            None => self.memory.write(data),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
 /// Returns `data` followed by `appendix`. A memory pack becomes a file if `appendix` is on disk.
-pub(crate) fn append_to_pack(
-    data: PackData,
-    mut appendix: SpooledTempFile,
-    limits: &Limits,
-) -> io::Result<PackData> {
-    if appendix.stream_position()? == 0 {
+pub(crate) fn append_to_pack(data: PackData, appendix: Appendix, limits: &Limits) -> io::Result<PackData> {
+    if appendix.get_size() == 0 {
         return Ok(data);
     }
-    appendix.rewind()?;
-    let (mut file, mut appendix): (_, Box<dyn Read>) = match (data, appendix.into_inner()) {
-        (PackData::Memory(bytes), SpooledData::InMemory(appendix)) => {
-            return Ok(PackData::Memory([&bytes[..], appendix.get_ref()].concat().into()));
-        }
-        (PackData::Memory(bytes), SpooledData::OnDisk(appendix)) => {
-            let mut file = NamedTempFile::new_in(&limits.temporary_directory)?;
-            file.write_all(&bytes)?;
-            (file, Box::new(appendix))
-        }
-        (PackData::File(file), SpooledData::InMemory(appendix)) => (file, Box::new(appendix)),
-        (PackData::File(file), SpooledData::OnDisk(appendix)) => (file, Box::new(appendix)),
+    let appendix = match appendix.file {
+        Some(file) => Content::File(file.get_content().clone()),
+        None => Content::Memory(appendix.memory.into()),
     };
-    file.seek(io::SeekFrom::End(0))?;
-    io::copy(
-        &mut io::BufReader::with_capacity(CHUNK_SIZE, &mut appendix),
-        &mut limits.space_check.wrap_writer(file.as_file_mut()),
-    )?;
+    let mut file = match (data, &appendix) {
+        (PackData::Memory(bytes), Content::Memory(appendix)) => {
+            return Ok(PackData::Memory([&bytes[..], appendix].concat().into()));
+        }
+        (PackData::Memory(bytes), Content::File(_)) => {
+            let mut file = SpoolFile::create_named(&limits.temporary_directory)?;
+            file.write_all(&bytes)?;
+            file
+        }
+        (PackData::File(file), _) => file,
+    };
+    let mut output = limits.space_check.wrap_writer(&mut file);
+    appendix.visit_chunks(0..appendix.get_size(), |chunk| output.write_all(chunk))?;
     Ok(PackData::File(file))
 }

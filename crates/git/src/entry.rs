@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use refquorum_types::{ObjectFormat, ObjectId};
 use serde::{Deserialize, Serialize};
-use tempfile::NamedTempFile;
 
+use crate::SpoolFile;
 use crate::packed::PackedHistory;
 
 /// Git cannot apply a delta with fewer bytes of instructions. Only a delta with an empty result has fewer.
@@ -127,7 +127,7 @@ pub trait EntryScanner {
 #[derive(Debug)]
 pub enum PackData {
     Memory(Bytes),
-    File(NamedTempFile),
+    File(SpoolFile),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

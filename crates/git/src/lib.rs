@@ -23,6 +23,7 @@ mod reachability;
 mod reader;
 pub mod receive_pack;
 mod space_check;
+mod spool_file;
 pub mod upload_pack;
 mod zlib;
 
@@ -46,6 +47,7 @@ pub use pack::PackWriter;
 pub use reachability::{MarkSet, ReachableSet};
 pub use reader::{MAX_BUFFERED_OBJECT_SIZE, ObjectReader};
 pub use space_check::SpaceCheck;
+pub use spool_file::{SpoolContent, SpoolFile};
 
 type OidMap<V> = foldhash::HashMap<refquorum_types::ObjectId, V>;
 type OidSet = foldhash::HashSet<refquorum_types::ObjectId>;

@@ -39,7 +39,7 @@ impl MemorySource {
     pub fn insert_pack(&self, pack: &IndexedPack) -> io::Result<()> {
         let data = match &pack.data {
             PackData::Memory(data) => data.clone(),
-            PackData::File(file) => std::fs::read(file)?.into(),
+            PackData::File(file) => file.get_content().read_all()?,
         };
         self.insert_file(data, &pack.manifest.entries);
         Ok(())

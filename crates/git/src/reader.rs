@@ -145,6 +145,11 @@ impl<'a> ObjectReader<'a> {
 
     /// Returns whether the content of `entry` hashes to its oid. Only its bases may come from the cache.
     pub fn verify_hash(&self, entry: &StoredEntry) -> Result<bool> {
+        Ok(self.compute_hash(entry)? == Some(entry.oid))
+    }
+
+    /// Returns the hash of the content of `entry`, or `None` for a SHA-1 collision.
+    pub fn compute_hash(&self, entry: &StoredEntry) -> Result<Option<ObjectId>> {
         let header = &entry.header;
         let mut hasher = Hasher::start_object(self.get_object_format(), header.kind, header.size);
         if header.delta.is_some() || header.size <= MAX_BUFFERED_OBJECT_SIZE {
@@ -155,7 +160,7 @@ impl<'a> ObjectReader<'a> {
                 Ok(())
             })?;
         }
-        Ok(hasher.finish_hash().is_ok_and(|oid| oid == entry.oid))
+        Ok(hasher.finish_hash().ok())
     }
 
     fn stream_whole_entry(

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, BufRead, Read, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -32,14 +32,9 @@ pub struct SpoolContent {
 }
 
 impl SpoolFile {
-    /// `file` must be empty.
-    pub fn from_empty_file(file: NamedTempFile) -> Self {
-        let (file, path) = file.into_parts();
-        Self::from_parts(file, Some(path))
-    }
-
     pub fn create_named(directory: &Path) -> io::Result<Self> {
-        NamedTempFile::new_in(directory).map(Self::from_empty_file)
+        let (file, path) = NamedTempFile::new_in(directory)?.into_parts();
+        Ok(Self::from_parts(file, Some(path)))
     }
 
     pub(crate) fn create_unnamed(directory: &Path) -> io::Result<Self> {
@@ -55,8 +50,8 @@ impl SpoolFile {
     }
 
     /// Returns `None` for an unnamed file.
-    pub fn get_directory(&self) -> Option<PathBuf> {
-        Some(self.path.as_ref()?.parent()?.into())
+    pub fn get_directory(&self) -> Option<&Path> {
+        self.path.as_ref()?.parent()
     }
 
     /// Returns the file for its sync and rename. Fails for an unnamed file.
@@ -83,7 +78,8 @@ impl Write for SpoolFile {
         let SpoolContent { file, size, checksums } = &mut self.content;
         file.write_all_at(data, *size)?;
         let checksums = Arc::make_mut(checksums);
-        let (head, tail) = data.split_at(data.len().min((size.next_multiple_of(BLOCK_SIZE) - *size) as usize));
+        let (head, tail) =
+            data.split_at(data.len().min((size.next_multiple_of(BLOCK_SIZE) - *size) as usize));
         if let Some(checksum) = checksums.last_mut() {
             let mut hasher = crc32fast::Hasher::new_with_initial(*checksum);
             hasher.update(head);
@@ -107,13 +103,16 @@ impl SpoolContent {
     /// No error has a kind that a parser takes for invalid input.
     pub fn read_range(&self, range: Range<u64>) -> io::Result<Bytes> {
         if range.end > self.size {
-            return Err(io::Error::other(format!("range={range:?} exceeds a spool file of {} bytes", self.size)));
+            return Err(io::Error::other(format!(
+                "range={range:?} exceeds a spool file of {} bytes",
+                self.size
+            )));
         }
         let start = range.start - range.start % BLOCK_SIZE;
         let mut data = vec![0; (range.end.next_multiple_of(BLOCK_SIZE).min(self.size) - start) as usize];
-        self.file
-            .read_exact_at(&mut data, start)
-            .map_err(|error| io::Error::other(format!("cannot read a spool file at offset {start}: {error}")))?;
+        self.file.read_exact_at(&mut data, start).map_err(|error| {
+            io::Error::other(format!("cannot read a spool file at offset {start}: {error}"))
+        })?;
         for (block, block_index) in data.chunks(BLOCK_SIZE as usize).zip(start / BLOCK_SIZE..) {
             if crc32fast::hash(block) != self.checksums[block_index as usize] {
                 let offset = block_index * BLOCK_SIZE;

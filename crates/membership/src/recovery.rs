@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use refquorum_placement::{ClusterMap, NodeState};
-use refquorum_types::{GroupId, NodeId, QUORUM_SIZE};
+use refquorum_types::{GroupId, NodeId, QUORUM_SIZE, RepositoryId};
 use serde::{Deserialize, Serialize};
 
 use crate::sources::count_intact_seats;
@@ -164,6 +164,21 @@ impl RecoveryPlan {
             }
         };
         self.sources.iter().map(describe_group).collect()
+    }
+
+    pub fn list_source_nodes(&self) -> BTreeSet<NodeId> {
+        self.sources.values().flat_map(BTreeMap::keys).copied().collect()
+    }
+
+    /// Returns the sources of the group of `repository`, or none if that repository has three intact replicas.
+    pub fn list_blocked_sources(&self, repository: &RepositoryId) -> BTreeSet<NodeId> {
+        let (ClusterInventory { map, inventories, .. }, group) = (&self.cluster, repository.group);
+        let Some(sources) = self.sources.get(&group) else { return BTreeSet::new() };
+        let holders = (inventories.iter())
+            .filter_map(|(node, inventory)| Some((*node, inventory.find_mergeable(map, group)?)))
+            .filter(|(_, held)| held.has_repository(repository));
+        let is_blocked = count_intact_seats(map, group, &holders.collect()) < QUORUM_SIZE;
+        sources.keys().copied().filter(|_| is_blocked).collect()
     }
 
     /// Returns whether the register of the map is blocked too, so that the new map takes effect without a write.

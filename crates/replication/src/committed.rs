@@ -95,6 +95,17 @@ impl Committed {
         });
     }
 
+    /// Replaces or removes a register whatever its version, and returns the log record of that change.
+    pub fn replace_register(&mut self, name: RefName, new: Option<Arc<StoredRegister>>) -> Record {
+        let old = match &new {
+            Some(new) => self.registers.insert_stored(name.clone(), new.clone()),
+            None => self.registers.0.remove(&name),
+        };
+        old.iter().for_each(|old| self.statistics.remove_register(&name, old));
+        new.iter().for_each(|new| self.statistics.add_register(&name, new));
+        Record::Register { name, old, new }
+    }
+
     /// Returns the registers that changed after `cursor`.
     pub fn iterate_changes(&self, cursor: Sequence) -> impl Iterator<Item = (&RefName, &Register)> {
         let changes =

@@ -32,6 +32,7 @@ mod references;
 mod registers;
 mod replaced_values;
 mod replica;
+mod reversion;
 mod seat_copy;
 mod settings;
 mod size_limit;

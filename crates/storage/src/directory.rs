@@ -63,10 +63,21 @@ impl Directory {
 
     /// Returns `None` for a new directory.
     pub fn read_format(&self) -> Result<Option<Format>, OpenError> {
-        if let Ok(detail) = fs::read(self.root.join(DAMAGE_FILE)) {
+        let format_file = self.root.join(FORMAT_FILE);
+        let format = match fs::read(&format_file) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            result => decode_format(&result?),
+        };
+        // Another format may have another layout, so nothing else can be judged before the version.
+        let supported = MIN_DISK_FORMAT_VERSION..=DISK_FORMAT_VERSION;
+        if let Some((actual, _)) = format.filter(|(version, _)| !supported.contains(version)) {
+            return Err(OpenError::UnsupportedFormat { supported, actual });
+        }
+        if self.root.join(DAMAGE_FILE).try_exists()? {
+            let detail = fs::read(self.root.join(DAMAGE_FILE)).unwrap_or_default();
             return Err(OpenError::Corrupt(String::from_utf8_lossy(&detail).into_owned()));
         }
-        let required = [&self.root.join(FORMAT_FILE), &self.log, &self.index, &self.data];
+        let required = [&format_file, &self.log, &self.index, &self.data];
         let missing: Vec<_> = required.iter().filter(|path| matches!(path.try_exists(), Ok(false))).collect();
         if missing.len() == required.len() {
             return Ok(None);
@@ -74,12 +85,8 @@ impl Directory {
         if let Some(path) = missing.first() {
             return Err(OpenError::Corrupt(format!("{} is missing", path.display())));
         }
-        let (version, checksum_seed) = decode_format(&fs::read(required[0])?)
-            .ok_or_else(|| create_corruption_error(format!("{FORMAT_FILE} failed its checksum")))?;
-        let supported = MIN_DISK_FORMAT_VERSION..=DISK_FORMAT_VERSION;
-        if !supported.contains(&version) {
-            return Err(OpenError::UnsupportedFormat { supported, actual: version });
-        }
+        let (version, checksum_seed) =
+            format.ok_or_else(|| create_corruption_error(format!("{FORMAT_FILE} failed its checksum")))?;
         Ok(Some(Format { version, checksum_seed }))
     }
 

@@ -13,7 +13,7 @@ use crate::error::create_stopped_error;
 use crate::health::Health;
 use crate::index::{Applier, Index, IndexQueue};
 use crate::log::{Callback, FrameWriter, Log, Ring, create_log, recover_log};
-use crate::objects::{DataFiles, DataWriter, StoreRegistry};
+use crate::objects::{DamageTable, DataFiles, DataWriter, StoreRegistry};
 use crate::pacing::WriteLoad;
 use crate::packs::PackingQueue;
 use crate::record::{Header, Record};
@@ -31,6 +31,7 @@ pub struct Engine {
     pub index_queue: IndexQueue,
     pub data_files: DataFiles,
     pub stores: StoreRegistry,
+    pub damage_table: DamageTable,
     pub packing_queue: PackingQueue,
     pub space: SpaceMonitor,
     pub write_load: WriteLoad,
@@ -107,11 +108,13 @@ impl Engine {
                 "upgraded the disk format"
             );
         }
+        let packing_queue = PackingQueue::new(options.packing);
         let engine = Self {
+            damage_table: DamageTable::load_table(&index, &packing_queue)?,
             log: Log::new(frame_writer.get_position()),
             index_queue: IndexQueue::new(frame_writer.get_position()),
             stores: StoreRegistry::new(options.entry_cache_bytes),
-            packing_queue: PackingQueue::new(options.packing),
+            packing_queue,
             options,
             directory,
             health,

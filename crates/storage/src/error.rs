@@ -1,10 +1,11 @@
-//! The failures that callers handle.
+//! The failures that callers handle, and the rule by which an I/O error means damage.
 
 use std::io;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use refquorum_types::{ObjectId, RepositoryId};
+use rustix::io::Errno;
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -55,6 +56,31 @@ pub enum Corruption {
     /// The index, so any state may be lost. The node must be rebuilt from peers.
     #[error("the index is damaged: {detail}")]
     Index { detail: String },
+}
+
+/// Returns whether a read failed because the file is deleted, truncated or on an unreadable sector. It must not be
+/// applied to the error of a write, which never means damage, nor to a read that [`repeat_failed_read`] has not run.
+pub(crate) fn is_data_loss(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
+        || Errno::from_io_error(error) == Some(Errno::IO)
+}
+
+/// Like [`is_data_loss`], and also true for stored bytes that failed a check.
+pub(crate) fn is_damage(error: &io::Error) -> bool {
+    is_data_loss(error) || error.kind() == io::ErrorKind::InvalidData
+}
+
+/// Runs `read` again if its error suggests damage, because only a failure that repeats proves it.
+pub(crate) fn repeat_failed_read<T>(mut read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    read().or_else(|error| if is_damage(&error) { read() } else { Err(error) })
+}
+
+/// Runs [`repeat_failed_read`] on the log or the index, and gives damage the kind `InvalidData`.
+pub(crate) fn read_or_prove_damage<T>(name: &str, read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    repeat_failed_read(read).map_err(|error| match is_damage(&error) {
+        true => create_corruption_error(format!("cannot read {name}: {error}")),
+        false => error,
+    })
 }
 
 /// Describes stored bytes that failed a check.

@@ -6,6 +6,7 @@ pub use refquorum_types::encoding::{decode_prefix, decode_value, encode_into, en
 use refquorum_types::{LogPosition, ObjectId, RepositoryId};
 use serde::{Deserialize, Serialize};
 
+use crate::objects::Damage;
 use crate::packs::Manifest;
 
 /// The lengths of the header and of the data, as two little-endian `u32` values.
@@ -49,6 +50,9 @@ pub enum Header {
     /// Deletes the state of `repository`. Its objects are unusable until `FinishRemoval`.
     BeginRemoval {
         repository: RepositoryId,
+        /// False in formats 2 and 3, which could store the repository again before `FinishRemoval`.
+        #[serde(with = "refquorum_types::added_field")]
+        precedes_reuse: bool,
     },
     FinishRemoval {
         repository: RepositoryId,
@@ -70,6 +74,11 @@ pub enum Header {
     ReplacePacks {
         repository: RepositoryId,
         manifest: Manifest,
+    },
+    UpdateDamage {
+        repository: RepositoryId,
+        damage: Damage,
+        is_present: bool,
     },
 }
 

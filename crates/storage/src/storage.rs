@@ -7,8 +7,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use refquorum_git::SpoolFile;
 use refquorum_types::{GroupId, LogPosition, ObjectId, RepositoryId};
-use tempfile::NamedTempFile;
 use tokio::sync::oneshot;
 
 use crate::directory::{Directory, DirectoryLock};
@@ -70,9 +70,7 @@ impl Storage {
         let storage =
             Self { recovered_position: engine.log.get_last_position(), engine: Arc::new(engine), threads };
         storage.start_threads(thread_state)?;
-        for repository in storage.scan_repositories(&Key::new(Table::Removal), None, usize::MAX)? {
-            ObjectStore::finish_removals(&storage.engine, &[storage.open_objects(&repository)])?;
-        }
+        storage.resume_listed_removals(&Key::new(Table::Removal))?;
         Ok(Arc::new(storage))
     }
 
@@ -212,9 +210,11 @@ impl Storage {
         self.engine.space.check_write(byte_count, space_use)
     }
 
-    /// Removes every repository of `group`. Blocks; after a crash during the call, call it again.
+    /// Removes every repository of `group`. Blocks; after a crash during the call, call it again. After an error,
+    /// this or [`Self::resume_removals`] must succeed before anything is stored in `group`.
     pub fn remove_group(&self, group: GroupId) -> io::Result<()> {
         self.engine.block_until_all_indexed()?;
+        self.resume_removals(group)?;
         for table in [Table::State, Table::Existence, Table::Usage, Table::Schedule] {
             let prefix = Key::new(table).add_group(group);
             let mut start_after = None;
@@ -231,9 +231,19 @@ impl Storage {
         Ok(())
     }
 
+    /// Removes the rest of each repository in which [`Self::remove_group`] has failed. Blocks.
+    pub fn resume_removals(&self, group: GroupId) -> io::Result<()> {
+        self.resume_listed_removals(&Key::new(Table::Removal).add_group(group))
+    }
+
+    fn resume_listed_removals(&self, prefix: &Key) -> io::Result<()> {
+        let repositories = self.scan_repositories(prefix, None, usize::MAX)?;
+        repositories.iter().try_for_each(|repository| self.open_objects(repository).resume_removal())
+    }
+
     /// Creates a file that `insert_pack` can take over. Leftovers are deleted at the next start.
-    pub fn create_spool_file(&self) -> io::Result<NamedTempFile> {
-        NamedTempFile::new_in(&self.engine.directory.spool)
+    pub fn create_spool_file(&self) -> io::Result<SpoolFile> {
+        SpoolFile::create_named(&self.engine.directory.spool)
     }
 
     /// Returns the objects of `repository` without I/O. Concurrent users share one instance.

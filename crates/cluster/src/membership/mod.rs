@@ -22,6 +22,7 @@ mod state;
 mod synchronization;
 #[cfg(test)]
 mod tests;
+mod unreadable_refs;
 mod witness;
 
 use std::sync::atomic::AtomicU64;
@@ -43,6 +44,7 @@ use peers::Peers;
 pub use recovery::RecoveryReport;
 use registration::RegistrationQueue;
 use state::QueuedEdit;
+pub use unreadable_refs::UnreadableRef;
 
 use crate::NodeContext;
 use crate::object_transfer::ObjectTransfer;
@@ -177,6 +179,9 @@ impl Service for MembershipDriver {
         router.add_rpc::<seat_export::ListDigests>(self);
         router.add_rpc::<synchronization::FetchState>(self);
         router.add_rpc::<synchronization::OfferState>(self);
+        router.add_rpc::<unreadable_refs::CheckRefs>(self);
+        router.add_rpc::<unreadable_refs::ListDamagedRepositories>(self);
+        router.add_rpc::<unreadable_refs::ReadVersions>(self);
     }
 }
 

@@ -4,14 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use refquorum_membership::{ClusterInventory, Inventory, RecoveredGroup};
+use refquorum_membership::{ClusterInventory, Inventory, RecoveredGroup, RecoveryPlan};
+use refquorum_placement::ClusterMap;
 use refquorum_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::MembershipDriver;
 use super::administration::find_node;
-use crate::Result;
+use super::{MembershipDriver, UnreadableRef};
 use crate::rpc::{Rpc, RpcResult, Service};
+use crate::{Error, Result};
 
 #[derive(Debug, Serialize)]
 pub struct RecoveryReport {
@@ -19,6 +20,7 @@ pub struct RecoveryReport {
     pub map_version: Option<u64>,
     /// The groups with fewer than three intact replicas.
     pub groups: Vec<RecoveredGroup>,
+    pub unreadable_refs: Vec<UnreadableRef>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,13 +43,10 @@ impl MembershipDriver {
         Inventory::new(state, self.build_registration(state))
     }
 
-    /// Describes the groups with fewer than three intact replicas, and restarts them if `accepts_data_loss`.
-    /// `lost_node_names` are unreachable nodes whose data is discarded. This needs no majority of voters.
-    pub async fn recover_groups(
+    async fn plan_recovery(
         self: &Arc<Self>,
         lost_node_names: &[String],
-        accepts_data_loss: bool,
-    ) -> Result<RecoveryReport> {
+    ) -> Result<(Arc<ClusterMap>, RecoveryPlan)> {
         let (context, map) = (&self.context, self.context.require_map()?);
         let lost_nodes = lost_node_names.iter().map(|name| find_node(&map, name)).collect::<Result<_>>()?;
         let view = context.membership.view.load_full();
@@ -56,9 +55,27 @@ impl MembershipDriver {
             nodes.map(async |node| Some((node, self.call_node(node, ListOccupancies).await.ok()?)));
         let inventories = join_all(requests).await.into_iter().flatten().collect();
         let plan = ClusterInventory { map: map.clone(), inventories, lost_nodes }.plan_recovery()?;
-        let groups = plan.describe_groups();
+        Ok((map, plan))
+    }
+
+    /// Describes the groups with fewer than three intact replicas, and restarts them if `accepts_data_loss`.
+    /// `lost_node_names` are unreachable nodes whose data is discarded. This needs no majority of voters.
+    pub async fn recover_groups(
+        self: &Arc<Self>,
+        lost_node_names: &[String],
+        accepts_data_loss: bool,
+    ) -> Result<RecoveryReport> {
+        let context = &self.context;
+        let (mut map, mut plan) = self.plan_recovery(lost_node_names).await?;
+        let unreadable_refs = (self.check_recovery_sources(&plan, accepts_data_loss).await)
+            .map_err(|error| Error::NoQuorum(format!("cannot verify the objects of a source: {error}")))?;
+        if unreadable_refs.is_some() {
+            // The check can take long enough for a source to restart.
+            (map, plan) = self.plan_recovery(lost_node_names).await?;
+        }
+        let (groups, unreadable_refs) = (plan.describe_groups(), unreadable_refs.unwrap_or_default());
         if !accepts_data_loss || groups.is_empty() {
-            return Ok(RecoveryReport { map_version: None, groups });
+            return Ok(RecoveryReport { map_version: None, groups, unreadable_refs });
         }
         let generation = context.environment.generate_random();
         let map_version = if plan.bypasses_register() {
@@ -76,6 +93,6 @@ impl MembershipDriver {
             map_version,
             "recovering groups; acknowledged updates may be lost"
         );
-        Ok(RecoveryReport { map_version: Some(map_version), groups })
+        Ok(RecoveryReport { map_version: Some(map_version), groups, unreadable_refs })
     }
 }

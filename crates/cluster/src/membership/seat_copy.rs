@@ -172,7 +172,8 @@ impl<'a> SeatCopier<'a> {
         if is_obsolete {
             self.driver.remove_group(group, view.state.occupancies.get(&group).cloned()).await?;
         }
-        Ok(())
+        let storage = self.driver.context.storage.clone();
+        Ok(self.driver.context.run_blocking(move || storage.resume_removals(group)).await?)
     }
 
     /// Returns the repositories in which a source differs from this node, and the end of the range that was compared.

@@ -170,7 +170,8 @@ impl Importer<'_> {
         let snapshots: Vec<_> = imports.iter().map(|import| (&import.handle, &import.copies[..])).collect();
         self.driver.copy_history(&self.sources.claims, &snapshots, self.is_incremental).await?;
         let (replicas, kind) = (self.driver.replicas.clone(), self.kind);
-        let import_copies = move |Import { handle, mut copies, pin: _pin, .. }| {
+        let import_copies = move |Import { handle, mut copies, wants, pin: _pin }| {
+            handle.objects.trace_damage(&wants)?;
             if kind == CopyKind::FirstPass {
                 copies.iter_mut().for_each(|copy| copy.votes.clear());
             }

@@ -151,7 +151,9 @@ impl ObjectTransfer {
             for mut other in other_fetches {
                 other.changed().await.ok();
             }
-            RpcResult::Ok(self.pin_objects(target, wants).await?)
+            let pin = self.pin_objects(target, wants.clone()).await?;
+            self.trace_damage(target, wants).await?;
+            RpcResult::Ok(pin)
         };
         let report_error = |error: &_| {
             self.context.counters.failed_fetches.inc();

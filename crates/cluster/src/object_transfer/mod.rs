@@ -82,7 +82,7 @@ impl ObjectTransfer {
             max_pack_size: config.limits.max_pack_size,
             max_object_count: config.limits.max_object_count.into(),
             max_blob_size: config.limits.max_object_size,
-            temporary_directory: spool_file.path().parent().unwrap_or(&config.data_directory).into(),
+            temporary_directory: spool_file.get_directory().unwrap_or(&config.data_directory).into(),
             space_check: create_check(SpaceUse::TemporaryFile),
             ..Limits::default()
         };

@@ -55,7 +55,7 @@ impl PushedPacks {
         let new_oids: HashSet<_> = new_oids.iter().collect();
         let pack = Arc::new(PushedPack {
             repository: repository.clone(),
-            data: SpooledPeerPack::from_pack(pack, file.path().parent().expect("a file has a directory"))?,
+            data: SpooledPeerPack::from_pack(pack, file.get_directory().expect("a pack has a name"))?,
             prerequisites: manifest.prerequisites.clone(),
             tips: manifest
                 .entries
@@ -94,7 +94,7 @@ mod tests {
         for index in 0..MIN_OBJECT_COUNT {
             writer.add_ref_delta(&base, &create_delta(b"base", &index.to_le_bytes()));
         }
-        let mut file = tempfile::NamedTempFile::new().unwrap();
+        let mut file = refquorum_git::SpoolFile::create_named(&std::env::temp_dir()).unwrap();
         file.write_all(&writer.finish_pack().unwrap()).unwrap();
         let reader = ObjectReader::new(&source, &cache, CacheKey(0));
         let indexed = index_pack(PackData::File(file), &reader, &Limits::default()).unwrap();

@@ -1,7 +1,7 @@
 //! Reacts to damaged or failing storage: replaces a damaged object from a peer, or ends the process.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::io;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -11,17 +11,18 @@ use refquorum_git::{
     CacheKey, EntryHeader, EntrySource, IndexedPack, ObjectReader, PackData, PackEntry, PackManifest,
 };
 use refquorum_storage::{Corruption, StorageOptions};
-use refquorum_types::{NodeId, ObjectId, RepositoryId};
+use refquorum_types::{GroupId, NodeId, ObjectId, RepositoryId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
 
-use super::ObjectTransfer;
+use super::{ObjectTransfer, TransferTarget};
 use crate::rpc::{Rpc, RpcResult, Service};
 
-/// Further damaged objects are ignored until a read or the scrub reports them again.
-const MAX_QUEUE_LENGTH: usize = 65_536;
 /// An object that a peer may have is attempted again after this delay.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// That delay is also at least this multiple of the duration of the failed attempts.
+const PAUSE_FACTOR: u32 = 4;
 
 /// Set for the whole process, because the index can fail before the node has started.
 static IS_INDEX_DAMAGED: LazyLock<watch::Sender<bool>> = LazyLock::new(|| watch::Sender::new(false));
@@ -32,19 +33,19 @@ pub async fn wait_for_index_damage() {
     IS_INDEX_DAMAGED.subscribe().wait_for(|is_damaged| *is_damaged).await.ok();
 }
 
-/// The objects that await a repair.
+/// Wakes the tasks that work on the damaged objects, which the storage lists.
 #[derive(Default)]
 pub(crate) struct RepairQueue {
-    objects: Mutex<BTreeSet<(RepositoryId, ObjectId)>>,
-    /// Keeps the lock off the path of requests.
-    has_objects: AtomicBool,
     additions: Notify,
+    /// The repositories with a damaged object that no peer has supplied.
+    unrepaired_repositories: Mutex<BTreeSet<RepositoryId>>,
+    failures: Notify,
 }
 
 impl RepairQueue {
     pub fn install_callbacks(self: &Arc<Self>, options: StorageOptions) -> StorageOptions {
         let (queue, data_directory) = (self.clone(), options.data_directory.clone());
-        let on_fatal_error = move |error: &std::io::Error| {
+        let on_fatal_error = move |error: &io::Error| {
             if !*IS_INDEX_DAMAGED.borrow() {
                 tracing::error!(
                     data_directory = %data_directory.display(),
@@ -62,34 +63,23 @@ impl RepairQueue {
     }
 
     fn handle_corruption(&self, corruption: Corruption) {
-        let Corruption::Object { repository, oid } = corruption.clone() else {
+        if matches!(corruption, Corruption::Object { .. }) {
+            tracing::error!(%corruption, "repairing an object from a peer");
+            self.additions.notify_one();
+        } else {
             tracing::error!(%corruption, "the node must be rebuilt from its peers");
             IS_INDEX_DAMAGED.send_replace(true);
-            return;
-        };
-        let mut objects = self.objects.lock();
-        if objects.len() < MAX_QUEUE_LENGTH && objects.insert((repository, oid)) {
-            tracing::error!(%corruption, "repairing an object from a peer");
-            self.has_objects.store(true, Ordering::Relaxed);
-            self.additions.notify_one();
         }
     }
 
-    fn remove_object(&self, object: &(RepositoryId, ObjectId)) {
-        let mut objects = self.objects.lock();
-        objects.remove(object);
-        self.has_objects.store(!objects.is_empty(), Ordering::Relaxed);
-    }
-
-    pub fn is_damaged(&self, repository: &RepositoryId) -> bool {
-        self.has_objects.load(Ordering::Relaxed) && {
-            let start = (repository.clone(), ObjectId::null(repository.get_object_format().to_hash_kind()));
-            self.objects.lock().range(start..).next().is_some_and(|(other, _)| other == repository)
-        }
+    /// Returns the repositories in which a repair has failed since the last call.
+    pub async fn wait_for_unrepaired_repositories(&self) -> BTreeSet<RepositoryId> {
+        self.failures.notified().await;
+        std::mem::take(&mut self.unrepaired_repositories.lock())
     }
 }
 
-/// Asks for one object as a whole entry. The response is `None` if the receiver does not have it.
+/// Asks for one object as a whole entry. The response is `None` if the receiver has no intact copy.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadEntry(RepositoryId, ObjectId);
 
@@ -101,70 +91,133 @@ impl Rpc for ReadEntry {
 
     async fn execute(self, transfer: &Arc<ObjectTransfer>, _caller: NodeId) -> RpcResult<Self::Response> {
         let (Self(repository, oid), source) = (self, transfer.clone());
-        let read_entry = move || {
+        let read_intact_entry = move || {
             let objects = source.context.storage.open_objects(&repository);
             let _pin = objects.pin_objects(&[oid])?;
             let Some(entry) = objects.find_entry(&oid)? else { return Ok(None) };
-            if entry.header.delta.is_some() {
-                let reader = ObjectReader::new(
-                    &*objects,
-                    &source.object_cache,
-                    CacheKey::from_repository(&repository),
-                );
-                let (header, stream) = reader.encode_whole_entry(&entry)?;
-                return Ok(Some((header, stream.into())));
+            let reader =
+                ObjectReader::new(&*objects, &source.object_cache, CacheKey::from_repository(&repository));
+            let read_entry = || {
+                if !reader.verify_hash(&entry)? {
+                    objects.report_corruption(&entry);
+                }
+                if entry.header.delta.is_some() {
+                    return Ok(reader.encode_whole_entry(&entry)?);
+                }
+                let mut stream = vec![0; usize::try_from(entry.header.compressed_size)?];
+                objects.read_entry(&entry, 0, &mut stream)?;
+                RpcResult::Ok((entry.header, stream))
+            };
+            let result = read_entry();
+            if objects.has_damaged_chain(entry)? {
+                return Ok(None);
             }
-            let mut stream = vec![0; usize::try_from(entry.header.compressed_size)?];
-            objects.read_entry(&entry, 0, &mut stream)?;
-            if crc32fast::hash(&stream) != entry.header.crc32 {
-                objects.report_corruption(&entry);
-                return Err(format!("the copy of {oid} is damaged as well").into());
-            }
-            Ok(Some((entry.header, stream.into())))
+            result.map(|(header, stream)| Some((header, stream.into())))
         };
-        transfer.context.run_blocking(read_entry).await
+        transfer.context.run_blocking(read_intact_entry).await
     }
 }
 
 impl ObjectTransfer {
     pub(crate) async fn run_repairs(self: Arc<Self>) {
+        let (storage, repairs) = (&self.context.storage, &self.repairs);
         loop {
-            let objects = self.repairs.objects.lock().clone();
-            for object in &objects {
-                match self.repair_object(object.0.clone(), object.1).await {
-                    Ok(()) => self.repairs.remove_object(object),
-                    Err(error) => tracing::debug!(?object, %error, "cannot repair an object yet"),
+            let mut failure_time = None;
+            for repository in storage.list_damaged_repositories() {
+                let started_at = Instant::now();
+                let result =
+                    self.repair_objects(&repository, &self.list_repair_sources(repository.group)).await;
+                if storage.has_damaged_objects(&repository) {
+                    tracing::debug!(?repository, error = ?result.err(), "cannot repair all objects yet");
+                    *failure_time.get_or_insert(Duration::ZERO) += started_at.elapsed();
+                    repairs.unrepaired_repositories.lock().insert(repository);
+                    repairs.failures.notify_one();
                 }
             }
-            let addition = self.repairs.additions.notified();
-            if objects.is_empty() {
-                addition.await;
-            } else {
-                _ = tokio::time::timeout(RETRY_DELAY, addition).await;
+            let addition = repairs.additions.notified();
+            match failure_time {
+                Some(time) => _ = tokio::time::timeout(RETRY_DELAY.max(time * PAUSE_FACTOR), addition).await,
+                None => addition.await,
             }
         }
     }
 
-    /// Also succeeds if the object needs no repair: a majority lacks it, so nothing committed reaches it.
-    async fn repair_object(self: &Arc<Self>, repository: RepositoryId, oid: ObjectId) -> RpcResult<()> {
-        let (mut absence_count, mut last_error) = (0, "too few replicas are reachable".into());
-        for peer in self.context.list_responsive_replicas(repository.group) {
-            match self.call_node(peer, ReadEntry(repository.clone(), oid)).await {
-                Ok(Some((header, stream))) => {
-                    let manifest = PackManifest {
-                        entries: vec![PackEntry { oid, header, offset: 0 }],
-                        prerequisites: Vec::new(),
-                    };
-                    let pack = IndexedPack { manifest, data: PackData::Memory(stream) };
-                    let objects = self.context.storage.open_objects(&repository);
-                    let repaired_count = self.context.run_blocking(move || objects.repair_pack(pack)).await?;
-                    self.context.counters.repaired_objects.inc_by(repaired_count);
-                    return Ok(());
-                }
-                Ok(None) => absence_count += 1,
-                Err(error) => last_error = error.into(),
+    /// Returns the voters of `group`, then its other reachable members. The hash of a copy proves it, wherever it is from.
+    fn list_repair_sources(&self, group: GroupId) -> Vec<NodeId> {
+        let context = &self.context;
+        let mut sources = context.list_responsive_replicas(group);
+        for node in context.require_map().iter().flat_map(|map| map.list_members(group)) {
+            if node != context.node_id
+                && !sources.contains(&node)
+                && context.transport.get_round_trip(node).is_some()
+            {
+                sources.push(node);
             }
         }
-        if absence_count >= refquorum_types::QUORUM_SIZE { Ok(()) } else { Err(last_error) }
+        sources
+    }
+
+    /// Replaces the damaged objects that one of `peers` has. After a success, none of them has any of the others.
+    pub(crate) async fn repair_objects(
+        self: &Arc<Self>,
+        repository: &RepositoryId,
+        peers: &[NodeId],
+    ) -> RpcResult<()> {
+        let (objects, mut result) = (self.context.storage.open_objects(repository), Ok(()));
+        for oid in objects.list_damaged_objects() {
+            result = result.and(self.repair_object(repository, oid, peers).await);
+        }
+        result
+    }
+
+    async fn repair_object(
+        self: &Arc<Self>,
+        repository: &RepositoryId,
+        oid: ObjectId,
+        peers: &[NodeId],
+    ) -> RpcResult<()> {
+        let (objects, mut result) = (self.context.storage.open_objects(repository), Ok(()));
+        let local = objects.clone();
+        if !self.context.run_blocking(move || local.confirm_damage(&oid)).await? {
+            return Ok(());
+        }
+        for &peer in peers {
+            let copy_object = async {
+                let Some((header, stream)) = self.call_node(peer, ReadEntry(repository.clone(), oid)).await?
+                else {
+                    return Ok(false);
+                };
+                if header.delta.is_some() || crc32fast::hash(&stream) != header.crc32 {
+                    return Err(format!(
+                        "the copy of object {oid} from node {peer} is not a valid whole entry"
+                    )
+                    .into());
+                }
+                let manifest = PackManifest {
+                    entries: vec![PackEntry { oid, header, offset: 0 }],
+                    prerequisites: Vec::new(),
+                };
+                let (pack, objects) =
+                    (IndexedPack { manifest, data: PackData::Memory(stream) }, objects.clone());
+                let repaired_count = self.context.run_blocking(move || objects.repair_pack(pack)).await?;
+                self.context.counters.repaired_objects.inc_by(repaired_count);
+                RpcResult::Ok(true)
+            };
+            match copy_object.await {
+                Ok(true) => return Ok(()),
+                Ok(false) => {}
+                Err(error) => result = Err(error),
+            }
+        }
+        result
+    }
+
+    /// Lets the replica vote for those of `oids` that reach no damaged object.
+    pub(super) async fn trace_damage(&self, target: &TransferTarget, oids: Vec<ObjectId>) -> io::Result<()> {
+        if !target.objects.has_damaged_objects() {
+            return Ok(());
+        }
+        let objects = target.objects.clone();
+        self.context.run_blocking(move || objects.trace_damage(&oids)).await
     }
 }

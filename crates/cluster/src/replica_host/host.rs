@@ -181,7 +181,7 @@ impl Host for NodeHost {
     }
 
     fn touch_objects(&mut self, oids: &[ObjectId]) -> bool {
-        oids.iter().all(|oid| self.recent_pins.contains_object(oid))
+        (!self.objects.has_damaged_objects() && oids.iter().all(|oid| self.recent_pins.contains_object(oid)))
             || self.objects.touch_objects(oids).unwrap_or_else(|error| {
                 tracing::error!(repository = ?self.repository, %error, "cannot look up objects");
                 false

@@ -6,6 +6,7 @@ pub(crate) mod catalog;
 pub(crate) mod claims;
 mod clone_tips;
 mod collection;
+mod damaged_garbage;
 mod erasure;
 pub(crate) mod history;
 mod inspection;
@@ -89,6 +90,7 @@ impl Repositories {
     pub(crate) fn start_tasks(self: &Arc<Self>) {
         self.context.spawn_task(self.clone().run_audits());
         self.context.spawn_task(self.collector.clone().run_packing());
+        self.context.spawn_task(self.collector.clone().run_damage_collections());
         self.context.spawn_task(self.collector.clone().run_collections(self.clone()));
     }
 }

@@ -19,7 +19,6 @@ use refquorum_types::encoding::{decode_value, encode_into};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
-use tempfile::NamedTempFile;
 
 use super::writer::{EntryFormat, PackOutput, write_entries};
 use super::{
@@ -30,7 +29,7 @@ use crate::ingest::BYTES_PER_ENTRY;
 use crate::object::visit_links;
 use crate::{
     BYTES_PER_OID, EntryHeader, Error, IndexedPack, ObjectKind, ObjectReader, OidSet, PackData, PackEntry,
-    PackManifest, Reservation, Result, StoredEntry,
+    PackManifest, Reservation, Result, SpoolFile, StoredEntry,
 };
 
 const FILE_BUFFER_SIZE: usize = 256 << 10;
@@ -168,7 +167,7 @@ impl SpooledPeerPack {
         Ok(Self {
             header: encode_header(prerequisites, entries.len()),
             entries: SpooledEntries::from_entries(entries, temporary_directory)?,
-            data: Content::open_pack(&pack.data)?,
+            data: Content::open_pack(&pack.data),
         })
     }
 
@@ -242,7 +241,7 @@ pub fn read_peer_pack(
     for _ in 0..entry_count {
         let (oid, header): (ObjectId, EntryHeader) = read_record(input)?;
         if file.is_none() && offset.saturating_add(header.compressed_size) > max_memory_size as u64 {
-            let spool_file = NamedTempFile::new_in(temporary_directory)?;
+            let spool_file = SpoolFile::create_named(temporary_directory)?;
             file.insert(BufWriter::with_capacity(FILE_BUFFER_SIZE, spool_file)).write_all(&memory)?;
         }
         let output: &mut dyn Write = match &mut file {

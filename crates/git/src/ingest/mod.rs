@@ -147,7 +147,7 @@ fn validate_pack(
     limits: &Limits,
     uses_cached_bases: bool,
 ) -> Result<Result<IndexedPack, IncompletePack>> {
-    let pack = Content::open_pack(&data)?;
+    let pack = Content::open_pack(&data);
     check_limit("max_pack_size", limits.max_pack_size, pack.get_size())?;
     let (table, scanned) = scan::scan_pack(&pack, reader, limits)?;
     let (mut table, appendix) =
@@ -156,7 +156,7 @@ fn validate_pack(
         return Ok(Err(IncompletePack::new(data, oid, table)));
     }
     let mut data = append_to_pack(data, appendix, limits)?;
-    match connectivity::check_connectivity(&Content::open_pack(&data)?, &mut table, reader, limits) {
+    match connectivity::check_connectivity(&Content::open_pack(&data), &mut table, reader, limits) {
         Ok(prerequisites) => {
             let manifest = PackManifest { entries: table.entries.into_entries(), prerequisites };
             Ok(Ok(IndexedPack { manifest, data }))
@@ -165,7 +165,7 @@ fn validate_pack(
             // The next validation expects the trailer at the end, so the appendix is removed.
             match &mut data {
                 PackData::Memory(bytes) => bytes.truncate(pack.get_size() as usize),
-                PackData::File(file) => file.as_file().set_len(pack.get_size())?,
+                PackData::File(file) => file.truncate_file(pack.get_size())?,
             }
             Ok(Err(IncompletePack::new(data, oid, table)))
         }

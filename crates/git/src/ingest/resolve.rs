@@ -1,6 +1,6 @@
 //! Resolves the deltas of a pack depth first from each base, and checks every object.
 
-use std::io::{self, BufWriter, Seek, Write};
+use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -10,14 +10,13 @@ use gix_zlib::stream::deflate;
 use parking_lot::Mutex;
 use refquorum_types::{ObjectFormat, ObjectId};
 use smallvec::SmallVec;
-use tempfile::SpooledTempFile;
 
 use super::Limits;
 use super::fsck::check_object;
 use super::scan::{ScannedDelta, ScannedPack, check_object_size};
 use super::table::{MAX_IMPLIED_OBJECT_COUNT, PackTable};
 use crate::cache::CachedObject;
-use crate::content::Content;
+use crate::content::{Appendix, Content};
 use crate::delta::{DeltaDecoder, Instruction, apply_delta};
 use crate::error::check_limit;
 use crate::memory::PeakSize;
@@ -34,7 +33,6 @@ const MAX_SMALL_PACK_OBJECT_COUNT: usize = 256;
 const MIN_PARALLEL_OBJECT_COUNT: usize = 10_000;
 /// Memory per thread for bases that wait for more deltas. Further bases wait in files.
 const MAX_WAITING_BASE_SIZE: usize = 16 << 20;
-const MAX_MEMORY_APPENDIX_SIZE: usize = 4 << 20;
 const MIN_EXPANSION_LIMIT: u64 = 1 << 30;
 
 struct Base {
@@ -57,7 +55,7 @@ struct Resolver<'a> {
     thread_count: usize,
     table: Mutex<PackTable>,
     /// Whole copies of the deltas that are too deep or too large.
-    appendix: Mutex<SpooledTempFile>,
+    appendix: Mutex<Appendix>,
     peak_waiting_size: PeakSize,
     inflated_size: AtomicU64,
     expanded_size: AtomicU64,
@@ -72,7 +70,7 @@ pub(super) fn resolve_pack(
     reader: &ObjectReader<'_>,
     limits: &Limits,
     uses_cached_bases: bool,
-) -> Result<(PackTable, SpooledTempFile)> {
+) -> Result<(PackTable, Appendix)> {
     let object_count = scanned.whole_entries.len() + scanned.deltas.len();
     let resolver = Resolver {
         pack,
@@ -84,7 +82,7 @@ pub(super) fn resolve_pack(
         is_small_pack: object_count <= MAX_SMALL_PACK_OBJECT_COUNT,
         thread_count: if object_count < MIN_PARALLEL_OBJECT_COUNT { 1 } else { limits.thread_count },
         table: table.into(),
-        appendix: tempfile::spooled_tempfile_in(MAX_MEMORY_APPENDIX_SIZE, &limits.temporary_directory).into(),
+        appendix: Appendix::new(&limits.temporary_directory).into(),
         peak_waiting_size: PeakSize::default(),
         expanded_size: 0.into(),
         max_expanded_size: pack
@@ -368,7 +366,7 @@ impl Resolver<'_> {
     /// Compresses `content` into the appendix, and returns its range in the final pack data and its CRC-32.
     fn append_whole(&self, kind: ObjectKind, content: &Content) -> Result<(Range<u64>, u32)> {
         let mut appendix = self.appendix.lock();
-        let start = self.pack.get_size() + appendix.stream_position()?;
+        let start = self.pack.get_size() + appendix.get_size();
         let output =
             flate2::CrcWriter::new(BufWriter::new(self.limits.space_check.wrap_writer(&mut *appendix)));
         let level = choose_compression(kind, content.get_size(), Compression::BEST_SPEED);
@@ -378,7 +376,7 @@ impl Resolver<'_> {
         let output = deflater.into_inner();
         let crc32 = output.crc().sum();
         output.into_inner().into_inner().map_err(io::Error::from)?;
-        let end = self.pack.get_size() + appendix.stream_position()?;
+        let end = self.pack.get_size() + appendix.get_size();
         check_limit("max_pack_size", self.limits.max_pack_size, end)?;
         Ok((start..end, crc32))
     }

@@ -15,7 +15,7 @@ fn compute_oid(kind: ObjectKind, data: &[u8]) -> ObjectId {
 }
 
 fn create_file_pack(pack: &[u8]) -> PackData {
-    let mut file = tempfile::NamedTempFile::new().unwrap();
+    let mut file = SpoolFile::create_named(&std::env::temp_dir()).unwrap();
     file.write_all(pack).unwrap();
     PackData::File(file)
 }

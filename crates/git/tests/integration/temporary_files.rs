@@ -31,7 +31,8 @@ fn damage_open_file(directory: &Path, min_size: u64, offset: u64) -> bool {
 #[test]
 fn refuses_a_pack_whose_spooled_delta_result_is_damaged() {
     let (repository, directory) = (Repository::new(SHA1), tempfile::tempdir().unwrap());
-    let base: Vec<_> = (0..1 << 15).flat_map(|index: u32| index.wrapping_mul(0x9e37_79b9).to_le_bytes()).collect();
+    let base: Vec<_> =
+        (0..1 << 15).flat_map(|index: u32| index.wrapping_mul(0x9e37_79b9).to_le_bytes()).collect();
     let result_size = MAX_BUFFERED_OBJECT_SIZE as usize + base.len();
     let mut encoder = DeltaEncoder::new(base.len(), result_size);
     (0..result_size / base.len()).for_each(|_| encoder.copy_range(0, base.len()));
@@ -43,11 +44,15 @@ fn refuses_a_pack_whose_spooled_delta_result_is_damaged() {
     let (path, flag) = (directory.path().to_owned(), is_damaged.clone());
     let space_check = SpaceCheck::new(move |_| {
         let size = result_size as u64;
-        flag.fetch_or(!flag.load(Ordering::SeqCst) && damage_open_file(&path, size, size - 1), Ordering::SeqCst);
+        flag.fetch_or(
+            !flag.load(Ordering::SeqCst) && damage_open_file(&path, size, size - 1),
+            Ordering::SeqCst,
+        );
         Ok(())
     });
     let limits = Limits { temporary_directory: directory.path().into(), space_check, ..Limits::default() };
-    let result = index_pack(PackData::Memory(writer.finish_pack().unwrap().into()), &repository.get_reader(), &limits);
+    let result =
+        index_pack(PackData::Memory(writer.finish_pack().unwrap().into()), &repository.get_reader(), &limits);
     assert!(is_damaged.load(Ordering::SeqCst));
     assert!(matches!(result, Err(Error::Io(_))), "result={:?}", result.map(|pack| pack.manifest));
 }

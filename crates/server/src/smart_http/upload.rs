@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use refquorum_cluster::MAX_INLINE_PACK_SIZE;
-use refquorum_git::PackData;
 use refquorum_git::receive_pack::{Capabilities, PushParser, PushRequest};
+use refquorum_git::{PackData, SpoolFile};
 use refquorum_transport::Body;
 use refquorum_transport::body::{create_channel_body, create_full_body};
 use refquorum_types::ObjectFormat;
-use tempfile::NamedTempFile;
 
 use crate::body::{Buffer, RequestBody};
 use crate::budget::Reservation;
@@ -33,7 +32,7 @@ pub(super) struct Upload {
     /// The command section, followed by the pack unless that is in `spool_file`.
     bytes: Bytes,
     pack_offset: usize,
-    spool_file: Option<NamedTempFile>,
+    spool_file: Option<SpoolFile>,
     _spool_reservation: Option<Reservation>,
 }
 
@@ -121,7 +120,9 @@ impl CommandSection {
             next_chunk = body.read_chunk().await?;
         }
         let spool_file = if size <= MAX_INLINE_PACK_SIZE {
-            buffer.append_bytes(&server.cluster.context.run_blocking(move || std::fs::read(file)).await?)?;
+            buffer.append_bytes(
+                &server.cluster.context.run_blocking(move || file.get_content().read_all()).await?,
+            )?;
             None
         } else {
             Some(file)
@@ -150,7 +151,8 @@ impl Upload {
     /// Returns the whole request body again, for a peer.
     pub fn create_body(&self, server: &Arc<Server>) -> Result<Body> {
         let Some(spool_file) = &self.spool_file else { return Ok(create_full_body(self.bytes.clone())) };
-        let (commands, mut file) = (self.bytes.clone(), spool_file.reopen()?);
+        let content = spool_file.get_content();
+        let (commands, mut file) = (self.bytes.clone(), content.open_range(0..content.get_size()));
         let (mut writer, body) = create_channel_body();
         // A failure leaves the body unfinished, which fails the request.
         drop(server.cluster.context.run_blocking(move || {

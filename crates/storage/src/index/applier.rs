@@ -12,7 +12,7 @@ use super::{Index, IndexWriter};
 use crate::batch::iterate_operations;
 use crate::objects::{DataFiles, DataWriter};
 use crate::packs::{Manifest, PackRecord};
-use crate::record::{Header, StoreObjects, decode_value};
+use crate::record::{Header, StoreObjects, decode_value, encode_value};
 
 /// The records of one group share an extent until it has this many oids.
 const MAX_MERGED_EXTENT_LENGTH: usize = 256;
@@ -108,18 +108,23 @@ impl<'a> Applier<'a> {
                         .map(|old| Schedule { earliest_due_ms: old.latest_due_ms, ..old })
                 })?;
             }
-            Header::BeginRemoval { repository } => {
+            Header::BeginRemoval { repository, precedes_reuse } => {
                 self.digests.remove(&repository);
                 self.delete_change(&repository)?;
                 self.update_schedule(&repository, |_| None)?;
                 self.delete_prefix(&Key::for_repository(Table::State, &repository))?;
                 self.writer.delete_key(Key::for_repository(Table::Existence, &repository));
-                self.writer.put_bytes(Key::for_repository(Table::Removal, &repository), &[]);
+                let value: &[u8] = if precedes_reuse { &[1] } else { &[] };
+                self.writer.put_bytes(Key::for_repository(Table::Removal, &repository), value);
             }
             Header::FinishRemoval { repository } => {
                 self.writer.delete_key(Key::for_repository(Table::Removal, &repository));
             }
             Header::ReplacePacks { repository, manifest } => self.replace_packs(repository, manifest)?,
+            Header::UpdateDamage { repository, damage, is_present } => {
+                let key = Key::for_repository(Table::Damage, &repository).add_bytes(&encode_value(&damage));
+                if is_present { self.writer.put_value(key, &damage) } else { self.writer.delete_key(key) }
+            }
             Header::AdvanceScrub { next_file } => self.progress.next_scrub_file = next_file,
         }
         self.progress.position = position;

@@ -17,6 +17,8 @@ use crate::error::create_corruption_error;
 pub enum Table {
     /// Repository -> [`Schedule`].
     Schedule = b'c',
+    /// Repository, encoded [`crate::objects::Damage`] -> that damage.
+    Damage = b'd',
     /// Repository -> nothing, if it has ever had a state key. A lookup of an absent key ends at the Bloom
     /// filters, whereas a scan of an empty range reads a block of every run.
     Existence = b'e',
@@ -34,7 +36,7 @@ pub enum Table {
     Progress = b'p',
     /// Due time, repository -> nothing.
     DueQueue = b'q',
-    /// Repository -> nothing, while its objects are being deleted.
+    /// Repository -> 1, while its objects are being deleted. The value is empty in formats 2 and 3.
     Removal = b'r',
     /// Repository, 0 -> position and digest. Repository, 1, key -> value.
     State = b's',

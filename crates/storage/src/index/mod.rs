@@ -44,7 +44,7 @@ use self::view::{Tables, View};
 use self::writeback::TableWriteback;
 use self::writer::IndexWriter;
 use crate::directory::sync_directory;
-use crate::error::create_corruption_error;
+use crate::error::{create_corruption_error, read_or_prove_damage};
 use crate::health::Health;
 use crate::pacing::{Pacer, Urgency, WriteLoad};
 use crate::record::decode_value;
@@ -87,23 +87,28 @@ impl Index {
         let next_seqno = SequenceNumberCounter::default();
         let bloom_filter = |bits| FilterPolicyEntry::Bloom(BloomConstructionPolicy::BitsPerKey(bits));
         let pacing = CompactionPacing { write_load, is_behind: Arc::default() };
-        let tree = Config::new(path, next_seqno.clone(), SequenceNumberCounter::default())
-            .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
-            .use_descriptor_table(Some(Arc::new(DescriptorTable::new(MAX_OPEN_TABLE_COUNT))))
-            .with_compaction_filter_factory(Some(Arc::new(pacing.clone())))
-            // Levels 0 to 2 hold about 700 MiB, and keep 4% of that in memory. Larger levels use the cache.
-            .filter_block_pinning_policy(PinningPolicy::new([true, true, true, false]))
-            .index_block_pinning_policy(PinningPolicy::new([true, true, true, false]))
-            .filter_block_partitioning_policy(PinningPolicy::new([false, false, false, true]))
-            .index_block_partitioning_policy(PinningPolicy::new([false, false, false, true]))
-            .filter_policy(FilterPolicy::new([bloom_filter(16.0), bloom_filter(12.0)]))
-            .data_block_compression_policy(CompressionPolicy::new([
-                CompressionType::None,
-                CompressionType::None,
-                CompressionType::Lz4,
-            ]))
-            .open()
-            .map_err(convert_error)?;
+        let open_tree = || {
+            Config::new(path, next_seqno.clone(), SequenceNumberCounter::default())
+                .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
+                .use_descriptor_table(Some(Arc::new(DescriptorTable::new(MAX_OPEN_TABLE_COUNT))))
+                .with_compaction_filter_factory(Some(Arc::new(pacing.clone())))
+                // Levels 0 to 2 hold about 700 MiB, and keep 4% of that in memory. Larger levels use the cache.
+                .filter_block_pinning_policy(PinningPolicy::new([true, true, true, false]))
+                .index_block_pinning_policy(PinningPolicy::new([true, true, true, false]))
+                .filter_block_partitioning_policy(PinningPolicy::new([false, false, false, true]))
+                .index_block_partitioning_policy(PinningPolicy::new([false, false, false, true]))
+                .filter_policy(FilterPolicy::new([bloom_filter(16.0), bloom_filter(12.0)]))
+                .data_block_compression_policy(CompressionPolicy::new([
+                    CompressionType::None,
+                    CompressionType::None,
+                    CompressionType::Lz4,
+                ]))
+                .open()
+        };
+        let tree = match is_new {
+            true => open_tree().map_err(convert_write_error)?,
+            false => verify::open_existing_tree(path, open_tree)?,
+        };
         next_seqno.set(tree.get_highest_seqno().map_or(1, |seqno| seqno + 1));
         let visible_seqno = RwLock::new(next_seqno.get());
         let view = View {
@@ -134,12 +139,12 @@ impl Index {
     /// Reads from a snapshot, which never contains part of a record.
     pub fn get_bytes(&self, key: &[u8]) -> io::Result<Option<Slice>> {
         let visible_seqno = self.visible_seqno.read();
-        self.tree.get(key, *visible_seqno).map_err(|error| self.report_error(error))
+        self.run_read(|| self.tree.get(key, *visible_seqno))
     }
 
     /// Reads the latest value. An object key may be from a record that is still being applied.
     pub fn get_latest<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
-        let value = self.get_view().get_value(key).map_err(|error| self.report_error(error))?;
+        let value = self.run_read(|| self.get_view().get_value(key))?;
         value.map(|value| decode_value(&value)).transpose()
     }
 
@@ -160,7 +165,7 @@ impl Index {
         for oid in oids {
             key.truncate(prefix_length);
             key.extend_from_slice(oid.as_bytes());
-            let value = view.get_value(&key).map_err(|error| self.report_error(error))?;
+            let value = self.run_read(|| view.get_value(&key))?;
             let location: Option<Location> = value.map(|value| decode_value(&value)).transpose()?;
             entries.push(location.map(|location| location.into_entry(*oid)));
         }
@@ -184,11 +189,30 @@ impl Index {
             start = Bound::Excluded(key.into());
         }
         let is_in_range = start_after.is_none_or(|key| key.starts_with(prefix));
-        let visible_seqno = self.visible_seqno.read();
-        // Object keys are written before their group is published, so they have no snapshots.
-        let seqno = if is_object_key(prefix) { SeqNo::MAX } else { *visible_seqno };
-        let guards = is_in_range.then(|| self.tree.range((start, end), seqno, None));
-        guards.into_iter().flatten().map(|guard| guard.into_inner().map_err(|error| self.report_error(error)))
+        let has_snapshot = !is_object_key(prefix);
+        let open_range = move |start| {
+            let visible_seqno = self.visible_seqno.read();
+            // Object keys are written before their group is published, so they have no snapshots.
+            self.tree.range(
+                (start, end.clone()),
+                if has_snapshot { *visible_seqno } else { SeqNo::MAX },
+                None,
+            )
+        };
+        let guards = is_in_range.then(|| open_range(start.clone()));
+        guards.into_iter().flatten().map(move |guard| match guard.into_inner() {
+            Ok(item) => {
+                start = Bound::Excluded(item.0.clone());
+                Ok(item)
+            }
+            // The scan cannot continue in its snapshot. A new one from the same key tells whether the failure repeats.
+            Err(error) => {
+                let read_items =
+                    || open_range(start.clone()).take(2).try_for_each(|guard| guard.key().map(drop));
+                self.run_read(read_items)?;
+                Err(io::Error::other(format!("cannot scan the index: {error}")))
+            }
+        })
     }
 
     /// Passes the keys that start with `prefix` to `visit_page`, a page at a time. Each page comes from its
@@ -261,7 +285,7 @@ impl Index {
             let watermark = *self.visible_seqno.read();
             self.tree.register_tables(&tables, None, None, &[memtable.get_id()], watermark)
         };
-        self.writeback.follow_writer(write_tables).map_err(|error| self.report_error(error))?;
+        self.writeback.follow_writer(write_tables).map_err(convert_write_error)?;
         self.drop_old_versions()?;
         self.update_view(|view| view.sealed = None);
         // Deallocation takes tens of milliseconds, so no reader should be left with the last reference.
@@ -276,9 +300,11 @@ impl Index {
         let old_version = self.tree.current_version();
         let strategy = Arc::new(Leveled::default().with_table_target_size(TABLE_BYTES));
         let watermark = *self.visible_seqno.read();
-        self.writeback
-            .follow_writer(|| self.tree.compact(strategy, watermark))
-            .map_err(|error| self.report_error(error))?;
+        if let Err(error) = self.writeback.follow_writer(|| self.tree.compact(strategy, watermark)) {
+            // The error does not tell whether a read or a write has failed.
+            self.verify_tables(|_| Ok(()))?;
+            return Err(convert_write_error(error));
+        }
         self.drop_old_versions()?;
         Ok(self.tree.current_version().id() != old_version.id())
     }
@@ -297,22 +323,28 @@ impl Index {
         IndexWriter::new(self).publish_writes()?;
         let watermark = *self.visible_seqno.read();
         let path = &self.tree.tree_config().path;
-        self.tree.get_version_history_lock().maintenance(path, watermark).map_err(convert_error)
+        self.tree.get_version_history_lock().maintenance(path, watermark).map_err(convert_write_error)
     }
 
-    fn report_error(&self, error: lsm_tree::Error) -> io::Error {
-        self.health.inspect_index_error(convert_error(error))
+    /// Reports the index as damaged if `read` fails repeatedly. It must not write.
+    fn run_read<T>(&self, mut read: impl FnMut() -> lsm_tree::Result<T>) -> io::Result<T> {
+        read_or_prove_damage("the index", || read().map_err(convert_read_error))
+            .map_err(|error| self.health.inspect_index_error(error))
     }
 }
 
-fn convert_error(error: lsm_tree::Error) -> io::Error {
+fn convert_read_error(error: lsm_tree::Error) -> io::Error {
     match error {
-        // A missing file, or an error that does not come from the operating system, means damage.
-        lsm_tree::Error::Io(error)
-            if error.raw_os_error().is_some() && error.kind() != io::ErrorKind::NotFound =>
-        {
-            error
-        }
-        error => create_corruption_error(format!("cannot read the index: {error}")),
+        // A damaged offset makes a seek invalid.
+        lsm_tree::Error::Io(error) if error.kind() != io::ErrorKind::InvalidInput => error,
+        error => create_corruption_error(error.to_string()),
+    }
+}
+
+/// The result never counts as damage.
+fn convert_write_error(error: lsm_tree::Error) -> io::Error {
+    match error {
+        lsm_tree::Error::Io(error) if error.kind() != io::ErrorKind::InvalidData => error,
+        error => io::Error::other(error),
     }
 }

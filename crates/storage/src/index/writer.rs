@@ -80,9 +80,8 @@ impl<'a> IndexWriter<'a> {
     pub fn publish_writes(&mut self) -> io::Result<()> {
         let view = self.index.get_view();
         for (key, PendingWrite { value, has_put }) in std::mem::take(&mut self.pending) {
-            let is_transient = has_put
-                && value.is_none()
-                && view.get_value(&key).map_err(|error| self.index.report_error(error))?.is_none();
+            let is_transient =
+                has_put && value.is_none() && self.index.run_read(|| view.get_value(&key))?.is_none();
             if !is_transient {
                 self.memtable.write_value(&key, value, self.index.next_seqno.next());
             }

@@ -10,7 +10,7 @@ use rustix::fs::Advice;
 use super::frame::{AlignedBuffer, BLOCK_BYTES, FrameHeader, HEADER_BYTES};
 use super::ring::{Ring, Segment};
 use super::writer::Tail;
-use crate::error::create_corruption_error;
+use crate::error::{create_corruption_error, read_or_prove_damage};
 use crate::record::split_record;
 
 const SCAN_CHUNK_BYTES: usize = 1 << 20;
@@ -109,6 +109,11 @@ impl Reader {
         Ok(self.files.iter().try_for_each(|file| rustix::fs::fadvise(file, 0, None, Advice::DontNeed))?)
     }
 
+    /// An unreadable block may hold the newest frames, so it is damage wherever it is.
+    fn read_bytes(&self, segment_index: usize, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        read_or_prove_damage("the log", || self.files[segment_index].read_exact_at(buffer, offset))
+    }
+
     /// Checks every block, so that a frame is found even if the frames before it are damaged.
     fn find_frames(&self, segments: &[Segment]) -> io::Result<Vec<Frame>> {
         let mut frames = Vec::new();
@@ -116,7 +121,7 @@ impl Reader {
         for (segment_index, segment) in segments.iter().enumerate() {
             for chunk_offset in (0..segment.size).step_by(SCAN_CHUNK_BYTES) {
                 let chunk = &mut buffer[..SCAN_CHUNK_BYTES.min((segment.size - chunk_offset) as usize)];
-                self.files[segment_index].read_exact_at(chunk, chunk_offset)?;
+                self.read_bytes(segment_index, chunk_offset, chunk)?;
                 for (block, offset) in chunk.chunks(BLOCK_BYTES).zip((chunk_offset..).step_by(BLOCK_BYTES)) {
                     let header = FrameHeader::decode_block(self.seed, block).filter(|header| {
                         header.payload_length.saturating_add(offset + HEADER_BYTES as u64) <= segment.size
@@ -133,8 +138,7 @@ impl Reader {
     fn read_payload(&self, frame: &Frame, output: &mut Vec<u8>) -> io::Result<bool> {
         let start = output.len();
         output.resize(start + frame.header.payload_length as usize, 0);
-        self.files[frame.segment_index]
-            .read_exact_at(&mut output[start..], frame.offset + HEADER_BYTES as u64)?;
+        self.read_bytes(frame.segment_index, frame.offset + HEADER_BYTES as u64, &mut output[start..])?;
         Ok(frame.header.matches_payload(self.seed, &output[start..]))
     }
 

@@ -125,6 +125,7 @@ impl ObjectStore {
         get_roots: impl FnOnce() -> io::Result<Vec<ObjectId>>,
     ) -> io::Result<CollectionResult> {
         let _guard = self.maintenance_lock.lock();
+        self.report_dependent_deltas()?;
         let has_packs = self.load_packs()?.count_packs() > 0;
         let start_ms = to_unix_ms(get_system_time());
         let start_position =
@@ -146,6 +147,7 @@ impl ObjectStore {
         });
         self.pins.lock().untraced_pack_roots = None;
         let result = result?;
+        self.clear_damage_of_absent_objects()?;
         if result.has_pinned_garbage {
             self.schedule_collection();
         }
@@ -197,7 +199,23 @@ impl ObjectStore {
             result: CollectionResult::default(),
         };
         collection.mark_roots(roots)?;
+        // The trace does not reach them below packed objects. They are kept like pinned objects.
+        source.old_roots.lock().extend(self.list_repaired_copies(&census)?);
         collection.delete_garbage()
+    }
+
+    /// Returns the objects of `census` that may replace an entry of a damaged pack.
+    fn list_repaired_copies(&self, census: &Census) -> io::Result<Vec<ObjectId>> {
+        let (damaged_packs, mut oids) = (self.list_damaged_packs()?, Vec::new());
+        for rank in (0..census.count_objects()).take_while(|_| !damaged_packs.is_empty()) {
+            let StoredEntry { oid, header, .. } = census.entries.read_entry(rank)?;
+            if header.delta.is_none()
+                && self.find_packed_entry(&oid)?.is_some_and(|packed| damaged_packs.contains(&packed.file))
+            {
+                oids.push(oid);
+            }
+        }
+        Ok(oids)
     }
 
     fn take_untraced_roots(&self) -> Vec<Roots> {

@@ -43,17 +43,28 @@ impl DamageTable {
         let (prefix, mut by_repository) = (Key::new(Table::Damage), BTreeMap::<_, BTreeSet<_>>::new());
         for item in index.scan_prefix(&prefix, None) {
             let (key, value) = item?;
-            by_repository.entry(decode_repository(&key[prefix.len()..])?).or_default().insert(decode_value(&value)?);
+            by_repository
+                .entry(decode_repository(&key[prefix.len()..])?)
+                .or_default()
+                .insert(decode_value(&value)?);
         }
         by_repository.keys().for_each(|repository| packing_queue.request_complete_packing(repository));
-        Ok(Self { has_entries: (!by_repository.is_empty()).into(), by_repository: by_repository.into(), version: 0.into() })
+        Ok(Self {
+            has_entries: (!by_repository.is_empty()).into(),
+            by_repository: by_repository.into(),
+            version: 0.into(),
+        })
     }
 
     pub fn get_version(&self) -> u64 {
         self.version.load(Ordering::SeqCst)
     }
 
-    fn read_set<T: Default>(&self, repository: &RepositoryId, read: impl FnOnce(&BTreeSet<Damage>) -> T) -> T {
+    fn read_set<T: Default>(
+        &self,
+        repository: &RepositoryId,
+        read: impl FnOnce(&BTreeSet<Damage>) -> T,
+    ) -> T {
         if !self.has_entries.load(Ordering::SeqCst) {
             return T::default();
         }
@@ -76,7 +87,9 @@ impl Engine {
             by_repository.remove(repository);
         }
         if has_changed {
-            table.version.fetch_add((is_present && matches!(damage, Damage::Object(_))).into(), Ordering::SeqCst);
+            table
+                .version
+                .fetch_add((is_present && matches!(damage, Damage::Object(_))).into(), Ordering::SeqCst);
             table.has_entries.store(!by_repository.is_empty(), Ordering::SeqCst);
             self.append_header(&Header::UpdateDamage { repository: repository.clone(), damage, is_present });
         }
@@ -105,7 +118,11 @@ impl Storage {
     /// Lists the repositories for which [`Self::has_damaged_objects`] holds.
     pub fn list_damaged_repositories(&self) -> Vec<RepositoryId> {
         let by_repository = self.engine.damage_table.by_repository.read();
-        by_repository.iter().filter(|(_, set)| has_object(set)).map(|(repository, _)| repository.clone()).collect()
+        by_repository
+            .iter()
+            .filter(|(_, set)| has_object(set))
+            .map(|(repository, _)| repository.clone())
+            .collect()
     }
 }
 
@@ -125,7 +142,9 @@ impl ObjectStore {
 
     pub(super) fn list_recorded_packs(&self) -> BTreeSet<u64> {
         let get_file = |damage: &Damage| if let Damage::Pack(file) = damage { Some(*file) } else { None };
-        self.engine.damage_table.read_set(&self.repository, |set| set.range(Damage::Pack(0)..).filter_map(get_file).collect())
+        self.engine
+            .damage_table
+            .read_set(&self.repository, |set| set.range(Damage::Pack(0)..).filter_map(get_file).collect())
     }
 
     pub(super) fn is_object_damaged(&self, oid: &ObjectId) -> bool {
@@ -134,7 +153,9 @@ impl ObjectStore {
 
     /// The rewrite of a damaged pack may have waited for `damage`.
     pub(super) fn clear_damage(&self, damage: Damage) {
-        if self.engine.update_damage(&self.repository, damage, false) && !self.list_recorded_packs().is_empty() {
+        if self.engine.update_damage(&self.repository, damage, false)
+            && !self.list_recorded_packs().is_empty()
+        {
             self.engine.packing_queue.request_complete_packing(&self.repository);
         }
     }
@@ -166,8 +187,10 @@ impl ObjectStore {
         oids.sort_unstable();
         for oid in oids {
             // A repaired copy in the young tier hides a packed delta.
-            if self.list_used_entries(&oid)?.iter().any(|entry| entry.header.delta.is_some()) {
-                self.engine.record_damage(&self.repository, Damage::Object(oid));
+            for entry in self.list_used_entries(&oid)? {
+                if self.has_damaged_chain(entry)? {
+                    self.engine.record_damage(&self.repository, Damage::Object(oid));
+                }
             }
         }
         Ok(())

@@ -4,7 +4,7 @@ use std::io;
 
 use foldhash::HashMap;
 use refquorum_git::object::visit_links;
-use refquorum_git::{CacheKey, EntrySource, ObjectCache, ObjectKind, ObjectReader};
+use refquorum_git::{CacheKey, EntrySource, ObjectCache, ObjectKind, ObjectReader, StoredEntry};
 use refquorum_types::ObjectId;
 
 use super::{ObjectStore, OidSet, convert_git_error};
@@ -30,7 +30,8 @@ impl ObjectStore {
     pub(super) fn are_known_intact(&self, oids: &[ObjectId]) -> bool {
         oids.is_empty() || !self.has_damaged_objects() || {
             let roots = self.intact_roots.lock();
-            roots.version == self.engine.damage_table.get_version() && oids.iter().all(|oid| roots.oids.contains(oid))
+            roots.version == self.engine.damage_table.get_version()
+                && oids.iter().all(|oid| roots.oids.contains(oid))
         }
     }
 
@@ -103,24 +104,30 @@ impl ObjectStore {
         }
         let (kind, mut links) = (entry.header.kind, Vec::new());
         let object = (kind != ObjectKind::Blob).then(|| reader.read_object(oid));
-        if self.has_damaged_chain(*oid)? {
+        if self.has_damaged_chain(entry)? {
             return Ok(None);
         }
         if let Some(object) = object {
-            visit_links(self.get_object_format(), kind, &object.map_err(convert_git_error)?.data, |link, _| links.push(link))
-                .map_err(io::Error::other)?;
+            visit_links(
+                self.get_object_format(),
+                kind,
+                &object.map_err(convert_git_error)?.data,
+                |link, _| links.push(link),
+            )
+            .map_err(io::Error::other)?;
         }
         Ok(Some(links))
     }
 
-    fn has_damaged_chain(&self, mut oid: ObjectId) -> io::Result<bool> {
-        let (mut entry, mut visited_oids) = (self.find_entry(&oid)?, OidSet::default());
-        while let Some(current) = entry.filter(|_| !self.is_object_damaged(&oid)) {
-            let Some(delta) = current.header.delta else { return Ok(false) };
-            if !visited_oids.insert(delta.base) {
+    /// Returns whether `entry` or one of its bases is damaged or absent.
+    pub fn has_damaged_chain(&self, mut entry: StoredEntry) -> io::Result<bool> {
+        let mut visited_oids = OidSet::default();
+        while !self.is_object_damaged(&entry.oid) {
+            let Some(delta) = entry.header.delta else { return Ok(false) };
+            let Some(base) = self.find_base(&delta.base)?.filter(|base| visited_oids.insert(base.oid)) else {
                 break;
-            }
-            (oid, entry) = (delta.base, self.find_base(&delta.base)?);
+            };
+            entry = base;
         }
         Ok(true)
     }

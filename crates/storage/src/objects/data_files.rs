@@ -19,6 +19,7 @@ use super::shared_file::SharedFile;
 use crate::StorageOptions;
 use crate::background::{Signal, WRITEBACK_BYTES, WritebackCursor};
 use crate::directory::sync_directory;
+use crate::error::repeat_failed_read;
 use crate::index::Index;
 use crate::index::keys::{FileUsage, Key, Table, decode_number};
 use crate::record::decode_value;
@@ -161,7 +162,7 @@ impl DataFiles {
     }
 
     pub fn read_data(&self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.open_file(file)?.read_exact_at(buffer, offset)
+        repeat_failed_read(|| self.open_file(file)?.read_exact_at(buffer, offset))
     }
 
     pub fn delete_file(&self, file: u64) -> io::Result<()> {

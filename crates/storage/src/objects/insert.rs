@@ -95,8 +95,12 @@ impl ObjectStore {
                 spool_file.write_all(&bytes)?;
                 spool_file
             }
-            PackData::File(spool_file) => spool_file,
+            PackData::File(spool_file) => spool_file.into_named_file()?,
         };
+        self.prepare_file_payload(spool_file)
+    }
+
+    pub(super) fn prepare_file_payload(&self, spool_file: NamedTempFile) -> io::Result<Payload> {
         write_back_gradually(spool_file.as_file(), &self.engine.log)?;
         self.adopt_payload(spool_file)
     }
@@ -298,7 +302,7 @@ impl ObjectStore {
 pub(super) fn check_manifest(pack: &IndexedPack) -> Result<(), InsertError> {
     let length = match &pack.data {
         PackData::Memory(bytes) => bytes.len() as u64,
-        PackData::File(file) => file.as_file().metadata()?.len(),
+        PackData::File(file) => file.get_content().get_size(),
     };
     let entries = &pack.manifest.entries;
     if let Some(entry) = entries.iter().find(|entry| {

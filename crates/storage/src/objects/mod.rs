@@ -6,6 +6,8 @@ mod admission;
 mod census;
 mod collector;
 mod compaction;
+mod damage;
+mod damage_trace;
 mod data_files;
 mod entry_list;
 mod garbage;
@@ -30,6 +32,7 @@ pub(crate) use compaction::{
     compact_data_files, compact_files_of_repositories, compact_listed_files, run_data_compactor,
     visit_live_entries,
 };
+pub(crate) use damage::{Damage, DamageTable};
 pub(crate) use data_files::{DataFiles, DataWriter};
 pub use insert::MAX_LOGGED_PACK_BYTES;
 pub use packed::{InstalledPacks, OfferedPack, ReceivedPack};
@@ -41,10 +44,11 @@ pub(crate) use registry::StoreRegistry;
 pub(crate) use shared_file::ExternalDataWriter;
 
 use self::admission::UnindexedBytes;
+use self::damage_trace::IntactRoots;
 use self::overlay::Overlay;
 use self::pin::PinTable;
-use crate::Corruption;
 use crate::engine::Engine;
+use crate::error::is_data_loss;
 use crate::pacing::Urgency;
 use crate::packs::PackSet;
 use crate::scheduler::BlockingLock;
@@ -70,6 +74,7 @@ pub struct ObjectStore {
     bulk_insert_lock: BlockingLock,
     is_collection_scheduled: AtomicBool,
     unindexed_bytes: parking_lot::Mutex<UnindexedBytes>,
+    intact_roots: parking_lot::Mutex<IntactRoots>,
 }
 
 impl ObjectStore {
@@ -87,6 +92,7 @@ impl ObjectStore {
                 bulk_insert_lock: BlockingLock::default(),
                 is_collection_scheduled: AtomicBool::new(false),
                 unindexed_bytes: parking_lot::Mutex::default(),
+                intact_roots: parking_lot::Mutex::default(),
             })
         })
     }
@@ -179,6 +185,13 @@ impl ObjectStore {
         Ok(())
     }
 
+    /// Returns the entries that a read of `oid` can use: as the object itself, and as a delta base.
+    fn list_used_entries(&self, oid: &ObjectId) -> io::Result<Vec<StoredEntry>> {
+        let mut entries: Vec<_> = self.find_entry(oid)?.into_iter().chain(self.find_base(oid)?).collect();
+        entries.dedup();
+        Ok(entries)
+    }
+
     fn read_superseded_stream(&self, entry: &StoredEntry, start: u64, buffer: &mut [u8]) -> io::Result<()> {
         let key = (entry.oid, entry.header.crc32);
         let stream =
@@ -216,6 +229,13 @@ impl EntrySource for ObjectStore {
             let message = format!("cannot read {length} bytes at {start} from an entry of {size} bytes");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
+        // Wrong content can have a valid CRC.
+        if self.is_object_damaged(&entry.oid) {
+            return Err(io::Error::other(format!(
+                "stored object {} is corrupt and awaits a repair",
+                entry.oid
+            )));
+        }
         let mut entry = *entry;
         loop {
             let error = match self.read_location(&entry, start, buffer) {
@@ -239,9 +259,8 @@ impl EntrySource for ObjectStore {
     }
 
     fn report_corruption(&self, entry: &StoredEntry) {
-        let corruption = Corruption::Object { repository: self.repository.clone(), oid: entry.oid };
         self.request_pack_repair(entry);
-        self.engine.health.report_corruption(corruption);
+        self.engine.record_damage(&self.repository, Damage::Object(entry.oid));
     }
 
     fn report_deep_chain(&self) {
@@ -284,12 +303,6 @@ fn select_base(
     } else {
         Ok(find_packed()?.or(young))
     }
-}
-
-/// Returns whether a read failed because the file is deleted, truncated or on an unreadable sector.
-pub(crate) fn is_data_loss(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
-        || rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
 }
 
 fn convert_git_error(error: refquorum_git::Error) -> io::Error {

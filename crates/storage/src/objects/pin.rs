@@ -104,7 +104,8 @@ impl ObjectStore {
         Ok(pin)
     }
 
-    /// Returns whether all `oids` are present. A collection in progress treats them as roots.
+    /// Returns whether all `oids` are present and reach no object that is known to be damaged, which in a damaged
+    /// store needs [`Self::trace_damage`] first. A collection in progress treats them as roots.
     pub fn touch_objects(&self, oids: &[ObjectId]) -> io::Result<bool> {
         self.pins.lock().track_roots(|| oids.into());
         for oid in oids {
@@ -112,7 +113,7 @@ impl ObjectStore {
                 return Ok(false);
             }
         }
-        Ok(true)
+        Ok(self.are_known_intact(oids))
     }
 
     /// Keeps `files` readable after their deletion, until the current pins are dropped.

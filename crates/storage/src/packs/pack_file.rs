@@ -175,7 +175,7 @@ impl PackRecord {
             let start = chunk_index * CHUNK_BYTES;
             let chunk = &mut buffer[..CHUNK_BYTES.min(self.data.length - start) as usize];
             match files.read_data(self.data.number, start, chunk) {
-                Err(error) if crate::objects::is_data_loss(&error) => return Ok(false),
+                Err(error) if crate::error::is_data_loss(&error) => return Ok(false),
                 result => result?,
             }
             if checksums.as_chunks().0[chunk_index as usize] != crc32fast::hash(chunk).to_le_bytes() {

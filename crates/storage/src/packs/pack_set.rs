@@ -14,8 +14,8 @@ use super::manifest::Manifest;
 use super::pack_file::hash_oid;
 use crate::background::RateLimiter;
 use crate::engine::Engine;
-use crate::error::create_corruption_error;
-use crate::objects::is_data_loss;
+use crate::error::{create_corruption_error, is_damage};
+use crate::objects::Damage;
 
 #[derive(Clone, Copy)]
 pub struct PackedEntry {
@@ -129,7 +129,7 @@ impl PackSet {
         let checksums = self.check_index(pack.read_checksums(files))?;
         let is_intact = pack.copy_bytes(files, &checksums, bytes, consume_chunk)?;
         if !is_intact {
-            self.engine.packing_queue.request_repair(&self.repository, pack.data.number);
+            self.engine.record_damage(&self.repository, Damage::Pack(pack.data.number));
         }
         Ok(is_intact)
     }
@@ -152,8 +152,7 @@ impl PackSet {
     /// Reports a lost or damaged index file like damage of the node's index, because its oids are unknown.
     fn check_index<T>(&self, result: io::Result<T>) -> io::Result<T> {
         result.map_err(|error| {
-            let is_damaged = is_data_loss(&error) || error.kind() == io::ErrorKind::InvalidData;
-            if !is_damaged || self.is_replaced.load(Ordering::SeqCst) {
+            if !is_damage(&error) || self.is_replaced.load(Ordering::SeqCst) {
                 return error;
             }
             let detail = format!("cannot read a pack index of {:?}: {error}", self.repository);

@@ -1,6 +1,6 @@
 //! The repositories that await packing or the repair of a pack. Writes and the scrub refill it after a restart.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -16,8 +16,6 @@ const EXAMINATIONS_PER_DELAY: u32 = 60;
 pub struct PackingQueue {
     options: PackingOptions,
     requests: Mutex<BTreeMap<RepositoryId, Request>>,
-    /// The data files of the damaged packs.
-    damaged_packs: Mutex<BTreeMap<RepositoryId, BTreeSet<u64>>>,
 }
 
 struct Request {
@@ -40,7 +38,7 @@ impl Request {
 
 impl PackingQueue {
     pub fn new(options: PackingOptions) -> Self {
-        Self { options, requests: Mutex::default(), damaged_packs: Mutex::default() }
+        Self { options, requests: Mutex::default() }
     }
 
     fn update_request(&self, repository: &RepositoryId, update: impl FnOnce(&mut Request, Instant)) {
@@ -94,25 +92,5 @@ impl PackingQueue {
 
     pub fn request_complete_packing(&self, repository: &RepositoryId) {
         self.update_request(repository, |request, now| request.deadline = now);
-    }
-
-    pub fn request_repair(&self, repository: &RepositoryId, data_file: u64) {
-        self.damaged_packs.lock().entry(repository.clone()).or_default().insert(data_file);
-        self.request_complete_packing(repository);
-    }
-
-    /// Forgets the damaged packs of `repository` that are not current, and returns the others.
-    pub fn list_damaged_packs(
-        &self,
-        repository: &RepositoryId,
-        is_current: impl Fn(&u64) -> bool,
-    ) -> BTreeSet<u64> {
-        let mut damaged_packs = self.damaged_packs.lock();
-        let mut files = damaged_packs.remove(repository).unwrap_or_default();
-        files.retain(is_current);
-        if !files.is_empty() {
-            damaged_packs.insert(repository.clone(), files.clone());
-        }
-        files
     }
 }

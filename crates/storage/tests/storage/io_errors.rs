@@ -43,7 +43,11 @@ fn inject_read_error(descriptor: c_int) -> bool {
 #[unsafe(no_mangle)]
 unsafe extern "C" fn read(descriptor: c_int, buffer: *mut c_void, length: usize) -> isize {
     // SAFETY: the arguments are those of the caller.
-    if inject_read_error(descriptor) { -1 } else { unsafe { libc::syscall(libc::SYS_read, descriptor, buffer, length) as isize } }
+    if inject_read_error(descriptor) {
+        -1
+    } else {
+        unsafe { libc::syscall(libc::SYS_read, descriptor, buffer, length) as isize }
+    }
 }
 
 #[expect(unsafe_code, reason = "it replaces a function of the C library")]
@@ -63,7 +67,8 @@ fn run_with_read_errors<T>(
     (errno, failing_indexes): (Errno, Range<usize>),
     action: impl FnOnce() -> T,
 ) -> (T, bool) {
-    let (thread, directory) = (std::thread::current().id(), fixture.get_path(subdirectory).canonicalize().unwrap());
+    let (thread, directory) =
+        (std::thread::current().id(), fixture.get_path(subdirectory).canonicalize().unwrap());
     READ_FAULTS.lock().push(ReadFault { thread, directory, errno, failing_indexes, read_count: 0 });
     let result = action();
     let fault = READ_FAULTS.lock().extract_if(.., |fault| fault.thread == thread).next().unwrap();
@@ -114,11 +119,17 @@ fn takes_no_single_failed_read_for_damage() {
             let fixture = original.copy_directory();
             let read_everything = || match fixture.try_open_storage() {
                 Ok(storage) => _ = (storage.open_objects(&REPOSITORY).find_entry(&tree), storage.scrub_all()),
-                Err(error) => assert!(matches!(error, OpenError::Io(_)), "{subdirectory} {read_index}: {error}"),
+                Err(error) => {
+                    assert!(matches!(error, OpenError::Io(_)), "{subdirectory} {read_index}: {error}")
+                }
             };
             let fault = (Errno::IO, read_index..read_index + 1);
             let ((), has_failed) = run_with_read_errors(&fixture, subdirectory, fault, read_everything);
-            assert_eq!(*fixture.corruptions.lock(), [], "subdirectory={subdirectory}, read_index={read_index}");
+            assert_eq!(
+                *fixture.corruptions.lock(),
+                [],
+                "subdirectory={subdirectory}, read_index={read_index}"
+            );
             if !has_failed {
                 assert!(read_index > 0, "subdirectory={subdirectory}");
                 break;
@@ -134,7 +145,8 @@ fn takes_an_unreadable_log_or_index_for_damage() {
     let fault = || (Errno::IO, 0..usize::MAX);
     for subdirectory in ["log", "index", "index/tables"] {
         let fixture = original.copy_directory();
-        let (result, _) = run_with_read_errors(&fixture, subdirectory, fault(), || fixture.try_open_storage());
+        let (result, _) =
+            run_with_read_errors(&fixture, subdirectory, fault(), || fixture.try_open_storage());
         assert!(matches!(result, Err(OpenError::Corrupt(_))), "subdirectory={subdirectory}");
     }
     let fixture = original.copy_directory();
@@ -162,7 +174,8 @@ fn repeated_removal_finishes_an_interrupted_one() {
         let storage = fixture.open_storage();
         // Like a replica, this keeps the store open.
         let _store = storage.open_objects(&REPOSITORY);
-        let (fault, remove_group) = ((Errno::NOMEM, read_index..usize::MAX), || storage.remove_group(REPOSITORY.group));
+        let (fault, remove_group) =
+            ((Errno::NOMEM, read_index..usize::MAX), || storage.remove_group(REPOSITORY.group));
         if run_with_read_errors(&fixture, "index", fault, remove_group).0.is_ok() {
             return assert!(read_index > 1, "read_index={read_index}");
         }

@@ -123,7 +123,7 @@ impl Repositories {
         if self.context.membership.get_voting_seats(&entry.repository).is_none() {
             return Err(self.build_elsewhere_error(entry.repository.group));
         }
-        if hop_count == 0 && self.transfer.repairs.is_damaged(&entry.repository) {
+        if hop_count == 0 && self.context.storage.has_damaged_objects(&entry.repository) {
             return Err(self.build_elsewhere_error(entry.repository.group));
         }
         let handle = self.replicas.open_replica(&entry.repository).await?;

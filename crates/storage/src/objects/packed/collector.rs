@@ -160,9 +160,14 @@ impl PackCollection<'_> {
     fn plan_rewrite(&self, pack_index: usize) -> io::Result<Option<(PackPlan, u64)>> {
         let marks = self.reachable.get_marks();
         let (mut plan, mut removed_count, mut needs_rewrite) = (PackPlan::default(), 0, false);
-        for found in self.source.list_pack_entries(&marks.packs, pack_index)? {
+        let damaged_packs = self.source.store.list_damaged_packs()?;
+        for mut found in self.source.list_pack_entries(&marks.packs, pack_index)? {
             self.source.pace_step()?;
             if marks.is_marked(&found)? {
+                // The repair of the pack may wait for damaged garbage, which only this rewrite removes.
+                if damaged_packs.contains(&found.entry.file) {
+                    found.entry = self.source.find_repaired_copy(&found.entry.oid)?.unwrap_or(found.entry);
+                }
                 let base =
                     found.entry.header.delta.map(|delta| delta.base).filter(|base| !plan.has_object(base));
                 needs_rewrite =

@@ -8,16 +8,19 @@ use refquorum_git::packed::PackPlan;
 
 use super::MaintenanceSource;
 use super::writer::ManifestUpdate;
+use crate::SpaceUse;
 use crate::background::RateLimiter;
-use crate::objects::ObjectStore;
+use crate::objects::{Damage, ObjectStore};
 use crate::pacing::Urgency;
-use crate::{Corruption, SpaceUse};
 
 impl ObjectStore {
-    fn list_damaged_packs(&self) -> io::Result<BTreeSet<u64>> {
+    /// Returns the data files of the damaged packs, and forgets those that have been replaced.
+    pub(in crate::objects) fn list_damaged_packs(&self) -> io::Result<BTreeSet<u64>> {
+        let mut files = self.list_recorded_packs();
         let packs = self.load_packs()?;
-        let is_current = |file: &u64| packs.find_pack_index(*file).is_some();
-        Ok(self.engine.packing_queue.list_damaged_packs(&self.repository, is_current))
+        let replaced_files = files.extract_if(.., |file| packs.find_pack_index(*file).is_none());
+        replaced_files.for_each(|file| self.clear_damage(Damage::Pack(file)));
+        Ok(files)
     }
 
     pub(in crate::objects) fn has_damaged_pack(&self) -> io::Result<bool> {
@@ -27,7 +30,7 @@ impl ObjectStore {
     /// Requests a rewrite of the pack of `entry`, if it is in one.
     pub(in crate::objects) fn request_pack_repair(&self, entry: &StoredEntry) {
         if self.load_packs().is_ok_and(|packs| packs.find_pack_index(entry.file).is_some()) {
-            self.engine.packing_queue.request_repair(&self.repository, entry.file);
+            self.engine.record_damage(&self.repository, Damage::Pack(entry.file));
         }
     }
 
@@ -40,14 +43,18 @@ impl ObjectStore {
             let (mut plan, mut is_complete) = (PackPlan::default(), true);
             for found in source.list_pack_entries(&update.packs, pack_index)? {
                 let oid = found.entry.oid;
-                let copy = source.find_young_entry(&oid)?.filter(|copy| copy.header.delta.is_none());
-                if copy.is_none() && !self.verify_stream(&found.entry, |_| Ok(()))? {
-                    self.engine
-                        .health
-                        .report_corruption(Corruption::Object { repository: self.repository.clone(), oid });
-                    is_complete = false;
+                let copy = source.find_repaired_copy(&oid)?;
+                let oldest = source.find_packed_entry(&update.packs, &oid)?.map(|oldest| oldest.entry);
+                // A read uses the copy or else the oldest entry, so a repair replaces no other.
+                let mut entry = copy.unwrap_or(found.entry);
+                if copy.is_none() && !self.verify_stream(&entry, |_| Ok(()))? {
+                    entry = oldest.unwrap_or(entry);
+                    if entry == found.entry || !self.verify_stream(&entry, |_| Ok(()))? {
+                        self.engine.record_damage(&self.repository, Damage::Object(oid));
+                    }
                 }
-                plan.add_entry(copy.unwrap_or(found.entry));
+                is_complete &= !self.is_object_damaged(&oid);
+                plan.add_entry(entry);
             }
             if is_complete {
                 let tip = update.manifest.packs[pack_index].tip;
@@ -57,6 +64,18 @@ impl ObjectStore {
             }
         }
         Ok(!self.has_damaged_pack()?)
+    }
+
+    /// Passes each packed entry to `visit_entry`, after its base.
+    pub(in crate::objects) fn visit_packed_entries(
+        &self,
+        mut visit_entry: impl FnMut(&StoredEntry),
+    ) -> io::Result<()> {
+        let (source, packs) = (MaintenanceSource::new(self, Urgency::Requested), self.load_packs()?);
+        for pack_index in 0..packs.count_packs() {
+            source.list_pack_entries(&packs, pack_index)?.iter().for_each(|found| visit_entry(&found.entry));
+        }
+        Ok(())
     }
 
     /// Verifies the checksums of `file` if it belongs to the packed tier. Passes each entry of a pack to `verify_entry`.

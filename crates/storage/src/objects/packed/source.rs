@@ -105,6 +105,11 @@ impl<'a> MaintenanceSource<'a> {
         Ok(entry.filter(|entry| store.is_visible(entry)))
     }
 
+    /// Returns the young entry of `oid` if it can replace a damaged packed one.
+    pub(super) fn find_repaired_copy(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
+        Ok(self.find_young_entry(oid)?.filter(|copy| copy.header.delta.is_none()))
+    }
+
     fn find_current_packed_entry(&self, oid: &ObjectId) -> io::Result<Option<StoredEntry>> {
         Ok(self.find_packed_entry(&*self.store.load_packs()?, oid)?.map(|found| found.entry))
     }

@@ -5,8 +5,8 @@ use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 use std::sync::Arc;
 
+use refquorum_git::EntryHeader;
 use refquorum_git::packed::{PackPlan, write_planned_pack};
-use refquorum_git::{EntryHeader, PackData};
 use refquorum_types::ObjectId;
 use tempfile::NamedTempFile;
 
@@ -127,7 +127,7 @@ impl<'a> ManifestUpdate<'a> {
     pub fn adopt_file(&mut self, spool_file: NamedTempFile) -> io::Result<FileRecord> {
         let store = self.source.store;
         let length = spool_file.as_file().metadata()?.len();
-        let Payload::File { file: number, .. } = store.prepare_payload(PackData::File(spool_file))? else {
+        let Payload::File { file: number, .. } = store.prepare_file_payload(spool_file)? else {
             unreachable!("a file is never logged")
         };
         self.uncommitted_files.push(number);

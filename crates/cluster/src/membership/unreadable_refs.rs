@@ -1,0 +1,230 @@
+//! Lets a recovery continue without the values that reach an object of which no source has an intact copy.
+//!
+//! A source takes back only its own registers, so the merge prefers any readable value of another source.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use refquorum_membership::RecoveryPlan;
+use refquorum_replication::{Register, Registers, Value};
+use refquorum_storage::{StateBatch, Storage};
+use refquorum_types::{NodeId, ObjectId, RefName, RepositoryId, iterate_ancestors};
+use serde::{Deserialize, Serialize};
+
+use super::MembershipDriver;
+use crate::replica_host::ReplicaHandle;
+use crate::repository::catalog::find_stored_name;
+use crate::repository::history::entries::{HISTORY_PREFIX, HistoryEntry, build_key_prefix, decode_entry};
+use crate::rpc::{Rpc, RpcResult, Service};
+
+/// A value that the source `node` holds, and that no source can read.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct UnreadableRef {
+    /// `None` for a deleted repository.
+    pub repository: Option<String>,
+    pub name: RefName,
+    pub node: String,
+    pub oid: String,
+    /// The latest earlier value that `node` can read.
+    pub readable_oid: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ListDamagedRepositories;
+
+impl Rpc for ListDamagedRepositories {
+    const PATH: &'static str = "/list-damaged-repositories";
+    type Service = MembershipDriver;
+    type Response = Vec<RepositoryId>;
+
+    async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Self::Response> {
+        Ok(driver.context.storage.list_damaged_repositories())
+    }
+}
+
+/// Asks for the versions of names, whether or not the receiver votes.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ReadVersions(RepositoryId, Vec<RefName>);
+
+impl Rpc for ReadVersions {
+    const PATH: &'static str = "/read-versions";
+    type Service = MembershipDriver;
+    type Response = Vec<u64>;
+
+    async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Vec<u64>> {
+        let registers = driver.replicas.open_replica(&self.0).await?.get_registers().clone();
+        let get_version = |name: &RefName| registers.get_register(name.as_str()).map_or(0, |own| own.version);
+        Ok(self.1.iter().map(get_version).collect())
+    }
+}
+
+/// Verifies all objects of a source, repairs them from `peers`, and lists the refs that remain unreadable.
+#[derive(Serialize, Deserialize)]
+pub(super) struct CheckRefs {
+    repository: RepositoryId,
+    peers: Vec<NodeId>,
+    should_revert: bool,
+}
+
+impl Rpc for CheckRefs {
+    const PATH: &'static str = "/check-refs";
+    const TIMEOUT: Duration = Duration::from_hours(2);
+    type Service = MembershipDriver;
+    type Response = Vec<UnreadableRef>;
+
+    async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Self::Response> {
+        let (context, handle) = (&driver.context, driver.replicas.open_replica(&self.repository).await?);
+        let findings = loop {
+            driver.transfer.repair_objects(&self.repository, &self.peers).await?;
+            let (storage, local) = (context.storage.clone(), handle.clone());
+            let unrepaired_oids = handle.objects.list_damaged_objects();
+            let findings = context.run_blocking(move || Findings::verify_replica(&storage, &local)).await?;
+            // Each repair can reveal more damage below the repaired object.
+            if handle.objects.list_damaged_objects() == unrepaired_oids {
+                break findings;
+            }
+        };
+        if self.should_revert {
+            driver.revert_refs(&handle, &self.peers, &findings).await?;
+        }
+        let repository = find_stored_name(&context.storage, &handle.id)?.map(|name| name.to_string());
+        let describe_ref = |(name, oid): (&RefName, ObjectId)| UnreadableRef {
+            repository: repository.clone(),
+            name: name.clone(),
+            node: context.config.name.clone(),
+            oid: oid.to_string(),
+            readable_oid: findings.find_readable_entry(name).and_then(|entry| Some(entry.oid?.to_string())),
+        };
+        Ok(findings.iterate_unreadable_refs().map(describe_ref).collect())
+    }
+}
+
+struct Findings {
+    registers: Registers,
+    /// Sorted by key, which lists the newest entry of a ref first.
+    history: Vec<(Vec<u8>, HistoryEntry)>,
+    /// The values of registers, votes and history entries that cannot be read.
+    lost_oids: BTreeSet<ObjectId>,
+}
+
+impl Findings {
+    /// Blocks.
+    fn verify_replica(storage: &Storage, handle: &ReplicaHandle) -> io::Result<Self> {
+        let replica = handle.lock_replica();
+        let (registers, mut roots) = (replica.get_registers().clone(), replica.collect_vote_oids());
+        drop(replica);
+        storage.block_until_indexed(storage.get_last_position())?;
+        let entries = storage.scan_state(&handle.id, HISTORY_PREFIX, None, usize::MAX)?.into_iter();
+        let history: Vec<_> = entries
+            .map(|(key, value)| decode_entry(&key, &value).map(|entry| (key, entry)))
+            .collect::<Result<_, _>>()?;
+        roots.extend(registers.iterate_prefix("").filter_map(|(_, register)| register.get_oid()));
+        roots.extend(history.iter().filter_map(|(_, entry)| entry.oid));
+        Ok(Self {
+            registers,
+            history,
+            lost_oids: handle.objects.list_unreadable_roots(&roots)?.into_iter().collect(),
+        })
+    }
+
+    fn iterate_unreadable_refs(&self) -> impl Iterator<Item = (&RefName, ObjectId)> {
+        let refs = self
+            .registers
+            .iterate_prefix("")
+            .filter_map(|(name, register)| Some((name, register.get_oid()?)));
+        refs.filter(|(_, oid)| self.lost_oids.contains(oid))
+    }
+
+    fn is_lost(&self, entry: &HistoryEntry) -> bool {
+        entry.oid.is_some_and(|oid| self.lost_oids.contains(&oid))
+    }
+
+    fn iterate_entries(&self, name: &RefName) -> impl Iterator<Item = &(Vec<u8>, HistoryEntry)> {
+        let prefix = build_key_prefix(name);
+        let start = self.history.partition_point(|(key, _)| *key < prefix);
+        self.history[start..].iter().take_while(move |(key, _)| key.starts_with(&prefix))
+    }
+
+    fn find_readable_entry(&self, name: &RefName) -> Option<&HistoryEntry> {
+        self.iterate_entries(name).map(|(_, entry)| entry).find(|entry| !self.is_lost(entry))
+    }
+}
+
+impl MembershipDriver {
+    /// Lists the unreadable refs of the repositories that have no majority and a known damaged object. With
+    /// `should_revert`, the sources then forget those values. Returns `None` if there is no such repository.
+    pub(super) async fn check_recovery_sources(
+        self: &Arc<Self>,
+        plan: &RecoveryPlan,
+        should_revert: bool,
+    ) -> RpcResult<Option<Vec<UnreadableRef>>> {
+        let mut checks = Vec::new();
+        for node in plan.list_source_nodes() {
+            for repository in self.call_node(node, ListDamagedRepositories).await? {
+                let mut peers = plan.list_blocked_sources(&repository);
+                checks.extend(peers.remove(&node).then_some((node, repository, peers)));
+            }
+        }
+        let mut unreadable_refs = Vec::new();
+        // The first pass lets each source repair what another one needs from it. The sources run one at a time,
+        // because each compares its reversions with the registers of the others.
+        for should_revert in [false, should_revert].into_iter().take(1 + usize::from(should_revert)) {
+            unreadable_refs.clear();
+            for (node, repository, peers) in checks.iter().cloned() {
+                let request = CheckRefs { repository, peers: peers.into_iter().collect(), should_revert };
+                unreadable_refs.extend(self.call_node(node, request).await?);
+            }
+        }
+        Ok((!checks.is_empty()).then_some(unreadable_refs))
+    }
+
+    /// Returns each unreadable ref to its latest readable value, and deletes the unreadable votes and history.
+    async fn revert_refs(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+        peers: &[NodeId],
+        findings: &Findings,
+    ) -> RpcResult<()> {
+        let names: Vec<_> = findings.iterate_unreadable_refs().map(|(name, _)| name.clone()).collect();
+        let mut peer_versions = vec![0; names.len()];
+        for &peer in peers {
+            let versions = self.call_node(peer, ReadVersions(handle.id.clone(), names.clone())).await?;
+            peer_versions.iter_mut().zip(versions).for_each(|(max, version)| *max = version.max(*max));
+        }
+        let (registers, mut batch, mut reversions) = (&findings.registers, StateBatch::new(), Vec::new());
+        for (name, peer_version) in names.into_iter().zip(peer_versions) {
+            let ancestors = iterate_ancestors(name.as_str()).map(|ancestor| registers.get_version(ancestor));
+            let entry = findings.find_readable_entry(&name);
+            let version = ancestors.chain(entry.map(|entry| entry.version)).max().unwrap_or(0);
+            // The history lacks the transaction of `version`, so a peer's register of it would look diverged.
+            let register = match entry.filter(|_| peer_version < version) {
+                Some(entry) => {
+                    let reader = self.transfer.build_reader(&handle.transfer);
+                    let target = entry.oid.map(|oid| reader.peel_object(&oid)).transpose()?;
+                    let own =
+                        registers.get_register(name.as_str()).expect("an unreadable ref has a register");
+                    Some(Register { version, value: target.map(|(_, target)| Value::Object(target)), ..*own })
+                }
+                None => None,
+            };
+            let end_version = register.as_ref().map_or(peer_version, |register| register.version);
+            let later_entries =
+                findings.iterate_entries(&name).filter(|(_, entry)| entry.version >= end_version);
+            later_entries.for_each(|(key, _)| batch.delete_key(key));
+            tracing::warn!(repository = ?handle.id, %name, ?register, "reverting a ref that no source can read");
+            reversions.push((name, register));
+        }
+        let lost_entries = findings.history.iter().filter(|(_, entry)| findings.is_lost(entry));
+        lost_entries.for_each(|(key, _)| batch.delete_key(key));
+        let (storage, lost_oids) =
+            (&self.context.storage, Vec::from_iter(findings.lost_oids.iter().copied()));
+        let weight = reversions.len();
+        self.replicas
+            .call_replica(handle, weight, move |replica| replica.revert_registers(reversions, &lost_oids))
+            .await;
+        storage.wait_until_indexed(storage.append_batch(&handle.id, batch)).await;
+        Ok(())
+    }
+}

@@ -1,0 +1,47 @@
+//! Collects the repositories with a damaged object that no peer could supply, because it may be garbage.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use refquorum_types::RepositoryId;
+use tokio::time::Instant;
+
+use super::collection::{CollectionMode, Collector};
+
+/// The pause between two collections of a repository doubles within these bounds while its damage remains.
+const MIN_DELAY: Duration = Duration::from_millis(500);
+const MAX_DELAY: Duration = Duration::from_secs(30);
+/// The pause is also at least this multiple of the collection's duration.
+const PAUSE_FACTOR: u32 = 10;
+
+impl Collector {
+    pub(super) async fn run_damage_collections(self: Arc<Self>) {
+        let mut attempts = BTreeMap::<RepositoryId, (Instant, Duration)>::new();
+        loop {
+            let repositories = self.replicas.transfer.repairs.wait_for_unrepaired_repositories().await;
+            attempts.retain(|repository, _| self.context.storage.has_damaged_objects(repository));
+            for repository in repositories {
+                let started_at = Instant::now();
+                let (due_at, delay) = attempts.get(&repository).copied().unwrap_or((started_at, MIN_DELAY));
+                if started_at < due_at {
+                    continue;
+                }
+                let collection = async {
+                    let (handle, retention) =
+                        (self.replicas.open_replica(&repository).await?, self.context.config.retention);
+                    crate::Result::<_>::Ok(
+                        self.collect_garbage(handle, retention, CollectionMode::Background).await?,
+                    )
+                };
+                if let Err(error) = collection.await {
+                    tracing::warn!(?repository, %error, "cannot collect a repository with damaged objects");
+                }
+                let due_at = Instant::now() + delay.max(started_at.elapsed() * PAUSE_FACTOR);
+                if self.context.storage.has_damaged_objects(&repository) {
+                    attempts.insert(repository, (due_at, MAX_DELAY.min(2 * delay)));
+                }
+            }
+        }
+    }
+}
