@@ -64,7 +64,6 @@ impl RepairQueue {
 
     fn handle_corruption(&self, corruption: Corruption) {
         if matches!(corruption, Corruption::Object { .. }) {
-            tracing::error!(%corruption, "repairing an object from a peer");
             self.additions.notify_one();
         } else {
             tracing::error!(%corruption, "the node must be rebuilt from its peers");

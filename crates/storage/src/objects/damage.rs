@@ -100,10 +100,13 @@ impl Engine {
     pub(crate) fn record_damage(&self, repository: &RepositoryId, damage: Damage) {
         let is_new = self.update_damage(repository, damage, true);
         match damage {
-            Damage::Object(oid) if is_new => {
-                self.health.report_corruption(Corruption::Object { repository: repository.clone(), oid });
+            Damage::Object(oid) => {
+                let corruption = Corruption::Object { repository: repository.clone(), oid };
+                if is_new {
+                    tracing::error!(%corruption, "repairing an object from a peer");
+                }
+                self.health.report_corruption(corruption);
             }
-            Damage::Object(_) => {}
             Damage::Pack(_) => self.packing_queue.request_complete_packing(repository),
         }
     }

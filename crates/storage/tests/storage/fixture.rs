@@ -99,16 +99,23 @@ impl Fixture {
 
     /// The copy of an open, idle storage is what a crash would leave.
     pub fn copy_directory(&self) -> Self {
-        let copy = Self::new();
         let root = &self.options.data_directory;
-        fs::create_dir(copy.get_path("data")).unwrap();
-        for path in list_files(root) {
-            let target = copy.options.data_directory.join(path.strip_prefix(root).unwrap());
-            fs::create_dir_all(target.parent().unwrap()).unwrap();
-            // The log may rename the spare segment that it prepares.
-            assert!(fs::copy(&path, target).is_ok() || path.ends_with("partial"), "path={path:?}");
-        }
-        copy
+        // The log may rename the spare segment that it prepares.
+        let list_paths =
+            || Vec::from_iter(list_files(root).into_iter().filter(|path| !path.ends_with("partial")));
+        let mut result = None;
+        // The index compaction that follows an open can still replace files.
+        wait_until("no file is created or deleted during the copy", || {
+            let (copy, paths) = (result.insert(Self::new()), list_paths());
+            fs::create_dir(copy.get_path("data")).unwrap();
+            let copy_file = |path: &PathBuf| {
+                let target = copy.options.data_directory.join(path.strip_prefix(root).unwrap());
+                fs::create_dir_all(target.parent().unwrap()).unwrap();
+                fs::copy(path, target).is_ok()
+            };
+            paths.iter().all(copy_file) && paths == list_paths()
+        });
+        result.unwrap()
     }
 
     pub fn assert_healthy(&self) {
