@@ -145,3 +145,60 @@ fn refuses_a_later_format_whatever_its_layout() {
     fs::write(fixture.get_path("DAMAGED"), "detail").unwrap();
     assert!(matches!(fixture.try_open_storage(), Err(OpenError::UnsupportedFormat { .. })));
 }
+
+#[test]
+fn trace_accepts_only_the_objects_that_reach_no_damage() {
+    let fixture = Fixture::new();
+    let storage = fixture.open_storage();
+    let (store, mut builder) = (storage.open_objects(&REPOSITORY), PackBuilder::default());
+    let base_content = generate_bytes(1, 1000);
+    let base = builder.add_blob(&base_content);
+    let delta = builder.add_blob_delta(&base_content, &[&base_content[..], b"suffix"].concat());
+    let other = builder.add_blob(&generate_bytes(2, 1000));
+    store.insert_pack(builder.build_pack()).unwrap();
+    let trees = [&[base, other][..], &[delta], &[other]].map(|blobs| insert_tree(&store, blobs));
+    let list_accepted = || {
+        store.trace_damage(&trees).unwrap();
+        trees.map(|tree| store.touch_objects(&[tree]).unwrap())
+    };
+    damage_object(&fixture, &storage, &base);
+    assert_eq!(list_accepted(), [false, false, true]);
+    assert_eq!(store.list_unreadable_roots(&trees).unwrap(), trees[..2]);
+    damage_object(&fixture, &storage, &other);
+    assert_eq!(list_accepted(), [false; 3]);
+}
+
+#[test]
+fn stores_an_object_with_a_damaged_oid_under_its_hash() {
+    let (fixture, oid, wrong_oid) = (Fixture::new(), hash_blob(b"content"), hash_blob(b"other"));
+    let storage = fixture.open_storage();
+    let (store, mut builder) = (storage.open_objects(&REPOSITORY), PackBuilder::default());
+    builder.add_blob(b"content");
+    let tree = builder.add_tree(&[oid], &[]);
+    let mut pack = builder.build_pack();
+    pack.manifest.entries[0].oid = wrong_oid;
+    store.insert_pack(pack).unwrap();
+    storage.scrub_all().unwrap();
+    assert!(store.confirm_damage(&wrong_oid).unwrap());
+    assert_eq!(storage.collect_garbage(&REPOSITORY, || Ok(vec![tree])).unwrap(), 1);
+    assert_eq!(read_blob(&store, &oid).unwrap(), b"content");
+    assert!(!store.has_damaged_objects());
+}
+
+#[test]
+fn collection_removes_damaged_garbage_from_a_pack_with_a_repaired_object() {
+    let fixture = Fixture::with_small_packs();
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let contents: Vec<_> = (0..10).map(|seed| generate_bytes(seed, 100)).collect();
+    let blobs: Vec<_> = contents.iter().map(|content| insert_blob(&store, content)).collect();
+    let tree = insert_tree(&store, &blobs[1..]);
+    store.pack_objects(None).unwrap();
+    blobs[..2].iter().for_each(|oid| damage_object(&fixture, &storage, oid));
+    assert_eq!(store.repair_pack(build_blob_pack(&contents[1])).unwrap(), 1);
+    assert_eq!(storage.collect_garbage(&REPOSITORY, || Ok(vec![tree])).unwrap(), 1);
+    fixture.corruptions.lock().clear();
+    storage.scrub_all().unwrap();
+    fixture.assert_healthy();
+    assert!(store.touch_objects(&[tree]).unwrap());
+}
