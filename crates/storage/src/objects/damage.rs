@@ -107,7 +107,10 @@ impl Engine {
                 }
                 self.health.report_corruption(corruption);
             }
-            Damage::Pack(_) => self.packing_queue.request_complete_packing(repository),
+            Damage::Pack(_) => {
+                self.health.corruption_count.fetch_add(is_new.into(), Ordering::Relaxed);
+                self.packing_queue.request_complete_packing(repository);
+            }
         }
     }
 }
