@@ -58,12 +58,15 @@ fn resume_pass(engine: &Arc<Engine>, bytes_per_second: u64) -> io::Result<()> {
     request_packing(engine)?;
     let progress: Progress = engine.index.get_latest(&Key::new(Table::Progress))?.unwrap_or_default();
     let save_cursor = |next_file| _ = engine.append_header(&Header::AdvanceScrub { next_file });
-    scrub_storage(engine, progress.next_scrub_file, bytes_per_second, save_cursor)?;
-    save_cursor(0);
-    Ok(())
+    let result = scrub_storage(engine, progress.next_scrub_file, bytes_per_second, save_cursor);
+    if !engine.scrub_signal.is_stopped() {
+        save_cursor(0);
+    }
+    result
 }
 
 /// Verifies the index and the data files from `first_file` on. After each, passes the next to `save_cursor`.
+/// The error of one data file is returned after the others have been verified.
 pub fn scrub_storage(
     engine: &Arc<Engine>,
     first_file: u64,
@@ -77,9 +80,10 @@ pub fn scrub_storage(
         limiter.consume_bytes(byte_count)
     })?;
     let pacer = engine.write_load.create_pacer(Urgency::Background);
+    let mut result = Ok(());
     for file in engine.data_files.list_files().split_off(&first_file) {
         let cache = ObjectCache::new(OBJECT_CACHE_BYTES);
-        visit_live_entries(engine, file, &pacer, |store, entries| {
+        let file_result = visit_live_entries(engine, file, &pacer, |store, entries| {
             let reader = ObjectReader::new(&**store, &cache, CacheKey::from_repository(&store.repository));
             let verify_entry = |limiter: &mut RateLimiter<'_>, entry: &StoredEntry| {
                 pacer.pace_task();
@@ -94,8 +98,10 @@ pub fn scrub_storage(
                 return store.scrub_packed_file(file, &mut limiter, verify_entry);
             }
             entries.iter().try_for_each(|entry| verify_entry(&mut limiter, entry))
-        })?;
+        });
+        engine.scrub_signal.pause_task(Duration::ZERO)?;
+        result = result.and(file_result);
         save_cursor(file + 1);
     }
-    Ok(())
+    result
 }

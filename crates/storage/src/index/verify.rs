@@ -1,15 +1,20 @@
 //! Checks the whole-file checksums that the LSM tree stores but never verifies.
 
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::path::Path;
 
 use lsm_tree::AnyTree;
+use lsm_tree::coding::Decode;
+use lsm_tree::table::block::Header;
 use rustix::io::Errno;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 use super::{Index, convert_read_error};
 use crate::error::{create_corruption_error, is_damage, read_or_prove_damage, repeat_failed_read};
+
+const TABLE_VERSION: u8 = 3;
+const TRAILER_BYTES: u64 = 38;
 
 /// Checks the list of tables against the version number and checksum in the file `current`.
 pub fn verify_manifest(index_path: &Path) -> io::Result<()> {
@@ -57,6 +62,36 @@ fn hash_file(path: &Path, mut consume_bytes: impl FnMut(u64) -> io::Result<()>) 
     Ok(hasher.digest128())
 }
 
+/// Returns whether each byte of a table passes the checksum of its block or has the only valid value.
+fn verify_blocks(path: &Path, mut consume_bytes: impl FnMut(u64) -> io::Result<()>) -> io::Result<bool> {
+    let mut file = BufReader::new(File::open(path)?);
+    let archive = sfa::Reader::from_reader(&mut file).map_err(|error| convert_read_error(error.into()))?;
+    file.rewind()?;
+    for section in archive.toc().iter() {
+        let mut input = (&mut file).take(section.len());
+        while !input.fill_buf()?.is_empty() {
+            let mut data = Vec::new();
+            let is_intact = if section.name() == b"table_version" {
+                input.read_to_end(&mut data)?;
+                data == [TABLE_VERSION]
+            } else {
+                let header = Header::decode_from(&mut input).map_err(convert_read_error)?;
+                (&mut input).take(header.data_length.into()).read_to_end(&mut data)?;
+                xxh3_128(&data) == header.checksum.into_u128()
+            };
+            if !is_intact {
+                return Ok(false);
+            }
+            consume_bytes(data.len() as u64)?;
+        }
+    }
+    // The reader has verified the table of contents and the trailer, except for the length that ends the file.
+    let (contents_offset, mut contents_length) = (file.stream_position()?, [0; 8]);
+    let file_length = file.seek(SeekFrom::End(-8))? + 8;
+    file.read_exact(&mut contents_length)?;
+    Ok(file_length.checked_sub(contents_offset + TRAILER_BYTES) == Some(u64::from_le_bytes(contents_length)))
+}
+
 impl Index {
     /// Reads every table and passes the length of each chunk to `consume_bytes`.
     pub fn verify_tables(&self, mut consume_bytes: impl FnMut(u64) -> io::Result<()>) -> io::Result<()> {
@@ -65,11 +100,14 @@ impl Index {
             // Compaction verifies the blocks of each table that it replaces.
             let table = self.get_view().tables.iterate_tables().find(|table| table.id() == table_id).cloned();
             let Some(table) = table else { continue };
-            let verify_table =
-                || match hash_file(&table.path, &mut consume_bytes)? == table.checksum().into_u128() {
-                    true => Ok(()),
-                    false => Err(create_corruption_error(format!("table {table_id} failed its checksum"))),
-                };
+            let verify_table = || {
+                // After a short write, the tree records a checksum that covers some bytes twice.
+                let is_intact = hash_file(&table.path, &mut consume_bytes)? == table.checksum().into_u128()
+                    || verify_blocks(&table.path, &mut consume_bytes)?;
+                is_intact
+                    .then_some(())
+                    .ok_or_else(|| create_corruption_error(format!("table {table_id} failed its checksum")))
+            };
             read_or_prove_damage("the index", verify_table)
                 .map_err(|error| self.health.inspect_index_error(error))?;
         }

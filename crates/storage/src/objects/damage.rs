@@ -25,6 +25,8 @@ pub enum Damage {
     Object(ObjectId),
     /// The pack in this data file.
     Pack(u64),
+    /// The pack index or the locator in this data file.
+    PackIndex(u64),
 }
 
 /// Mirrors [`Table::Damage`], including the records that are not indexed yet.
@@ -107,7 +109,7 @@ impl Engine {
                 }
                 self.health.report_corruption(corruption);
             }
-            Damage::Pack(_) => {
+            Damage::Pack(_) | Damage::PackIndex(_) => {
                 self.health.corruption_count.fetch_add(is_new.into(), Ordering::Relaxed);
                 self.packing_queue.request_complete_packing(repository);
             }
@@ -153,15 +155,18 @@ impl ObjectStore {
             .read_set(&self.repository, |set| set.range(Damage::Pack(0)..).filter_map(get_file).collect())
     }
 
+    /// Returns whether a file of the packed tier awaits a repair.
+    pub(super) fn has_damaged_files(&self) -> bool {
+        self.engine.damage_table.read_set(&self.repository, |set| set.last() >= Some(&Damage::Pack(0)))
+    }
+
     pub(super) fn is_object_damaged(&self, oid: &ObjectId) -> bool {
         self.engine.damage_table.read_set(&self.repository, |set| set.contains(&Damage::Object(*oid)))
     }
 
-    /// The rewrite of a damaged pack may have waited for `damage`.
+    /// The repair of a file may have waited for `damage`.
     pub(super) fn clear_damage(&self, damage: Damage) {
-        if self.engine.update_damage(&self.repository, damage, false)
-            && !self.list_recorded_packs().is_empty()
-        {
+        if self.engine.update_damage(&self.repository, damage, false) && self.has_damaged_files() {
             self.engine.packing_queue.request_complete_packing(&self.repository);
         }
     }

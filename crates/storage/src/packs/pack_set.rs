@@ -10,11 +10,11 @@ use refquorum_git::packed::{PackedHistory, Segment};
 use refquorum_git::{ObjectKind, StoredEntry};
 use refquorum_types::{ObjectId, RepositoryId};
 
-use super::manifest::Manifest;
+use super::manifest::{FileRecord, Manifest};
 use super::pack_file::hash_oid;
 use crate::background::RateLimiter;
 use crate::engine::Engine;
-use crate::error::{create_corruption_error, is_damage};
+use crate::error::is_damage;
 use crate::objects::Damage;
 
 #[derive(Clone, Copy)]
@@ -83,20 +83,22 @@ impl PackSet {
                 break;
             }
             let mut probe_pack = |pack_index: usize| {
+                let pack = &self.manifest.packs[pack_index];
                 if pack_index < pack_count
                     && let Some((position, entry)) =
-                        self.manifest.packs[pack_index].find_entry(files, oid, hash)?
+                        self.check_index(pack.index, pack.find_entry(files, oid, hash))?
                 {
                     (result, pack_count) = (Some(PackedEntry { pack_index, position, entry }), pack_index);
                 }
                 Ok(())
             };
-            self.check_index(match locator_index {
-                None => probe_pack(oldest_index),
-                Some(index) => self.manifest.locators[index].visit_candidates(files, hash, |file| {
-                    self.find_pack_index(file).map_or(Ok(()), &mut probe_pack)
-                }),
-            })?;
+            match locator_index.map(|index| &self.manifest.locators[index]) {
+                None => probe_pack(oldest_index)?,
+                Some(locator) => {
+                    let probe_file = |file| self.find_pack_index(file).map_or(Ok(()), &mut probe_pack);
+                    self.check_index(locator.file, locator.visit_candidates(files, hash, probe_file))?
+                }
+            }
         }
         Ok(result)
     }
@@ -106,11 +108,12 @@ impl PackSet {
         let pack = &self.manifest.packs[pack_index];
         let oid_length = self.repository.get_object_format().to_hash_kind().len_in_bytes();
         (0..pack.layout.table.block_count).flat_map(move |block_index| {
-            let (entries, error) =
-                match self.check_index(pack.read_entries(&self.engine.data_files, oid_length, block_index)) {
-                    Ok(entries) => (entries, None),
-                    Err(error) => (Vec::new(), Some(Err(error))),
-                };
+            let (entries, error) = match self
+                .check_index(pack.index, pack.read_entries(&self.engine.data_files, oid_length, block_index))
+            {
+                Ok(entries) => (entries, None),
+                Err(error) => (Vec::new(), Some(Err(error))),
+            };
             entries
                 .into_iter()
                 .map(move |(position, entry)| Ok(PackedEntry { pack_index, position, entry }))
@@ -126,7 +129,7 @@ impl PackSet {
         consume_chunk: impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<bool, E> {
         let (pack, files) = (&self.manifest.packs[pack_index], &self.engine.data_files);
-        let checksums = self.check_index(pack.read_checksums(files))?;
+        let checksums = self.check_index(pack.index, pack.read_checksums(files))?;
         let is_intact = pack.copy_bytes(files, &checksums, bytes, consume_chunk)?;
         if !is_intact {
             self.engine.record_damage(&self.repository, Damage::Pack(pack.data.number));
@@ -134,29 +137,31 @@ impl PackSet {
         Ok(is_intact)
     }
 
-    /// Reads all of `file` if the manifest has it, and reports any damage.
+    /// Reads all of `file` if the manifest has it, and reports any damage. Fails if an index is damaged.
     pub fn verify_file(&self, file: u64, limiter: &mut RateLimiter<'_>) -> io::Result<()> {
         let (files, Manifest { packs, locators, .. }) = (&self.engine.data_files, &self.manifest);
         if let Some(index) = self.find_pack_index(file) {
             self.copy_bytes(index, 0..packs[index].data.length, |chunk| {
                 limiter.consume_bytes(chunk.len() as u64)
             })?;
-        } else if let Some(index) = packs.iter().position(|pack| pack.index.number == file) {
-            self.check_index(packs[index].layout.table.verify_blocks(files, file, limiter))?;
+        } else if let Some(pack) = packs.iter().find(|pack| pack.index.number == file) {
+            self.check_index(pack.index, pack.layout.table.verify_blocks(files, file, limiter))?;
         } else if let Some(locator) = locators.iter().find(|locator| locator.file.number == file) {
-            self.check_index(locator.table.verify_blocks(files, file, limiter))?;
+            self.check_index(locator.file, locator.table.verify_blocks(files, file, limiter))?;
         }
         Ok(())
     }
 
-    /// Reports a lost or damaged index file like damage of the node's index, because its oids are unknown.
-    fn check_index<T>(&self, result: io::Result<T>) -> io::Result<T> {
+    /// Requests the repair of `file`, an index or a locator, if `result` shows damage. The returned error does not.
+    fn check_index<T>(&self, file: FileRecord, result: io::Result<T>) -> io::Result<T> {
         result.map_err(|error| {
-            if !is_damage(&error) || self.is_replaced.load(Ordering::SeqCst) {
+            if !is_damage(&error) {
                 return error;
             }
-            let detail = format!("cannot read a pack index of {:?}: {error}", self.repository);
-            self.engine.health.inspect_index_error(create_corruption_error(detail))
+            if !self.is_replaced.load(Ordering::SeqCst) {
+                self.engine.record_damage(&self.repository, Damage::PackIndex(file.number));
+            }
+            io::Error::other(format!("cannot read the pack index in data file {}: {error}", file.number))
         })
     }
 }

@@ -1,78 +1,36 @@
-//! Failed reads and writes. This executable defines `read` and `pread64`, in place of the C library.
+//! Failed and partial reads and writes.
 
-use std::ffi::{c_int, c_void};
+use std::cell::Cell;
 use std::fs;
 use std::ops::Range;
-use std::path::PathBuf;
-use std::thread::ThreadId;
+use std::path::Path;
+use std::rc::Rc;
 
-use nix::libc;
-use parking_lot::Mutex;
+use nix::errno::Errno;
 use refquorum_git::EntrySource;
 use refquorum_storage::{Corruption, OpenError, Storage};
 use refquorum_types::ObjectId;
-use rustix::io::Errno;
 
 use crate::fixture::*;
+use crate::system_calls::{SHORT_WRITE_DIRECTORIES, run_with_read_hook};
 
-/// Fails the reads of one thread in `directory` whose indexes are in `failing_indexes`.
-struct ReadFault {
-    thread: ThreadId,
-    directory: PathBuf,
-    errno: Errno,
-    failing_indexes: Range<usize>,
-    read_count: usize,
-}
-
-static READ_FAULTS: Mutex<Vec<ReadFault>> = Mutex::new(Vec::new());
-
-fn inject_read_error(descriptor: c_int) -> bool {
-    let mut faults = READ_FAULTS.lock();
-    faults.iter_mut().filter(|fault| fault.thread == std::thread::current().id()).any(|fault| {
-        let path = fs::read_link(format!("/proc/self/fd/{descriptor}"));
-        if !path.is_ok_and(|path| path.starts_with(&fault.directory)) {
-            return false;
-        }
-        fault.read_count += 1;
-        nix::errno::Errno::set_raw(fault.errno.raw_os_error());
-        fault.failing_indexes.contains(&(fault.read_count - 1))
-    })
-}
-
-#[expect(unsafe_code, reason = "it replaces a function of the C library")]
-#[unsafe(no_mangle)]
-unsafe extern "C" fn read(descriptor: c_int, buffer: *mut c_void, length: usize) -> isize {
-    // SAFETY: the arguments are those of the caller.
-    if inject_read_error(descriptor) {
-        -1
-    } else {
-        unsafe { libc::syscall(libc::SYS_read, descriptor, buffer, length) as isize }
-    }
-}
-
-#[expect(unsafe_code, reason = "it replaces a function of the C library")]
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pread64(descriptor: c_int, buffer: *mut c_void, length: usize, offset: i64) -> isize {
-    if inject_read_error(descriptor) {
-        return -1;
-    }
-    // SAFETY: the arguments are those of the caller.
-    unsafe { libc::syscall(libc::SYS_pread64, descriptor, buffer, length, offset) as isize }
-}
-
-/// Returns the result of `action`, and whether one of its reads in `subdirectory` has failed.
+/// Fails the reads of `action` in `subdirectory` whose indexes are in `failing_indexes`. Also returns whether it had any.
 fn run_with_read_errors<T>(
     fixture: &Fixture,
     subdirectory: &str,
     (errno, failing_indexes): (Errno, Range<usize>),
     action: impl FnOnce() -> T,
 ) -> (T, bool) {
-    let (thread, directory) =
-        (std::thread::current().id(), fixture.get_path(subdirectory).canonicalize().unwrap());
-    READ_FAULTS.lock().push(ReadFault { thread, directory, errno, failing_indexes, read_count: 0 });
-    let result = action();
-    let fault = READ_FAULTS.lock().extract_if(.., |fault| fault.thread == thread).next().unwrap();
-    (result, fault.read_count > fault.failing_indexes.start)
+    let (directory, first_index) =
+        (fixture.get_path(subdirectory).canonicalize().unwrap(), failing_indexes.start);
+    let read_count = Rc::new(Cell::new(0));
+    let counter = read_count.clone();
+    let fail_read = move |path: &Path| {
+        let is_failing =
+            path.starts_with(&directory) && failing_indexes.contains(&counter.replace(counter.get() + 1));
+        if is_failing { Err(errno) } else { Ok(()) }
+    };
+    (run_with_read_hook(fail_read, action), read_count.get() > first_index)
 }
 
 /// Stores a state key and a tree of `blob_count` blobs, and returns the oid of the tree.
@@ -108,6 +66,20 @@ fn keeps_the_data_after_a_failed_write_of_the_index() {
 }
 
 #[test]
+fn takes_no_short_write_of_the_index_for_damage() {
+    let (fixture, value) = (Fixture::new(), generate_bytes(1, 100_000));
+    let storage = fixture.open_storage();
+    SHORT_WRITE_DIRECTORIES.lock().push(fixture.get_path("index/tables").canonicalize().unwrap());
+    // The block of this value bypasses the write buffer.
+    put_state(&storage, &REPOSITORY, b"key", &value);
+    storage.close_storage();
+    let storage = fixture.open_storage();
+    storage.scrub_all().unwrap();
+    assert!(storage.get_state(&REPOSITORY, b"key").unwrap() == Some(value));
+    fixture.assert_healthy();
+}
+
+#[test]
 fn takes_no_single_failed_read_for_damage() {
     let original = Fixture::with_small_packs();
     let storage = original.open_storage();
@@ -123,7 +95,7 @@ fn takes_no_single_failed_read_for_damage() {
                     assert!(matches!(error, OpenError::Io(_)), "{subdirectory} {read_index}: {error}")
                 }
             };
-            let fault = (Errno::IO, read_index..read_index + 1);
+            let fault = (Errno::EIO, read_index..read_index + 1);
             let ((), has_failed) = run_with_read_errors(&fixture, subdirectory, fault, read_everything);
             assert_eq!(
                 *fixture.corruptions.lock(),
@@ -142,7 +114,7 @@ fn takes_no_single_failed_read_for_damage() {
 fn takes_an_unreadable_log_or_index_for_damage() {
     let original = Fixture::new();
     store_repository(&original.open_storage(), 10);
-    let fault = || (Errno::IO, 0..usize::MAX);
+    let fault = || (Errno::EIO, 0..usize::MAX);
     for subdirectory in ["log", "index", "index/tables"] {
         let fixture = original.copy_directory();
         let (result, _) =
@@ -175,7 +147,7 @@ fn repeated_removal_finishes_an_interrupted_one() {
         // Like a replica, this keeps the store open.
         let _store = storage.open_objects(&REPOSITORY);
         let (fault, remove_group) =
-            ((Errno::NOMEM, read_index..usize::MAX), || storage.remove_group(REPOSITORY.group));
+            ((Errno::ENOMEM, read_index..usize::MAX), || storage.remove_group(REPOSITORY.group));
         if run_with_read_errors(&fixture, "index", fault, remove_group).0.is_ok() {
             return assert!(read_index > 1, "read_index={read_index}");
         }

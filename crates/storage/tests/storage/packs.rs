@@ -333,14 +333,62 @@ fn rewrites_a_damaged_pack_from_repaired_objects() {
 }
 
 #[test]
-fn reports_a_damaged_pack_index_instead_of_an_absent_object() {
+fn rebuilds_damaged_pack_indexes_and_locators_and_never_reports_an_absent_object() {
+    let (original, random) = (Fixture::with_small_packs(), &mut StdRng::seed_from_u64(1));
+    let storage = original.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let main = Revision::default().push_commits(&store, 200, random);
+    let branch = main.push_commits(&store, 50, random);
+    store.pack_objects(main.to_default_branch()).unwrap();
+    storage.compact_data_files().unwrap();
+    let (expected_segments, expected_oids) =
+        (check_segments(&store), read_closure(&store, &[branch.get_oid()]));
+    let pack_count = store.offer_packs().unwrap().len();
+    storage.close_storage();
+    for is_deleted in [false, true] {
+        let mut fixture = original.copy_directory();
+        fixture.options.packing = original.options.packing;
+        let (packs, derived_files): (Vec<_>, Vec<_>) = fixture
+            .list_files("data")
+            .into_iter()
+            .partition(|path| std::fs::read(path).unwrap().starts_with(b"PACK"));
+        assert!(derived_files.len() > pack_count, "the repository has no locator");
+        for path in derived_files {
+            if is_deleted { std::fs::remove_file(path).unwrap() } else { flip_byte(&path, 20) }
+        }
+        let storage = fixture.open_storage();
+        let store = storage.open_objects(&REPOSITORY);
+        let results: Vec<_> = expected_oids.keys().map(|oid| store.find_entry(oid)).collect();
+        assert!(
+            results.iter().any(Result::is_err) && !results.iter().any(|result| matches!(result, Ok(None)))
+        );
+        storage.close_storage();
+
+        let storage = fixture.open_storage();
+        let store = storage.open_objects(&REPOSITORY);
+        assert_eq!(storage.list_due_packings(), [REPOSITORY]);
+        store.run_due_packing(None).unwrap();
+        assert!(packs.iter().all(|path| path.exists()));
+        assert_eq!(check_segments(&store), expected_segments);
+        assert!(read_closure(&store, &[branch.get_oid()]) == expected_oids);
+        storage.scrub_all().unwrap();
+        assert_eq!(storage.get_statistics().corruption_count, 0);
+        fixture.assert_healthy();
+    }
+}
+
+#[test]
+fn reports_a_damaged_pack_with_a_damaged_index_instead_of_an_absent_object() {
     let fixture = Fixture::with_small_packs();
     let storage = fixture.open_storage();
     let store = storage.open_objects(&REPOSITORY);
     let tip = pack_versions(&store, (1..9).map(|seed| generate_bytes(seed, 100)));
-    let index_file = store.get_packed_history().unwrap().unwrap().get_segments()[0].id + 1;
-    flip_byte(&fixture.get_path(&format!("data/{index_file}")), 20);
+    let data_file = store.get_packed_history().unwrap().unwrap().get_segments()[0].id;
+    [data_file, data_file + 1]
+        .iter()
+        .for_each(|file| flip_byte(&fixture.get_path(&format!("data/{file}")), 20));
     store.find_entry(&tip).unwrap_err();
+    store.run_due_packing(None).unwrap_err();
     assert!(matches!(fixture.corruptions.lock()[..], [Corruption::Index { .. }]));
     drop((store, storage));
     assert!(matches!(fixture.try_open_storage(), Err(OpenError::Corrupt(_))));

@@ -2,6 +2,7 @@
 
 mod collector;
 mod copy;
+mod index_repair;
 mod marks;
 mod packing;
 mod repair;

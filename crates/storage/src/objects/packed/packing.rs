@@ -48,7 +48,7 @@ impl ObjectStore {
         // The objects of an import would go into branch packs, because no ref reaches them yet.
         let min_pin_length = MIN_LARGE_PIN_LENGTH.max(young_size.object_count as usize / 2);
         if self.pins.lock().pins.values().any(|roots| roots.len() >= min_pin_length)
-            && !self.has_damaged_pack()?
+            && !self.has_damaged_files()
         {
             return Ok(());
         }

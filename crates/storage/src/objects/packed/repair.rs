@@ -36,6 +36,7 @@ impl ObjectStore {
 
     /// Returns false if a pack is still damaged. The objects that it needs have then been reported.
     pub(super) fn repair_packs(&self, source: &MaintenanceSource<'_>) -> io::Result<bool> {
+        self.repair_indexes(source)?;
         for file in self.list_damaged_packs()? {
             let _guard = self.maintenance_lock.lock();
             let mut update = ManifestUpdate::begin_update(source, SpaceUse::Maintenance)?;

@@ -5,8 +5,8 @@ use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 use std::sync::Arc;
 
-use refquorum_git::EntryHeader;
 use refquorum_git::packed::{PackPlan, write_planned_pack};
+use refquorum_git::{EntryHeader, StoredEntry};
 use refquorum_types::ObjectId;
 use tempfile::NamedTempFile;
 
@@ -16,7 +16,7 @@ use crate::background::WRITEBACK_BYTES;
 use crate::objects::convert_git_error;
 use crate::objects::insert::Payload;
 use crate::packs::{
-    ChecksumWriter, FileRecord, LocatorRecord, Manifest, PackRecord, PackSet, PackedEntry,
+    ChecksumWriter, FileRecord, IndexLayout, LocatorRecord, Manifest, PackRecord, PackSet, PackedEntry,
     select_located_packs, write_locator, write_pack_index,
 };
 use crate::scheduler::generate_random;
@@ -84,7 +84,7 @@ impl<'a> ManifestUpdate<'a> {
         older_count: usize,
         is_retained: impl Fn(&PackedEntry) -> io::Result<bool>,
     ) -> io::Result<Option<PackRecord>> {
-        let (source, packs, hash_seed) = (self.source, self.packs.clone(), self.manifest.hash_seed);
+        let (source, packs) = (self.source, self.packs.clone());
         if plan.get_size().object_count == 0 {
             return Ok(None);
         }
@@ -103,10 +103,18 @@ impl<'a> ManifestUpdate<'a> {
             let written = write_planned_pack(&source.get_reader(), plan, &find_older_header, &mut output);
             Ok((written.map_err(convert_git_error)?, output.finish_checksums()))
         })?;
-        let entries = written.plan.iterate_entries().inspect(|_| source.pacer.pace_task());
-        let (index, layout) =
-            self.write_file(|output| write_pack_index(output, hash_seed, entries, &checksums))?;
+        let (index, layout) = self.write_index(written.plan.iterate_entries(), &checksums)?;
         Ok(Some(PackRecord { data, ranges: written.ranges, index, layout, tip, commit_sample: Vec::new() }))
+    }
+
+    pub fn write_index<'b>(
+        &mut self,
+        entries: impl Iterator<Item = &'b StoredEntry>,
+        checksums: &[u8],
+    ) -> io::Result<(FileRecord, IndexLayout)> {
+        let (source, hash_seed) = (self.source, self.manifest.hash_seed);
+        let entries = entries.inspect(|_| source.pacer.pace_task());
+        self.write_file(|output| write_pack_index(output, hash_seed, entries, checksums))
     }
 
     fn write_file<T>(
