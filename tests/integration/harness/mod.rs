@@ -1,8 +1,10 @@
 //! Clusters, HTTP requests and Git clients for the tests.
 
 mod cluster;
+mod commits;
 mod deployment;
 mod git;
+mod git_proxy;
 mod http;
 mod load;
 pub mod memory;
@@ -16,8 +18,10 @@ use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
 pub use cluster::{EAST_1, EAST_2, FAR_1, NODES, TestCluster, WEST_1, WEST_2};
+pub use commits::build_file_commit;
 pub use deployment::Deployment;
 pub use git::GitRepository;
+pub use git_proxy::GitProxy;
 pub use http::Response;
 pub use load::Workload;
 pub use preload::{DiskState, PreloadedNode, preload_faults};

@@ -24,7 +24,10 @@ pub struct RecoveryReport {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ListOccupancies;
+pub(crate) struct ListOccupancies {
+    /// That of the recovery which may name the receiver as a source. The receiver records it before it answers.
+    pub generation: Option<u64>,
+}
 
 impl Rpc for ListOccupancies {
     const PATH: &'static str = "/list-occupancies";
@@ -33,6 +36,9 @@ impl Rpc for ListOccupancies {
     type Response = Inventory;
 
     async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Inventory> {
+        if let Some(generation) = self.generation {
+            driver.update_state(move |state| state.reported_generations.insert(generation)).await;
+        }
         Ok(driver.build_inventory())
     }
 }
@@ -46,13 +52,15 @@ impl MembershipDriver {
     async fn plan_recovery(
         self: &Arc<Self>,
         lost_node_names: &[String],
+        generation: Option<u64>,
     ) -> Result<(Arc<ClusterMap>, RecoveryPlan)> {
         let (context, map) = (&self.context, self.context.require_map()?);
         let lost_nodes = lost_node_names.iter().map(|name| find_node(&map, name)).collect::<Result<_>>()?;
         let view = context.membership.view.load_full();
         let nodes = map.nodes.iter().map(|node| node.id).filter(|node| view.is_reachable(&**context, *node));
+        let build_request = || ListOccupancies { generation };
         let requests =
-            nodes.map(async |node| Some((node, self.call_node(node, ListOccupancies).await.ok()?)));
+            nodes.map(async |node| Some((node, self.call_node(node, build_request()).await.ok()?)));
         let inventories = join_all(requests).await.into_iter().flatten().collect();
         let plan = ClusterInventory { map: map.clone(), inventories, lost_nodes }.plan_recovery()?;
         Ok((map, plan))
@@ -65,19 +73,20 @@ impl MembershipDriver {
         lost_node_names: &[String],
         accepts_data_loss: bool,
     ) -> Result<RecoveryReport> {
-        let context = &self.context;
-        let (mut map, mut plan) = self.plan_recovery(lost_node_names).await?;
+        let (context, generation) = (&self.context, self.context.environment.generate_random());
+        let (mut map, mut plan) =
+            self.plan_recovery(lost_node_names, accepts_data_loss.then_some(generation)).await?;
         let unreadable_refs = (self.check_recovery_sources(&plan, accepts_data_loss).await)
             .map_err(|error| Error::NoQuorum(format!("cannot verify the objects of a source: {error}")))?;
         if unreadable_refs.is_some() {
             // The check can take long enough for a source to restart.
-            (map, plan) = self.plan_recovery(lost_node_names).await?;
+            (map, plan) =
+                self.plan_recovery(lost_node_names, accepts_data_loss.then_some(generation)).await?;
         }
         let (groups, unreadable_refs) = (plan.describe_groups(), unreadable_refs.unwrap_or_default());
         if !accepts_data_loss || groups.is_empty() {
             return Ok(RecoveryReport { map_version: None, groups, unreadable_refs });
         }
-        let generation = context.environment.generate_random();
         let map_version = if plan.bypasses_register() {
             let map = Arc::new(plan.edit_map(&map, generation)?);
             // The list of a returning disk must not replace one with later revocations.

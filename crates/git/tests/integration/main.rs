@@ -10,5 +10,7 @@ mod peer;
 mod push;
 mod reader;
 mod server;
+mod shallow;
+mod stored_objects;
 mod support;
 mod temporary_files;
