@@ -13,3 +13,4 @@ mod server;
 mod shallow;
 mod stored_objects;
 mod support;
+mod temporary_files;

@@ -1,0 +1,160 @@
+//! Failed and partial reads and writes.
+
+use std::cell::Cell;
+use std::fs;
+use std::ops::Range;
+use std::path::Path;
+use std::rc::Rc;
+
+use nix::errno::Errno;
+use refquorum_git::EntrySource;
+use refquorum_storage::{Corruption, OpenError, Storage};
+use refquorum_types::ObjectId;
+
+use crate::fixture::*;
+use crate::system_calls::{SHORT_WRITE_DIRECTORIES, run_with_read_hook};
+
+/// Fails the reads of `action` in `subdirectory` whose indexes are in `failing_indexes`. Also returns whether it had any.
+fn run_with_read_errors<T>(
+    fixture: &Fixture,
+    subdirectory: &str,
+    (errno, failing_indexes): (Errno, Range<usize>),
+    action: impl FnOnce() -> T,
+) -> (T, bool) {
+    let (directory, first_index) =
+        (fixture.get_path(subdirectory).canonicalize().unwrap(), failing_indexes.start);
+    let read_count = Rc::new(Cell::new(0));
+    let counter = read_count.clone();
+    let fail_read = move |path: &Path| {
+        let is_failing =
+            path.starts_with(&directory) && failing_indexes.contains(&counter.replace(counter.get() + 1));
+        if is_failing { Err(errno) } else { Ok(()) }
+    };
+    (run_with_read_hook(fail_read, action), read_count.get() > first_index)
+}
+
+/// Stores a state key and a tree of `blob_count` blobs, and returns the oid of the tree.
+fn store_repository(storage: &Storage, blob_count: u64) -> ObjectId {
+    let mut builder = PackBuilder::default();
+    let blobs: Vec<_> = (0..blob_count).map(|seed| builder.add_blob(&generate_bytes(seed, 10))).collect();
+    let tree = builder.add_tree(&blobs, &[]);
+    storage.open_objects(&REPOSITORY).insert_pack(builder.build_pack()).unwrap();
+    storage.block_until_indexed(put_state(storage, &REPOSITORY, b"key", b"value")).unwrap();
+    tree
+}
+
+fn assert_repository(storage: &Storage, tree: ObjectId, blob_count: u64) {
+    let store = storage.open_objects(&REPOSITORY);
+    assert_eq!(assert_closure(&store, &[tree]) as u64, blob_count + 1);
+    for content in (0..blob_count).map(|seed| generate_bytes(seed, 10)) {
+        assert_eq!(read_blob(&store, &hash_blob(&content)).unwrap(), content);
+    }
+    assert_eq!(storage.get_state(&REPOSITORY, b"key").unwrap().as_deref(), Some(&b"value"[..]));
+}
+
+#[test]
+fn keeps_the_data_after_a_failed_write_of_the_index() {
+    let fixture = Fixture::new();
+    let storage = fixture.open_storage();
+    let tree = store_repository(&storage, 10);
+    // The last checkpoint cannot create its table.
+    fs::rename(fixture.get_path("index"), fixture.get_path("moved")).unwrap();
+    storage.close_storage();
+    fs::rename(fixture.get_path("moved"), fixture.get_path("index")).unwrap();
+    assert_eq!((fixture.fatal_errors.lock().len(), &fixture.corruptions.lock()[..]), (1, &[][..]));
+    assert_repository(&fixture.open_storage(), tree, 10);
+}
+
+#[test]
+fn takes_no_short_write_of_the_index_for_damage() {
+    let (fixture, value) = (Fixture::new(), generate_bytes(1, 100_000));
+    let storage = fixture.open_storage();
+    SHORT_WRITE_DIRECTORIES.lock().push(fixture.get_path("index/tables").canonicalize().unwrap());
+    // The block of this value bypasses the write buffer.
+    put_state(&storage, &REPOSITORY, b"key", &value);
+    storage.close_storage();
+    let storage = fixture.open_storage();
+    storage.scrub_all().unwrap();
+    assert!(storage.get_state(&REPOSITORY, b"key").unwrap() == Some(value));
+    fixture.assert_healthy();
+}
+
+#[test]
+fn takes_no_single_failed_read_for_damage() {
+    let original = Fixture::with_small_packs();
+    let storage = original.open_storage();
+    let tree = store_repository(&storage, 10);
+    storage.open_objects(&REPOSITORY).pack_objects(None).unwrap();
+    storage.close_storage();
+    for subdirectory in ["index", "log", "data"] {
+        for read_index in 0.. {
+            let fixture = original.copy_directory();
+            let read_everything = || match fixture.try_open_storage() {
+                Ok(storage) => _ = (storage.open_objects(&REPOSITORY).find_entry(&tree), storage.scrub_all()),
+                Err(error) => {
+                    assert!(matches!(error, OpenError::Io(_)), "{subdirectory} {read_index}: {error}")
+                }
+            };
+            let fault = (Errno::EIO, read_index..read_index + 1);
+            let ((), has_failed) = run_with_read_errors(&fixture, subdirectory, fault, read_everything);
+            assert_eq!(
+                *fixture.corruptions.lock(),
+                [],
+                "subdirectory={subdirectory}, read_index={read_index}"
+            );
+            if !has_failed {
+                assert!(read_index > 0, "subdirectory={subdirectory}");
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn takes_an_unreadable_log_or_index_for_damage() {
+    let original = Fixture::new();
+    store_repository(&original.open_storage(), 10);
+    let fault = || (Errno::EIO, 0..usize::MAX);
+    for subdirectory in ["log", "index", "index/tables"] {
+        let fixture = original.copy_directory();
+        let (result, _) =
+            run_with_read_errors(&fixture, subdirectory, fault(), || fixture.try_open_storage());
+        assert!(matches!(result, Err(OpenError::Corrupt(_))), "subdirectory={subdirectory}");
+    }
+    let fixture = original.copy_directory();
+    fs::write(&fixture.list_files("index/tables")[0], "").unwrap();
+    assert!(matches!(fixture.try_open_storage(), Err(OpenError::Corrupt(_))));
+
+    let fixture = original.copy_directory();
+    let storage = fixture.open_storage();
+    run_with_read_errors(&fixture, "index", fault(), || storage.scrub_all()).0.unwrap_err();
+    assert!(matches!(fixture.corruptions.lock()[..], [Corruption::Index { .. }]));
+}
+
+#[test]
+fn repeated_removal_finishes_an_interrupted_one() {
+    let original = Fixture::new();
+    let storage = original.open_storage();
+    // The removal fails in this repository. The next one has no key left by which a scan could find it.
+    let store = storage.open_objects(&create_repository_id(REPOSITORY.group.0, 0));
+    (0..300).for_each(|seed| _ = insert_blob(&store, &generate_bytes(seed, 10)));
+    put_state(&storage, &create_repository_id(REPOSITORY.group.0, 0), b"key", b"value");
+    put_state(&storage, &REPOSITORY, b"key", b"value");
+    storage.close_storage();
+    for read_index in 0.. {
+        let fixture = original.copy_directory();
+        let storage = fixture.open_storage();
+        // Like a replica, this keeps the store open.
+        let _store = storage.open_objects(&REPOSITORY);
+        let (fault, remove_group) =
+            ((Errno::ENOMEM, read_index..usize::MAX), || storage.remove_group(REPOSITORY.group));
+        if run_with_read_errors(&fixture, "index", fault, remove_group).0.is_ok() {
+            return assert!(read_index > 1, "read_index={read_index}");
+        }
+        remove_group().unwrap();
+        let tree = store_repository(&storage, 10);
+        assert_repository(&storage, tree, 10);
+        storage.close_storage();
+        assert_repository(&fixture.open_storage(), tree, 10);
+    }
+}
