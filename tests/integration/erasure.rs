@@ -8,7 +8,7 @@ use crate::harness::*;
 use crate::packing::{SMALL_PACKS, list_packs};
 
 /// Random bytes, which zlib stores verbatim.
-struct Secret(Vec<u8>);
+pub struct Secret(pub Vec<u8>);
 
 fn list_files(directory: &Path) -> Vec<PathBuf> {
     let paths = std::fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
@@ -16,13 +16,13 @@ fn list_files(directory: &Path) -> Vec<PathBuf> {
 }
 
 impl Secret {
-    fn generate_new() -> Self {
+    pub fn generate_new() -> Self {
         Self(generate_random_bytes(2000))
     }
 
     /// Searches the data directory, including its unlinked files that the node has open. A header of a log frame
     /// can split the secret, so either of two samples counts.
-    fn find_files(&self, cluster: &TestCluster, node_name: &str) -> Vec<PathBuf> {
+    pub fn find_files(&self, cluster: &TestCluster, node_name: &str) -> Vec<PathBuf> {
         let description = cluster.read_description().unwrap();
         let node = description.get_node(node_name).unwrap();
         let descriptors =
@@ -38,14 +38,14 @@ impl Secret {
         paths.filter(|path| std::fs::read(path).is_ok_and(has_sample)).collect()
     }
 
-    fn wait_until_stored(&self, cluster: &TestCluster, node_names: &[&str]) {
+    pub fn wait_until_stored(&self, cluster: &TestCluster, node_names: &[&str]) {
         for node_name in node_names {
             wait_until("the node stores the secret", || !self.find_files(cluster, node_name).is_empty());
         }
     }
 
     #[track_caller]
-    fn assert_erased(&self, cluster: &TestCluster) {
+    pub fn assert_erased(&self, cluster: &TestCluster) {
         for node in &cluster.description.nodes {
             assert_eq!(self.find_files(cluster, &node.name), [] as [PathBuf; 0], "node={}", node.name);
         }
@@ -53,7 +53,7 @@ impl Secret {
 }
 
 /// Pushes a harmless commit, and one with a secret on top of it.
-fn push_secret(remote: &Remote, local: &GitRepository) -> Secret {
+pub fn push_secret(remote: &Remote, local: &GitRepository) -> Secret {
     let secret = Secret::generate_new();
     local.commit_file("harmless", generate_random_bytes(20_000));
     local.commit_file("secret", &secret.0);
@@ -61,7 +61,7 @@ fn push_secret(remote: &Remote, local: &GitRepository) -> Secret {
     secret
 }
 
-fn rewind_main(remote: &Remote, local: &GitRepository) {
+pub fn rewind_main(remote: &Remote, local: &GitRepository) {
     local.run_git(&["push", &remote.get_url(EAST_1), "+main~:refs/heads/main"]);
 }
 

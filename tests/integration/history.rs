@@ -208,13 +208,13 @@ fn keeps_the_values_of_a_ref_whose_tombstone_is_purged() {
 }
 
 /// A copy of a node's data directory.
-struct Backup {
+pub struct Backup {
     node_name: &'static str,
     directory: tempfile::TempDir,
 }
 
 impl Backup {
-    fn new(remote: &Remote, node_name: &'static str) -> Self {
+    pub fn new(remote: &Remote, node_name: &'static str) -> Self {
         let (cluster, directory) = (remote.cluster, create_directory());
         remote.wait_until_converged(EAST_1);
         // The node's votes for another repository make its last commit durable.
@@ -226,7 +226,7 @@ impl Backup {
         Self { node_name, directory }
     }
 
-    fn restore_node(self, cluster: &TestCluster) {
+    pub fn restore_node(self, cluster: &TestCluster) {
         cluster.erase_nodes(&[self.node_name]);
         std::fs::rename(self.directory.path().join("data"), &cluster.get_node(self.node_name).data_directory)
             .unwrap();

@@ -18,6 +18,7 @@ use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 use tokio::time::Instant;
 
+use crate::cluster_clock::ClusterClock;
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::{BlockingPool, Environment, Executor, PeerNetwork, TaskHandle};
 use crate::membership::Membership;
@@ -60,6 +61,7 @@ pub struct NodeContext {
     pub(crate) membership: Membership,
     pub(crate) peer_connectivity: PeerConnectivity,
     pub(crate) ballot_clock: BallotClock,
+    pub(crate) cluster_clock: ClusterClock,
     pub(crate) counters: Counters,
     pub(crate) started_at: Instant,
     generation: u64,
@@ -95,6 +97,7 @@ impl NodeContext {
             transport,
             membership,
             peer_connectivity: PeerConnectivity::default(),
+            cluster_clock: ClusterClock::default(),
             counters: Counters::default(),
             started_at: Instant::now(),
             generation,

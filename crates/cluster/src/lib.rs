@@ -6,6 +6,7 @@
 
 mod admission;
 mod anti_entropy;
+mod cluster_clock;
 mod context;
 mod divergence;
 mod encoding;

@@ -32,7 +32,7 @@ pub struct UpdateRequest {
     pub is_exclusive: bool,
     /// Deletes every register in the directories of the written names.
     pub removes_descendants: bool,
-    /// Set for a small, temporary register that a deletion of refs may need.
+    /// Set for a small register that a deletion of refs or a collection may need.
     pub ignores_size_limit: bool,
     /// Opaque bytes that travel with the Accept: the new objects, if they are small.
     pub attachment: Bytes,

@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// The era of a version is the part above this many bits.
-const ERA_SHIFT: u32 = 40;
+pub(crate) const ERA_SHIFT: u32 = 40;
 
 /// The proof of a divergence.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -162,6 +162,7 @@ impl<H: Host> Replica<H> {
             writes: values.into_iter().map(|(name, value)| Write { name, value }).collect(),
             read_set: Vec::new(),
             removes_descendants: false,
+            unix_time: None,
         };
         merged.merge_registers(transaction.compute_changes(&merged));
         merged

@@ -126,7 +126,7 @@ impl<H: Host> Replica<H> {
             (self.records.len(), applied_id.is_none().then(|| self.list_voted_values(&names)));
         let allocate_sequence = || Self::advance_sequence(&mut self.host, &mut self.latest_sequence);
         self.committed.insert_registers(registers, allocate_sequence, &mut self.records);
-        self.record_replaced_values(start_index, voted_values);
+        self.record_replaced_values(start_index, applied_id, voted_values);
         self.have_registers_changed |= !names.is_empty();
         self.woken_transactions.extend(self.pending.ids_by_name.find_overlapping(&names));
         self.proposals.handle_change(&names, &self.committed.registers, applied_id);

@@ -45,7 +45,7 @@ pub use host::{Cursor, FetchKind, FetchRequest, Host, Record, StoredState, Times
 pub use message::{Message, Vote};
 pub use reader::{ReadError, Selector};
 pub use registers::{Register, Registers, Sequence, StoredRegister, Value};
-pub use replaced_values::ReplacedValue;
+pub use replaced_values::{ReplacedValue, ReplacementCause};
 pub use replica::Replica;
 pub use seat_copy::SeatCopy;
 pub use settings::Settings;

@@ -1,8 +1,11 @@
 //! Reports the values that changes of the registers replace, from which the host keeps a history.
 
+use std::time::Duration;
+
 use refquorum_types::{ObjectId, RefName};
 
-use crate::{Host, Record, Replica};
+use crate::divergence::ERA_SHIFT;
+use crate::{Host, Record, Replica, TransactionId, Vote};
 
 /// The value that a name had at `version`, and that a later version has replaced.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -10,44 +13,68 @@ pub struct ReplacedValue {
     pub name: RefName,
     pub version: u64,
     pub oid: Option<ObjectId>,
-    /// The replica has neither applied nor voted for a write of this value, so it cannot tell how long ago the
-    /// value was replaced. The three replicas whose votes replaced it report it without this flag.
-    pub is_missed: bool,
+    pub cause: ReplacementCause,
+}
+
+/// How a replica knows of a replacement. Each `unix_time` is that of the [`Transaction`](crate::Transaction).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReplacementCause {
+    Applied {
+        unix_time: Option<Duration>,
+        new_oid: Option<ObjectId>,
+    },
+    /// The replica has voted for a write of the name, which may have failed, and merges a later version.
+    Voted {
+        unix_time: Option<Duration>,
+    },
+    /// The resolution of a divergence may have discarded the value without a transaction.
+    Resolved,
+    /// The replica cannot tell when the value was replaced, or by what. The three replicas whose votes replaced it
+    /// report it as `Applied` or `Voted`.
+    Missed,
 }
 
 impl<H: Host> Replica<H> {
     /// Returns the current values of what the local votes that overlap `names` write.
-    pub(crate) fn list_voted_values(&self, names: &[RefName]) -> Vec<ReplacedValue> {
-        let (registers, votes) = (&self.committed.registers, self.pending.collect_overlapping_votes(names));
-        let describe_value = |name: &RefName| ReplacedValue {
-            name: name.clone(),
-            version: registers.get_version(name.as_str()),
-            oid: registers.get_register(name.as_str()).and_then(|register| register.get_oid()),
-            is_missed: false,
-        };
-        votes.iter().flat_map(|vote| vote.transaction.iterate_names()).map(describe_value).collect()
+    pub fn list_voted_values(&self, names: &[RefName]) -> Vec<ReplacedValue> {
+        let (registers, mut values) = (&self.committed.registers, Vec::new());
+        for Vote { transaction, .. } in self.pending.collect_overlapping_votes(names) {
+            values.extend(transaction.iterate_names().map(|name| ReplacedValue {
+                name: name.clone(),
+                version: registers.get_version(name.as_str()),
+                oid: registers.get_register(name.as_str()).and_then(|register| register.get_oid()),
+                cause: ReplacementCause::Voted { unix_time: transaction.unix_time },
+            }));
+        }
+        values
     }
 
-    /// Reports the values that the records from `start_index` on replace. For a merge, `voted_values` is the
-    /// result of [`Self::list_voted_values`] before it.
+    /// Reports the values that the records from `start_index` on replace. They apply the pending transaction
+    /// `applied_id`, or else are a merge, for which `voted_values` is the result of [`Self::list_voted_values`]
+    /// before it.
     pub(crate) fn record_replaced_values(
         &mut self,
         start_index: usize,
+        applied_id: Option<TransactionId>,
         voted_values: Option<Vec<ReplacedValue>>,
     ) {
-        let is_missed = voted_values.is_some();
+        let unix_time = applied_id.and_then(|id| self.pending.by_id[&id].transaction.unix_time);
         for index in start_index..self.records.len() {
             let Record::Register { name, old, new } = &self.records[index] else { continue };
             let [oid, new_oid] = [old, new].map(|stored| stored.as_ref()?.register.get_oid());
-            if oid != new_oid && (oid.is_some() || !is_missed) {
-                let [old_version, new_version] =
-                    [old, new].map(|stored| Some(stored.as_ref()?.register.version));
-                let version = old_version.unwrap_or_else(|| new_version.map_or(0, |version| version - 1));
+            if oid != new_oid && (oid.is_some() || applied_id.is_some()) {
+                let new_version = self.committed.registers.get_version(name.as_str());
+                let version = old.as_ref().map_or(new_version - 1, |old| old.register.version);
+                let cause = match applied_id {
+                    Some(_) => ReplacementCause::Applied { unix_time, new_oid },
+                    None if new_version >> ERA_SHIFT > version >> ERA_SHIFT => ReplacementCause::Resolved,
+                    None => ReplacementCause::Missed,
+                };
                 self.records.push(Record::Replaced(ReplacedValue {
                     name: name.clone(),
                     version,
                     oid,
-                    is_missed,
+                    cause,
                 }));
             }
         }

@@ -1,6 +1,7 @@
 //! Removes the bytes of deleted objects from the data files and the log.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -28,22 +29,30 @@ impl Storage {
         let store = self.open_objects(repository);
         let first = store.collect_garbage(Urgency::Requested, &get_roots)?;
         let (mut removed_count, mut remaining) = (first.removed_count, first.pinned_garbage);
-        let (deadline, mut delay) = (Instant::now() + pin_timeout, FIRST_PIN_DELAY);
-        while !remaining.is_empty() {
-            let remaining_time = deadline.saturating_duration_since(Instant::now());
-            if remaining_time.is_zero() {
-                let count = remaining.len();
-                return Err(io::Error::other(format!(
-                    "requests still use {count} unreachable objects after {pin_timeout:?}"
-                )));
+        let (mut deadline, mut delay) = (None::<Instant>, FIRST_PIN_DELAY);
+        let mut collect_remaining = || {
+            while !remaining.is_empty() {
+                let remaining_time = deadline.map_or(pin_timeout, |deadline| deadline - Instant::now());
+                if remaining_time.is_zero() {
+                    let count = remaining.len();
+                    return Err(io::Error::other(format!(
+                        "requests still use {count} unreachable objects after {pin_timeout:?}"
+                    )));
+                }
+                self.pause_erasure(delay.min(remaining_time))?;
+                delay *= 2;
+                let result = store.collect_garbage(Urgency::Requested, &get_roots)?;
+                removed_count += result.removed_count;
+                remaining.retain(|oid| result.pinned_garbage.contains(oid));
+                // After the first collection, the set would still have the objects of pushes that commit at once.
+                store.set_awaited_garbage(Some(Arc::new(remaining.clone())));
+                deadline.get_or_insert_with(|| Instant::now() + pin_timeout);
             }
-            self.pause_erasure(delay.min(remaining_time))?;
-            delay *= 2;
-            let result = store.collect_garbage(Urgency::Requested, &get_roots)?;
-            removed_count += result.removed_count;
-            remaining.retain(|oid| result.pinned_garbage.contains(oid));
-        }
-        Ok(removed_count)
+            Ok(removed_count)
+        };
+        let result = collect_remaining();
+        store.set_awaited_garbage(None);
+        result
     }
 
     /// Blocks until no file of the storage has the bytes of an object that was removed from `repositories`

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use refquorum_membership::SourceClaim;
-use refquorum_replication::{Register, Registers, SeatCopy};
+use refquorum_replication::{Register, Registers, ReplacementCause, SeatCopy};
 use refquorum_storage::{Pin, StateBatch, Storage};
 use refquorum_types::{NodeId, ObjectId, RefName, RepositoryId, RepositoryKey, iterate_ancestors};
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,7 @@ use super::seat_import::list_haves;
 use crate::object_transfer::fetch::Purpose;
 use crate::replica_host::ReplicaHandle;
 use crate::repository::history::entries::{
-    HISTORY_PREFIX, build_end_key, build_key, build_key_prefix, decode_entry, encode_entry,
+    HISTORY_PREFIX, HistoryEntry, build_end_key, build_key, build_key_prefix, decode_entry, encode_entry,
 };
 use crate::repository::history::{HORIZON_NAME, Horizon, has_history};
 use crate::rpc::{Rpc, RpcResult, Service};
@@ -122,18 +122,24 @@ fn get_version(copy: &SeatCopy, name: &RefName) -> u64 {
 
 fn get_horizon((handle, copies): Snapshots<'_>) -> Horizon {
     let values = copies.iter().map(|copy| find_register(copy, HORIZON_NAME)?.value.as_ref());
-    values.map(Horizon::from_value).fold(Horizon::from_registers(&handle.get_registers()), Horizon::max)
+    values
+        .map(Horizon::from_value)
+        .fold(Horizon::from_registers(&handle.get_registers()), Horizon::merge_horizon)
 }
 
 /// Returns the entries that the source of `copy` will write for its votes once it has caught up.
 fn list_voted_entries(copy: &SeatCopy, local: &Registers, copies: &[SeatCopy], time: SystemTime) -> Entries {
-    let names = copy.votes.iter().flat_map(|vote| vote.transaction.iterate_names());
-    let entries = names.filter(|name| has_history(name)).filter_map(|name| {
+    let writes = copy.votes.iter().flat_map(|vote| {
+        let cause = ReplacementCause::Voted { unix_time: vote.transaction.unix_time };
+        vote.transaction.iterate_names().map(move |name| (name, cause))
+    });
+    let entries = writes.filter(|(name, _)| has_history(name)).filter_map(|(name, cause)| {
         let version = get_version(copy, name);
         let is_replaced = local.get_version(name.as_str()) > version
             || copies.iter().any(|other| get_version(other, name) > version);
         let oid = find_register(copy, name.as_str()).and_then(Register::get_oid);
-        is_replaced.then(|| (build_key(name, version), encode_entry(oid, time).as_ref().to_vec()))
+        is_replaced
+            .then(|| (build_key(name, version), encode_entry(&HistoryEntry::new(version, oid, cause, time))))
     });
     entries.collect()
 }
@@ -185,7 +191,7 @@ impl MembershipDriver {
         for (index, source) in sources.iter().enumerate() {
             let mut voted_entries = Vec::new();
             for &(handle, copies) in repositories.values() {
-                let time = get_horizon((handle, copies)).clamp_time(self.context.get_system_time());
+                let time = self.context.estimate_cluster_time();
                 let entries = list_voted_entries(&copies[index], &handle.get_registers(), copies, time);
                 voted_entries.push(((handle, copies), entries));
             }
@@ -244,8 +250,8 @@ impl MembershipDriver {
             for (key, value) in entries {
                 let entry = decode_entry(&key, &value)?;
                 let local = storage.get_state(&repository, &key)?.map(|value| decode_entry(&key, &value));
-                if !horizon.is_purged(entry.time)
-                    && local.transpose()?.is_none_or(|local| entry.time < local.time)
+                if !horizon.is_purged(&entry)
+                    && local.transpose()?.is_none_or(|local| entry.get_priority() > local.get_priority())
                 {
                     new_entries.push((key, value, entry));
                 }

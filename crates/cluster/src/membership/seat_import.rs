@@ -14,6 +14,7 @@ use super::seat_export::ExportPacks;
 use crate::object_transfer::division::remove_duplicates;
 use crate::object_transfer::fetch::{Boundary, PackRequest, Purpose};
 use crate::replica_host::{ReplicaHandle, list_common_tips};
+use crate::repository::Collector;
 use crate::rpc::{RpcResult, Service};
 
 /// What one repository counts against `copy_rate`, in addition to its packs.
@@ -169,6 +170,8 @@ impl Importer<'_> {
     async fn finish_imports(&self, imports: Vec<Import>) -> RpcResult<()> {
         let snapshots: Vec<_> = imports.iter().map(|import| (&import.handle, &import.copies[..])).collect();
         self.driver.copy_history(&self.sources.claims, &snapshots, self.is_incremental).await?;
+        let handles = imports.iter().map(|import| import.handle.clone());
+        let old_handles: Vec<_> = handles.filter(|handle| !handle.get_registers().is_empty()).collect();
         let (replicas, kind) = (self.driver.replicas.clone(), self.kind);
         let import_copies = move |Import { handle, mut copies, pin: _pin, .. }| {
             if kind == CopyKind::FirstPass {
@@ -176,9 +179,14 @@ impl Importer<'_> {
             }
             let result = replicas.drive_replica(&handle, |replica| replica.import_seat_copies(&copies));
             result.map_err(|_| format!("the import of {:?} lacks objects", handle.id))?;
-            Ok(())
+            RpcResult::Ok(())
         };
-        self.driver.context.run_blocking(move || imports.into_iter().try_for_each(import_copies)).await
+        self.driver.context.run_blocking(move || imports.into_iter().try_for_each(import_copies)).await?;
+        let collector = Arc::new(Collector::new(self.driver.replicas.clone()));
+        for handle in old_handles {
+            collector.collect_after_import(&handle).await?;
+        }
+        Ok(())
     }
 }
 

@@ -96,6 +96,7 @@ impl Cluster {
         let proxy = Proxy::new(repositories.claims.clone(), transfer.clone());
         let divergences = Arc::new(Divergences::new(replicas.clone()));
         let mut router = Router::default();
+        context.add_routes(&mut router);
         transfer.add_routes(&mut router);
         replicas.add_routes(&mut router);
         anti_entropy.add_routes(&mut router);
@@ -116,6 +117,7 @@ impl Cluster {
         cluster.replicas.start_tasks()?;
         cluster.context.transport.start_serving(Arc::new(PeerEndpoint(cluster.clone())));
         cluster.membership.start_tasks();
+        cluster.context.spawn_task(cluster.context.clone().run_clock_measurements());
         cluster.transfer.start_tasks();
         cluster.anti_entropy.start_tasks();
         cluster.repositories.start_tasks();

@@ -27,10 +27,17 @@ pub(crate) struct PinnedObjects {
     pub oids: SmallVec<[ObjectId; 1]>,
 }
 
+pub(crate) struct Attachment {
+    pub bytes: Bytes,
+    pub received_at: Instant,
+    /// That of the sender's replica.
+    pub erasure_count: u64,
+}
+
 /// Attachments that arrived without their prerequisites, oldest first. Without them, a replica that missed
 /// one push to a busy ref would miss each push that arrives while it fetches the previous one.
 pub(crate) struct DeferredAttachments {
-    queue: Mutex<VecDeque<(Bytes, Instant, OwnedSemaphorePermit)>>,
+    queue: Mutex<VecDeque<(Attachment, OwnedSemaphorePermit)>>,
     capacity: Arc<Semaphore>,
 }
 
@@ -44,7 +51,7 @@ impl DeferredAttachments {
     }
 
     pub fn remove_expired(&self) {
-        self.queue.lock().retain(|(_, received_at, _)| received_at.elapsed() < MAX_DEFERRAL_TIME);
+        self.queue.lock().retain(|(attachment, _)| attachment.received_at.elapsed() < MAX_DEFERRAL_TIME);
     }
 }
 
@@ -57,14 +64,19 @@ pub(crate) fn encode_attachment(pack: &IndexedPack) -> Option<Bytes> {
 }
 
 /// Stores an attachment and returns its commits, or defers it. After a failure, the replica fetches the objects.
-pub(crate) fn store_attachment(
-    target: &TransferTarget,
-    attachment: Bytes,
-    received_at: Instant,
-) -> Option<PinnedObjects> {
-    let result = decode_prefix(&attachment)
+pub(crate) fn store_attachment(target: &TransferTarget, attachment: Attachment) -> Option<PinnedObjects> {
+    // An erasure that the sender did not know of may have removed these objects.
+    let _permit = target
+        .gate
+        .acquire_permit()
+        .ok()
+        .filter(|permit| permit.erasure_count <= attachment.erasure_count)?;
+    let result = decode_prefix(&attachment.bytes)
         .map_err(|error| InsertError::InvalidManifest(error.to_string()))
-        .map(|(manifest, data)| IndexedPack { manifest, data: PackData::Memory(attachment.slice_ref(data)) })
+        .map(|(manifest, data)| IndexedPack {
+            manifest,
+            data: PackData::Memory(attachment.bytes.slice_ref(data)),
+        })
         .and_then(|pack| {
             let commits =
                 pack.manifest.entries.iter().filter(|entry| entry.header.kind == ObjectKind::Commit);
@@ -74,10 +86,13 @@ pub(crate) fn store_attachment(
     match &result {
         Ok(_) => {}
         Err(InsertError::MissingPrerequisites(_)) => {
-            if let Ok(permit) =
-                target.deferred_attachments.capacity.clone().try_acquire_many_owned(attachment.len() as u32)
+            if let Ok(permit) = target
+                .deferred_attachments
+                .capacity
+                .clone()
+                .try_acquire_many_owned(attachment.bytes.len() as u32)
             {
-                target.deferred_attachments.queue.lock().push_back((attachment, received_at, permit));
+                target.deferred_attachments.queue.lock().push_back((attachment, permit));
             }
         }
         // The fetch reports it.
@@ -93,10 +108,10 @@ pub(crate) fn retry_attachments(target: &TransferTarget) {
     // Further attachments are deferred while a pass runs.
     while std::mem::take(&mut has_progress) {
         let mut deferred = Vec::from(std::mem::take(&mut *target.deferred_attachments.queue.lock()));
-        deferred.sort_by_key(|(_, received_at, _)| *received_at);
-        for (attachment, received_at, permit) in deferred {
+        deferred.sort_by_key(|(attachment, _)| attachment.received_at);
+        for (attachment, permit) in deferred {
             drop(permit);
-            has_progress |= store_attachment(target, attachment, received_at).is_some();
+            has_progress |= store_attachment(target, attachment).is_some();
         }
     }
 }

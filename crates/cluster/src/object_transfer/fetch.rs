@@ -122,6 +122,7 @@ impl ObjectTransfer {
         haves: Vec<ObjectId>,
         is_push: bool,
     ) -> Option<Pin> {
+        let _permit = target.gate.acquire_permit().ok()?;
         let fetch = async {
             let initial_pin = self.pin_objects(target, wants.clone()).await?;
             let (own_fetch, receiver) = watch::channel(());

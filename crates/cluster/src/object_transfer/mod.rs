@@ -4,6 +4,7 @@ pub(crate) mod attachment;
 mod disk_space;
 pub(crate) mod division;
 pub(crate) mod fetch;
+pub(crate) mod insertion_gate;
 mod pack_copy;
 mod plan;
 pub(crate) mod pushed_pack;
@@ -22,6 +23,7 @@ use tokio::sync::Semaphore;
 
 use self::attachment::{DeferredAttachments, MAX_DEFERRED_BYTES};
 use self::fetch::{PACK_PATH, Transfers};
+use self::insertion_gate::InsertionGate;
 use self::pushed_pack::PushedPacks;
 use self::repair::RepairQueue;
 use self::throttle::Throttle;
@@ -53,6 +55,7 @@ pub(crate) struct TransferTarget {
     cache_key: CacheKey,
     transfers: Transfers,
     pub deferred_attachments: DeferredAttachments,
+    pub gate: InsertionGate,
 }
 
 impl Service for ObjectTransfer {
@@ -115,6 +118,7 @@ impl ObjectTransfer {
             cache_key: CacheKey::from_repository(repository),
             transfers: Transfers::default(),
             deferred_attachments: DeferredAttachments::new(self.deferred_bytes.clone()),
+            gate: InsertionGate::default(),
         })
     }
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{Event, ReplicaHandle, ReplicaHost};
 use crate::encoding::{decode_value, encode_value};
 use crate::membership::RunPosition;
-use crate::object_transfer::attachment::store_attachment;
+use crate::object_transfer::attachment::{Attachment, store_attachment};
 
 /// How long a frame of a newer epoch waits for this node to adopt that epoch.
 const EPOCH_TIMEOUT: Duration = Duration::from_millis(200);
@@ -28,15 +28,19 @@ pub(crate) struct Envelope {
     /// The sender's mark, if the message implies its vote.
     pub position: Option<RunPosition>,
     pub revocation_version: u64,
+    /// That of the sender's replica.
+    pub erasure_count: u64,
 }
 
 impl ReplicaHost {
-    pub(super) fn encode_envelope(&self, repository: &RepositoryId, epoch: Epoch, message: Message) -> Bytes {
+    pub(super) fn encode_envelope(&self, handle: &ReplicaHandle, epoch: Epoch, message: Message) -> Bytes {
         let membership = &self.context.membership;
         let position = matches!(message, Message::Accepted { .. } | Message::Commit { .. })
             .then(|| membership.get_run_position());
-        let (repository, revocation_version) = (repository.clone(), membership.get_revocation_version());
-        encode_value(&Envelope { repository, epoch, message, position, revocation_version }).into()
+        let (repository, revocation_version) = (handle.id.clone(), membership.get_revocation_version());
+        let erasure_count = handle.transfer.gate.get_erasure_count();
+        encode_value(&Envelope { repository, epoch, message, position, revocation_version, erasure_count })
+            .into()
     }
 
     pub(crate) fn receive_frame(
@@ -95,7 +99,7 @@ impl ReplicaHost {
         envelope: Envelope,
         attachment: Bytes,
     ) {
-        let Envelope { epoch, message, revocation_version, .. } = envelope;
+        let Envelope { epoch, message, revocation_version, erasure_count, .. } = envelope;
         self.observe_revocation_version(sender, revocation_version);
         let objects = if attachment.is_empty() {
             None
@@ -103,7 +107,8 @@ impl ReplicaHost {
             // A replica whose disk cannot keep up stops voting, and catches up later.
             return;
         } else {
-            store_attachment(&handle.transfer, attachment, tokio::time::Instant::now())
+            let received_at = tokio::time::Instant::now();
+            store_attachment(&handle.transfer, Attachment { bytes: attachment, received_at, erasure_count })
         };
         self.submit_without_flush(handle, [Event::Message { sender, epoch, message, objects }]);
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::HashMap;
 use refquorum_replication::{
-    BallotClock, FetchRequest, Host, Message, ReadError, Record, Registers, Sequence, StoredState, Timestamp,
+    BallotClock, FetchRequest, Host, Message, ReadError, Record, Registers, Sequence, Timestamp,
     UpdateOutcome,
 };
 use refquorum_storage::ObjectStore;
@@ -20,7 +20,9 @@ use super::recent_pins::RecentPins;
 use super::records::{encode_records, index_divergence};
 use crate::context::{BALLOT_CEILING_KEY, NodeContext};
 use crate::encoding::encode_value;
-use crate::repository::history::{Horizon, record_history};
+use crate::object_transfer::TransferTarget;
+use crate::repository::erasure::update_insertion_gate;
+use crate::repository::history::record_history;
 
 pub(super) type ReadSender = oneshot::Sender<Result<Registers, ReadError>>;
 
@@ -40,7 +42,7 @@ pub(crate) struct NodeHost {
     send_queues: Arc<SendQueues>,
     /// The result of `get_group`, with the membership revision for which it holds.
     cached_group: Option<(u64, Option<Group>)>,
-    history_horizon: Horizon,
+    transfer: Arc<TransferTarget>,
     watchers: HashMap<RefName, Arc<Notify>>,
     pub(super) recent_pins: RecentPins,
     pub(super) effects: Vec<Effect>,
@@ -55,7 +57,7 @@ impl NodeHost {
         repository: RepositoryId,
         objects: Arc<ObjectStore>,
         send_queues: Arc<SendQueues>,
-        state: &StoredState,
+        transfer: Arc<TransferTarget>,
     ) -> Self {
         Self {
             context,
@@ -63,7 +65,7 @@ impl NodeHost {
             objects,
             send_queues,
             cached_group: None,
-            history_horizon: Horizon::from_state(state),
+            transfer,
             watchers: HashMap::default(),
             recent_pins: RecentPins::default(),
             effects: Vec::new(),
@@ -149,7 +151,9 @@ impl Host for NodeHost {
 
     fn append_records(&mut self, records: Vec<Record>, digest: Option<u128>) -> LogPosition {
         for record in &records {
-            if let Record::Divergence(Some(divergence)) = record {
+            if let Record::Register { name, new: Some(new), .. } = record {
+                update_insertion_gate(&self.transfer.gate, name, &new.register);
+            } else if let Record::Divergence(Some(divergence)) = record {
                 tracing::error!(repository = ?self.repository, ?divergence, "{}", ReadError::Diverged);
                 index_divergence(&self.context.storage, &self.repository);
                 self.notify_all_watchers();
@@ -163,7 +167,7 @@ impl Host for NodeHost {
             }
         }
         let mut batch = encode_records(&records, digest, &self.context);
-        record_history(&mut batch, &records, &mut self.history_horizon, &self.context);
+        record_history(&mut batch, &records, &self.context);
         self.context.storage.append_batch(&self.repository, batch)
     }
 

@@ -117,14 +117,11 @@ impl ReplicaHost {
         attachment: Bytes,
     ) {
         let message = if !is_large_message(&message) {
-            QueuedMessage::Small(Frame {
-                header: self.encode_envelope(&handle.id, epoch, message),
-                attachment,
-            })
+            QueuedMessage::Small(Frame { header: self.encode_envelope(handle, epoch, message), attachment })
         } else {
-            let (replicas, repository) = (self.clone(), handle.id.clone());
+            let (replicas, handle) = (self.clone(), handle.clone());
             let encode_header = move || {
-                let bytes = replicas.encode_envelope(&repository, epoch, message).into();
+                let bytes = replicas.encode_envelope(&handle, epoch, message).into();
                 Bytes::from_owner(ChargedBytes::new(&replicas.context, bytes))
             };
             QueuedMessage::Large(Arc::new(LazyLock::new(Box::new(encode_header))))

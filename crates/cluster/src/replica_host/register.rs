@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use refquorum_replication::{Command, ReadError, Selector, UpdateOutcome, UpdateRequest, Value};
+use refquorum_replication::{Command, ReadError, Rejection, Selector, UpdateOutcome, UpdateRequest, Value};
 use refquorum_types::{GroupId, NodeId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
@@ -91,7 +91,10 @@ impl Rpc for SwapRegister {
                 SwapOutcome::Unknown
             }
             UpdateOutcome::Committed => SwapOutcome::Swapped,
-            UpdateOutcome::Rejected(_) => SwapOutcome::Stale,
+            UpdateOutcome::Rejected(rejections) => match rejections[..] {
+                [(_, Rejection::SizeLimit { .. })] => SwapOutcome::Refused,
+                _ => SwapOutcome::Stale,
+            },
             UpdateOutcome::Refused if !is_voter() => SwapOutcome::NotVoter,
             UpdateOutcome::Refused | UpdateOutcome::Superseded => SwapOutcome::Refused,
             UpdateOutcome::Unknown => SwapOutcome::Unknown,

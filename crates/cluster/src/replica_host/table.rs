@@ -23,6 +23,7 @@ use super::revocation::Confirmation;
 use crate::admission::Admission;
 use crate::environment::BlockingPool;
 use crate::object_transfer::TransferTarget;
+use crate::repository::erasure::update_insertion_gate;
 use crate::rpc::RpcResult;
 
 const SHARD_COUNT: usize = 64;
@@ -45,6 +46,8 @@ pub(crate) struct ReplicaHandle {
     /// Known once a client has opened the repository on this node.
     pub default_branch: OnceLock<RefName>,
     pub caller_cache: OnceLock<Box<dyn Any + Send + Sync>>,
+    /// Held while the replica completes an erasure.
+    pub erasure_lock: tokio::sync::Mutex<()>,
     pub(super) confirmation: Arc<Confirmation>,
     pub(super) queue: SpinningMutex<EventQueue>,
     pub(super) send_queues: Arc<SendQueues>,
@@ -144,6 +147,7 @@ impl ReplicaHost {
                 transfer: self.transfer.create_target(repository),
                 default_branch: OnceLock::new(),
                 caller_cache: OnceLock::new(),
+                erasure_lock: tokio::sync::Mutex::new(()),
                 confirmation: self.revocations.get_confirmation(repository.group),
                 queue: SpinningMutex::default(),
                 send_queues: Arc::default(),
@@ -168,9 +172,12 @@ impl ReplicaHost {
             handle.id.clone(),
             handle.objects.clone(),
             handle.send_queues.clone(),
-            &state,
+            handle.transfer.clone(),
         );
         handle.replica.get_or_init(|| {
+            for (name, stored) in &state.registers {
+                update_insertion_gate(&handle.transfer.gate, name, &stored.register);
+            }
             let replica = Replica::new(host, self.settings.clone(), state);
             *handle.view.write() = ReplicaView::new(&replica);
             Mutex::new(replica)

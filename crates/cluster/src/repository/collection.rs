@@ -12,9 +12,9 @@ use tokio::time::Instant;
 
 use super::catalog::expiry::read_expiry_time;
 use super::catalog::{ROOT_NAME, is_deletion_marker};
-use super::history::prune_history;
+use super::history::{is_expired, prune_history};
 use crate::environment::BlockingPool;
-use crate::replica_host::{ReadOptions, ReplicaHandle, ReplicaHost, read_stored_value};
+use crate::replica_host::{ReplicaHandle, ReplicaHost, read_stored_value};
 use crate::{NodeContext, Repositories, Repository, Result};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -37,7 +37,7 @@ const MIN_OVERDUE_TIME: Duration = Duration::from_secs(10);
 /// may have begun to measure the retention days later.
 const EXPIRY_POLL_DURATION: Duration = Duration::from_secs(30);
 /// How long an exhaustive collection waits for the requests that use unreachable objects.
-const PIN_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const PIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy)]
 pub(super) enum CollectionMode {
@@ -53,10 +53,7 @@ impl Repository {
     /// Removes this replica's unreachable objects, frees their space and returns their count. Values that a
     /// ref had within `retention`, by default the configured one, count as reachable.
     pub async fn collect_garbage(&self, retention: Option<Duration>) -> Result<u64> {
-        self.purge_history(retention).await?;
-        self.run_read([crate::Selector::Prefix("".into())].into_iter().collect(), &[], ReadOptions::WAITING)
-            .await?;
-        let retention = retention.unwrap_or(self.repositories.context.config.retention);
+        self.purge_history(retention, false).await?;
         Ok(self
             .repositories
             .collector
@@ -65,7 +62,7 @@ impl Repository {
     }
 }
 
-pub(super) struct Collector {
+pub(crate) struct Collector {
     pub context: Arc<NodeContext>,
     pub replicas: Arc<ReplicaHost>,
 }
@@ -75,13 +72,15 @@ impl Collector {
         Self { context: replicas.context.clone(), replicas }
     }
 
-    pub async fn collect_garbage(
+    /// `retention` can only extend the configured one. A shorter one takes effect through the horizon.
+    pub(super) async fn collect_garbage(
         self: &Arc<Self>,
         handle: Arc<ReplicaHandle>,
-        retention: Duration,
+        retention: Option<Duration>,
         mode: CollectionMode,
     ) -> io::Result<u64> {
-        let collector = self.clone();
+        let (collector, retention) =
+            (self.clone(), retention.unwrap_or_default().max(self.context.config.retention));
         let collect = move || {
             let (storage, get_roots) =
                 (&collector.context.storage, || collector.list_roots(&handle, retention));
@@ -104,7 +103,7 @@ impl Collector {
         self.context.run_in_pool(BlockingPool::NormalPriority, collect).await
     }
 
-    fn schedule_collection(&self, repository: &RepositoryId, due_time: SystemTime) {
+    pub(super) fn schedule_collection(&self, repository: &RepositoryId, due_time: SystemTime) {
         let mut batch = StateBatch::new();
         batch.schedule_collection(due_time);
         self.context.storage.append_batch(repository, batch);
@@ -117,17 +116,22 @@ impl Collector {
         let (last_position, now) = (replica.get_last_position(), self.context.get_system_time());
         drop(replica);
         // The objects of a vote become garbage if its transaction fails.
-        let vote_time = (!roots.is_empty()).then_some(now);
+        let cluster_time = self.context.estimate_cluster_time();
+        let vote_time = (!roots.is_empty()).then_some(cluster_time);
         roots.extend(registers.iterate_prefix("").filter_map(|(_, register)| register.get_oid()));
 
         let storage = &self.context.storage;
         storage.block_until_indexed(last_position)?;
         let keeps_history =
             !retention.is_zero() && !is_deletion_marker(&ROOT_NAME, registers.get_value(ROOT_NAME.as_str()));
-        let is_expired = |time| !keeps_history || now.duration_since(time).is_ok_and(|age| age >= retention);
-        let history = prune_history(storage, &handle.id, is_expired)?;
+        let confirmed_time = self.context.get_confirmed_time();
+        let history = prune_history(storage, &handle.id, |time| {
+            !keeps_history || is_expired(time, confirmed_time, retention)
+        })?;
         if let Some(oldest_time) = history.oldest_time.or(vote_time) {
-            self.schedule_collection(&handle.id, oldest_time + self.context.config.retention);
+            // The queue of due times follows the local clock.
+            let delay = (oldest_time + self.context.config.retention).duration_since(cluster_time);
+            self.schedule_collection(&handle.id, now + delay.unwrap_or_default());
         }
         if let Some(expiry_time) = read_expiry_time(&self.context, &handle.id)? {
             // The interval between the attempts of an overdue expiry doubles.
@@ -213,7 +217,9 @@ impl Collector {
             }
         }
         let handle = self.replicas.open_replica(repository).await?;
-        self.collect_garbage(handle, self.context.config.retention, CollectionMode::Background).await?;
+        if !self.complete_missed_erasure(&handle).await? {
+            self.collect_garbage(handle, None, CollectionMode::Background).await?;
+        }
         Ok(())
     }
 

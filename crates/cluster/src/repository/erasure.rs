@@ -1,29 +1,53 @@
 //! Removes unreachable objects from every node, and their bytes from its files and caches.
+//!
+//! The horizon register counts the erasures of a repository, and each replica stores the count that it has completed.
+//! Until the two are equal, the replica offers no object by oid, so none returns to a replica that has removed it.
 
-use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fmt, io};
 
 use futures_util::future::join_all;
 use refquorum_git::CacheKey;
 use refquorum_placement::{ClusterMap, INITIAL_EPOCH, Node};
-use refquorum_replication::Selector;
+use refquorum_replication::{Register, Selector};
+use refquorum_storage::StateBatch;
 use refquorum_transport::RequestError;
-use refquorum_types::{GroupId, NodeId, RepositoryId};
+use refquorum_types::{GroupId, NodeId, ObjectId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 use tokio::time::Instant;
 
-use super::collection::{CollectionMode, Collector};
+use super::catalog::{ROOT_NAME, is_deletion_marker};
+use super::collection::{CollectionMode, Collector, PIN_TIMEOUT};
+use super::history::{HORIZON_NAME, Horizon};
+use crate::encoding::{decode_value, encode_value};
 use crate::environment::BlockingPool;
 use crate::membership::list_quarantine_directories;
-use crate::replica_host::ReadOptions;
+use crate::object_transfer::insertion_gate::InsertionGate;
+use crate::replica_host::{ReadOptions, ReplicaHandle};
 use crate::rpc::{Router, Rpc, RpcResult, Service};
 use crate::{Error, NodeContext, Repository, Result};
 
 /// How long a node waits to vote in a group whose data it holds, or to have removed that data.
 const SEAT_TIMEOUT: Duration = Duration::from_secs(10);
 const SEAT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a peer's request for objects waits for the collection of an erasure.
+const OFFER_TIMEOUT: Duration = Duration::from_secs(5);
+const COLLECTION_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The state keys of the erasure counts up to which a replica has removed the objects, and has erased their bytes.
+const COLLECTED_COUNT_KEY: &[u8] = b"erasure/collected";
+const ERASED_COUNT_KEY: &[u8] = b"erasure/erased";
+
+/// Passes a register that a replica loads or stores to its `gate`.
+pub(crate) fn update_insertion_gate(gate: &InsertionGate, name: &RefName, register: &Register) {
+    if name.as_str() == HORIZON_NAME {
+        gate.set_erasure_count(Horizon::from_value(register.value.as_ref()).erasure_count);
+    } else if *name == *ROOT_NAME {
+        gate.set_deleted(is_deletion_marker(name, register.value.as_ref()));
+    }
+}
 
 /// What one replica did in an erasure.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,17 +85,9 @@ impl Rpc for EraseGarbage {
     type Response = u64;
 
     async fn execute(self, collector: &Arc<Collector>, _caller: NodeId) -> RpcResult<u64> {
-        let retention = self.retention.unwrap_or(collector.context.config.retention);
-        let mut removed_count = 0;
-        for repository in &self.repositories {
-            removed_count += collector.collect_local_copy(repository, retention).await?;
-        }
-        if self.erases_bytes {
-            let eraser = collector.clone();
-            let erase_bytes = move || eraser.erase_local_bytes(&self.repositories);
-            collector.context.run_in_pool(BlockingPool::NormalPriority, erase_bytes).await?;
-        }
-        Ok(removed_count)
+        // The work continues if the caller disconnects, so that the lock of each replica covers its collection.
+        let task_collector = collector.clone();
+        collector.context.spawn_task(async move { task_collector.run_local_round(self).await }).await
     }
 }
 
@@ -101,9 +117,21 @@ impl Repository {
     /// Returns the replicas in the order of their names.
     pub async fn erase_garbage(&self, retention: Option<Duration>) -> Result<Vec<ReplicaErasure>> {
         self.read_refs([]).await?;
-        self.purge_history(retention).await?;
+        self.purge_history(retention, true).await?;
         let result = self.repositories.collector.erase_garbage(vec![self.get_id().clone()], retention).await;
         result.map_err(|failures| Error::OutcomeUnknown(format!("{failures}; repeat the collection")))
+    }
+
+    /// Delays a pin of unreachable objects whose pins an erasure waits for, until its next collection has ended.
+    /// Repeated requests could otherwise keep them forever.
+    pub(super) async fn wait_for_erasure_pass(&self, oids: &[ObjectId]) {
+        let objects = &self.handle.objects;
+        let Some(garbage) = objects.get_awaited_garbage() else { return };
+        if oids.iter().any(|oid| garbage.contains(oid)) {
+            while objects.get_awaited_garbage().is_some_and(|current| Arc::ptr_eq(&current, &garbage)) {
+                tokio::time::sleep(COLLECTION_POLL_INTERVAL).await;
+            }
+        }
     }
 }
 
@@ -119,7 +147,8 @@ impl Collector {
         self.context.spawn_task(self.clone().run_erasure(request)).await
     }
 
-    /// A replica can fetch an object again until all have removed it, so the bytes are erased in a second round.
+    /// A push that fails during the first round can copy its objects to a replica that has finished that round.
+    /// The second round removes those, and erases the bytes.
     async fn run_erasure(
         self: Arc<Self>,
         mut request: EraseGarbage,
@@ -168,11 +197,25 @@ impl Collector {
         (map, nodes.into_iter().zip(results).collect())
     }
 
+    async fn run_local_round(self: &Arc<Self>, request: EraseGarbage) -> RpcResult<u64> {
+        let mut removed_count = 0;
+        for repository in &request.repositories {
+            removed_count += self.collect_local_copy(repository, request.retention).await?;
+        }
+        if request.erases_bytes {
+            self.erase_local_bytes(request.repositories).await?;
+            if let Some(path) = list_quarantine_directories(&self.context.config.data_directory)?.first() {
+                return Err(format!("the damaged data in {} may contain them", path.display()).into());
+            }
+        }
+        Ok(removed_count)
+    }
+
     /// A node that does not vote cannot learn which objects are unreachable, and its copy may be needed whole.
     async fn collect_local_copy(
         self: &Arc<Self>,
         repository: &RepositoryId,
-        retention: Duration,
+        retention: Option<Duration>,
     ) -> RpcResult<u64> {
         let (context, deadline) = (&self.context, Instant::now() + SEAT_TIMEOUT);
         while context.membership.get_voting_group(repository.group).is_none() {
@@ -190,19 +233,137 @@ impl Collector {
             tokio::time::sleep(SEAT_POLL_INTERVAL).await;
         }
         let handle = self.replicas.open_replica(repository).await?;
-        let all_refs = smallvec![Selector::Prefix("".into())];
-        self.replicas.read_registers(&handle, all_refs, ReadOptions::WAITING, Vec::new()).await?;
-        Ok(self.collect_garbage(handle, retention, CollectionMode::Exhaustive).await?)
+        let _guard = handle.erasure_lock.lock().await;
+        Ok(self.collect_as_voter(&handle, retention).await?)
     }
 
-    fn erase_local_bytes(&self, repositories: &[RepositoryId]) -> RpcResult<()> {
-        self.context.storage.erase_dead_bytes(repositories)?;
-        for repository in repositories {
+    /// The caller holds `erasure_lock`.
+    async fn collect_as_voter(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+        retention: Option<Duration>,
+    ) -> io::Result<u64> {
+        // Only a read that begins after an erasure includes all updates that preceded it.
+        let read_count = async |selector| {
+            let read =
+                self.replicas.read_registers(handle, smallvec![selector], ReadOptions::WAITING, Vec::new());
+            io::Result::Ok(Horizon::from_registers(&read.await.map_err(io::Error::other)?).erasure_count)
+        };
+        let erasure_count = read_count(Selector::Prefix(HORIZON_NAME.into())).await?;
+        read_count(Selector::Prefix("".into())).await?;
+        self.collect_for_erasure(handle, retention, erasure_count).await
+    }
+
+    /// The caller holds `erasure_lock`, and the replica has all updates that preceded the erasure `erasure_count`.
+    async fn collect_for_erasure(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+        retention: Option<Duration>,
+        erasure_count: u64,
+    ) -> io::Result<u64> {
+        tokio::time::timeout(PIN_TIMEOUT, handle.transfer.gate.wait_for_insertions()).await.map_err(
+            |_| io::Error::other(format!("it still receives objects that it requested {PIN_TIMEOUT:?} ago")),
+        )?;
+        let removed_count =
+            self.collect_garbage(handle.clone(), retention, CollectionMode::Exhaustive).await?;
+        self.raise_count(&handle.id, COLLECTED_COUNT_KEY, erasure_count).await?;
+        if self.read_count(&handle.id, ERASED_COUNT_KEY)? < erasure_count {
+            self.schedule_collection(&handle.id, self.context.get_system_time());
+        }
+        Ok(removed_count)
+    }
+
+    async fn erase_local_bytes(self: &Arc<Self>, repositories: Vec<RepositoryId>) -> io::Result<()> {
+        let read_count = |repository| self.read_count(repository, COLLECTED_COUNT_KEY);
+        let counts: Vec<_> = repositories.iter().map(read_count).collect::<io::Result<_>>()?;
+        let (storage, ids) = (self.context.storage.clone(), repositories.clone());
+        self.context
+            .run_in_pool(BlockingPool::NormalPriority, move || storage.erase_dead_bytes(&ids))
+            .await?;
+        for (repository, count) in repositories.iter().zip(counts) {
             self.replicas.transfer.object_cache.remove_repository(CacheKey::from_repository(repository));
+            self.raise_count(repository, ERASED_COUNT_KEY, count).await?;
         }
-        match list_quarantine_directories(&self.context.config.data_directory)?.first() {
-            Some(path) => Err(format!("the damaged data in {} may contain them", path.display()).into()),
-            None => Ok(()),
+        Ok(())
+    }
+
+    fn read_count(&self, repository: &RepositoryId, key: &[u8]) -> io::Result<u64> {
+        self.context.storage.get_state(repository, key)?.map_or(Ok(0), |bytes| decode_value(&bytes))
+    }
+
+    /// Writes no key on a node that has removed the repository's group.
+    async fn raise_count(&self, repository: &RepositoryId, key: &[u8], count: u64) -> io::Result<()> {
+        let storage = &self.context.storage;
+        if self.read_count(repository, key)?
+            < count.min(Horizon::read_stored(storage, repository)?.erasure_count)
+        {
+            let mut batch = StateBatch::new();
+            batch.put_key(key, &encode_value(&count));
+            storage.wait_until_indexed(storage.append_batch(repository, batch)).await;
         }
+        Ok(())
+    }
+
+    /// Completes an erasure whose coordinator has not reached this replica. Returns whether there was one.
+    pub(super) async fn complete_missed_erasure(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+    ) -> io::Result<bool> {
+        if self.read_count(&handle.id, ERASED_COUNT_KEY)? >= handle.transfer.gate.get_erasure_count()
+            || self.context.membership.get_voting_group(handle.id.group).is_none()
+        {
+            return Ok(false);
+        }
+        if let Ok(_guard) = handle.erasure_lock.try_lock() {
+            self.collect_as_voter(handle, None).await?;
+            self.erase_local_bytes(vec![handle.id.clone()]).await?;
+        }
+        Ok(true)
+    }
+
+    /// Removes the objects of erasures that a restored disk has missed. It follows an import of the voters'
+    /// snapshots, so that the node serves none of these objects once it votes.
+    pub(crate) async fn collect_after_import(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+    ) -> io::Result<()> {
+        let erasure_count = handle.transfer.gate.get_erasure_count();
+        if self.read_count(&handle.id, COLLECTED_COUNT_KEY)? < erasure_count {
+            let _guard = handle.erasure_lock.lock().await;
+            self.collect_for_erasure(handle, None, erasure_count).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the replica has removed the objects of its erasures, and of the first `min_count`.
+    pub(super) fn has_collected(&self, handle: &ReplicaHandle, min_count: u64) -> io::Result<bool> {
+        let erasure_count = handle.transfer.gate.get_erasure_count().max(min_count);
+        Ok(erasure_count == 0 || self.read_count(&handle.id, COLLECTED_COUNT_KEY)? >= erasure_count)
+    }
+
+    /// Waits until [`Self::has_collected`] holds. Starts the collection unless one is in progress.
+    pub(super) async fn wait_until_collected(
+        self: &Arc<Self>,
+        handle: &Arc<ReplicaHandle>,
+        min_count: u64,
+    ) -> RpcResult<()> {
+        let (collector, task_handle) = (self.clone(), handle.clone());
+        self.context.spawn_task(async move {
+            if let Ok(_guard) = task_handle.erasure_lock.try_lock()
+                && let Err(error) = collector.collect_as_voter(&task_handle, None).await
+            {
+                tracing::warn!(repository = ?task_handle.id, %error, "cannot complete an erasure");
+            }
+        });
+        let deadline = Instant::now() + OFFER_TIMEOUT;
+        while !self.has_collected(handle, min_count)? {
+            if Instant::now() >= deadline {
+                return Err(
+                    format!("the replica has not completed an erasure after {OFFER_TIMEOUT:?}").into()
+                );
+            }
+            tokio::time::sleep(COLLECTION_POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 }

@@ -80,6 +80,7 @@ impl Repository {
     /// Keeps those of `oids` that are present, and all that they reach, until the pin is dropped.
     /// An object may be reported as unknown only if it is still absent after [`Self::read_all_refs`].
     pub async fn pin_objects(&self, oids: Vec<ObjectId>) -> Result<Pin> {
+        self.wait_for_erasure_pass(&oids).await;
         Ok(self.repositories.transfer.pin_objects(&self.handle.transfer, oids).await?)
     }
 

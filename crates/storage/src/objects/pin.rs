@@ -13,7 +13,7 @@ use foldhash::HashMap;
 use refquorum_git::EntrySource;
 use refquorum_types::ObjectId;
 
-use super::ObjectStore;
+use super::{ObjectStore, OidSet};
 
 /// The most data files that one step of maintenance keeps open for older readers.
 const MAX_RETAINED_FILE_COUNT: usize = 256;
@@ -28,6 +28,7 @@ pub(super) struct PinTable {
     pub untraced_roots: Option<Vec<Roots>>,
     /// The same for the collection of the packs, which follows that of the young tier.
     pub untraced_pack_roots: Option<Vec<Roots>>,
+    awaited_garbage: Option<Arc<OidSet>>,
     pub superseded: Vec<SupersededStreams>,
     /// Descriptors of replaced files, each until no pin has an id below its bound.
     retained_files: Vec<(u64, Arc<File>)>,
@@ -113,6 +114,16 @@ impl ObjectStore {
             }
         }
         Ok(true)
+    }
+
+    /// Returns the unreachable objects whose pins [`Storage::collect_all_garbage`](crate::Storage::collect_all_garbage)
+    /// waits for. Each of its collections replaces the set.
+    pub fn get_awaited_garbage(&self) -> Option<Arc<OidSet>> {
+        self.pins.lock().awaited_garbage.clone()
+    }
+
+    pub(crate) fn set_awaited_garbage(&self, oids: Option<Arc<OidSet>>) {
+        self.pins.lock().awaited_garbage = oids;
     }
 
     /// Keeps `files` readable after their deletion, until the current pins are dropped.

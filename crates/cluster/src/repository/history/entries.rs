@@ -1,8 +1,10 @@
 //! The stored history of one replica: a state key for each value that a ref has lost.
 
+use std::cmp::Reverse;
 use std::io;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
+use refquorum_replication::ReplacementCause;
 use refquorum_storage::{StateBatch, Storage};
 use refquorum_types::{ObjectId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
@@ -14,7 +16,7 @@ pub(crate) const HISTORY_PREFIX: &[u8] = b"h";
 const KEY_SUFFIX: u8 = 1;
 const PAGE_SIZE: usize = 1024;
 
-/// The value that a ref had at `version`. A later version replaced it at `time` or earlier.
+/// The value that a ref had at `version`. The replica learned at `time` that a later version has replaced it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct HistoryEntry {
     pub version: u64,
@@ -23,6 +25,52 @@ pub(crate) struct HistoryEntry {
     /// Only in an entry of version 0.1.0: the value at `version + 1`. After a catch-up, the `oid` of such an
     /// entry is that of an unknown earlier version.
     pub next_oid: Option<Option<ObjectId>>,
+    /// The time of the transaction, which is equal on all replicas. Disk formats 2 and 3 lack it.
+    pub transaction_time: Option<SystemTime>,
+    /// The value that replaced `oid`, if the replica has applied the transaction.
+    pub new_oid: Option<Option<ObjectId>>,
+}
+
+/// The value of a key with [`KEY_SUFFIX`].
+#[derive(Serialize, Deserialize)]
+struct StoredEntry {
+    oid: Option<ObjectId>,
+    time: SystemTime,
+    #[serde(with = "refquorum_types::added_field")]
+    transaction_time: Option<SystemTime>,
+    #[serde(with = "refquorum_types::added_field")]
+    new_oid: Option<Option<ObjectId>>,
+}
+
+impl HistoryEntry {
+    pub fn new(version: u64, oid: Option<ObjectId>, cause: ReplacementCause, time: SystemTime) -> Self {
+        let (unix_time, new_oid) = match cause {
+            ReplacementCause::Applied { unix_time, new_oid } => (unix_time, Some(new_oid)),
+            ReplacementCause::Voted { unix_time } => (unix_time, None),
+            ReplacementCause::Resolved | ReplacementCause::Missed => (None, None),
+        };
+        let transaction_time = Some(unix_time.map_or(time, |elapsed| SystemTime::UNIX_EPOCH + elapsed));
+        Self { version, oid, time, next_oid: None, transaction_time, new_oid }
+    }
+
+    pub fn get_change_time(&self) -> SystemTime {
+        self.transaction_time.unwrap_or(self.time)
+    }
+
+    /// Returns the start of the retention. A transaction can stay undecided for longer than `retention`.
+    pub fn get_retention_start(&self) -> SystemTime {
+        self.get_change_time().max(self.time)
+    }
+
+    /// Of the entries of one version, that with the highest priority counts. A failed vote can precede the
+    /// replacement by any time, and a replica can learn of it at any later time.
+    pub fn get_priority(&self) -> impl Ord + use<> {
+        (self.new_oid.is_some(), self.transaction_time, Reverse(self.time))
+    }
+}
+
+pub(crate) fn is_expired(start_time: SystemTime, now: SystemTime, retention: Duration) -> bool {
+    now.duration_since(start_time).is_ok_and(|age| age >= retention)
 }
 
 pub(crate) fn build_key_prefix(name: &RefName) -> Vec<u8> {
@@ -40,8 +88,9 @@ pub(crate) fn build_end_key(key: &[u8]) -> Vec<u8> {
     key.iter().copied().take_while(|byte| *byte != 0).chain([1]).collect()
 }
 
-pub(crate) fn encode_entry(oid: Option<ObjectId>, time: SystemTime) -> impl AsRef<[u8]> {
-    encode_value(&(oid, time))
+pub(crate) fn encode_entry(entry: &HistoryEntry) -> Vec<u8> {
+    let HistoryEntry { oid, time, transaction_time, new_oid, .. } = *entry;
+    encode_value(&StoredEntry { oid, time, transaction_time, new_oid })
 }
 
 pub(crate) fn decode_entry(key: &[u8], value: &[u8]) -> io::Result<HistoryEntry> {
@@ -50,12 +99,14 @@ pub(crate) fn decode_entry(key: &[u8], value: &[u8]) -> io::Result<HistoryEntry>
         let message = format!("the history key \"{}\" has no version", key.escape_ascii());
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     };
-    let (oid, next_oid, time) = match suffix {
-        [] => decode_value(value).map(|(oid, next_oid, time)| (oid, Some(next_oid), time))?,
-        _ => decode_value(value).map(|(oid, time)| (oid, None, time))?,
-    };
     let version = (!u64::from_be_bytes(*inverted_version)).saturating_sub(1);
-    Ok(HistoryEntry { version, oid, time, next_oid })
+    Ok(if suffix.is_empty() {
+        let (oid, next_oid, time) = decode_value(value)?;
+        HistoryEntry { version, oid, time, next_oid: Some(next_oid), transaction_time: None, new_oid: None }
+    } else {
+        let StoredEntry { oid, time, transaction_time, new_oid } = decode_value(value)?;
+        HistoryEntry { version, oid, time, next_oid: None, transaction_time, new_oid }
+    })
 }
 
 /// Returns up to `limit` indexed entries of `name` below `end_version`, newest first.
@@ -78,7 +129,7 @@ pub(crate) struct RetainedHistory {
     pub oldest_time: Option<SystemTime>,
 }
 
-/// Deletes the indexed entries for which `is_expired` holds, and returns what the others retain.
+/// Deletes the indexed entries that are purged or for whose retention start `is_expired` holds, and returns what the others retain.
 pub(crate) fn prune_history(
     storage: &Storage,
     repository: &RepositoryId,
@@ -92,12 +143,13 @@ pub(crate) fn prune_history(
         let mut batch = StateBatch::new();
         for (key, value) in &page {
             let entry = decode_entry(key, value)?;
-            if is_expired(entry.time) || horizon.is_purged(entry.time) {
+            let start_time = entry.get_retention_start();
+            if is_expired(start_time) || horizon.is_purged(&entry) {
                 batch.delete_key(key);
             } else if let Some(oid) = entry.oid {
                 retained.oids.push(oid);
                 retained.oldest_time =
-                    Some(retained.oldest_time.map_or(entry.time, |time| time.min(entry.time)));
+                    Some(retained.oldest_time.map_or(start_time, |time| time.min(start_time)));
             }
         }
         if !batch.is_empty() {

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::str::FromStr;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 use std::{fmt, io};
 
 use futures_util::StreamExt;
@@ -12,7 +12,7 @@ use refquorum_types::{NodeId, ObjectId, QUORUM_SIZE, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 
 use super::Horizon;
-use super::entries::{HistoryEntry, scan_entries};
+use super::entries::{HistoryEntry, is_expired, scan_entries};
 use crate::replica_host::ReplicaHandle;
 use crate::repository::Repositories;
 use crate::rpc::{Rpc, RpcResult};
@@ -71,6 +71,8 @@ pub(crate) struct EntryPage {
     /// All that the replica has from `start_version` to the request's `end_version`, newest first.
     entries: Vec<HistoryEntry>,
     start_version: u64,
+    /// The replica may have dropped the entries that this purges.
+    horizon: Horizon,
 }
 
 impl ListEntries {
@@ -80,24 +82,26 @@ impl ListEntries {
         handle: &Arc<ReplicaHandle>,
     ) -> io::Result<EntryPage> {
         let Repositories { context, replicas, .. } = repositories;
-        let (registers, last_position) = replicas
-            .call_replica(handle, 0, |replica| (replica.get_registers().clone(), replica.get_last_position()))
+        let name = self.name.clone();
+        let (voted_values, last_position) = replicas
+            .call_replica(handle, 0, |replica| {
+                (replica.list_voted_values(&[name]), replica.get_last_position())
+            })
             .await;
         context.storage.wait_until_indexed(last_position).await;
         let mut entries =
             scan_entries(&context.storage, &handle.id, &self.name, self.end_version, self.limit)?;
         let start_version =
             entries.last().filter(|_| entries.len() == self.limit).map_or(0, |entry| entry.version);
-        let (horizon, version) =
-            (Horizon::from_registers(&registers), registers.get_version(self.name.as_str()));
-        entries.retain(|entry| !horizon.is_purged(entry.time));
         // A replica that has voted for an update and not yet applied it holds the old value in its register.
-        if version < self.end_version && !context.config.retention.is_zero() {
-            let oid = registers.get_register(self.name.as_str()).and_then(|register| register.get_oid());
-            let time = horizon.clamp_time(context.get_system_time());
-            entries.insert(0, HistoryEntry { version, oid, time, next_oid: None });
+        if let Some(value) = voted_values.into_iter().find(|value| value.name == self.name)
+            && value.version < self.end_version
+            && !context.config.retention.is_zero()
+        {
+            let time = context.estimate_cluster_time();
+            entries.insert(0, HistoryEntry::new(value.version, value.oid, value.cause, time));
         }
-        Ok(EntryPage { entries, start_version })
+        Ok(EntryPage { entries, start_version, horizon: Horizon::from_registers(&handle.get_registers()) })
     }
 }
 
@@ -116,11 +120,29 @@ impl Rpc for ListEntries {
 }
 
 impl EntryPage {
-    /// Returns whether the page has the exact value of every version in its range.
+    /// Returns whether the page has the applied change of every version in its range.
     fn is_contiguous(&self, end_version: u64) -> bool {
-        let exact_entries = self.entries.iter().filter(|entry| entry.next_oid.is_none());
+        let exact_entries = self.entries.iter().filter(|entry| entry.new_oid.is_some());
         exact_entries.map(|entry| entry.version).eq((self.start_version..end_version).rev())
     }
+
+    /// Returns the entry with the highest priority of each version, in the range that all `pages` cover.
+    fn merge_pages(pages: Vec<Self>) -> Self {
+        let start_version = pages.iter().map(|page| page.start_version).max().unwrap_or(0);
+        let horizon = pages.iter().map(|page| page.horizon).fold(Horizon::default(), Horizon::merge_horizon);
+        let mut entries: Vec<_> = pages.into_iter().flat_map(|page| page.entries).collect();
+        entries.retain(|entry| entry.version >= start_version);
+        entries.sort_by_key(|entry| Reverse((entry.version, entry.get_priority())));
+        entries.dedup_by_key(|entry| entry.version);
+        Self { entries, start_version, horizon }
+    }
+}
+
+/// Returns whether `entry` gives a change. One without a `new_oid` takes it from the next entry, which is certain
+/// to exist only within the `retention`.
+fn is_listed(entry: &HistoryEntry, horizon: Horizon, now: SystemTime, retention: Duration) -> bool {
+    !horizon.is_purged(entry)
+        && (entry.new_oid.is_some() || !is_expired(entry.get_change_time(), now, retention))
 }
 
 /// Returns the changes that lead through `entries`, newest first, to `new_oid`, each with its old version.
@@ -129,8 +151,9 @@ fn list_changes(entries: &[HistoryEntry], mut new_oid: Option<ObjectId>) -> Vec<
     for (index, entry) in entries.iter().enumerate() {
         let older_entry = entries.get(index + 1).filter(|_| entry.next_oid.is_some());
         let old_oid = older_entry.and_then(|older_entry| older_entry.next_oid).unwrap_or(entry.oid);
+        new_oid = entry.new_oid.unwrap_or(new_oid);
         if old_oid != new_oid {
-            changes.push((entry.version, RefChange { old_oid, new_oid, time: entry.time }));
+            changes.push((entry.version, RefChange { old_oid, new_oid, time: entry.get_change_time() }));
         }
         new_oid = old_oid;
     }
@@ -145,7 +168,9 @@ impl Repository {
         cursor: Option<HistoryCursor>,
         limit: usize,
     ) -> Result<HistoryPage> {
+        let context = &self.repositories.context;
         let snapshot = self.read_refs([Selector::Name(name.clone())]).await?;
+        let mut horizon = self.read_horizon().await?;
         let (version, target) = (snapshot.0.get_version(name.as_str()), snapshot.get_ref(name.as_str()));
         let cursor = cursor.unwrap_or(HistoryCursor { version, oid: target.map(|target| target.oid) });
         if cursor.version > version {
@@ -158,7 +183,10 @@ impl Repository {
         let (mut entries, mut changes) = (Vec::new(), Vec::new());
         while changes.len() < change_count && request.end_version > 0 {
             let page = self.read_majority_page(&request).await?;
+            let now = context.estimate_cluster_time();
+            horizon = horizon.merge_horizon(page.horizon);
             entries.extend(page.entries);
+            entries.retain(|entry| is_listed(entry, horizon, now, context.config.retention));
             (changes, request.end_version) = (list_changes(&entries, cursor.oid), page.start_version);
         }
         let has_next_page = changes.len() > limit;
@@ -171,7 +199,7 @@ impl Repository {
         })
     }
 
-    /// Returns the earliest entry of each version, in the range that the pages of three voters cover.
+    /// Merges the pages of three voters, unless this replica has a contiguous one.
     async fn read_majority_page(&self, request: &ListEntries) -> Result<EntryPage> {
         let own_page = request.read_page(&self.repositories, &self.handle).await?;
         if own_page.is_contiguous(request.end_version) {
@@ -187,12 +215,7 @@ impl Repository {
             )));
         }
         self.repositories.replicas.open_voting_replica(&self.handle.id).await.map_err(|_| Error::Moved)?;
-        let start_version = pages.iter().map(|(_, page)| page.start_version).max().unwrap_or(0);
-        let mut entries: Vec<_> = pages.into_iter().flat_map(|(_, page)| page.entries).collect();
-        entries.retain(|entry| entry.version >= start_version);
-        entries.sort_by_key(|entry| (Reverse(entry.version), entry.time));
-        entries.dedup_by_key(|entry| entry.version);
-        Ok(EntryPage { entries, start_version })
+        Ok(EntryPage::merge_pages(pages.into_iter().map(|(_, page)| page).collect()))
     }
 
     /// Returns this replica's value of a ref and those of its last `limit` entries, newest first, without a barrier.
@@ -204,13 +227,17 @@ impl Repository {
             limit,
         };
         let page = request.read_page(&self.repositories, &self.handle).await?;
-        Ok(page.entries.into_iter().filter_map(|entry| entry.oid).collect())
+        let entries = page.entries.iter().filter(|entry| !page.horizon.is_purged(entry));
+        let current_oid = self.get_local_refs().get_ref(name.as_str()).map(|target| target.oid);
+        Ok(current_oid.into_iter().chain(entries.filter_map(|entry| entry.oid)).collect())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::super::entries::{build_key, decode_entry, encode_entry};
+    use refquorum_replication::ReplacementCause;
+
+    use super::super::entries::{build_key, decode_entry};
     use super::*;
     use crate::encoding::encode_value;
 
@@ -219,7 +246,7 @@ mod tests {
         let build_oid = |number: u8| (number > 0).then(|| ObjectId::from([number; 20]));
         let (name, time) = (RefName::from_trusted("refs/heads/a"), SystemTime::UNIX_EPOCH);
         let mut entries =
-            vec![decode_entry(&build_key(&name, 9), encode_entry(build_oid(3), time).as_ref()).unwrap()];
+            vec![decode_entry(&build_key(&name, 9), &encode_value(&(build_oid(3), time))).unwrap()];
         // One replica merged value 3 after a purge had raised its version to 9, and another skipped value 2.
         for (new_version, old, new) in [(9u64, 0, 3), (3, 1, 3), (2, 1, 2), (1, 0, 1)] {
             let key = [&b"hrefs/heads/a\0"[..], &(!new_version).to_be_bytes()].concat();
@@ -229,5 +256,20 @@ mod tests {
             (version, RefChange { old_oid: build_oid(old), new_oid: build_oid(old + 1), time })
         });
         assert_eq!(list_changes(&entries, build_oid(4)), expected);
+    }
+
+    #[test]
+    fn joins_no_entries_across_a_gap() {
+        let build_oid = |version: u64| Some(ObjectId::from([version as u8; 20]));
+        let (unix_time, retention) = (Some(Duration::ZERO), Duration::from_secs(1));
+        let now = SystemTime::UNIX_EPOCH + retention;
+        // Lagging replicas have only now written these two entries, and all others have expired.
+        let voted = HistoryEntry::new(3, build_oid(3), ReplacementCause::Voted { unix_time }, now);
+        let cause = ReplacementCause::Applied { unix_time, new_oid: build_oid(2) };
+        let mut entries = vec![voted, HistoryEntry::new(1, build_oid(1), cause, now)];
+        entries.retain(|entry| is_listed(entry, Horizon::default(), now, retention));
+        let expected =
+            RefChange { old_oid: build_oid(1), new_oid: build_oid(2), time: SystemTime::UNIX_EPOCH };
+        assert_eq!(list_changes(&entries, build_oid(5)), [(1, expected)]);
     }
 }

@@ -7,16 +7,16 @@ mod objects;
 mod purge;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{Stream, StreamExt};
-use refquorum_replication::{Record, ReplacedValue};
+use refquorum_replication::{Record, Registers, ReplacedValue, ReplacementCause};
 use refquorum_storage::StateBatch;
 use refquorum_types::{GroupId, NodeId, RefName};
 
-pub(crate) use self::entries::prune_history;
-use self::entries::{build_key, encode_entry};
+use self::entries::{HistoryEntry, build_key, encode_entry};
+pub(crate) use self::entries::{is_expired, prune_history};
 pub(super) use self::listing::ListEntries;
 pub use self::listing::{HistoryCursor, HistoryPage, RefChange};
 pub(super) use self::objects::FindObjects;
@@ -32,30 +32,36 @@ pub(crate) fn has_history(name: &RefName) -> bool {
     name.as_str().strip_prefix("refs/").is_some_and(|rest| !rest.starts_with('.'))
 }
 
-/// Adds the entries for the `records` of one step to their `batch`, and keeps the replica's `horizon` current.
-pub(crate) fn record_history(
-    batch: &mut StateBatch,
-    records: &[Record],
-    horizon: &mut Horizon,
-    context: &NodeContext,
-) {
-    let (retention, old_horizon) = (context.config.retention, *horizon);
+/// Returns the `unix_time` of a transaction on `registers`. Without one, each replica dates its own entries.
+pub(crate) fn get_transaction_time(context: &NodeContext, registers: &Registers) -> Option<Duration> {
+    let time = Horizon::from_registers(registers).clamp_time(context.get_cluster_time()?);
+    time.duration_since(SystemTime::UNIX_EPOCH).ok()
+}
+
+/// Adds the entries for the `records` of one step to their `batch`.
+pub(crate) fn record_history(batch: &mut StateBatch, records: &[Record], context: &NodeContext) {
+    let (retention, mut has_new_horizon) = (context.config.retention, false);
     for record in records {
         match record {
-            Record::Register { name, new: Some(new), .. } if name.as_str() == HORIZON_NAME => {
-                *horizon = Horizon::from_value(new.register.value.as_ref());
+            Record::Register { name, .. } if name.as_str() == HORIZON_NAME => {
+                has_new_horizon = true;
                 batch.schedule_collection(context.get_system_time());
             }
-            // A value that was missed together with a purge may be one that the purge has removed.
-            Record::Replaced(ReplacedValue { is_missed: true, .. }) if *horizon != old_horizon => {}
-            Record::Replaced(ReplacedValue { name, version, oid, .. }) if has_history(name) => {
-                let now = context.get_system_time();
-                if !retention.is_zero() {
-                    let value = encode_entry(*oid, horizon.clamp_time(now));
-                    batch.put_key(&build_key(name, *version), value.as_ref());
+            Record::Replaced(ReplacedValue { name, version, oid, cause }) if has_history(name) => {
+                let needs_entry = match cause {
+                    ReplacementCause::Missed => false,
+                    // An undated value that is merged together with a purge may be one that the purge has removed.
+                    ReplacementCause::Resolved | ReplacementCause::Voted { unix_time: None } => {
+                        !has_new_horizon
+                    }
+                    ReplacementCause::Applied { .. } | ReplacementCause::Voted { .. } => true,
+                };
+                if needs_entry && !retention.is_zero() {
+                    let entry = HistoryEntry::new(*version, *oid, *cause, context.estimate_cluster_time());
+                    batch.put_key(&build_key(name, *version), &encode_entry(&entry));
                 }
                 if oid.is_some() {
-                    batch.schedule_collection(now + retention);
+                    batch.schedule_collection(context.get_system_time() + retention);
                 }
             }
             _ => {}

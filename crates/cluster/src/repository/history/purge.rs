@@ -1,33 +1,52 @@
-//! A collection with a shorter retention purges history. A replicated register records that, because a restored
-//! disk or the destination of a move can still have the entries.
+//! A collection with a shorter retention purges history. A replicated register records that, and counts the
+//! erasures, because a lagging replica, a restored disk or the destination of a move can still have the data.
 
 use std::io;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use refquorum_replication::{Registers, StoredState, Value};
+use refquorum_replication::{Command, Registers, Selector, UpdateOutcome, UpdateRequest, Value};
 use refquorum_storage::Storage;
 use refquorum_types::{RefName, RepositoryId};
+use serde::{Deserialize, Serialize};
+use smallvec::smallvec;
 
-use crate::replica_host::read_stored_value;
-use crate::replica_host::register::{ReadRegister, SwapRegister};
-use crate::{Repository, Result};
+use super::entries::HistoryEntry;
+use crate::replica_host::register::ReadRegister;
+use crate::replica_host::{ReadOptions, read_stored_value};
+use crate::{Error, Repository, Result};
 
-/// The register's value is a [`Horizon`] as a big-endian number.
+/// The register's value has the fields of a [`Horizon`] as big-endian numbers. Disk format 3 has only the first.
 pub(crate) const HORIZON_NAME: &str = "history-horizon";
+/// Only a concurrent purge fails an attempt.
+const MAX_ATTEMPT_COUNT: usize = 32;
 
-/// The time, in nanoseconds since the Unix epoch, before which all entries of a repository are purged.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Horizon(u64);
+/// The times, in nanoseconds since the Unix epoch, before which all entries of a repository are purged.
+/// No field ever decreases.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Horizon {
+    /// For the entries of disk formats 2 and 3, in which a single clock has set both their times and this one.
+    local_time: u64,
+    /// For all other entries.
+    cluster_time: u64,
+    pub erasure_count: u64,
+}
+
+fn convert_to_nanoseconds(time: SystemTime) -> u64 {
+    let elapsed = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    elapsed.as_nanos().try_into().unwrap_or(u64::MAX)
+}
 
 impl Horizon {
-    fn from_time(time: SystemTime) -> Self {
-        let elapsed = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        Self(elapsed.as_nanos().try_into().unwrap_or(u64::MAX))
+    fn from_data(data: Option<&Bytes>) -> Self {
+        let (fields, _) = data.map_or(&[][..], |data| data).as_chunks();
+        let get_field = |index| fields.get(index).copied().map_or(0, u64::from_be_bytes);
+        Self { local_time: get_field(0), cluster_time: get_field(1), erasure_count: get_field(2) }
     }
 
-    fn from_data(data: Option<&Bytes>) -> Self {
-        Self(data.and_then(|data| data.first_chunk()).map_or(0, |bytes| u64::from_be_bytes(*bytes)))
+    fn encode_value(self) -> Value {
+        let fields = [self.local_time, self.cluster_time, self.erasure_count];
+        Value::Data(fields.map(u64::to_be_bytes).concat().into())
     }
 
     pub fn from_value(value: Option<&Value>) -> Self {
@@ -38,56 +57,87 @@ impl Horizon {
         Self::from_value(registers.get_value(HORIZON_NAME))
     }
 
-    pub fn from_state(state: &StoredState) -> Self {
-        let entry = state.registers.iter().find(|(name, _)| name.as_str() == HORIZON_NAME);
-        Self::from_value(entry.and_then(|(_, stored)| stored.register.value.as_ref()))
-    }
-
-    pub(super) fn read_stored(storage: &Storage, repository: &RepositoryId) -> io::Result<Self> {
+    pub fn read_stored(storage: &Storage, repository: &RepositoryId) -> io::Result<Self> {
         Ok(Self::from_value(
             read_stored_value(storage, repository, &RefName::from_trusted(HORIZON_NAME))?.as_ref(),
         ))
     }
 
-    pub fn is_purged(self, time: SystemTime) -> bool {
-        time < self.clamp_time(time)
+    pub fn merge_horizon(self, other: Self) -> Self {
+        Self {
+            local_time: self.local_time.max(other.local_time),
+            cluster_time: self.cluster_time.max(other.cluster_time),
+            erasure_count: self.erasure_count.max(other.erasure_count),
+        }
     }
 
-    /// Returns the time of an entry that is written at `now`. It follows the horizon even if the clock is behind.
+    /// Returns the horizon after a purge with `retention` at the cluster time `now`.
+    fn advance_times(self, now: SystemTime, retention: Duration) -> Self {
+        let time = now.checked_sub(retention).map_or(0, convert_to_nanoseconds);
+        let (local_time, cluster_time) = match retention.is_zero() {
+            // This includes the entries that a wrong clock or `clamp_time` has dated after `now`.
+            true => (u64::MAX, time.max(self.cluster_time.saturating_add(1))),
+            false => (time, time),
+        };
+        self.merge_horizon(Self { local_time, cluster_time, ..self })
+    }
+
+    pub fn is_purged(self, entry: &HistoryEntry) -> bool {
+        match entry.transaction_time {
+            Some(time) => convert_to_nanoseconds(time) < self.cluster_time,
+            None => convert_to_nanoseconds(entry.time) < self.local_time,
+        }
+    }
+
+    /// Returns the time of a transaction that starts at `now`. It follows the horizon even if the clocks go back.
     pub fn clamp_time(self, now: SystemTime) -> SystemTime {
-        now.max(SystemTime::UNIX_EPOCH + Duration::from_nanos(self.0))
+        now.max(SystemTime::UNIX_EPOCH + Duration::from_nanos(self.cluster_time))
     }
 }
 
 impl Repository {
-    /// Makes every replica, also a future one, discard the values that refs lost more than `retention` ago.
-    pub(crate) async fn purge_history(&self, retention: Option<Duration>) -> Result<()> {
+    /// Returns a horizon that includes every purge that was acknowledged before the call.
+    pub(super) async fn read_horizon(&self) -> Result<Horizon> {
+        let (repository, name) = (self.handle.id.clone(), RefName::from_trusted(HORIZON_NAME));
+        let data = self.repositories.replicas.read_register(ReadRegister { repository, name }).await?;
+        Ok(Horizon::from_data(data.as_ref()))
+    }
+
+    /// Reads all refs. Then makes every replica, also a future one, discard the values that refs lost more than
+    /// `retention` ago, and with `is_erasure` complete an erasure.
+    pub(crate) async fn purge_history(&self, retention: Option<Duration>, is_erasure: bool) -> Result<()> {
         let (context, replicas) = (&self.repositories.context, &self.repositories.replicas);
-        let Some(retention) = retention.filter(|retention| *retention < context.config.retention) else {
-            return Ok(());
-        };
-        let time = context.get_system_time().checked_sub(retention);
-        let horizon = time.map(Horizon::from_time).unwrap_or_default();
-        loop {
-            let (repository, name) = (self.handle.id.clone(), RefName::from_trusted(HORIZON_NAME));
-            let read = ReadRegister { repository: repository.clone(), name: name.clone() };
-            let expected = replicas.read_register(read).await?;
-            let new = Some(Bytes::copy_from_slice(&horizon.0.to_be_bytes()));
-            // Only a concurrent purge fails the swap, and each raises the horizon.
-            if Horizon::from_data(expected.as_ref()) >= horizon
-                || replicas
-                    .swap_register(SwapRegister {
-                        repository,
-                        name,
-                        expected,
-                        new,
-                        removes_descendants: false,
-                    })
-                    .await?
-            {
+        let snapshot =
+            self.run_read(smallvec![Selector::Prefix("".into())], &[], ReadOptions::WAITING).await?;
+        let mut min_horizon = Horizon::from_registers(&snapshot.0);
+        if let Some(retention) = retention.filter(|retention| *retention < context.config.retention) {
+            context.measure_clocks().await;
+            let now = context.get_cluster_time().ok_or_else(|| {
+                context.build_no_quorum_error("fewer than three nodes have reported their clocks")
+            })?;
+            min_horizon = min_horizon.advance_times(now, retention);
+        }
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let expected = self.handle.get_registers().get_value(HORIZON_NAME).cloned();
+            let old_horizon = Horizon::from_value(expected.as_ref());
+            let mut horizon = old_horizon.merge_horizon(min_horizon);
+            horizon.erasure_count += u64::from(is_erasure);
+            if horizon == old_horizon {
                 return Ok(());
             }
+            let (name, new) = (RefName::from_trusted(HORIZON_NAME), Some(horizon.encode_value()));
+            let commands = vec![Command { name, expected, new }];
+            let request = UpdateRequest { commands, ignores_size_limit: true, ..UpdateRequest::default() };
+            match replicas.update_registers(&self.handle, request).await {
+                UpdateOutcome::Committed => return Ok(()),
+                UpdateOutcome::Rejected(_) | UpdateOutcome::Superseded => {}
+                UpdateOutcome::Refused => return Err(Error::from_refused_update()),
+                UpdateOutcome::Unknown => return Err(Error::from_unknown_update()),
+            }
         }
+        Err(Error::Overloaded(format!(
+            "other collections changed the history horizon in max_attempt_count={MAX_ATTEMPT_COUNT} attempts"
+        )))
     }
 }
 
@@ -95,11 +145,38 @@ impl Repository {
 mod tests {
     use super::*;
 
+    fn build_time(seconds: u64) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)
+    }
+
+    fn build_entry(time: SystemTime) -> HistoryEntry {
+        HistoryEntry {
+            version: 1,
+            oid: None,
+            time,
+            next_oid: None,
+            transaction_time: Some(time),
+            new_oid: None,
+        }
+    }
+
     #[test]
-    fn keeps_a_new_entry_of_a_replica_whose_clock_is_behind() {
-        let [earlier, later] = [1, 2].map(|seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds));
-        let horizon = Horizon::from_time(later);
-        assert!(horizon.is_purged(earlier));
-        assert!(!horizon.is_purged(horizon.clamp_time(earlier)));
+    fn keeps_a_new_entry_while_the_clocks_are_behind() {
+        let horizon = Horizon::default().advance_times(build_time(2), Duration::ZERO);
+        assert!(horizon.is_purged(&build_entry(build_time(1))));
+        let entry = build_entry(horizon.clamp_time(build_time(1)));
+        assert!(!horizon.is_purged(&entry));
+        assert!(horizon.advance_times(build_time(1), Duration::ZERO).is_purged(&entry));
+    }
+
+    #[test]
+    fn confines_a_future_horizon_of_format_3_to_the_entries_of_that_format() {
+        let data = Bytes::copy_from_slice(&convert_to_nanoseconds(build_time(900)).to_be_bytes());
+        let horizon = Horizon::from_data(Some(&data));
+        let old_entry = HistoryEntry { transaction_time: None, ..build_entry(build_time(900)) };
+        let new_entry = build_entry(horizon.clamp_time(build_time(1)));
+        assert!(!horizon.is_purged(&old_entry) && !horizon.is_purged(&new_entry));
+        assert!(horizon.advance_times(build_time(3), Duration::from_secs(1)).is_purged(&new_entry));
+        assert!(horizon.advance_times(build_time(3), Duration::ZERO).is_purged(&old_entry));
     }
 }

@@ -78,6 +78,7 @@ impl Repository {
             if pack.manifest.entries.is_empty() { Some(Bytes::new()) } else { encode_attachment(&pack) };
         let pushed_pack =
             self.repositories.transfer.pushed_packs.register_pack(&self.handle.id, &pack, new_oids)?;
+        let _permit = self.handle.transfer.gate.acquire_permit()?;
         match self.handle.objects.insert_pushed_pack(pack, self.get_settings().max_stored_size) {
             Ok(pin) => Ok(Ok(StoredPack { pin, attachment, pushed_pack })),
             Err(InsertError::MissingPrerequisites(oids)) => Err(GitError::MissingObject { oid: oids[0] }),
