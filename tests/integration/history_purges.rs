@@ -119,6 +119,22 @@ fn history_omits_a_change_across_expired_entries() {
 }
 
 #[test]
+fn history_omits_the_purged_entries_of_a_lagging_peer() {
+    let cluster = TestCluster::start_private(&[]);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    _ = [(); 2].map(|()| replace_main(&remote, EAST_1));
+    remote.wait_until_converged(EAST_1);
+    cluster.kill_nodes(&[EAST_2]);
+    // The replica merges the horizon only after it has fetched this file.
+    local.commit_file("file", generate_random_bytes(20 << 20));
+    local.run_git(&["push", &remote.get_url(EAST_1), "main:large"]);
+    collect_garbage(&remote, EAST_1, json!({"retention_seconds": 0}));
+    cluster.kill_nodes(&[WEST_2, FAR_1]);
+    cluster.start_node(EAST_2).unwrap();
+    assert_history(&remote, EAST_1, &[]);
+}
+
+#[test]
 fn purge_succeeds_at_max_refs_size() {
     let cluster = TestCluster::start_private(&["--set", "limits.max_refs_size=8MiB"]);
     let remote = cluster.create_remote();

@@ -40,6 +40,10 @@ impl InsertionGate {
         self.0.lock().erasure_count = erasure_count;
     }
 
+    pub fn is_deleted(&self) -> bool {
+        self.0.lock().is_deleted
+    }
+
     pub fn set_deleted(&self, is_deleted: bool) {
         self.0.lock().is_deleted = is_deleted;
     }

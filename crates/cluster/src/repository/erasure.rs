@@ -367,3 +367,47 @@ impl Collector {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use refquorum_git::{ObjectKind, PackData, PackWriter, hash_object};
+    use refquorum_types::{ObjectFormat, RepositoryName};
+
+    use super::*;
+    use crate::test_node::TestNode;
+    use crate::{MAX_INLINE_PACK_SIZE, PurgeScope, RefUpdate, RepositorySettings};
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn stores_no_pack_whose_validation_ends_after_a_purge() {
+        let (nodes, name) =
+            (TestNode::start_cluster().await, RepositoryName::parse_str("owner/name").unwrap());
+        let (repositories, object_format) = (&nodes[0].cluster.repositories, ObjectFormat::Sha1);
+        let default_branch = RefName::from_trusted("refs/heads/main");
+        repositories
+            .create_repository(&name, RepositorySettings { default_branch, object_format })
+            .await
+            .unwrap();
+        let mut repository = repositories.open_repository(&name, 0).await.unwrap();
+        repository.confirm_all_refs().await.unwrap();
+        let blob: Vec<u8> = std::iter::repeat_with(rand::random).take(2 * MAX_INLINE_PACK_SIZE).collect();
+        let mut writer = PackWriter::new(object_format);
+        writer.add_object(ObjectKind::Blob, &blob);
+        let pack = PackData::Memory(writer.finish_pack().unwrap().into());
+        let oid = hash_object(object_format, ObjectKind::Blob, &blob).unwrap();
+        let updates =
+            [RefUpdate { name: RefName::from_trusted("refs/tags/a"), old_oid: None, new_oid: Some(oid) }];
+
+        let threads = &repository.handle.admission.validation_threads;
+        let permits = threads.acquire_many(threads.available_permits() as u32).await.unwrap();
+        let purge = async {
+            repositories.purge_repositories(&name, PurgeScope::All).await.unwrap();
+            drop(permits);
+        };
+        let (result, ()) = tokio::join!(repository.update_refs(&updates, true, Some(pack)), purge);
+        assert!(matches!(result, Err(Error::Moved)), "result={result:?}");
+        for node in &nodes {
+            let objects = node.cluster.context.storage.open_objects(repository.get_id());
+            assert_eq!(objects.pin_objects(&[oid]).unwrap().get_missing(), [oid]);
+        }
+    }
+}

@@ -71,7 +71,7 @@ impl Repository {
                 return Ok(pin);
             };
             // An offer from before an erasure may name objects that the erasure has removed from this replica.
-            let permit = gate.acquire_permit()?;
+            let permit = gate.acquire_permit().map_err(|_| Error::Moved)?;
             if permit.erasure_count != erasure_count {
                 continue;
             }

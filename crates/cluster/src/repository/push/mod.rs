@@ -169,6 +169,7 @@ impl Repository {
         push.commands.extend((updates.len()..).zip(commands));
         match push.run_steps(pack).await {
             Err(Error::NoQuorum(_)) if self.has_left_seat() => return Err(Error::Moved),
+            Err(Error::Git(_)) if self.handle.transfer.gate.is_deleted() => return Err(Error::Moved),
             result => result?,
         }
         if let ([update], [result, ..]) = (updates, &push.results[..]) {
