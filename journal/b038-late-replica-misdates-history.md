@@ -5,6 +5,7 @@ Found by an independent tester (a model).
 - **Symptom.** After a pause or an outage, a replica kept a purged value, and listed a change from A to C for the updates A to B to C.
 - **Cause.** An entry had the time at which its replica applied or merged the update, and a listing joined whichever entries remained.
 - **Fix.** The transaction carries its coordinator's cluster time, and purges compare that. A missed value gets no entry, unless a divergence resolution replaced it. An applied entry stores its new value; any other is listed only within `retention`.
+- **Failed attempt.** With background measurements only, a push in the first 200 ms of a node had no time. It now measures first.
 - **Limit.** A misdated entry of format 3 cannot be recognized, because writes of a directory leave gaps in the versions too. It expires, or a retention of 0 purges it.
 - **Cost.** Added fields in transactions and entries (disk format 4).
 - **Test.** `history_purges::purge_covers_updates_that_replicas_apply_late`, `history_omits_a_change_across_expired_entries`; `joins_no_entries_across_a_gap`.

@@ -15,9 +15,13 @@ use crate::rpc::{Router, Rpc, RpcResult, Service};
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
-/// The latest measurement, which the monotonic clock advances.
 #[derive(Default)]
-pub(crate) struct ClusterClock(RwLock<Option<(ClockBounds, Instant)>>);
+pub(crate) struct ClusterClock {
+    /// The latest one, which the monotonic clock advances.
+    measurement: RwLock<Option<(ClockBounds, Instant)>>,
+    /// Held by the request that takes the first measurement.
+    first_measurement_lock: tokio::sync::Mutex<()>,
+}
 
 /// What the clocks showed at the end of a measurement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,7 +77,7 @@ impl NodeContext {
     /// Returns the time nearest to the local clock that the median clock may show, or `None` before the first
     /// measurement.
     pub(crate) fn get_cluster_time(&self) -> Option<SystemTime> {
-        let (bounds, measured_at) = (*self.cluster_clock.0.read())?;
+        let (bounds, measured_at) = (*self.cluster_clock.measurement.read())?;
         let elapsed = measured_at.elapsed();
         Some(self.get_system_time().clamp(bounds.min_median + elapsed, bounds.max_median + elapsed))
     }
@@ -85,7 +89,7 @@ impl NodeContext {
 
     /// Returns a time that three clocks have reached.
     pub(crate) fn get_confirmed_time(&self) -> SystemTime {
-        let measurement = *self.cluster_clock.0.read();
+        let measurement = *self.cluster_clock.measurement.read();
         measurement.map_or(SystemTime::UNIX_EPOCH, |(bounds, at)| bounds.confirmed_time + at.elapsed())
     }
 
@@ -109,8 +113,18 @@ impl NodeContext {
             .flatten()
             .map(|(time, sent_at, received_at)| (time + (now - received_at), time + (now - sent_at)));
         let Some(bounds) = ClockBounds::from_ranges(ranges) else { return false };
-        *self.cluster_clock.0.write() = Some((bounds, now));
+        *self.cluster_clock.measurement.write() = Some((bounds, now));
         true
+    }
+
+    /// Attempts a measurement if there is none, or waits for the attempt of another caller.
+    pub(crate) async fn initialize_cluster_clock(self: &Arc<Self>) {
+        if self.cluster_clock.measurement.read().is_none() {
+            match self.cluster_clock.first_measurement_lock.try_lock() {
+                Ok(_guard) => _ = Box::pin(self.measure_clocks()).await,
+                Err(_) => drop(self.cluster_clock.first_measurement_lock.lock().await),
+            }
+        }
     }
 
     pub(crate) async fn run_clock_measurements(self: Arc<Self>) {

@@ -29,6 +29,7 @@ pub(crate) struct Envelope {
     pub position: Option<RunPosition>,
     pub revocation_version: u64,
     /// That of the sender's replica.
+    #[serde(with = "refquorum_types::added_field")]
     pub erasure_count: u64,
 }
 
