@@ -19,6 +19,7 @@ use tempfile::NamedTempFile;
 use tokio::time::Instant;
 
 use crate::cluster_clock::ClusterClock;
+use crate::disk_stall::LogProgress;
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::{BlockingPool, Environment, Executor, PeerNetwork, TaskHandle};
 use crate::membership::Membership;
@@ -60,6 +61,7 @@ pub struct NodeContext {
     pub(crate) transport: Arc<dyn PeerNetwork>,
     pub(crate) membership: Membership,
     pub(crate) peer_connectivity: PeerConnectivity,
+    pub(crate) log_progress: LogProgress,
     pub(crate) ballot_clock: BallotClock,
     pub(crate) cluster_clock: ClusterClock,
     pub(crate) counters: Counters,
@@ -98,6 +100,7 @@ impl NodeContext {
             membership,
             peer_connectivity: PeerConnectivity::default(),
             cluster_clock: ClusterClock::default(),
+            log_progress: LogProgress::default(),
             counters: Counters::default(),
             started_at: Instant::now(),
             generation,

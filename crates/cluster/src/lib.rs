@@ -8,6 +8,7 @@ mod admission;
 mod anti_entropy;
 mod cluster_clock;
 mod context;
+mod disk_stall;
 mod divergence;
 mod encoding;
 pub mod environment;
