@@ -152,3 +152,20 @@ fn purge_succeeds_at_max_refs_size() {
     collect_garbage(&remote, EAST_1, json!({"retention_seconds": 0, "erase": true}));
     remote.send_get(EAST_1, &format!("/commits/{purged_oid}")).expect_status(404);
 }
+
+#[test]
+fn history_rejects_the_cursor_of_another_repository_or_ref() {
+    let cluster = TestCluster::get_shared();
+    let [remote, other_remote] = [(); 2].map(|()| cluster.create_remote());
+    for remote in [&remote, &other_remote] {
+        let oids = [(); 2].map(|()| replace_main(remote, EAST_1));
+        remote.update_refs(EAST_1, &[("refs/heads/other", None, Some(&oids[0]))]).expect_status(200);
+    }
+    let page = remote.send_get(EAST_1, &format!("/history/{MAIN}?limit=1")).expect_json(200);
+    let cursor = page["next_cursor"].as_str().unwrap();
+    for (remote, name, status) in
+        [(&remote, MAIN, 200), (&remote, "refs/heads/other", 422), (&other_remote, MAIN, 422)]
+    {
+        remote.send_get(WEST_1, &format!("/history/{name}?cursor={cursor}")).expect_status(status);
+    }
+}

@@ -56,14 +56,31 @@ impl Storage {
     }
 
     /// Blocks until no file of the storage has the bytes of an object that was removed from `repositories`
-    /// before the call. After a crash during the call, call it again.
+    /// before the call, except the unlinked ones of [`Self::close_replaced_files`]. After a crash during the call, call it again.
     pub fn erase_dead_bytes(&self, repositories: &[RepositoryId]) -> io::Result<()> {
         let _guard = self.engine.erasure_lock.lock();
         compact_files_of_repositories(&self.engine, repositories)?;
-        repositories.iter().for_each(|repository| self.open_objects(repository).close_retained_files());
-        self.engine.data_files.close_released_files();
         self.erase_log()?;
         self.engine.data_files.sync_directory()
+    }
+
+    /// Waits until no reader of `repositories` keeps a replaced file open that may have a removed object. Fails if
+    /// one still does after `timeout`.
+    pub fn close_replaced_files(&self, repositories: &[RepositoryId], timeout: Duration) -> io::Result<()> {
+        let deadline = Instant::now() + timeout;
+        for store in repositories.iter().map(|repository| self.open_objects(repository)) {
+            let has_readers = store.track_retained_files();
+            while has_readers() {
+                if Instant::now() >= deadline {
+                    return Err(io::Error::other(format!(
+                        "requests still read a replaced file after {timeout:?}"
+                    )));
+                }
+                self.pause_erasure(POLL_INTERVAL)?;
+            }
+        }
+        self.engine.data_files.close_released_files();
+        Ok(())
     }
 
     /// Overwrites all records so far with zeros.

@@ -91,6 +91,11 @@ impl Membership {
         self.view.load().can_vote()
     }
 
+    /// Returns whether the node holds or copies data of `group`.
+    pub fn has_group_data(&self, group: GroupId) -> bool {
+        self.view.load().state.occupancies.contains_key(&group)
+    }
+
     /// Returns the seats of `group` if this node votes in it.
     pub fn get_voting_group(&self, group: GroupId) -> Option<Group> {
         self.view.load().get_voting_group(group).copied()

@@ -9,7 +9,7 @@ use std::{fmt, io};
 
 use futures_util::future::join_all;
 use refquorum_git::CacheKey;
-use refquorum_placement::{ClusterMap, INITIAL_EPOCH, Node};
+use refquorum_placement::{ClusterMap, Node};
 use refquorum_replication::{Register, Selector};
 use refquorum_storage::StateBatch;
 use refquorum_transport::RequestError;
@@ -32,6 +32,8 @@ use crate::{Error, NodeContext, Repository, Result};
 /// How long a node waits to vote in a group whose data it holds, or to have removed that data.
 const SEAT_TIMEOUT: Duration = Duration::from_secs(10);
 const SEAT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long an erasure waits for the clones that read a replaced file with a removed object.
+const READER_TIMEOUT: Duration = Duration::from_mins(5);
 /// How long a peer's request for objects waits for the collection of an erasure.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(5);
 const COLLECTION_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -107,11 +109,6 @@ fn is_assigned(map: &ClusterMap, group: GroupId, node: NodeId) -> bool {
         || map.pending_moves.get(&group).is_some_and(|pending| pending.to == node)
 }
 
-/// The map does not record former occupants, so any node may be one once a seat has changed.
-fn may_have_held(map: &ClusterMap, group: GroupId, node: NodeId) -> bool {
-    is_assigned(map, group, node) || map.get_group(group).is_some_and(|group| group.epoch != INITIAL_EPOCH)
-}
-
 impl Repository {
     /// Like [`Self::collect_garbage`] on every replica, after which no node has the bytes of a removed object.
     /// Returns the replicas in the order of their names.
@@ -136,7 +133,8 @@ impl Repository {
 }
 
 impl Collector {
-    /// Asks every node of the cluster, because a former occupant of a seat can have bytes in its files.
+    /// Asks every node of the cluster, because the map records neither the former occupants of a seat nor the
+    /// destinations of cancelled moves, which can have bytes in their files.
     /// The erasure continues if the client disconnects.
     pub(super) async fn erase_garbage(
         self: &Arc<Self>,
@@ -179,16 +177,12 @@ impl Collector {
         request: &EraseGarbage,
     ) -> (Arc<ClusterMap>, Vec<(Node, Result<u64, String>)>) {
         let map = self.context.membership.get_map().expect("a node that has resolved a name has a map");
-        let call_node = async |node: NodeId| {
-            let result = match self.context.is_node_responsive(node) {
-                true => self.call_node(node, request.clone()).await.map_err(|error| match error {
-                    RequestError::MaybeSent { reason, .. } => reason,
-                    error => error.to_string(),
-                }),
-                false => Err("unreachable".into()),
-            };
-            let is_required = request.repositories.iter().any(|id| may_have_held(&map, id.group, node));
-            if is_required { result } else { result.or(Ok(0)) }
+        let call_node = async |node: NodeId| match self.context.is_node_responsive(node) {
+            true => self.call_node(node, request.clone()).await.map_err(|error| match error {
+                RequestError::MaybeSent { reason, .. } => reason,
+                error => error.to_string(),
+            }),
+            false => Err("unreachable".into()),
         };
         let mut nodes = map.nodes.clone();
         nodes.sort_by(|left, right| left.name.cmp(&right.name));
@@ -222,7 +216,9 @@ impl Collector {
             context.storage.wait_until_indexed(context.storage.get_last_position()).await;
             let reason = if is_assigned(&*context.require_map()?, repository.group, context.node_id) {
                 "it does not vote in the repository's group yet"
-            } else if context.storage.get_object_usage(repository)?.object_count > 0 {
+            } else if context.membership.has_group_data(repository.group)
+                || context.storage.get_object_usage(repository)?.object_count > 0
+            {
                 "it retains the repository's group until all five replicas vote"
             } else {
                 return Ok(0);
@@ -277,9 +273,11 @@ impl Collector {
         let read_count = |repository| self.read_count(repository, COLLECTED_COUNT_KEY);
         let counts: Vec<_> = repositories.iter().map(read_count).collect::<io::Result<_>>()?;
         let (storage, ids) = (self.context.storage.clone(), repositories.clone());
-        self.context
-            .run_in_pool(BlockingPool::NormalPriority, move || storage.erase_dead_bytes(&ids))
-            .await?;
+        let erase_bytes = move || {
+            storage.erase_dead_bytes(&ids)?;
+            storage.close_replaced_files(&ids, READER_TIMEOUT)
+        };
+        self.context.run_in_pool(BlockingPool::NormalPriority, erase_bytes).await?;
         for (repository, count) in repositories.iter().zip(counts) {
             self.replicas.transfer.object_cache.remove_repository(CacheKey::from_repository(repository));
             self.raise_count(repository, ERASED_COUNT_KEY, count).await?;

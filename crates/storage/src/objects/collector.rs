@@ -139,12 +139,15 @@ impl ObjectStore {
         let result = result.and_then(|(mut result, roots)| {
             if has_packs {
                 // A reader may use the young duplicate of a live packed object.
-                self.retain_files_for_pins(result.files.iter().copied());
+                self.retain_files_for_pins(result.files.iter().copied(), |_| true);
                 self.collect_packs(&roots, urgency, &mut result)?;
             }
             Ok(result)
         });
         self.pins.lock().untraced_pack_roots = None;
+        if !result.as_ref().is_ok_and(|result| result.removed_count == 0) {
+            self.mark_retained_files();
+        }
         let result = result?;
         if result.has_pinned_garbage {
             self.schedule_collection();

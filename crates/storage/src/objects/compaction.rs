@@ -12,6 +12,7 @@ use tempfile::NamedTempFile;
 
 use super::ObjectStore;
 use super::data_files::{DEAD_SHARE_DIVISOR, HiddenState, needs_compaction};
+use super::file_tails::truncate_file_tails;
 use super::insert::Payload;
 use crate::SpaceUse;
 use crate::background::{RateLimiter, WritebackCursor};
@@ -79,7 +80,8 @@ pub fn compact_files_of_repositories(engine: &Arc<Engine>, repositories: &[Repos
     let list_files = || {
         engine.block_until_all_indexed()?;
         let (data_files, pacer) = (&engine.data_files, engine.write_load.create_pacer(Urgency::Requested));
-        let (repositories, mut files) = (HashSet::from_iter(repositories), BTreeSet::new());
+        let (repositories, mut files) =
+            (HashSet::from_iter(repositories), BTreeSet::from_iter(truncate_file_tails(engine, &pacer)?));
         for file in data_files.list_files() {
             if data_files.get_hidden_state(file) == Some(HiddenState::Abandoned) {
                 files.insert(file);
@@ -157,7 +159,7 @@ fn compact_file(
     data_files.delete_file(file)
 }
 
-fn visit_extents(
+pub(super) fn visit_extents(
     engine: &Engine,
     file: u64,
     pacer: &Pacer,

@@ -40,6 +40,8 @@ pub enum HiddenState {
 pub struct DataFiles {
     directory: PathBuf,
     next_file: AtomicU64,
+    /// A file with a lower number may have a tail without records.
+    pub unchecked_file_bound: AtomicU64,
     descriptors: Cache<u64, Arc<File>>,
     /// Files that stay readable after their deletion.
     retained_files: Mutex<HashMap<u64, Weak<File>>>,
@@ -68,6 +70,7 @@ impl DataFiles {
         let files = Self {
             directory: directory.into(),
             next_file: AtomicU64::new(0),
+            unchecked_file_bound: AtomicU64::new(0),
             descriptors: Cache::new(MAX_OPEN_FILE_COUNT),
             retained_files: Mutex::default(),
             released_files: Mutex::default(),
@@ -88,6 +91,7 @@ impl DataFiles {
     /// Deletes the files that the replayed index does not know, and abandons unfinished insertions.
     pub fn finish_recovery(&self, next_file: u64) -> io::Result<()> {
         self.next_file.store(next_file, Ordering::Relaxed);
+        self.unchecked_file_bound.store(next_file, Ordering::Relaxed);
         let hidden_files: Vec<_> = self
             .usages
             .lock()
@@ -138,15 +142,19 @@ impl DataFiles {
     }
 
     /// Keeps those of `files` that it can open readable until the result is passed to [`Self::release_files`].
-    pub fn retain_files(&self, files: impl Iterator<Item = u64>) -> Vec<Arc<File>> {
+    pub fn retain_files(&self, files: impl Iterator<Item = u64>) -> Vec<(u64, Arc<File>)> {
         let retain_file = |file| {
             let descriptor = self.open_file(file).ok()?;
             let mut retained_files = self.retained_files.lock();
             let descriptor = retained_files.get(&file).and_then(Weak::upgrade).unwrap_or(descriptor);
             retained_files.insert(file, Arc::downgrade(&descriptor));
-            Some(descriptor)
+            Some((file, descriptor))
         };
         files.filter_map(retain_file).collect()
+    }
+
+    pub fn is_retained(&self, file: u64) -> bool {
+        self.retained_files.lock().get(&file).is_some_and(|descriptor| descriptor.strong_count() > 0)
     }
 
     pub fn release_files(&self, descriptors: impl Iterator<Item = Arc<File>>) {

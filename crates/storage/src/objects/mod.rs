@@ -8,6 +8,7 @@ mod collector;
 mod compaction;
 mod data_files;
 mod entry_list;
+mod file_tails;
 mod garbage;
 mod insert;
 mod overlay;

@@ -30,8 +30,15 @@ pub(super) struct PinTable {
     pub untraced_pack_roots: Option<Vec<Roots>>,
     awaited_garbage: Option<Arc<OidSet>>,
     pub superseded: Vec<SupersededStreams>,
-    /// Descriptors of replaced files, each until no pin has an id below its bound.
-    retained_files: Vec<(u64, Arc<File>)>,
+    retained_files: Vec<RetainedFile>,
+}
+
+/// A replaced file that stays open for older readers.
+struct RetainedFile {
+    /// The file is closed once no pin has a lower id.
+    pin_id_bound: u64,
+    descriptor: Arc<File>,
+    may_have_removed_objects: bool,
 }
 
 /// The old streams of rewritten entries, by oid and CRC, for readers that still hold those entries.
@@ -86,13 +93,12 @@ impl Drop for Pin {
         let mut table = self.store.pins.lock();
         table.pins.remove(&self.id);
         table.drop_unused_streams();
-        if let Some((pin_id_bound, _)) = table.retained_files.first()
+        if let Some(RetainedFile { pin_id_bound, .. }) = table.retained_files.first()
             && let oldest_pin_id = table.get_oldest_pin_id()
             && *pin_id_bound <= oldest_pin_id
         {
-            let files =
-                table.retained_files.extract_if(.., |(pin_id_bound, _)| *pin_id_bound <= oldest_pin_id);
-            self.store.engine.data_files.release_files(files.map(|(_, file)| file));
+            let files = table.retained_files.extract_if(.., |file| file.pin_id_bound <= oldest_pin_id);
+            self.store.engine.data_files.release_files(files.map(|file| file.descriptor));
         }
     }
 }
@@ -127,19 +133,35 @@ impl ObjectStore {
     }
 
     /// Keeps `files` readable after their deletion, until the current pins are dropped.
-    pub(super) fn retain_files_for_pins(&self, files: impl Iterator<Item = u64>) {
+    pub(super) fn retain_files_for_pins(
+        &self,
+        files: impl Iterator<Item = u64>,
+        may_have_removed_objects: impl Fn(u64) -> bool,
+    ) {
         if self.pins.lock().pins.is_empty() {
             return;
         }
         let pin = self.register_pin([].into());
         let files = self.engine.data_files.retain_files(files.take(MAX_RETAINED_FILE_COUNT));
-        self.pins.lock().retained_files.extend(files.into_iter().map(|file| (pin.id, file)));
+        let files = files.into_iter().map(|(file, descriptor)| RetainedFile {
+            pin_id_bound: pin.id,
+            descriptor,
+            may_have_removed_objects: may_have_removed_objects(file),
+        });
+        self.pins.lock().retained_files.extend(files);
     }
 
-    /// A reader that still needs one of the files fails.
-    pub(crate) fn close_retained_files(&self) {
-        let files = std::mem::take(&mut self.pins.lock().retained_files);
-        drop(files);
+    /// Follows a removal of objects, of which any retained file may have a copy.
+    pub(super) fn mark_retained_files(&self) {
+        self.pins.lock().retained_files.iter_mut().for_each(|file| file.may_have_removed_objects = true);
+    }
+
+    /// Returns a function that tells whether a pin still keeps a file open that may now have a removed object.
+    pub(crate) fn track_retained_files(&self) -> impl Fn() -> bool {
+        let table = self.pins.lock();
+        let files = table.retained_files.iter().filter(|file| file.may_have_removed_objects);
+        let pin_id_bound = files.map(|file| file.pin_id_bound).max();
+        move || pin_id_bound.is_some_and(|bound| self.pins.lock().get_oldest_pin_id() < bound)
     }
 
     pub(super) fn register_pin(&self, roots: Roots) -> Pin {

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use refquorum_git::EntrySource;
 use refquorum_storage::Storage;
 use refquorum_types::ObjectId;
 
@@ -161,4 +162,61 @@ fn erases_a_packed_object_that_is_the_base_of_packed_and_young_deltas() {
     contents.iter().for_each(|content| assert!(read_blob(&store, &hash_blob(content)).unwrap() == *content));
     storage.scrub_all().unwrap();
     fixture.assert_healthy();
+}
+
+#[test]
+fn erases_the_bytes_that_a_crash_left_without_a_record() {
+    for is_compacted in [false, true] {
+        let (fixture, secret) = (Fixture::new().bypass_log_if(true), generate_secret(0));
+        let (storage, other_repository) = (fixture.open_storage(), create_repository_id(2, 2));
+        let (store, content) = (storage.open_objects(&other_repository), generate_bytes(0, 2 << 20));
+        let mut builder = PackBuilder::default();
+        let oid = builder.add_blob(&content);
+        if is_compacted {
+            builder.add_blob(&generate_bytes(1, 1 << 20));
+        }
+        store.insert_pack(builder.build_pack()).unwrap();
+        storage.collect_and_compact_garbage(&other_repository, || Ok(vec![oid])).unwrap();
+        drop((store, storage));
+        // A pack that bypasses the log, like the output of a compaction, reaches the file before its record.
+        let [path] = &fixture.list_files("data")[..] else { panic!("is_compacted={is_compacted}") };
+        std::fs::write(path, [std::fs::read(path).unwrap(), secret.clone()].concat()).unwrap();
+
+        let storage = fixture.open_storage();
+        storage.erase_dead_bytes(&[REPOSITORY]).unwrap();
+        assert_eq!(find_files(&fixture, &secret), [] as [PathBuf; 0], "is_compacted={is_compacted}");
+        assert!(read_blob(&storage.open_objects(&other_repository), &oid).unwrap() == content);
+        storage.scrub_all().unwrap();
+        fixture.assert_healthy();
+    }
+}
+
+#[test]
+fn keeps_a_replaced_file_readable_and_waits_only_if_it_has_a_removed_object() {
+    let fixture = Fixture::with_small_packs();
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let mut roots: Vec<_> = (0..20).map(|seed| insert_blob(&store, &generate_bytes(seed, 10))).collect();
+    store.pack_objects(None).unwrap();
+    let (pin, file) =
+        (store.pin_objects(&roots[..1]).unwrap(), store.find_entry(&roots[0]).unwrap().unwrap().file);
+    while store.find_entry(&roots[0]).unwrap().unwrap().file == file {
+        let first_seed = roots.len() as u64;
+        assert!(first_seed < 200, "the pack in file={file} is not merged");
+        roots
+            .extend((first_seed..first_seed + 20).map(|seed| insert_blob(&store, &generate_bytes(seed, 10))));
+        store.pack_objects(None).unwrap();
+    }
+    let read_file = || store.get_scanner().unwrap().read_file(file, 0, &mut [0]);
+    erase_garbage(&storage, &roots);
+    read_file().unwrap();
+    storage.close_replaced_files(&[REPOSITORY], Duration::ZERO).unwrap();
+
+    roots.remove(1);
+    erase_garbage(&storage, &roots);
+    storage.close_replaced_files(&[REPOSITORY], Duration::ZERO).unwrap_err();
+    read_file().unwrap();
+    drop(pin);
+    storage.close_replaced_files(&[REPOSITORY], Duration::ZERO).unwrap();
+    read_file().unwrap_err();
 }

@@ -14,7 +14,7 @@ use refquorum_storage::{StateBatch, Storage};
 use refquorum_types::{NodeId, QUORUM_SIZE, RepositoryId};
 use serde::{Deserialize, Serialize};
 
-use super::records::{RepositoryState, Root};
+use super::records::{RepositoryState, Root, RootRecord};
 use super::resolution::ObservedRoot;
 use crate::encoding::{decode_value, encode_value};
 use crate::rpc::{Rpc, RpcResult, Service};
@@ -94,7 +94,7 @@ impl Repositories {
 
     /// Returns whether the retention has ended, in which case `root` is outdated afterwards.
     pub(super) async fn expire_if_due(self: &Arc<Self>, root: &ObservedRoot) -> Result<bool> {
-        let Some(entry) = root.value.get_retained_record().map(|record| &record.entry) else {
+        let Some(record @ RootRecord { entry, .. }) = root.value.get_retained_record() else {
             return Ok(false);
         };
         let request =
@@ -104,14 +104,14 @@ impl Repositories {
         if responses.iter().filter(|response| matches!(response, Ok(true))).count() < QUORUM_SIZE {
             return Ok(false);
         }
-        // A purge finds the predecessor only through this root, so the predecessor expires first.
+        // An undeletion looks only at the top of the stack, so the predecessor expires first.
         let predecessor = self.read_deleted(&entry.name, entry.predecessor.as_ref()).await?;
         if predecessor.is_some_and(|(_, record)| record.state == RepositoryState::Retained) {
             return Ok(false);
         }
-        if self.swap_root(root, Root::Deleted).await? {
+        // The record stays until a purge has erased the bytes of this repository and of its predecessors.
+        if self.swap_record(root, RootRecord { state: RepositoryState::Purged, ..record.clone() }).await? {
             tracing::info!(name = %entry.name, "the retention of a deleted repository has ended");
-            self.remove_unused_entry(&entry.name).await?;
         }
         Ok(true)
     }

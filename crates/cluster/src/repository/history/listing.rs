@@ -10,9 +10,11 @@ use futures_util::StreamExt;
 use refquorum_replication::Selector;
 use refquorum_types::{NodeId, ObjectId, QUORUM_SIZE, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Horizon;
 use super::entries::{HistoryEntry, is_expired, scan_entries};
+use crate::encoding::encode_value;
 use crate::replica_host::ReplicaHandle;
 use crate::repository::Repositories;
 use crate::rpc::{Rpc, RpcResult};
@@ -36,12 +38,15 @@ pub struct HistoryPage {
 pub struct HistoryCursor {
     version: u64,
     oid: Option<ObjectId>,
+    /// A hash of the repository's id and the ref's name. The cursors of version 0.2.0 lack it.
+    ref_hash: Option<u64>,
 }
 
 impl fmt::Display for HistoryCursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}-", self.version)?;
-        self.oid.map_or(Ok(()), |oid| write!(formatter, "{oid}"))
+        self.oid.map_or(Ok(()), |oid| write!(formatter, "{oid}"))?;
+        self.ref_hash.map_or(Ok(()), |hash| write!(formatter, "-{hash:x}"))
     }
 }
 
@@ -49,9 +54,11 @@ impl FromStr for HistoryCursor {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let parse_fields = |(version, hex): (&str, &str)| {
+        let parse_fields = |(version, rest): (&str, &str)| {
+            let (hex, hash) = rest.split_once('-').map_or((rest, None), |(hex, hash)| (hex, Some(hash)));
+            let ref_hash = hash.map(|hash| u64::from_str_radix(hash, 16)).transpose().ok()?;
             let oid = (!hex.is_empty()).then(|| hex.parse()).transpose().ok()?;
-            Some(Self { version: version.parse().ok()?, oid })
+            Some(Self { version: version.parse().ok()?, oid, ref_hash })
         };
         text.split_once('-').and_then(parse_fields).ok_or("expected the next_cursor of an earlier page")
     }
@@ -172,8 +179,10 @@ impl Repository {
         let snapshot = self.read_refs([Selector::Name(name.clone())]).await?;
         let mut horizon = self.read_horizon().await?;
         let (version, target) = (snapshot.0.get_version(name.as_str()), snapshot.get_ref(name.as_str()));
-        let cursor = cursor.unwrap_or(HistoryCursor { version, oid: target.map(|target| target.oid) });
-        if cursor.version > version {
+        let ref_hash = Some(xxh3_64(&encode_value(&(&self.handle.id, name))));
+        let cursor =
+            cursor.unwrap_or(HistoryCursor { version, oid: target.map(|target| target.oid), ref_hash });
+        if cursor.version > version || cursor.ref_hash.or(ref_hash) != ref_hash {
             return Err(Error::InvalidRequest(format!("cursor={cursor} is not in the history of {name}")));
         }
         // One further change proves that there is a next page, and another can correct its old value.
@@ -193,8 +202,11 @@ impl Repository {
         changes.truncate(limit);
         let last_change = changes.last().filter(|_| has_next_page);
         Ok(HistoryPage {
-            next_cursor: last_change
-                .map(|(version, change)| HistoryCursor { version: *version, oid: change.old_oid }),
+            next_cursor: last_change.map(|(version, change)| HistoryCursor {
+                version: *version,
+                oid: change.old_oid,
+                ref_hash,
+            }),
             changes: changes.into_iter().map(|(_, change)| change).collect(),
         })
     }
@@ -239,7 +251,6 @@ mod tests {
 
     use super::super::entries::{build_key, decode_entry};
     use super::*;
-    use crate::encoding::encode_value;
 
     #[test]
     fn splits_the_merged_changes_of_the_first_release() {

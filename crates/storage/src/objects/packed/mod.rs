@@ -116,7 +116,7 @@ impl ObjectStore {
         old_packs.is_replaced.store(true, Ordering::SeqCst);
         drop(current_packs);
 
-        self.retain_files_for_pins(old_files.keys().copied());
+        self.retain_files_for_pins(old_files.keys().copied(), |_| false);
         engine.block_until_indexed(position)?;
         old_files.into_keys().try_for_each(|file| engine.data_files.delete_file(file))?;
         Ok(true)

@@ -240,6 +240,11 @@ impl ObjectStore {
     ) -> io::Result<()> {
         // The indexer looks up each entry, which is fastest in key order.
         entries.sort_unstable();
+        let files: BTreeSet<_> = entries.iter().map(|(_, file)| *file).collect();
+        let has_dead_bytes = |file: &u64| {
+            self.engine.data_files.get_usage(*file).is_none_or(|usage| usage.live_bytes < usage.total_bytes)
+        };
+        let files_with_dead_bytes: BTreeSet<_> = files.iter().copied().filter(has_dead_bytes).collect();
         let mut previous_position = LogPosition::default();
         for batch in entries.chunks(self.engine.options.deletion_batch_length) {
             source.pace_step()?;
@@ -248,9 +253,7 @@ impl ObjectStore {
             let position = self.delete_entries(&mut self.overlay.write(), batch, record);
             self.engine.block_until_indexed(std::mem::replace(&mut previous_position, position))?;
         }
-        self.retain_files_for_pins(
-            BTreeSet::from_iter(entries.into_iter().map(|(_, file)| file)).into_iter(),
-        );
+        self.retain_files_for_pins(files.into_iter(), |file| files_with_dead_bytes.contains(&file));
         self.engine.block_until_indexed(previous_position)
     }
 
