@@ -23,7 +23,7 @@ use super::collection::{CollectionMode, Collector, PIN_TIMEOUT};
 use super::history::{HORIZON_NAME, Horizon};
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::BlockingPool;
-use crate::membership::list_quarantine_directories;
+use crate::membership::{build_bundle_directory, list_quarantine_directories};
 use crate::object_transfer::insertion_gate::InsertionGate;
 use crate::replica_host::{ReadOptions, ReplicaHandle};
 use crate::rpc::{Router, Rpc, RpcResult, Service};
@@ -197,7 +197,16 @@ impl Collector {
             removed_count += self.collect_local_copy(repository, request.retention).await?;
         }
         if request.erases_bytes {
-            self.erase_local_bytes(request.repositories).await?;
+            self.erase_local_bytes(request.repositories.clone()).await?;
+            let mut directories = request
+                .repositories
+                .iter()
+                .map(|id| build_bundle_directory(&self.context.config.data_directory, id));
+            if let Some(path) =
+                directories.find(|path| path.read_dir().is_ok_and(|mut entries| entries.next().is_some()))
+            {
+                return Err(format!("the bundles in {} may contain them", path.display()).into());
+            }
             if let Some(path) = list_quarantine_directories(&self.context.config.data_directory)?.first() {
                 return Err(format!("the damaged data in {} may contain them", path.display()).into());
             }

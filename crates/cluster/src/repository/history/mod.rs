@@ -19,7 +19,7 @@ use self::entries::{HistoryEntry, build_key, encode_entry};
 pub(crate) use self::entries::{is_expired, prune_history};
 pub(super) use self::listing::ListEntries;
 pub use self::listing::{HistoryCursor, HistoryPage, RefChange};
-pub(super) use self::objects::FindObjects;
+pub(super) use self::objects::{FindObjects, SearchScope};
 pub(crate) use self::purge::{HORIZON_NAME, Horizon};
 use super::Repositories;
 use crate::NodeContext;
@@ -72,7 +72,7 @@ pub(crate) fn record_history(batch: &mut StateBatch, records: &[Record], context
 impl Repositories {
     /// Returns the responses of the other voters of `group` as they arrive. It omits a voter that fails or becomes
     /// unresponsive.
-    fn call_voters<R: Rpc<Service = Self> + Clone + Sync>(
+    pub(super) fn call_voters<R: Rpc<Service = Self> + Clone + Sync>(
         self: &Arc<Self>,
         group: GroupId,
         request: R,
