@@ -16,6 +16,7 @@ ABSENT_NODES, REBOOTED_NODES = (["far-1"], NODES[:4]) if "--power-loss" in sys.a
 
 
 def test_reboot(cluster: Cluster) -> Verdict:
+    key_file = cluster.directory / "keys" / "token-keys.toml"
     def is_readable() -> bool:
         return cluster.read_main("east-2", REPOSITORY) == (200, oid)
 
@@ -30,7 +31,7 @@ def test_reboot(cluster: Cluster) -> Verdict:
     commands = []
     for node in ABSENT_NODES:
         for options in ([], ["--accept-data-loss"]):
-            if run_admin(cluster, "cluster", "declare-lost", node, *options).returncode == 0:
+            if run_admin(cluster, "cluster", "declare-lost", node, "--token-key-file", key_file, *options).returncode == 0:
                 commands.append(" ".join(["declare-lost", node, *options]))
                 break
     running_count = len(NODES) - len(ABSENT_NODES)

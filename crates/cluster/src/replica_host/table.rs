@@ -48,7 +48,7 @@ pub(crate) struct ReplicaHandle {
     pub caller_cache: OnceLock<Box<dyn Any + Send + Sync>>,
     /// Held while the replica completes an erasure.
     pub erasure_lock: tokio::sync::Mutex<()>,
-    pub(super) confirmation: Arc<Confirmation>,
+    pub(crate) confirmation: Arc<Confirmation>,
     pub(super) queue: SpinningMutex<EventQueue>,
     pub(super) send_queues: Arc<SendQueues>,
     pub(super) view: RwLock<ReplicaView>,

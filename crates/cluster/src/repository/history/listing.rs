@@ -229,20 +229,6 @@ impl Repository {
         self.repositories.replicas.open_voting_replica(&self.handle.id).await.map_err(|_| Error::Moved)?;
         Ok(EntryPage::merge_pages(pages.into_iter().map(|(_, page)| page).collect()))
     }
-
-    /// Returns this replica's value of a ref and those of its last `limit` entries, newest first, without a barrier.
-    pub async fn list_local_history(&self, name: &RefName, limit: usize) -> Result<Vec<ObjectId>> {
-        let request = ListEntries {
-            repository: self.handle.id.clone(),
-            name: name.clone(),
-            end_version: u64::MAX,
-            limit,
-        };
-        let page = request.read_page(&self.repositories, &self.handle).await?;
-        let entries = page.entries.iter().filter(|entry| !page.horizon.is_purged(entry));
-        let current_oid = self.get_local_refs().get_ref(name.as_str()).map(|target| target.oid);
-        Ok(current_oid.into_iter().chain(entries.filter_map(|entry| entry.oid)).collect())
-    }
 }
 
 #[cfg(test)]
