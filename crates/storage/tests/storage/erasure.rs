@@ -201,6 +201,8 @@ fn keeps_a_replaced_file_readable_and_waits_only_if_it_has_a_removed_object() {
     let (pin, file) =
         (store.pin_objects(&roots[..1]).unwrap(), store.find_entry(&roots[0]).unwrap().unwrap().file);
     while store.find_entry(&roots[0]).unwrap().unwrap().file == file {
+        // Any dead bytes of a shared file would count as those of a removed object.
+        storage.erase_dead_bytes(&[REPOSITORY]).unwrap();
         let first_seed = roots.len() as u64;
         assert!(first_seed < 200, "the pack in file={file} is not merged");
         roots
