@@ -10,6 +10,7 @@ mod damage;
 mod damage_trace;
 mod data_files;
 mod entry_list;
+mod file_tails;
 mod garbage;
 mod insert;
 mod overlay;
