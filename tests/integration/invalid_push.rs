@@ -102,7 +102,7 @@ fn rejects_stale_old_oids() {
     for (update, pack) in cases {
         let report = remote.send_raw_push(FAR_1, "", &[update], pack);
         assert!(
-            report.contains(&format!("ng {} ", update.0)) && report.contains("stale"),
+            report.contains(&format!("ng {} ", update.0)) && report.contains("stale ref: cannot lock ref"),
             "{update:?}: {report}"
         );
     }

@@ -22,6 +22,7 @@ mod erasure;
 mod failures;
 mod fetch;
 mod git_differential;
+mod git_limits;
 mod guarantees;
 mod harness;
 mod history;

@@ -15,6 +15,10 @@ use crate::{Error, ObjectKind, ObjectReader, OidSet, PackWriter, Result, hash_ob
 const MAX_PATH_DEPTH: u64 = 256;
 /// The memory of the parsed entries, the new version and the delta of a changed tree.
 const BYTES_PER_TREE_BYTE: usize = 8;
+/// The memory of a changed directory: a node of its map of children, and the record of its new tree.
+const BYTES_PER_DIRECTORY: usize = 1536;
+/// The memory of a changed name in a directory: its slots in the maps of changes and of entries, and its new object.
+const BYTES_PER_NAME: usize = 512;
 
 #[derive(Clone, Debug)]
 pub enum FileChange {
@@ -63,7 +67,7 @@ pub fn build_commit(reader: &ObjectReader<'_>, request: &CommitRequest) -> Resul
         return Err(Error::InvalidRequest("message contains a NUL byte".into()));
     }
     let mut root = PathChanges::default();
-    request.changes.iter().try_for_each(|change| root.insert_change(change))?;
+    request.changes.iter().try_for_each(|change| root.insert_change(reader, change))?;
     let mut parent_tree = None;
     if let Some(parent) = &request.parent {
         check_kind(parent, ObjectKind::Commit, reader.get_entry(parent)?.header.kind)?;
@@ -103,7 +107,7 @@ fn check_signature(role: &str, signature: &Signature) -> Result<()> {
 }
 
 impl<'a> PathChanges<'a> {
-    fn insert_change(&mut self, change: &'a FileChange) -> Result<()> {
+    fn insert_change(&mut self, reader: &ObjectReader<'_>, change: &'a FileChange) -> Result<()> {
         let (FileChange::Write { path, .. } | FileChange::Delete { path }) = change;
         let names = path.split(|byte| *byte == b'/');
         check_limit("max_path_depth", MAX_PATH_DEPTH, names.clone().count() as u64)?;
@@ -113,6 +117,11 @@ impl<'a> PathChanges<'a> {
         let (mut node, mut end) = (self, 0);
         for name in names {
             check_entry_name(name).map_err(|reason| reject_path(path, &reason))?;
+            if !node.children.contains_key(name) {
+                reader.charge_bytes(
+                    BYTES_PER_NAME + if node.children.is_empty() { BYTES_PER_DIRECTORY } else { 0 },
+                )?;
+            }
             node = node.children.entry(name).or_default();
             node.path = &path[..end + name.len()];
             end += name.len() + 1;

@@ -107,7 +107,8 @@ pub trait EntrySource: Send + Sync {
     /// Reports that the stored bytes of `entry` failed their checksum.
     fn report_corruption(&self, entry: &StoredEntry);
 
-    /// Reports a chain of more than [`MAX_TOLERATED_DELTA_DEPTH`] deltas, which the source should shorten.
+    /// Reports a chain of more than [`MAX_TOLERATED_DELTA_DEPTH`] deltas, or one that exceeds the memory budget.
+    /// The source should re-encode it.
     fn report_deep_chain(&self) {}
 
     /// Returns the bulk access that full clones use, if the source has it.

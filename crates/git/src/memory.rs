@@ -24,6 +24,15 @@ const ADMISSION_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_GROWTH_SIZE: u64 = 8 << 10;
 /// An object is in memory with its base, its delta, a compressed copy and its parsed links.
 const BUFFERS_PER_OBJECT: u64 = 6;
+/// A read of a delta then takes at most half of what large tasks may use.
+const DELTIFIED_SIZE_DIVISOR: u64 = 16;
+const MAX_DELTIFIED_SIZE: u64 = 32 << 20;
+
+/// Returns the size of the largest object that may become a delta or a base. Each read of a delta holds both in memory,
+/// whereas a whole blob is streamed.
+pub fn compute_max_deltified_size(memory_budget: u64) -> u64 {
+    (memory_budget / DELTIFIED_SIZE_DIVISOR).min(MAX_DELTIFIED_SIZE)
+}
 
 /// What a task does when the budget cannot cover it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -173,6 +182,10 @@ impl Reservation {
     /// Charges the buffers for an object of `size` bytes, unless the task has had a larger one.
     pub(crate) fn charge_object(&self, size: u64) -> Result<()> {
         self.charge_bytes(self.object_buffers.record_size((BUFFERS_PER_OBJECT * size) as usize))
+    }
+
+    pub(crate) fn get_max_deltified_size(&self) -> u64 {
+        compute_max_deltified_size(self.budget.capacity)
     }
 
     /// Counts this task as a large one, because a slow client may hold it. Does not wait.

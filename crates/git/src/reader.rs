@@ -71,6 +71,11 @@ impl<'a> ObjectReader<'a> {
         self.reservation.map_or(Ok(()), |reservation| reservation.charge_object(size))
     }
 
+    /// Returns the size of the largest object that a generated pack may use for a new delta.
+    pub(crate) fn get_max_deltified_size(&self) -> u64 {
+        self.reservation.map_or(u64::MAX, Reservation::get_max_deltified_size).min(MAX_BUFFERED_OBJECT_SIZE)
+    }
+
     pub fn get_object_format(&self) -> ObjectFormat {
         self.source.get_object_format()
     }
@@ -243,11 +248,30 @@ impl<'a> ObjectReader<'a> {
                 Ok(Some(cached)) => return Ok(cached),
                 Ok(None) => {}
                 Err(Error::Io(error)) if error.kind() == STALE_ENTRY_ERROR_KIND => {}
+                // The delta was stored under a larger memory budget, or without regard to it.
+                Err(error @ Error::LimitExceeded { .. })
+                    if entry.header.delta.is_some() && self.is_oversized(&entry)? =>
+                {
+                    self.source.report_deep_chain();
+                    return Err(error);
+                }
                 Err(error) => return Err(error),
             }
             entry = self.get_entry(&entry.oid)?;
         }
         Err(Error::MissingObject { oid: entry.oid })
+    }
+
+    /// Returns whether `entry` or an object of its chain is too large to be a delta or a base.
+    fn is_oversized(&self, entry: &StoredEntry) -> Result<bool> {
+        let max_size = self.reservation.map_or(u64::MAX, Reservation::get_max_deltified_size);
+        let mut entry = *entry;
+        for _ in 0..MAX_TOLERATED_DELTA_DEPTH {
+            let Some(delta) = entry.header.delta.filter(|_| entry.header.size <= max_size) else { break };
+            let Some(base) = self.source.find_base_for_entry(&entry, &delta.base)? else { break };
+            entry = base;
+        }
+        Ok(entry.header.size > max_size)
     }
 
     /// Returns `None` if a delta base is not stored.

@@ -11,6 +11,7 @@ use http::{HeaderMap, StatusCode};
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use refquorum_config::Limits;
+use refquorum_git::upload_pack::WantMeter;
 use refquorum_git::{MemoryBudget, Reservation, ShortagePolicy};
 use refquorum_transport::Body;
 
@@ -19,7 +20,7 @@ use crate::error::{Error, Result};
 /// A decompression step ends once it has this much output, so that other tasks can run.
 const DECODED_CHUNK_SIZE: usize = 32 << 10;
 /// A body up to this size that arrives in one piece stays in the buffer of its connection.
-const MAX_UNBUDGETED_SIZE: usize = 4096;
+const MAX_UNBUDGETED_SIZE: u64 = 4096;
 /// A body is in memory together with its parsed form.
 const MEMORY_PER_BODY_BYTE: usize = 4;
 
@@ -130,8 +131,14 @@ impl RequestBody {
         Ok(Some(output.into()))
     }
 
-    /// Reads the whole body, which may have at most `max_size` bytes after decompression.
-    pub async fn read_to_end(&mut self, budget: &Arc<MemoryBudget>, max_size: u64) -> Result<Bytes> {
+    /// Reads the whole body, which may have at most `max_size` bytes after decompression, beside `want` lines of
+    /// `max_want_size` bytes.
+    pub async fn read_to_end(
+        &mut self,
+        budget: &Arc<MemoryBudget>,
+        max_size: u64,
+        max_want_size: u64,
+    ) -> Result<Bytes> {
         if self.is_finished() {
             return Ok(Bytes::new());
         }
@@ -139,14 +146,21 @@ impl RequestBody {
             true => Err(Error::from_size_limit("max_request_size", max_size)),
             false => Ok(()),
         };
-        check_size(self.body.size_hint().lower())?;
-        let mut buffer = None::<Buffer>;
+        check_size(self.body.size_hint().lower().saturating_sub(max_want_size))?;
+        let (mut buffer, mut want_meter) = (None::<Buffer>, WantMeter::default());
         while let Some(chunk) = self.read_chunk().await? {
-            check_size((buffer.as_ref().map_or(0, |buffer| buffer.as_ref().len()) + chunk.len()) as u64)?;
-            if buffer.is_none() && self.is_finished() && chunk.len() <= MAX_UNBUDGETED_SIZE {
+            if buffer.is_none()
+                && self.is_finished()
+                && chunk.len() as u64 <= max_size.min(MAX_UNBUDGETED_SIZE)
+            {
                 return Ok(chunk);
             }
-            buffer.get_or_insert_with(|| Buffer::new(budget)).append_bytes(&chunk)?;
+            let buffer = buffer.get_or_insert_with(|| Buffer::new(budget));
+            check_size(((buffer.as_ref().len() + chunk.len()) as u64).saturating_sub(max_want_size))?;
+            buffer.append_bytes(&chunk)?;
+            if max_want_size > 0 {
+                check_size(buffer.as_ref().len() as u64 - want_meter.measure_wants(buffer.as_ref()))?;
+            }
         }
         Ok(buffer.map(Bytes::from_owner).unwrap_or_default())
     }
@@ -226,7 +240,7 @@ mod tests {
         let body = box_body(StreamBody::new(futures_util::stream::iter(frames)));
         let mut body = RequestBody::new(body, &headers, &Limits::default());
         body.select_encoding(&headers).unwrap();
-        let result = body.read_to_end(budget, MAX_SIZE as u64).await;
+        let result = body.read_to_end(budget, MAX_SIZE as u64, 0).await;
         result.map_err(|error| error.classify_error().0.as_u16())
     }
 

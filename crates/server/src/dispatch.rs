@@ -107,7 +107,12 @@ async fn serve_route(
     if let (Route::Push(_), Some(name)) = (route, &name) {
         return Box::pin(push::serve_push(&call, name, body, origin)).await;
     }
-    let result = body.read_to_end(&server.budgets.request_memory, server.get_limits().max_request_size).await;
+    // A clone sends a `want` line for each ref, which is shorter than what the ref counts towards `max_refs_size`.
+    let is_fetch = matches!(route, Route::Repository(_, RepositoryRoute::UploadPack));
+    let (limits, budget) = (server.get_limits(), &server.budgets.request_memory);
+    let result = body
+        .read_to_end(budget, limits.max_request_size, if is_fetch { limits.max_refs_size } else { 0 })
+        .await;
     call.body = match (result, route) {
         (Err(error), Route::Repository(_, RepositoryRoute::UploadPack))
             if error.classify_error().0 == StatusCode::PAYLOAD_TOO_LARGE =>

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use refquorum_git::compute_max_deltified_size;
 use refquorum_git::packed::PackSize;
 
 use crate::Corruption;
@@ -24,6 +25,8 @@ pub struct PackingOptions {
     pub max_size: PackSize,
     /// Otherwise they are packed after this time.
     pub delay: Duration,
+    /// A larger object is neither a delta nor a base in a pack.
+    pub max_deltified_size: u64,
 }
 
 impl Default for PackingOptions {
@@ -32,6 +35,7 @@ impl Default for PackingOptions {
             min_size: PackSize { object_count: 4096, byte_count: 32 * MIB },
             max_size: PackSize { object_count: 1 << 19, byte_count: 512 * MIB },
             delay: Duration::from_mins(10),
+            max_deltified_size: compute_max_deltified_size(u64::MAX),
         }
     }
 }

@@ -44,6 +44,7 @@ pub(crate) fn build_storage_options(config: &NodeConfig) -> StorageOptions {
             min_size: PackSize { object_count: packing.min_object_count, ..defaults.min_size },
             max_size: PackSize { object_count: packing.max_object_count, ..defaults.max_size },
             delay: packing.delay,
+            max_deltified_size: refquorum_git::compute_max_deltified_size(config.limits.memory_budget),
         },
         ..StorageOptions::new(&config.data_directory)
     }

@@ -1,7 +1,6 @@
 //! Keeps base packs, so that a depth-1 clone copies one and generates only the rest. See `journal/clone-prefixes.md`.
 //!
-//! A request uses a base pack only if its commit reaches the pack's tip. It may then receive earlier versions of
-//! its files, but never an object of a deleted or force-pushed branch.
+//! A request uses a base pack only if its commit has exactly the tree of the pack, so it receives no other object.
 
 use std::cmp::Reverse;
 use std::io::Write;
@@ -13,16 +12,16 @@ use parking_lot::{Condvar, Mutex};
 use quick_cache::sync::Cache;
 use refquorum_types::ObjectId;
 
-use super::base_pack::{BasePack, GROWTH_DIVISOR};
+use super::base_pack::BasePack;
 use super::writer::{EntryFormat, PackOutput, WAITING_KEEPALIVE_INTERVAL, write_entries};
-use super::{CommitGraph, Filter, PackOptions, PackSpecification, list_objects};
+use super::{Filter, PackOptions, PackSpecification, list_objects};
 use crate::{CacheKey, ObjectKind, ObjectReader, Result, SpaceCheck};
 
 const MAX_PACK_COUNT: usize = 128;
 const MAX_PACKS_PER_REPOSITORY: usize = 4;
 /// Further repositories are cloned without a base pack meanwhile.
 const MAX_BUILD_COUNT: usize = 2;
-const UNSUITABLE_TIP_COUNT: usize = 4096;
+const UNSUITABLE_TREE_COUNT: usize = 4096;
 
 #[derive(Clone, Debug)]
 pub struct BasePackOptions {
@@ -43,22 +42,22 @@ struct CachedPack {
 #[derive(Default)]
 struct State {
     packs: Vec<CachedPack>,
-    building_keys: Vec<CacheKey>,
+    building_keys: Vec<(CacheKey, ObjectId)>,
 }
 
 pub(crate) struct BasePackCache {
     options: BasePackOptions,
     state: Mutex<State>,
     build_end: Condvar,
-    /// Tips whose tree is too small or too large for a base pack.
-    unsuitable_tips: Cache<(CacheKey, ObjectId), ()>,
+    /// Trees that are too small or too large for a base pack.
+    unsuitable_trees: Cache<(CacheKey, ObjectId), ()>,
 }
 
 struct BuildGuard<'a>(&'a BasePackCache, CacheKey);
 
 impl Drop for BuildGuard<'_> {
     fn drop(&mut self) {
-        self.0.state.lock().building_keys.retain(|key| *key != self.1);
+        self.0.state.lock().building_keys.retain(|(key, _)| *key != self.1);
         self.0.build_end.notify_all();
     }
 }
@@ -66,7 +65,7 @@ impl Drop for BuildGuard<'_> {
 impl BasePackCache {
     pub(crate) fn new(options: BasePackOptions) -> Self {
         let (state, build_end) = Default::default();
-        Self { options, state, build_end, unsuitable_tips: Cache::new(UNSUITABLE_TIP_COUNT) }
+        Self { options, state, build_end, unsuitable_trees: Cache::new(UNSUITABLE_TREE_COUNT) }
     }
 
     /// Closes the removed files outside the lock, because freeing their blocks takes time.
@@ -84,7 +83,7 @@ impl BasePackCache {
         self.state.lock().packs.iter().map(|cached| cached.pack.file_size).sum()
     }
 
-    fn insert_pack(&self, key: CacheKey, pack: Arc<BasePack>, replaced_tip: Option<ObjectId>) {
+    fn insert_pack(&self, key: CacheKey, pack: Arc<BasePack>) {
         let mut removed = Vec::new();
         let packs = &mut self.state.lock().packs;
         packs.push(CachedPack { key, pack, used_at: Instant::now() });
@@ -95,8 +94,7 @@ impl BasePackCache {
             let is_removed = pack.is_damaged()
                 || total_count == MAX_PACK_COUNT
                 || total_size + pack.file_size > self.options.capacity_bytes
-                || is_sibling
-                    && (repository_count == MAX_PACKS_PER_REPOSITORY || Some(pack.tip) == replaced_tip);
+                || is_sibling && repository_count == MAX_PACKS_PER_REPOSITORY;
             if !is_removed {
                 total_size += pack.file_size;
                 total_count += 1;
@@ -104,34 +102,6 @@ impl BasePackCache {
             }
             is_removed
         }));
-    }
-
-    /// Returns the intact packs of a repository, largest first.
-    fn list_packs(state: &State, key: CacheKey) -> Vec<Arc<BasePack>> {
-        let cached = state.packs.iter().filter(|cached| cached.key == key && !cached.pack.is_damaged());
-        let mut packs: Vec<_> = cached.map(|cached| cached.pack.clone()).collect();
-        packs.sort_by_key(|pack| Reverse(pack.object_count));
-        packs
-    }
-
-    /// Returns the largest of `packs` that `tip` reaches.
-    fn select_pack(
-        &self,
-        reader: &ObjectReader<'_>,
-        packs: &[Arc<BasePack>],
-        tip: ObjectId,
-        output: &mut PackOutput<'_>,
-    ) -> Result<Option<Arc<BasePack>>> {
-        for pack in packs {
-            if is_near_ancestor(reader, pack.tip, tip, pack.object_count / GROWTH_DIVISOR, output)? {
-                let packs = &mut self.state.lock().packs;
-                if let Some(cached) = packs.iter_mut().find(|cached| Arc::ptr_eq(&cached.pack, pack)) {
-                    cached.used_at = Instant::now();
-                }
-                return Ok(Some(pack.clone()));
-            }
-        }
-        Ok(None)
     }
 
     /// Returns a base pack for `specification` if it is a full clone, and builds one if necessary.
@@ -147,39 +117,37 @@ impl BasePackCache {
             [tip] if is_whole && wants.contains(&(tip, ObjectKind::Commit)) => tip,
             _ => return Ok(None),
         };
-        let key = reader.cache_key;
+        let (key, tree) = (reader.cache_key, reader.load_commit(&tip, |commit| commit.tree)?);
         loop {
-            let packs = Self::list_packs(&self.state.lock(), key);
-            let outdated = match self.select_pack(reader, &packs, tip, &mut PackOutput::new(None, client))? {
-                Some(pack) if !pack.is_outdated() => return Ok(Some(pack)),
-                selection => selection,
-            };
             let mut state = self.state.lock();
-            if self.unsuitable_tips.get(&(key, tip)).is_some() {
-                return Ok(outdated);
-            } else if !Self::list_packs(&state, key).iter().map(Arc::as_ptr).eq(packs.iter().map(Arc::as_ptr))
-            {
-                continue;
-            }
-            let is_building = state.building_keys.contains(&key);
-            if is_building && outdated.is_none() {
+            let is_usable = |cached: &&mut CachedPack| {
+                cached.key == key && cached.pack.tree == tree && !cached.pack.is_damaged()
+            };
+            if let Some(cached) = state.packs.iter_mut().find(is_usable) {
+                cached.used_at = Instant::now();
+                return Ok(Some(cached.pack.clone()));
+            } else if self.unsuitable_trees.get(&(key, tree)).is_some() {
+                return Ok(None);
+            } else if state.building_keys.contains(&(key, tree)) {
                 let result = self.build_end.wait_for(&mut state, WAITING_KEEPALIVE_INTERVAL);
                 drop(state);
                 if result.timed_out() {
                     client.flush()?;
                 }
-            } else if is_building || state.building_keys.len() == MAX_BUILD_COUNT {
-                return Ok(outdated);
+            } else if state.building_keys.len() == MAX_BUILD_COUNT
+                || state.building_keys.iter().any(|(other_key, _)| *other_key == key)
+            {
+                return Ok(None);
             } else {
-                state.building_keys.push(key);
+                state.building_keys.push((key, tree));
                 drop(state);
                 let _guard = BuildGuard(self, key);
-                let Some(pack) = self.build_pack(reader, tip, client)?.map(Arc::new) else {
-                    self.unsuitable_tips.insert((key, tip), ());
-                    return Ok(outdated);
-                };
-                self.insert_pack(key, pack.clone(), outdated.map(|pack| pack.tip));
-                return Ok(Some(pack));
+                let pack = self.build_pack(reader, tree, client)?.map(Arc::new);
+                match &pack {
+                    Some(pack) => self.insert_pack(key, pack.clone()),
+                    None => self.unsuitable_trees.insert((key, tree), ()),
+                }
+                return Ok(pack);
             }
         }
     }
@@ -187,10 +155,10 @@ impl BasePackCache {
     fn build_pack(
         &self,
         reader: &ObjectReader<'_>,
-        tip: ObjectId,
+        tree: ObjectId,
         client: &mut dyn Write,
     ) -> Result<Option<BasePack>> {
-        let wants = vec![(reader.load_commit(&tip, |commit| commit.tree)?, ObjectKind::Tree)];
+        let wants = vec![(tree, ObjectKind::Tree)];
         let (specification, mut output) =
             (PackSpecification { wants, ..Default::default() }, PackOutput::new(None, client));
         let list = list_objects(reader, &specification, None, &mut || output.keep_alive())?;
@@ -201,29 +169,6 @@ impl BasePackCache {
         if oids.len() < self.options.min_object_count {
             return Ok(None);
         }
-        BasePack::build_pack(tip, oids, write_content, &self.options, client)
+        BasePack::build_pack(tree, oids, write_content, &self.options, client)
     }
-}
-
-/// Returns whether a breadth-first walk from `tip` finds `ancestor` within `max_count` further commits.
-fn is_near_ancestor(
-    reader: &ObjectReader<'_>,
-    ancestor: ObjectId,
-    tip: ObjectId,
-    max_count: usize,
-    output: &mut PackOutput<'_>,
-) -> Result<bool> {
-    let mut graph = CommitGraph::new(reader, &[]);
-    // The graph numbers the commits in the order of their discovery.
-    let (mut index, mut last_index) = (0, graph.add_nodes(&[tip])[0]);
-    while index <= last_index.min(max_count as u32) {
-        let node = graph.load_node(index)?;
-        if node.oid == ancestor {
-            return Ok(true);
-        }
-        last_index = node.parents.iter().copied().fold(last_index, u32::max);
-        index += 1;
-        output.keep_alive()?;
-    }
-    Ok(false)
 }

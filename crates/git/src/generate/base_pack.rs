@@ -17,8 +17,6 @@ use crate::Result;
 
 const ENTRY_BLOCK_SIZE: usize = 256 << 10;
 const OIDS_PER_BLOCK: usize = 128;
-/// A pack is replaced once a clone needs this fraction of its object count in addition.
-pub(super) const GROWTH_DIVISOR: usize = 16;
 
 struct Block {
     offset: u64,
@@ -27,15 +25,14 @@ struct Block {
 }
 
 pub(super) struct BasePack {
-    pub(super) tip: ObjectId,
-    pub(super) object_count: usize,
+    pub(super) tree: ObjectId,
+    object_count: usize,
     pub(super) file_size: u64,
     file: File,
     entry_blocks: Vec<Block>,
     /// Each block with its first oid.
     oid_blocks: Vec<(ObjectId, Block)>,
     is_damaged: AtomicBool,
-    is_outdated: AtomicBool,
 }
 
 /// Divides its input into the blocks of a file.
@@ -104,9 +101,9 @@ impl Write for BlockWriter<'_> {
 }
 
 impl BasePack {
-    /// Writes `oids`, the closure of the tree of `tip`. Returns `None` if it exceeds `capacity_bytes` or cannot be written.
+    /// Writes `oids`, the closure of `tree`. Returns `None` if it exceeds `capacity_bytes` or cannot be written.
     pub(super) fn build_pack(
-        tip: ObjectId,
+        tree: ObjectId,
         oids: Vec<&ObjectId>,
         write_entries: impl FnOnce(&mut PackOutput<'_>) -> Result<()>,
         options: &BasePackOptions,
@@ -123,25 +120,7 @@ impl BasePack {
         };
         let BlockWriter { file, file_size, entry_blocks, .. } = writer;
         let is_damaged = AtomicBool::new(false);
-        Ok(Some(Self {
-            tip,
-            object_count,
-            file_size,
-            file,
-            entry_blocks,
-            oid_blocks,
-            is_damaged,
-            is_outdated: AtomicBool::new(false),
-        }))
-    }
-
-    /// Records the number of objects that the latest clone needed beside this pack.
-    pub(super) fn record_increment(&self, object_count: usize) {
-        self.is_outdated.store(object_count > self.object_count / GROWTH_DIVISOR, Ordering::Relaxed);
-    }
-
-    pub(super) fn is_outdated(&self) -> bool {
-        self.is_outdated.load(Ordering::Relaxed)
+        Ok(Some(Self { tree, object_count, file_size, file, entry_blocks, oid_blocks, is_damaged }))
     }
 
     /// Returns whether a read has failed. That request fails, and later ones build a new pack.
@@ -152,7 +131,8 @@ impl BasePack {
     fn read_block(&self, block: &Block, buffer: &mut Vec<u8>) -> io::Result<()> {
         buffer.resize(block.length, 0);
         let result = self.file.read_exact_at(buffer, block.offset).and_then(|()| {
-            let describe = || format!("the base pack of {} fails its checksum at {}", self.tip, block.offset);
+            let describe =
+                || format!("the base pack of {} fails its checksum at {}", self.tree, block.offset);
             (xxh3_64(buffer) == block.checksum).then_some(()).ok_or_else(|| io::Error::other(describe()))
         });
         result.inspect_err(|_| self.is_damaged.store(true, Ordering::Relaxed))

@@ -9,7 +9,7 @@ use crate::cache::HeapSize;
 use crate::delta::create_delta;
 use crate::reader::encode_whole_object;
 use crate::zlib::deflate_bytes;
-use crate::{Delta, EntryHeader, MAX_BUFFERED_OBJECT_SIZE, ObjectReader, Result, StoredEntry};
+use crate::{Delta, EntryHeader, ObjectReader, Result, StoredEntry};
 
 /// A larger stored entry is streamed from the store for every pack.
 const MAX_CACHED_STREAM_SIZE: u64 = 256 << 10;
@@ -92,22 +92,25 @@ pub(super) fn load_whole_entry(reader: &ObjectReader<'_>, oid: &ObjectId) -> Res
     )
 }
 
-/// Returns a delta from `base` to `oid`, unless it exceeds half the size of the object.
+/// Returns a delta from `base` to `oid`, unless it exceeds half the size of the object, or an object is too large.
 pub(super) fn load_new_delta(
     reader: &ObjectReader<'_>,
     oid: &ObjectId,
+    size: u64,
     base: &ObjectId,
     level: Compression,
 ) -> Result<Option<Arc<LoadedEntry>>> {
     let has_same_base = |entry: &LoadedEntry| entry.header.delta.is_some_and(|delta| delta.base == *base);
+    let max_size = reader.get_max_deltified_size();
+    if size > max_size {
+        return Ok(None);
+    }
     let entry = load_variant(reader, oid, EntryVariant::NewDelta, has_same_base, || {
         let object = reader.load_object(oid)?;
         let base_data = match reader.find_cached_object(base) {
             Some(cached) => cached.object.data,
             None => match reader.get_entry(base)? {
-                entry if entry.header.size <= MAX_BUFFERED_OBJECT_SIZE => {
-                    reader.resolve_entry(&entry)?.object.data
-                }
+                entry if entry.header.size <= max_size => reader.resolve_entry(&entry)?.object.data,
                 _ => Default::default(),
             },
         };

@@ -116,7 +116,6 @@ fn generate_pack(
         (&specification.options, PackOutput::new(Some(reader.get_object_format()), output));
     if let Some(base_pack) = base_pack.transpose()?.flatten() {
         let list = list_objects(reader, specification, Some(&*base_pack), &mut || output.keep_alive())?;
-        base_pack.record_increment(list.objects.len());
         return write_listed_pack(reader, &list, options, output);
     }
     if let Some((prefix, rest)) = HistoryPrefix::select_prefix(reader, specification, &mut output)? {

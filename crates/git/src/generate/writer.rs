@@ -15,7 +15,7 @@ use crate::memory::PeakSize;
 use crate::object::Hasher;
 use crate::pack::{EntryType, encode_entry_header};
 use crate::zlib::CHUNK_SIZE;
-use crate::{Delta, EntryHeader, MAX_BUFFERED_OBJECT_SIZE, ObjectKind, ObjectReader, Result};
+use crate::{Delta, EntryHeader, ObjectKind, ObjectReader, Result};
 
 pub(super) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// A request that waits for the work of another one sends its keepalives at this interval. The first marks it as
@@ -235,14 +235,14 @@ impl EntryWriter<'_, '_> {
         let is_delta_candidate = header.delta.is_some()
             || (!is_early_base
                 && self.format == EntryFormat::Git
-                && header.compressed_size >= MIN_DELTA_CANDIDATE_SIZE
-                && header.size <= MAX_BUFFERED_OBJECT_SIZE);
+                && header.compressed_size >= MIN_DELTA_CANDIDATE_SIZE);
         if let Some(previous) = object.previous.filter(|_| is_delta_candidate)
             && let previous_index = self.list.indexes.get(&previous).map(|index| *index as usize)
             && let Some(base) = self.find_usable_base(&previous, previous_index, header.kind)?
             && let base = self.find_stored_depth(&previous, base)?
             && base.depth < MAX_NEW_DELTA_DEPTH
-            && let Some(entry) = load_new_delta(&self.reader, &object.oid, &previous, Compression::DEFAULT)?
+            && let Some(entry) =
+                load_new_delta(&self.reader, &object.oid, header.size, &previous, Compression::DEFAULT)?
         {
             return self.write_entry(index, &entry, Some(base));
         }

@@ -8,4 +8,4 @@ mod writer;
 pub use history::{EntryRange, PackRanges, PackedHistory, Segment};
 pub use plan::{PackPlan, PackSize, UnpackedCommits};
 pub use sample::{SampleSpacing, SampledCommit};
-pub use writer::{MAX_DELTIFIED_SIZE, WrittenPack, write_planned_pack};
+pub use writer::{WrittenPack, write_planned_pack};

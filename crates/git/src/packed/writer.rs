@@ -12,8 +12,6 @@ use crate::pack::{EntryType, encode_entry_header, encode_pack_header};
 use crate::zlib::CHUNK_SIZE;
 use crate::{Delta, EntryHeader, Error, MAX_DELTA_DEPTH, ObjectKind, ObjectReader, Result, StoredEntry};
 
-/// The largest object that becomes a delta or a base. A read of a delta holds both in memory.
-pub const MAX_DELTIFIED_SIZE: u64 = 32 << 20;
 /// A smaller object gains nothing from a delta.
 const MIN_DELTIFIED_SIZE: u64 = 64;
 /// A cold push or path lookup reads the chain of each tree on its path.
@@ -42,6 +40,7 @@ struct Base {
 struct Writer<'a> {
     reader: ObjectReader<'a>,
     find_older_header: FindOlderHeader<'a>,
+    max_deltified_size: u64,
     plan: PackPlan,
     /// The start of the entry of each planned object, or 0 until it is written.
     starts: Vec<u64>,
@@ -52,10 +51,12 @@ struct Writer<'a> {
 }
 
 /// The pack has no short delta, and no chain that is deeper than [`MAX_DELTA_DEPTH`] by the depths of its bases.
+/// No object above `max_deltified_size` is a delta or a base.
 pub fn write_planned_pack(
     reader: &ObjectReader<'_>,
     plan: PackPlan,
     find_older_header: FindOlderHeader<'_>,
+    max_deltified_size: u64,
     output: &mut dyn Write,
 ) -> Result<WrittenPack> {
     let object_count = plan.objects.len();
@@ -63,6 +64,7 @@ pub fn write_planned_pack(
     let mut writer = Writer {
         reader: *reader,
         find_older_header,
+        max_deltified_size,
         plan,
         starts: vec![0; object_count],
         compressor: Compress::new(Compression::default(), true),
@@ -107,18 +109,19 @@ impl Writer<'_> {
         let (stored, similar_oid) = (self.plan.objects[index].entry, self.plan.objects[index].similar_oid);
         let header = stored.header;
         let mut base = header.delta.map_or(Ok(None), |delta| self.find_base(delta.base))?;
+        base = base.filter(|base| base.header.size.max(header.size) <= self.max_deltified_size);
         if base.is_some_and(|base| base.header.get_depth() < get_max_depth(header.kind))
             && !header.is_short_delta()
         {
             return self.copy_entry(index, &stored, base);
         }
-        if !(MIN_DELTIFIED_SIZE..=MAX_DELTIFIED_SIZE).contains(&header.size) {
+        if !(MIN_DELTIFIED_SIZE..=self.max_deltified_size).contains(&header.size) {
             base = None;
         } else if let (None, Some(similar_oid)) = (base, similar_oid) {
             base = self.find_base(similar_oid)?.filter(|base| base.header.kind == header.kind);
         }
         let base = base.map_or(Ok(None), |base| self.limit_depth(base))?;
-        if let Some(base) = base.filter(|base| base.header.size <= MAX_DELTIFIED_SIZE)
+        if let Some(base) = base.filter(|base| base.header.size <= self.max_deltified_size)
             && self.write_new_delta(index, &stored, base)?
         {
             return Ok(());

@@ -14,7 +14,7 @@ pub use refs::{
     ListRefsRequest, RefSelection, RefSnapshot, encode_peeled_ref, encode_v0_advertisement,
     encode_v0_advertisement_start, encode_v0_ref, encode_v2_advertisement,
 };
-pub use request::{Request, parse_request};
+pub use request::{Request, WantMeter, parse_request};
 pub use response::FetchResponse;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -56,6 +56,28 @@ fn read_line<'a>(input: &mut &'a [u8]) -> Result<Option<&'a [u8]>> {
     }
 }
 
+/// Measures the `want` lines of a body while it arrives.
+#[derive(Default)]
+pub struct WantMeter {
+    offset: usize,
+    want_size: u64,
+}
+
+impl WantMeter {
+    /// Returns the total size of the `want` packets in `body`, which extends that of the previous call.
+    pub fn measure_wants(&mut self, body: &[u8]) -> u64 {
+        let mut input = &body[self.offset..];
+        while let Ok(Some(packet)) = decode_packet(&mut input) {
+            let end = body.len() - input.len();
+            if matches!(packet, Packet::Data(data) if data.starts_with(b"want ")) {
+                self.want_size += (end - self.offset) as u64;
+            }
+            self.offset = end;
+        }
+        self.want_size
+    }
+}
+
 /// Parses a complete, decompressed request body.
 pub fn parse_request(version: ProtocolVersion, format: ObjectFormat, body: &[u8]) -> Result<Request> {
     match version {
@@ -103,7 +125,7 @@ fn parse_v2_command(format: ObjectFormat, mut input: &[u8]) -> Result<Request> {
         match read_packet(&mut input)? {
             Packet::Data(data) => match trim_line(data).strip_prefix(b"command=") {
                 Some(name) => command = Some(name),
-                None => check_format_capability(format, trim_line(data))?,
+                None => check_v2_capability(format, trim_line(data))?,
             },
             packet => break packet == Packet::Delimiter,
         }
@@ -113,6 +135,14 @@ fn parse_v2_command(format: ObjectFormat, mut input: &[u8]) -> Result<Request> {
         b"ls-refs" => parse_list_refs(arguments).map(Request::ListRefs),
         b"fetch" => parse_v2_fetch(format, arguments).map(Request::Fetch),
         name => Err(Error::InvalidRequest(format!("unknown command {}", quote_bytes(name)))),
+    }
+}
+
+/// As in Git, a client may send only the capabilities that the server has advertised.
+fn check_v2_capability(format: ObjectFormat, line: &[u8]) -> Result<()> {
+    match line.split(|byte| *byte == b'=').next() {
+        Some(b"agent" | b"object-format" | b"server-option") => check_format_capability(format, line),
+        _ => Err(Error::InvalidRequest(format!("unknown capability {}", quote_bytes(line)))),
     }
 }
 

@@ -307,6 +307,7 @@ fn answers_protocol_edge_cases() {
             format!("ACK {old}\n0000$"),
         ),
         (v2, format!("command=fetch|0001|want {tip}|have {tip}|done|0000"), "packfile\n0025\x01PACK".into()),
+        (v2, "command=ls-refs|other=1|0001|0000".into(), "unknown capability \"other=1\"".into()),
         (v2, format!("command=fetch|0001|want {tip}|deepen-not none|0000"), "ERR unknown ref".into()),
         (
             v2,

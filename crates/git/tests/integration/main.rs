@@ -6,6 +6,7 @@ mod fetch;
 mod fuzz;
 mod ingest;
 mod inventory;
+mod memory_budget;
 mod peer;
 mod push;
 mod reader;

@@ -11,7 +11,10 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use refquorum_git::object::{FileMode, Signature, TreeEntry, encode_commit, encode_tree};
-use refquorum_git::{EntrySource, ObjectKind};
+use refquorum_git::{
+    CacheKey, EntrySource, MemoryBudget, ObjectCache, ObjectKind, ObjectReader, ShortagePolicy,
+    compute_max_deltified_size,
+};
 use refquorum_storage::{Corruption, ObjectStore, OpenError, Storage};
 use refquorum_types::{GroupId, ObjectFormat, ObjectId, RefName, RepositoryId, RepositoryKey};
 
@@ -265,6 +268,37 @@ fn deltifies_the_versions_of_a_path() {
             "size={size}, stored_bytes={stored_bytes}"
         );
         assert_eq!(check_segments(&store), [tip]);
+    }
+}
+
+#[test]
+fn stores_versions_whole_if_their_delta_exceeds_the_memory_budget() {
+    const BUDGET_SIZE: u64 = 4 << 20;
+    let contents = || (0..4).map(|version| generate_bytes(1, (1 << 20) + version));
+    let stream_versions = |store: &ObjectStore| {
+        let reservation = MemoryBudget::new(BUDGET_SIZE).create_reservation(ShortagePolicy::Fail);
+        let cache = ObjectCache::new(1 << 10);
+        let reader = ObjectReader::new(store, &cache, CacheKey(0)).with_reservation(&reservation);
+        contents().try_for_each(|content| reader.stream_object(&hash_blob(&content), &mut std::io::sink()))
+    };
+    for is_packed_earlier in [false, true] {
+        let mut fixture = Fixture::with_small_packs();
+        if is_packed_earlier {
+            pack_versions(&fixture.open_storage().open_objects(&REPOSITORY), contents());
+        }
+        fixture.options.packing.max_deltified_size = compute_max_deltified_size(BUDGET_SIZE);
+        let storage = fixture.open_storage();
+        let store = storage.open_objects(&REPOSITORY);
+        if is_packed_earlier {
+            stream_versions(&store).unwrap_err();
+            assert_eq!(storage.take_reencoding_request(), Some(REPOSITORY));
+            assert_eq!(store.reencode_deltas().unwrap(), 3);
+        } else {
+            pack_versions(&store, contents());
+        }
+        assert!(!check_segments(&store).is_empty());
+        stream_versions(&store).unwrap();
+        fixture.assert_healthy();
     }
 }
 

@@ -10,7 +10,7 @@ use crate::generate::entries::{LoadedEntry, load_new_delta, load_whole_entry};
 use crate::generate::writer::{MAX_NEW_DELTA_DEPTH, MIN_DELTA_CANDIDATE_SIZE, PackOutput};
 use crate::object::TreeDiff;
 use crate::pack::EntryType;
-use crate::{MAX_BUFFERED_OBJECT_SIZE, ObjectKind, Result};
+use crate::{ObjectKind, Result};
 
 /// A whole entry can become a delta against a similar row of at most this stored depth. A deeper chain comes
 /// from Git's own delta search, which chose to keep the entry whole.
@@ -77,6 +77,7 @@ impl<'a> RowWriter<'a, '_> {
             && let Some(entry) = load_new_delta(
                 &self.inventory.reader,
                 &stored.oid,
+                stored.size.into(),
                 &self.get_row(base).oid,
                 Compression::BEST_SPEED,
             )?
@@ -112,7 +113,6 @@ impl<'a> RowWriter<'a, '_> {
             self.compare_trees(similar, stored)?;
         }
         let is_candidate = u64::from(stored.compressed_size) >= MIN_DELTA_CANDIDATE_SIZE
-            && u64::from(stored.size) <= MAX_BUFFERED_OBJECT_SIZE
             && stored.size.abs_diff(similar.size) <= stored.size / SIZE_DIFFERENCE_DIVISOR;
         Ok(is_candidate.then_some(similar_row))
     }

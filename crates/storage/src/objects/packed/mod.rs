@@ -3,6 +3,7 @@
 mod collector;
 mod copy;
 mod marks;
+mod oversized_deltas;
 mod packing;
 mod repair;
 mod source;

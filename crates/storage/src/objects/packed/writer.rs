@@ -98,9 +98,11 @@ impl<'a> ManifestUpdate<'a> {
             let Some(found) = packs.find_oldest_entry(oid, older_count)? else { return Ok(None) };
             Ok(is_retained(&found)?.then_some(found.entry.header))
         };
+        let max_size = source.store.engine.options.packing.max_deltified_size;
         let (data, (written, checksums)) = self.write_file(|output| {
             let mut output = ChecksumWriter::new(output);
-            let written = write_planned_pack(&source.get_reader(), plan, &find_older_header, &mut output);
+            let written =
+                write_planned_pack(&source.get_reader(), plan, &find_older_header, max_size, &mut output);
             Ok((written.map_err(convert_git_error)?, output.finish_checksums()))
         })?;
         let entries = written.plan.iterate_entries().inspect(|_| source.pacer.pace_task());
