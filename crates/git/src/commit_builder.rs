@@ -66,8 +66,9 @@ pub fn build_commit(reader: &ObjectReader<'_>, request: &CommitRequest) -> Resul
     if request.message.contains('\0') {
         return Err(Error::InvalidRequest("message contains a NUL byte".into()));
     }
+    reader.charge_bytes(estimate_path_memory(&request.changes))?;
     let mut root = PathChanges::default();
-    request.changes.iter().try_for_each(|change| root.insert_change(reader, change))?;
+    request.changes.iter().try_for_each(|change| root.insert_change(change))?;
     let mut parent_tree = None;
     if let Some(parent) = &request.parent {
         check_kind(parent, ObjectKind::Commit, reader.get_entry(parent)?.header.kind)?;
@@ -93,6 +94,22 @@ pub fn build_commit(reader: &ObjectReader<'_>, request: &CommitRequest) -> Resul
     Ok(BuiltCommit { oid, tree, pack: builder.pack.finish_pack()?.into() })
 }
 
+/// Returns the memory that the builder needs for the distinct names and directories of `changes`.
+fn estimate_path_memory(changes: &[FileChange]) -> usize {
+    let mut paths: Vec<&[u8]> = changes
+        .iter()
+        .map(|(FileChange::Write { path, .. } | FileChange::Delete { path })| &path[..])
+        .collect();
+    paths.sort_unstable();
+    let count_new_directories = |(path, previous): (&&[u8], &&[u8])| {
+        let common_length = path.iter().zip(*previous).take_while(|(left, right)| left == right).count();
+        path[common_length..].iter().filter(|byte| **byte == b'/').count().min(MAX_PATH_DEPTH as usize)
+    };
+    let directory_count: usize =
+        paths.iter().zip([&&[][..]].into_iter().chain(&paths)).map(count_new_directories).sum();
+    BYTES_PER_NAME * paths.len() + (BYTES_PER_NAME + BYTES_PER_DIRECTORY) * directory_count
+}
+
 fn check_signature(role: &str, signature: &Signature) -> Result<()> {
     let reason = if signature.name.trim().is_empty() {
         "name is empty"
@@ -107,7 +124,7 @@ fn check_signature(role: &str, signature: &Signature) -> Result<()> {
 }
 
 impl<'a> PathChanges<'a> {
-    fn insert_change(&mut self, reader: &ObjectReader<'_>, change: &'a FileChange) -> Result<()> {
+    fn insert_change(&mut self, change: &'a FileChange) -> Result<()> {
         let (FileChange::Write { path, .. } | FileChange::Delete { path }) = change;
         let names = path.split(|byte| *byte == b'/');
         check_limit("max_path_depth", MAX_PATH_DEPTH, names.clone().count() as u64)?;
@@ -117,11 +134,6 @@ impl<'a> PathChanges<'a> {
         let (mut node, mut end) = (self, 0);
         for name in names {
             check_entry_name(name).map_err(|reason| reject_path(path, &reason))?;
-            if !node.children.contains_key(name) {
-                reader.charge_bytes(
-                    BYTES_PER_NAME + if node.children.is_empty() { BYTES_PER_DIRECTORY } else { 0 },
-                )?;
-            }
             node = node.children.entry(name).or_default();
             node.path = &path[..end + name.len()];
             end += name.len() + 1;
