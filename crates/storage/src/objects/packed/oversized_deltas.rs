@@ -31,7 +31,7 @@ impl ObjectStore {
                 .count();
             if delta_count > 0 {
                 let (mut plan, tip) = (PackPlan::default(), update.manifest.packs[pack_index].tip);
-                entries().for_each(|entry| _ = plan.add_entry(entry));
+                entries().for_each(|entry| plan.add_entry(entry));
                 update.replace_packs(pack_index..pack_index + 1, plan, tip)?;
                 update.commit_update()?;
                 total_count += delta_count;
