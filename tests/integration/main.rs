@@ -25,6 +25,7 @@ mod erasure_races;
 mod failures;
 mod fetch;
 mod git_differential;
+mod git_limits;
 mod guarantees;
 mod harness;
 mod history;

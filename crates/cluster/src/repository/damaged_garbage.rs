@@ -28,10 +28,9 @@ impl Collector {
                     continue;
                 }
                 let collection = async {
-                    let (handle, retention) =
-                        (self.replicas.open_replica(&repository).await?, self.context.config.retention);
+                    let handle = self.replicas.open_replica(&repository).await?;
                     crate::Result::<_>::Ok(
-                        self.collect_garbage(handle, retention, CollectionMode::Background).await?,
+                        self.collect_garbage(handle, None, CollectionMode::Background).await?,
                     )
                 };
                 if let Err(error) = collection.await {
