@@ -8,6 +8,7 @@ use refquorum_git::{ObjectKind, PackWriter};
 use refquorum_types::ObjectFormat;
 use serde_json::{Value, json};
 
+use crate::disks::read_counter;
 use crate::harness::pack::{add_commit, add_object, add_tree};
 use crate::harness::*;
 
@@ -121,4 +122,18 @@ fn recovery_reverts_only_the_refs_that_no_source_can_read() {
         remote.send_raw_push(EAST_1, "", &[(SIDE, None, Some(&oid))], &pack).contains("ok refs/")
     });
     GitRepository::clone_remote(&["--mirror", &remote.get_url(FAR_1)]).check_objects();
+}
+
+#[test]
+fn metrics_show_damage_at_a_start_and_the_duration_of_response_bodies() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    cluster.kill_nodes(&[EAST_1]);
+    fs::write(cluster.get_node(EAST_1).data_directory.join("index/current"), "damaged").unwrap();
+    cluster.restart_nodes(&[EAST_1]);
+    assert_eq!(read_counter(&cluster, EAST_1, "refquorum_corruptions_total"), 1);
+    let remote = cluster.create_remote();
+    push_content(&remote, MAIN, None, b"content");
+    GitRepository::clone_remote(&[&remote.get_url(EAST_1)]);
+    let name = r#"http_response_body_duration_seconds_count{route="upload_pack"}"#;
+    wait_until("the body is counted", || read_counter(&cluster, EAST_1, name) > 0);
 }

@@ -8,15 +8,15 @@ use refquorum_types::{ObjectFormat, ObjectId, RefTarget};
 use smallvec::SmallVec;
 
 use crate::cache::CachedObject;
-use crate::delta::apply_delta;
+use crate::delta::{apply_delta, create_delta};
 use crate::error::{check_kind, check_limit};
 use crate::generate::cache_stored_entry;
 use crate::ingest::check_object;
 use crate::object::{Commit, FileMode, Hasher, Tag, TreeIterator};
 use crate::zlib::{CHUNK_SIZE, deflate_bytes, inflate_bytes, inflate_stream};
 use crate::{
-    CacheKey, EntryHeader, EntrySource, Error, MAX_TOLERATED_DELTA_DEPTH, Object, ObjectCache, ObjectKind,
-    Reservation, Result, STALE_ENTRY_ERROR_KIND, StoredEntry,
+    CacheKey, Delta, EntryHeader, EntrySource, Error, MAX_TOLERATED_DELTA_DEPTH, MIN_DELTA_SIZE, Object,
+    ObjectCache, ObjectKind, Reservation, Result, STALE_ENTRY_ERROR_KIND, StoredEntry,
 };
 
 /// Largest object that is held in memory. Only blobs are larger; they are stored whole and streamed.
@@ -146,6 +146,27 @@ impl<'a> ObjectReader<'a> {
     /// A delta resolves to at most [`MAX_BUFFERED_OBJECT_SIZE`] bytes.
     pub fn encode_whole_entry(&self, entry: &StoredEntry) -> Result<(EntryHeader, Vec<u8>)> {
         Ok(encode_whole_object(&self.resolve_entry(entry)?.object))
+    }
+
+    /// Returns the header and zlib stream of `entry` as a delta against the whole object `base`, if that is valid and
+    /// at most half of the object.
+    pub fn encode_delta_entry(
+        &self,
+        entry: &StoredEntry,
+        base: ObjectId,
+    ) -> Result<Option<(EntryHeader, Vec<u8>)>> {
+        let (object, base_data) =
+            (self.resolve_entry(entry)?.object, self.load_data(&base, entry.header.kind)?);
+        let instructions = create_delta(&base_data, &object.data);
+        let size = instructions.len() as u64;
+        if !(MIN_DELTA_SIZE..=entry.header.size / 2).contains(&size)
+            || apply_delta(&base_data, &instructions)? != object.data
+        {
+            return Ok(None);
+        }
+        let stream = deflate_bytes(&instructions, Compression::DEFAULT);
+        let header = EntryHeader::describe_whole(object.kind, object.data.len(), &stream);
+        Ok(Some((EntryHeader { delta: Some(Delta { base, size, depth: 1 }), ..header }, stream)))
     }
 
     /// Returns whether the content of `entry` hashes to its oid. Only its bases may come from the cache.

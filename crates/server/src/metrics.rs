@@ -1,9 +1,10 @@
 //! Prometheus metrics of the HTTP layer. No label names a repository, a ref or a token.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use http::{HeaderValue, StatusCode};
+use http_body_util::BodyExt;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -49,10 +50,22 @@ pub(crate) struct Metrics {
     /// The members of each family are looked up once, so that a request hashes no label.
     request_counts: [[Counter; STATUS_LABELS.len()]; ROUTE_LABELS.len()],
     request_durations: [Histogram; ROUTE_LABELS.len()],
+    body_durations: [Histogram; ROUTE_LABELS.len()],
     push_durations: [Histogram; OUTCOME_LABELS.len()],
     /// In the order of the fields of [`Budgets`].
     reserved_sizes: [Gauge; 3],
     open_connections: Gauge,
+}
+
+struct BodyTimer {
+    histogram: Histogram,
+    started_at: Instant,
+}
+
+impl Drop for BodyTimer {
+    fn drop(&mut self) {
+        self.histogram.observe(self.started_at.elapsed().as_secs_f64());
+    }
 }
 
 type Labels<const COUNT: usize> = [(&'static str, &'static str); COUNT];
@@ -93,6 +106,13 @@ impl Metrics {
                 "route",
                 ROUTE_LABELS,
             ),
+            body_durations: register_histograms(
+                &mut registry,
+                "http_response_body_duration_seconds",
+                "Time from the response headers until the body is written to the connection or abandoned",
+                "route",
+                ROUTE_LABELS,
+            ),
             push_durations: register_histograms(
                 &mut registry,
                 "push_duration_seconds",
@@ -116,6 +136,18 @@ impl Metrics {
         };
         self.request_counts[class as usize][status_index].inc();
         self.request_durations[class as usize].observe(duration.as_secs_f64());
+    }
+
+    /// Returns `response` with a body that records its duration when it is dropped.
+    pub fn measure_body(&self, class: RouteClass, response: Response) -> Response {
+        let timer =
+            BodyTimer { histogram: self.body_durations[class as usize].clone(), started_at: Instant::now() };
+        // Unlike `map_frame`, this keeps the length of the body.
+        let keep_timer = move |error| {
+            let _timer = &timer;
+            error
+        };
+        response.map(|body| body.map_err(keep_timer).boxed_unsync())
     }
 
     pub fn record_push(&self, outcome: PushOutcome, duration: Duration) {

@@ -145,6 +145,12 @@ impl SpaceMonitor {
         measurement.space
     }
 
+    pub fn measure_now(&self) -> DiskSpace {
+        let mut measurement = self.measurement.lock();
+        *measurement = Measurement::new(&self.options);
+        measurement.space
+    }
+
     pub fn check_write(&self, byte_count: u64, space_use: SpaceUse) -> io::Result<()> {
         self.measure_before_write(byte_count).check_room(byte_count, space_use)
     }

@@ -294,6 +294,11 @@ impl Storage {
         scrub_storage(&self.engine, 0, u64::MAX, |_| ())
     }
 
+    /// Counts the damage for which this storage has replaced an earlier one.
+    pub fn count_replaced_storage(&self) {
+        self.engine.health.corruption_count.fetch_add(1, Ordering::Relaxed);
+    }
+
     pub fn get_statistics(&self) -> Statistics {
         let engine = &self.engine;
         Statistics {

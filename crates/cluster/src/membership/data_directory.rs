@@ -27,7 +27,7 @@ pub(crate) fn open_storage(options: StorageOptions, now: SystemTime) -> Result<A
         "the storage is corrupt; moving it aside and rebuilding from the peers"
     );
     Storage::move_contents(&options.data_directory, &directory)?;
-    Ok(Storage::open_directory(options)?)
+    Ok(Storage::open_directory(options).inspect(|storage| storage.count_replaced_storage())?)
 }
 
 pub(crate) fn list_quarantine_directories(data_directory: &Path) -> io::Result<Vec<PathBuf>> {

@@ -249,9 +249,12 @@ impl<'a> SeatCopier<'a> {
             remaining.extend(importer.import_small_repositories(available).await?);
             for repository in remaining {
                 if let Err(error) = importer.import_repository(&repository).await {
-                    if error
+                    let is_disk_full = error
                         .downcast_ref()
-                        .is_some_and(|error: &io::Error| error.kind() == io::ErrorKind::StorageFull)
+                        .is_some_and(|error: &io::Error| error.kind() == io::ErrorKind::StorageFull);
+                    // A replica that merges must vote for the other repositories, whose deletion may free the space.
+                    if is_disk_full
+                        && !self.driver.context.membership.view.load().has_intact_replica(&repository)
                     {
                         return Err(error);
                     }

@@ -153,3 +153,34 @@ async fn votes_after_a_copy_only_once_its_index_lists_the_repositories() {
     view_changes.wait_for(|()| context.membership.get_voting_group(GROUP).is_some()).await.unwrap();
     assert!(context.storage.list_repositories(GROUP, None, 10).unwrap().contains(&REPOSITORY));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reversion_discards_the_votes_that_have_read_the_reverted_version() {
+    use refquorum_replication::{Ballot, Transaction, Vote, Write};
+
+    let node = TestNode::start_node().await;
+    let names = ["reverted", "kept"].map(RefName::from_trusted);
+    let mut votes = Vec::new();
+    for (name, counter) in names.iter().zip(2..) {
+        node.store_register(&REPOSITORY, name.as_str(), Vec::new()).await;
+        let transaction = Transaction {
+            id: TransactionId { proposer: 1, counter },
+            version: 2,
+            writes: vec![Write { name: name.clone(), value: None }],
+            read_set: vec![(name.clone(), 1)],
+            removes_descendants: false,
+            unix_time: None,
+        };
+        votes.push(Vote {
+            ballot: Ballot { epoch: Epoch::default(), round: 1, proposer: 1 },
+            transaction: transaction.into(),
+        });
+    }
+    let handle = node.cluster.replicas.open_replica(&REPOSITORY).await.unwrap();
+    let copy = node.cluster.replicas.drive_replica(&handle, |replica| {
+        replica.import_seat_copies(&[SeatCopy { votes: votes.clone(), ..SeatCopy::default() }]).unwrap();
+        replica.revert_registers(vec![(names[0].clone(), None)], &[]);
+        replica.export_seat_copy()
+    });
+    assert_eq!((copy.registers.len(), &copy.votes[..]), (1, &votes[1..]));
+}

@@ -10,7 +10,9 @@ use crate::delta::{apply_delta, create_delta};
 use crate::object::Hasher;
 use crate::pack::{EntryType, encode_entry_header, encode_pack_header};
 use crate::zlib::CHUNK_SIZE;
-use crate::{Delta, EntryHeader, Error, MAX_DELTA_DEPTH, ObjectKind, ObjectReader, Result, StoredEntry};
+use crate::{
+    Delta, EntryHeader, Error, MAX_DELTA_DEPTH, ObjectKind, ObjectReader, OidMap, Result, StoredEntry,
+};
 
 /// A smaller object gains nothing from a delta.
 const MIN_DELTIFIED_SIZE: u64 = 64;
@@ -44,6 +46,8 @@ struct Writer<'a> {
     plan: PackPlan,
     /// The start of the entry of each planned object, or 0 until it is written.
     starts: Vec<u64>,
+    /// For each base that this pack cannot use, the first object that was a delta against it.
+    substitute_bases: OidMap<ObjectId>,
     compressor: Compress,
     output: &'a mut dyn Write,
     hasher: Hasher,
@@ -67,6 +71,7 @@ pub fn write_planned_pack(
         max_deltified_size,
         plan,
         starts: vec![0; object_count],
+        substitute_bases: OidMap::default(),
         compressor: Compress::new(Compression::default(), true),
         output,
         hasher: Hasher::new(reader.get_object_format()),
@@ -110,6 +115,10 @@ impl Writer<'_> {
         let header = stored.header;
         let mut base = header.delta.map_or(Ok(None), |delta| self.find_base(delta.base))?;
         base = base.filter(|base| base.header.size.max(header.size) <= self.max_deltified_size);
+        let lost_base = header.delta.filter(|_| base.is_none() && similar_oid.is_none());
+        let similar_oid = lost_base
+            .map(|delta| *self.substitute_bases.entry(delta.base).or_insert(stored.oid))
+            .or(similar_oid);
         if base.is_some_and(|base| base.header.get_depth() < get_max_depth(header.kind))
             && !header.is_short_delta()
         {

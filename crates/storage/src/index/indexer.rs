@@ -199,7 +199,10 @@ impl Indexer {
     /// While a checkpoint runs, the limits double. Beyond that the indexer waits and the backlog grows.
     fn is_checkpoint_due(&self, position: LogPosition) -> bool {
         let percent = if self.is_checkpoint_running() { 200 } else { self.checkpoint_percent };
-        position.0 - self.checkpoint_position.0 >= self.engine.options.checkpoint_bytes / 100 * percent
+        // Small records that are synced one by one take many times their length in the log.
+        let segment_bytes = self.engine.ring.sum_full_bytes_after(self.checkpoint_position.0);
+        segment_bytes.max(position.0 - self.checkpoint_position.0)
+            >= self.engine.options.checkpoint_bytes / 100 * percent
             || self.engine.index.get_memtable_bytes() >= MAX_MEMTABLE_BYTES / 100 * percent
     }
 

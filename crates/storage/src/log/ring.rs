@@ -202,6 +202,18 @@ impl Ring {
         self.state.lock().full.front().is_some_and(|segment| segment.end_position < position)
     }
 
+    /// Returns the size of the segments that the writer has filled since `position`, with the padding of their frames.
+    pub fn sum_full_bytes_after(&self, position: u64) -> u64 {
+        let state = self.state.lock();
+        state
+            .full
+            .iter()
+            .rev()
+            .take_while(|segment| segment.end_position > position)
+            .map(|segment| segment.size)
+            .sum()
+    }
+
     /// Writes zeros to each free segment that may have a byte of the stream before `position`.
     pub fn erase_free_segments(&self, position: u64) -> io::Result<()> {
         loop {

@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use refquorum_git::{
-    CacheKey, EntrySource, ObjectCache, ObjectReader, PackData, PackEntry, ReachableSet, StoredEntry,
+    CacheKey, EntrySource, MAX_TOLERATED_DELTA_DEPTH, ObjectCache, ObjectReader, PackData, PackEntry,
+    ReachableSet, StoredEntry,
 };
 use refquorum_types::{ObjectFormat, ObjectId};
 
@@ -317,7 +318,7 @@ impl Collection<'_> {
         engine.block_until_indexed(position)
     }
 
-    /// Stores each live delta whose base is garbage as a whole object.
+    /// Stores each live delta whose base is garbage without that base.
     fn rewrite_deltas_on_garbage(&mut self) -> io::Result<()> {
         if !std::mem::take(&mut self.needs_rewrite) {
             return Ok(());
@@ -327,16 +328,18 @@ impl Collection<'_> {
         let live_deltas = deltas.filter(|(_, base)| !marks.is_marked(*base));
         let oids: Vec<_> =
             live_deltas.map(|(delta, _)| marks.census.read_oid(delta)).collect::<io::Result<_>>()?;
-        store.rewrite_deltas(&self.reader, &oids, self.source.pacer)
+        store.rewrite_deltas(&self.reader, &oids, true, self.source.pacer)
     }
 }
 
 impl ObjectStore {
-    /// Stores the deltas `oids` as whole objects. The caller holds `maintenance_lock`.
+    /// Stores the deltas `oids` as whole objects, or with `shares_bases` only the first of those whose chains have one
+    /// root, and the others as deltas against it. The caller holds `maintenance_lock`.
     pub(super) fn rewrite_deltas(
         &self,
         reader: &ObjectReader<'_>,
         oids: &[ObjectId],
+        shares_bases: bool,
         pacer: &Pacer,
     ) -> io::Result<()> {
         if oids.is_empty() {
@@ -346,7 +349,7 @@ impl ObjectStore {
             .lock()
             .superseded
             .push(SupersededStreams { pin_id_bound: u64::MAX, streams: HashMap::default() });
-        let result = self.replace_deltas(reader, oids, pacer);
+        let result = self.replace_deltas(reader, oids, shares_bases, pacer);
         let mut table = self.pins.lock();
         let next_pin_id = table.next_pin_id;
         table.superseded.last_mut().expect("an unbounded element is never dropped").pin_id_bound =
@@ -355,11 +358,38 @@ impl ObjectStore {
         result
     }
 
-    fn replace_deltas(&self, reader: &ObjectReader<'_>, oids: &[ObjectId], pacer: &Pacer) -> io::Result<()> {
+    /// Returns the whole object at the end of the chain of `entry`, or the last delta that it visits.
+    fn find_chain_root(&self, mut entry: StoredEntry) -> io::Result<ObjectId> {
+        for _ in 0..MAX_TOLERATED_DELTA_DEPTH {
+            let Some(base) = entry.header.delta.map_or(Ok(None), |delta| self.find_base(&delta.base))? else {
+                break;
+            };
+            entry = base;
+        }
+        Ok(entry.oid)
+    }
+
+    fn replace_deltas(
+        &self,
+        reader: &ObjectReader<'_>,
+        oids: &[ObjectId],
+        shares_bases: bool,
+        pacer: &Pacer,
+    ) -> io::Result<()> {
+        let mut new_bases = HashMap::<ObjectId, ObjectId>::default();
         for &oid in oids {
             pacer.pace_task();
             let Some(old) = self.find_young_entry(&oid)? else { continue };
-            let (header, stream) = reader.encode_whole_entry(&old).map_err(convert_git_error)?;
+            let root = self.find_chain_root(old)?;
+            let new_base = new_bases.get(&root).filter(|base| shares_bases && **base != oid);
+            let delta = new_base.map_or(Ok(None), |base| reader.encode_delta_entry(&old, *base));
+            let (header, stream) = match delta.map_err(convert_git_error)? {
+                Some(encoded) => encoded,
+                None => {
+                    new_bases.extend([(root, oid), (oid, oid)]);
+                    reader.encode_whole_entry(&old).map_err(convert_git_error)?
+                }
+            };
             let mut old_stream = vec![0; old.header.compressed_size as usize];
             self.read_entry(&old, 0, &mut old_stream)?;
             if let Some(superseded) = self.pins.lock().superseded.last_mut() {

@@ -2,12 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashSet;
 use refquorum_git::{PackEntry, StoredEntry};
 use refquorum_types::{LogPosition, RepositoryId};
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::Errno;
 use tempfile::NamedTempFile;
 
 use super::ObjectStore;
@@ -140,7 +143,10 @@ fn compact_file(
         visit_extents(engine, file, pacer, |extent, _| {
             engine.block_until_indexed(engine.append_header(&Header::DiscardExtent { file, extent }))
         })?;
-    } else if data_files.get_usage(file).is_some_and(|usage| usage.live_bytes > 0) {
+    } else if let Some(live_bytes @ 1..) = data_files.get_usage(file).map(|usage| usage.live_bytes) {
+        // A copy that cannot finish would only use space, because the file is deleted after its last entry.
+        let check_room = || engine.space.measure_now().check_room(live_bytes, SpaceUse::Maintenance);
+        check_room().or_else(|_| deallocate_dead_ranges(engine, file, pacer).and_then(|()| check_room()))?;
         let mut output = Output::new(engine, pacer);
         visit_live_entries(engine, file, pacer, |store, entries| {
             entries.iter().for_each(|entry| output.add_entry(store, entry));
@@ -157,6 +163,36 @@ fn compact_file(
     }
     engine.block_until_indexed(engine.append_header(&Header::RemoveFile { file }))?;
     data_files.delete_file(file)
+}
+
+/// Frees the whole blocks of the sealed `file` that hold no live entry, if the file system can. A reader of a deleted
+/// entry then fails its CRC.
+fn deallocate_dead_ranges(engine: &Arc<Engine>, file: u64, pacer: &Pacer) -> io::Result<()> {
+    let mut live_ranges = Vec::new();
+    visit_live_entries(engine, file, pacer, |_, entries| {
+        live_ranges
+            .extend(entries.iter().map(|entry| (entry.offset, entry.offset + entry.header.compressed_size)));
+        Ok(())
+    })?;
+    live_ranges.sort_unstable();
+    let descriptor = engine.data_files.open_existing_for_writing(file)?;
+    let (metadata, mut dead_start) = (descriptor.metadata()?, 0u64);
+    for (live_start, live_end) in live_ranges.into_iter().chain([(metadata.len(), metadata.len())]) {
+        let start = dead_start.next_multiple_of(metadata.blksize());
+        if let length @ 1.. = (live_start - live_start % metadata.blksize()).saturating_sub(start) {
+            match fallocate(
+                &descriptor,
+                FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
+                start,
+                length,
+            ) {
+                Err(Errno::OPNOTSUPP) => break,
+                result => result?,
+            }
+        }
+        dead_start = dead_start.max(live_end);
+    }
+    Ok(())
 }
 
 pub(super) fn visit_extents(

@@ -123,6 +123,10 @@ impl DataFiles {
         File::options().write(true).create(true).truncate(false).open(self.get_path(file))
     }
 
+    pub fn open_existing_for_writing(&self, file: u64) -> io::Result<File> {
+        File::options().write(true).open(self.get_path(file))
+    }
+
     pub fn sync_directory(&self) -> io::Result<()> {
         sync_directory(&self.directory)
     }

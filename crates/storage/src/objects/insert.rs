@@ -1,7 +1,7 @@
 //! Stores and deletes entries.
 //!
 //! A duplicate never replaces a stored entry. Every delta is thus stored after its base, which rules out
-//! delta cycles. Maintenance only replaces an entry with a copy of itself or with the whole object.
+//! delta cycles. Maintenance only replaces an entry with a copy of itself, the whole object, or a delta against a whole entry.
 //! A small insertion ignores the packs, so it can duplicate a packed object: see [`super::select_base`].
 
 use std::io::{self, Write};
@@ -271,7 +271,7 @@ impl ObjectStore {
         position
     }
 
-    /// Replaces the stored entries of the same objects with `entries`, which must be whole objects. A packed
+    /// Replaces the stored entries of the same objects with `entries`, which must be whole or have a whole base. A packed
     /// entry stays, and the new one hides it. The caller holds `maintenance_lock`.
     pub(super) fn replace_entries(&self, entries: &[PackEntry], data: PackData) -> io::Result<LogPosition> {
         if let PackData::Memory(bytes) = &data {

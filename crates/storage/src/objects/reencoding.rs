@@ -34,7 +34,7 @@ impl ObjectStore {
         let oids = select_deltas(&Census::scan_store(self, &pacer)?, max_size, &pacer)?;
         let cache = ObjectCache::new(OBJECT_CACHE_BYTES);
         let reader = ObjectReader::new(self, &cache, CacheKey::from_repository(&self.repository));
-        self.rewrite_deltas(&reader, &oids, &pacer)?;
+        self.rewrite_deltas(&reader, &oids, false, &pacer)?;
         Ok(oids.len() + self.rewrite_oversized_deltas()?)
     }
 }

@@ -6,6 +6,7 @@ mod damage;
 mod damaged_objects;
 mod erasure;
 mod fixture;
+mod full_disks;
 mod io_errors;
 mod model;
 mod objects;

@@ -99,7 +99,7 @@ impl PackCollection<'_> {
         }
         deltas.retain(|(_, base)| !self.reachable.contains_object(base));
         let oids: Vec<_> = deltas.into_iter().map(|(oid, _)| oid).collect();
-        source.store.rewrite_deltas(&source.get_reader(), &oids, &source.pacer)
+        source.store.rewrite_deltas(&source.get_reader(), &oids, true, &source.pacer)
     }
 
     /// Marks what requests have pinned, and returns the entries that this has marked in the pack being swept.

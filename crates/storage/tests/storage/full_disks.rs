@@ -1,0 +1,69 @@
+//! The space that deletions and collections need.
+
+use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use crate::fixture::*;
+
+#[test]
+fn bounds_the_log_while_small_records_are_synced_one_by_one() {
+    let fixture = Fixture::with_checkpoints();
+    let storage = fixture.open_storage();
+    // Each takes a frame of 4 KiB.
+    (0..600)
+        .for_each(|_| storage.block_until_indexed(put_state(&storage, &REPOSITORY, b"key", b"")).unwrap());
+    let log_bytes = storage.get_statistics().log_bytes;
+    assert!(log_bytes <= 8 * fixture.options.checkpoint_bytes, "log_bytes={log_bytes}");
+}
+
+#[test]
+fn collection_frees_a_file_whose_live_entries_do_not_fit_beside_it() {
+    let (mut fixture, quota_bytes) = (Fixture::new(), Arc::new(AtomicU64::new(1 << 30)));
+    let directories = ["data", "spool"].map(|name| fixture.get_path(name));
+    let measure_used_bytes = move || -> u64 {
+        let entries = directories.iter().flat_map(|directory| directory.read_dir().unwrap());
+        entries.filter_map(|entry| entry.ok()?.metadata().ok()).map(|metadata| 512 * metadata.blocks()).sum()
+    };
+    let (quota, measure) = (quota_bytes.clone(), measure_used_bytes.clone());
+    // The reserve is 8 MiB, of which a collection leaves 2 MiB.
+    fixture.options.measure_space =
+        Arc::new(move |_| Ok((quota.load(Ordering::SeqCst).saturating_sub(measure()), 64 << 20)));
+    let storage = fixture.open_storage();
+    let (store, mut builder) = (storage.open_objects(&REPOSITORY), PackBuilder::default());
+    let contents: Vec<_> = (0..16).map(|seed| generate_bytes(seed, 500_000)).collect();
+    let blobs: Vec<_> = contents.iter().map(|content| builder.add_blob(content)).collect();
+    store.insert_pack(builder.build_file_pack(&storage)).unwrap();
+    quota_bytes.store(measure_used_bytes() + (3 << 20), Ordering::SeqCst);
+
+    storage
+        .collect_and_compact_garbage(&REPOSITORY, || Ok(blobs.iter().copied().step_by(2).collect()))
+        .unwrap();
+    assert!(measure_used_bytes() < 5 << 20, "used_bytes={}", measure_used_bytes());
+    assert!(
+        contents.iter().step_by(2).all(|content| read_blob(&store, &hash_blob(content)).unwrap() == *content)
+    );
+    fixture.assert_healthy();
+}
+
+#[test]
+fn collection_stores_one_whole_object_for_the_deltas_of_a_removed_base() {
+    for is_packed in [false, true] {
+        let fixture = Fixture::with_small_packs();
+        let storage = fixture.open_storage();
+        let (store, mut builder) = (storage.open_objects(&REPOSITORY), PackBuilder::default());
+        let base = generate_bytes(0, 50_000);
+        builder.add_blob(&base);
+        let contents: Vec<_> =
+            (1..30).map(|seed| [base.clone(), generate_bytes(seed, 20)].concat()).collect();
+        let oids: Vec<_> = contents.iter().map(|content| builder.add_blob_delta(&base, content)).collect();
+        store.insert_pack(builder.build_pack()).unwrap();
+        if is_packed {
+            store.pack_objects(None).unwrap();
+        }
+        assert_eq!(storage.collect_garbage(&REPOSITORY, || Ok(oids.clone())).unwrap(), 1);
+        let stored_bytes = storage.get_object_usage(&REPOSITORY).unwrap().stored_bytes;
+        assert!(stored_bytes < 60_000, "is_packed={is_packed}, stored_bytes={stored_bytes}");
+        assert!(oids.iter().zip(&contents).all(|(oid, content)| read_blob(&store, oid).unwrap() == *content));
+    }
+}
