@@ -1,5 +1,8 @@
 //! The status of a response matches the effect of its request.
 
+use std::io::Write;
+use std::net::Shutdown;
+
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -93,4 +96,97 @@ fn never_rejects_a_collection_that_has_dropped_history() {
         cluster.call_api(EAST_1, "POST", "tokens/revoke", &json!({"token": token})).expect_status(204);
         collection.join().unwrap().expect_status(200);
     });
+}
+
+#[test]
+fn counts_only_the_refs_of_a_settled_large_transaction() {
+    let cluster = TestCluster::start_private(&["--sites=east=3,west=2,far=1", "--near-rtt=200ms", "--far-rtt=200ms"]);
+    let remote = cluster.create_remote();
+    let oid = remote.create_commit(WEST_1, &build_file_commit(MAIN, None, "1"));
+    let replicas = remote.send_get(WEST_1, "").expect_json(200)["replicas"].take();
+    let (coordinators, proxies): (Vec<&str>, Vec<&str>) =
+        [EAST_1, EAST_2, "east-3"].into_iter().partition(|name| replicas.as_array().unwrap().contains(&json!(name)));
+    let names: Vec<_> = (0..300).map(|index| format!("refs/tags/{index:0200}")).collect();
+    let updates: Vec<_> = names.iter().map(|name| (&**name, None, Some(&*oid))).collect();
+    remote.wait_until_converged(proxies[0]);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            // The coordinator is then in the Accept, after five round trips. The result does not depend on that.
+            std::thread::sleep(std::time::Duration::from_millis(1150));
+            cluster.kill_nodes(&coordinators);
+        });
+        let response = remote.update_refs(proxies[0], &updates);
+        // A lock that the coordinator has left delays the next one.
+        if !response.is_refused() {
+            assert_eq!(response.expect_json(200)["updated_ref_count"], names.len());
+        }
+    });
+}
+
+#[test]
+fn decodes_a_commit_by_its_encoding() {
+    let cluster = TestCluster::get_shared();
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    std::fs::write(local.get_path().join("message"), b"Gr\xf6\xdfe\n").unwrap();
+    local.run_git(&["-c", "i18n.commitEncoding=ISO-8859-1", "commit", "--quiet", "--allow-empty", "--file", "message"]);
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    let commit = remote.send_get(WEST_1, "/commits/HEAD").expect_json(200);
+    assert_eq!(commit["message"], "Gr\u{f6}\u{df}e\n");
+    assert_eq!((&commit["encoded_message"], &commit["encoding"]), (&json!("Gr%F6%DFe%0A"), &json!("ISO-8859-1")));
+    assert!(commit.get("encoded_author").is_none(), "{commit}");
+}
+
+#[test]
+fn lists_a_repository_once_during_its_renames() {
+    let cluster = TestCluster::start_private(&["--set", "group_count=8", "--far-rtt", "100ms"]);
+    cluster.call_api(EAST_1, "PUT", "repos/owner/0", &Value::Null).expect_status(201);
+    let list_names = |node_name| {
+        // The owner is percent-decoded like any other part of a path.
+        let response = cluster.call_api(node_name, "GET", "repos/owner", &Value::Null);
+        (!response.is_refused()).then(|| response.expect_json(200)["repositories"].as_array().unwrap().clone())
+    };
+    std::thread::scope(|scope| {
+        let renames = scope.spawn(|| {
+            for index in 0..30 {
+                let (path, request) = (format!("repos/owner/{}/rename", index % 10), json!({"name": format!("owner/{}", (index + 1) % 10)}));
+                wait_until("the rename is not refused", || !cluster.call_api(EAST_1, "POST", &path, &request).is_refused());
+                list_names(WEST_1).inspect(|names| assert_eq!(*names, [request["name"].clone()]));
+            }
+        });
+        let list_repeatedly = |node_name| loop {
+            list_names(node_name).inspect(|names| assert_eq!(names.len(), 1, "{names:?}"));
+            if renames.is_finished() {
+                break;
+            }
+        };
+        std::thread::scope(|scope| [WEST_2, FAR_1].map(|node_name| drop(scope.spawn(move || list_repeatedly(node_name)))));
+    });
+}
+
+#[test]
+fn ends_the_long_poll_of_a_closed_connection() {
+    let cluster = TestCluster::get_shared();
+    let remote = cluster.create_remote();
+    let build_request = |query: &str| {
+        format!(
+            "GET /api/v1/repos/{}/{MAIN}{query} HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer {}\r\n\r\n",
+            remote.name, remote.token
+        )
+    };
+    // A node cannot tell the end of a client's output from a closed connection.
+    let exchange_bytes = |requests: &[String]| {
+        let mut socket = cluster.connect_socket(WEST_1);
+        requests.iter().for_each(|request| socket.write_all(request.as_bytes()).unwrap());
+        socket.shutdown(Shutdown::Write).unwrap();
+        std::io::read_to_string(socket).unwrap()
+    };
+    assert_eq!(exchange_bytes(&[build_request("?wait_seconds=300")]), "");
+    assert_contains(&exchange_bytes(&[build_request("")]), "ref_not_found");
+
+    // A request that arrives during a poll is served after it.
+    let mut socket = cluster.connect_socket(WEST_1);
+    socket.write_all(build_request("?wait_seconds=1").as_bytes()).unwrap();
+    remote.wait_for_refs(WEST_1);
+    socket.write_all(build_request("").replace("Host:", "Connection: close\r\nHost:").as_bytes()).unwrap();
+    assert_eq!(std::io::read_to_string(socket).unwrap().matches("ref_not_found").count(), 2);
 }

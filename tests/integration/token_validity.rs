@@ -207,3 +207,46 @@ fn isolated_node_lists_no_replicas_for_a_revoked_token() {
     revoke_token(&cluster, EAST_1, &agent.token);
     agent.call_api(FAR_1, "GET", "/replicas", &Value::Null).expect_status(503);
 }
+
+#[test]
+fn revocation_with_an_unknown_outcome_takes_effect() {
+    let cluster = TestCluster::start_private(SMALL_CLUSTER);
+    let remote = cluster.create_remote();
+    let agent = remote.issue_token(&[], 3600);
+    let dev_arguments = ["dev", "partition", FAR_1, "--except", EAST_1, "--dir"];
+    expect_success(create_command(&dev_arguments).arg(cluster.get_directory()));
+    wait_until("far-1 proxies through east-1", || {
+        cluster.call_api(FAR_1, "GET", "repos", &Value::Null).status == 200
+    });
+    let (mut socket, body) = (cluster.connect_socket(FAR_1), json!({"token": agent.token}).to_string());
+    let request = format!(
+        "POST /api/v1/tokens/revoke HTTP/1.1\r\nHost: test\r\nConnection: close\r\nAuthorization: Bearer {}\r\n\
+         Content-Length: {}\r\n\r\n{body}",
+        remote.token,
+        body.len()
+    );
+    cluster.pause_node(EAST_1).unwrap();
+    socket.write_all(request.as_bytes()).unwrap();
+    wait_until("far-1 has lost east-1", || cluster.read_node_status(FAR_1, EAST_1)["is_reachable"] == false);
+    cluster.kill_nodes(&[EAST_1]);
+    let response = std::io::read_to_string(socket).unwrap();
+    cluster.heal_partition().unwrap();
+    if !response.starts_with("HTTP/1.1 503") {
+        assert_contains(&response, "outcome_unknown");
+        wait_until("the revocation spreads", || agent.send_get(WEST_1, "").status == 401);
+    }
+}
+
+#[test]
+fn command_revokes_every_token_of_its_input() {
+    let cluster = TestCluster::get_shared();
+    let (remote, directory) = (cluster.create_remote(), create_directory());
+    let (agents, path) = ([(); 2].map(|()| remote.issue_token(&[], 3600)), directory.path().join("tokens"));
+    std::fs::write(&path, format!("{}\r\n\ninvalid\n{}", agents[0].token, agents[1].token)).unwrap();
+    let output = cluster.create_admin_command("token revoke").stdin(std::fs::File::open(path).unwrap()).output().unwrap();
+    for agent in &agents {
+        agent.send_get(WEST_1, "").expect_status(401);
+    }
+    assert_eq!(output.status.code(), Some(1));
+    assert_contains(&String::from_utf8_lossy(&output.stderr), "line 3");
+}
