@@ -100,12 +100,14 @@ fn never_rejects_a_collection_that_has_dropped_history() {
 
 #[test]
 fn counts_only_the_refs_of_a_settled_large_transaction() {
-    let cluster = TestCluster::start_private(&["--sites=east=3,west=2,far=1", "--near-rtt=200ms", "--far-rtt=200ms"]);
+    let cluster =
+        TestCluster::start_private(&["--sites=east=3,west=2,far=1", "--near-rtt=200ms", "--far-rtt=200ms"]);
     let remote = cluster.create_remote();
     let oid = remote.create_commit(WEST_1, &build_file_commit(MAIN, None, "1"));
     let replicas = remote.send_get(WEST_1, "").expect_json(200)["replicas"].take();
-    let (coordinators, proxies): (Vec<&str>, Vec<&str>) =
-        [EAST_1, EAST_2, "east-3"].into_iter().partition(|name| replicas.as_array().unwrap().contains(&json!(name)));
+    let (coordinators, proxies): (Vec<&str>, Vec<&str>) = [EAST_1, EAST_2, "east-3"]
+        .into_iter()
+        .partition(|name| replicas.as_array().unwrap().contains(&json!(name)));
     let names: Vec<_> = (0..300).map(|index| format!("refs/tags/{index:0200}")).collect();
     let updates: Vec<_> = names.iter().map(|name| (&**name, None, Some(&*oid))).collect();
     remote.wait_until_converged(proxies[0]);
@@ -128,11 +130,22 @@ fn decodes_a_commit_by_its_encoding() {
     let cluster = TestCluster::get_shared();
     let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
     std::fs::write(local.get_path().join("message"), b"Gr\xf6\xdfe\n").unwrap();
-    local.run_git(&["-c", "i18n.commitEncoding=ISO-8859-1", "commit", "--quiet", "--allow-empty", "--file", "message"]);
+    local.run_git(&[
+        "-c",
+        "i18n.commitEncoding=ISO-8859-1",
+        "commit",
+        "--quiet",
+        "--allow-empty",
+        "--file",
+        "message",
+    ]);
     local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
     let commit = remote.send_get(WEST_1, "/commits/HEAD").expect_json(200);
     assert_eq!(commit["message"], "Gr\u{f6}\u{df}e\n");
-    assert_eq!((&commit["encoded_message"], &commit["encoding"]), (&json!("Gr%F6%DFe%0A"), &json!("ISO-8859-1")));
+    assert_eq!(
+        (&commit["encoded_message"], &commit["encoding"]),
+        (&json!("Gr%F6%DFe%0A"), &json!("ISO-8859-1"))
+    );
     assert!(commit.get("encoded_author").is_none(), "{commit}");
 }
 
@@ -142,14 +155,20 @@ fn lists_a_repository_once_during_its_renames() {
     cluster.call_api(EAST_1, "PUT", "repos/owner/0", &Value::Null).expect_status(201);
     let list_names = |node_name| {
         // The owner is percent-decoded like any other part of a path.
-        let response = cluster.call_api(node_name, "GET", "repos/owner", &Value::Null);
-        (!response.is_refused()).then(|| response.expect_json(200)["repositories"].as_array().unwrap().clone())
+        let response = cluster.call_api(node_name, "GET", "repos/%6Fwner", &Value::Null);
+        (!response.is_refused())
+            .then(|| response.expect_json(200)["repositories"].as_array().unwrap().clone())
     };
     std::thread::scope(|scope| {
         let renames = scope.spawn(|| {
             for index in 0..30 {
-                let (path, request) = (format!("repos/owner/{}/rename", index % 10), json!({"name": format!("owner/{}", (index + 1) % 10)}));
-                wait_until("the rename is not refused", || !cluster.call_api(EAST_1, "POST", &path, &request).is_refused());
+                let (path, request) = (
+                    format!("repos/owner/{}/rename", index % 10),
+                    json!({"name": format!("owner/{}", (index + 1) % 10)}),
+                );
+                wait_until("the rename is not refused", || {
+                    !cluster.call_api(EAST_1, "POST", &path, &request).is_refused()
+                });
                 list_names(WEST_1).inspect(|names| assert_eq!(*names, [request["name"].clone()]));
             }
         });
@@ -159,7 +178,9 @@ fn lists_a_repository_once_during_its_renames() {
                 break;
             }
         };
-        std::thread::scope(|scope| [WEST_2, FAR_1].map(|node_name| drop(scope.spawn(move || list_repeatedly(node_name)))));
+        std::thread::scope(|scope| {
+            [WEST_2, FAR_1].map(|node_name| drop(scope.spawn(move || list_repeatedly(node_name))))
+        });
     });
 }
 

@@ -243,7 +243,11 @@ fn command_revokes_every_token_of_its_input() {
     let (remote, directory) = (cluster.create_remote(), create_directory());
     let (agents, path) = ([(); 2].map(|()| remote.issue_token(&[], 3600)), directory.path().join("tokens"));
     std::fs::write(&path, format!("{}\r\n\ninvalid\n{}", agents[0].token, agents[1].token)).unwrap();
-    let output = cluster.create_admin_command("token revoke").stdin(std::fs::File::open(path).unwrap()).output().unwrap();
+    let output = cluster
+        .create_admin_command("token revoke")
+        .stdin(std::fs::File::open(path).unwrap())
+        .output()
+        .unwrap();
     for agent in &agents {
         agent.send_get(WEST_1, "").expect_status(401);
     }

@@ -171,7 +171,7 @@ impl Proxy {
         // A replica claims a transaction only after its previous one has failed, so at most one commits.
         for claim in attempt.map(|attempt| attempt.end_attempt()).unwrap_or_default().iter().rev() {
             if Box::pin(self.claims.settle_claim(claim, node)).await? {
-                return Ok(Forwarded::Committed(claim.transaction.iterate_names().cloned().collect()));
+                return Ok(Forwarded::Committed(claim.list_ref_names()));
             }
         }
         Err(Error::NoQuorum(reason))

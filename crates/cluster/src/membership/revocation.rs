@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::join_all;
-use refquorum_membership::{Revocations, SYSTEM_GROUP, View};
+use refquorum_membership::{Revocations, SYSTEM_GROUP, StateUpdate, View};
 use refquorum_types::{GroupId, NodeId, QUORUM_SIZE};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -36,13 +36,20 @@ impl Rpc for ReadUnixTime {
 
 impl MembershipDriver {
     /// Revokes the token `id`, which expires at the Unix time `expires_at`. After a success, no node serves a
-    /// new request with it. After an unknown outcome, heartbeats may still spread the revocation.
+    /// new request with it. After an unknown outcome, call [`Self::keep_revocation`].
     pub async fn revoke_token(self: &Arc<Self>, id: u128, expires_at: u64) -> Result<()> {
         let version = self.commit_revocations(Some((id, expires_at))).await?;
         self.wait_until_enforced(version).await
     }
 
-    /// Commits the entries that this node has kept through a recovery which lost them.
+    /// Durably adds a token to this node's list, from which it is committed once a majority is reachable.
+    pub async fn keep_revocation(self: &Arc<Self>, id: u128, expires_at: u64) {
+        let own_update = self.context.membership.view.load().state.build_update(u64::MAX, u64::MAX);
+        let revocations = Some(Arc::new(Revocations::from_token(id, expires_at)));
+        self.adopt_update(StateUpdate { revocations, ..own_update.unwrap_or_default() }).await;
+    }
+
+    /// Commits the entries of this node's list that the register may lack.
     pub(super) async fn run_revocation_commits(self: Arc<Self>) {
         let membership = &self.context.membership;
         let mut view_changes = membership.view_changes.subscribe();

@@ -10,10 +10,11 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use refquorum_replication::{Transaction, UpdateOutcome};
 use refquorum_transport::BoxFuture;
-use refquorum_types::{NodeId, RepositoryId};
+use refquorum_types::{NodeId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
+use super::history::has_history;
 use crate::replica_host::ReplicaHost;
 use crate::rpc::{Router, Rpc, RpcResult, Service};
 use crate::{Error, NodeContext, Result};
@@ -30,6 +31,13 @@ pub struct ProxiedWrite {
 pub(crate) struct Claim {
     pub repository: RepositoryId,
     pub transaction: Arc<Transaction>,
+}
+
+impl Claim {
+    /// Returns the written names without those of internal registers.
+    pub fn list_ref_names(&self) -> Vec<RefName> {
+        self.transaction.iterate_names().filter(|name| has_history(name)).cloned().collect()
+    }
 }
 
 struct AttemptState {
