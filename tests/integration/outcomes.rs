@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::net::Shutdown;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 
@@ -59,6 +60,68 @@ fn answers_every_duplicate_after_many_keyed_commits_and_a_deletion() {
 }
 
 #[test]
+fn keyed_commits_to_one_ref_use_a_bounded_size() {
+    // The scope has room for the receipts of one ref, but not for one register per commit.
+    let arguments =
+        ["--set=group_count=8", "--set=limits.max_refs_size=8MiB", "--set=limits.max_scope_percent=1"];
+    let cluster = TestCluster::start_private(&arguments);
+    let remote = cluster.create_remote();
+    let prefix = format!("refs/heads/{}", vec!["a".repeat(200); 4].join("/"));
+    let (agent, name, mut oid) =
+        (remote.issue_token(&[&format!("{prefix}/*")], 3600), format!("{prefix}/work"), None);
+    for index in 0..150 {
+        oid = Some(
+            agent.create_commit(EAST_1, &build_keyed_request(&name, oid.as_deref(), &index.to_string())),
+        );
+    }
+}
+
+#[test]
+fn names_the_cause_of_a_failed_commit() {
+    let cluster = TestCluster::get_shared();
+    let remote = cluster.create_remote();
+    let mut request = build_file_commit(MAIN, None, "1");
+    request["changes"][0]["path"] = json!("directory/file");
+    let oid = remote.create_commit(EAST_1, &request);
+    let post_commit = |request: &Value| remote.call_api(WEST_1, "POST", "/commits", request);
+    let (unknown_oid, mut request) = ("1".repeat(40), build_file_commit(MAIN, Some(&oid), "2"));
+    assert_eq!(post_commit(&build_file_commit(MAIN, Some(&unknown_oid), "2")).expect_error(409), "stale_ref");
+    request["parent_oid"] = json!(unknown_oid);
+    assert_eq!(post_commit(&request).expect_error(422), "missing_object");
+    request["parent_oid"] = json!(oid);
+    for (path, expected_status) in [("directory/absent", 422), ("directory/file", 201)] {
+        request["changes"] = json!([{"path": "directory", "delete": true}, {"path": path, "delete": true}]);
+        post_commit(&request).expect_status(expected_status);
+    }
+    assert_eq!(remote.send_get(WEST_1, "/trees").expect_json(200)["entries"], json!([]));
+}
+
+#[test]
+fn namespace_token_leaves_room_for_narrower_scopes() {
+    let cluster = TestCluster::start_private(&["--set=group_count=8", "--set=limits.max_refs_size=8MiB"]);
+    let remote = cluster.create_remote();
+    let oid = remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "1"));
+    let (filler, directory) =
+        (remote.issue_token(&["refs/heads/*"], 3600), vec!["a".repeat(200); 4].join("/"));
+    let (mut batch_length, mut index) = (2048, 0);
+    while batch_length > 0 {
+        let names: Vec<_> =
+            (index..index + batch_length).map(|index| format!("refs/heads/{directory}/{index}")).collect();
+        let updates: Vec<_> = names.iter().map(|name| (&**name, None, Some(&*oid))).collect();
+        match filler.update_refs(EAST_1, &updates) {
+            response if response.status == 200 => index += batch_length,
+            response if response.is_refused() => {}
+            response => {
+                assert_eq!(response.expect_error(422), "limit_exceeded");
+                batch_length /= 2;
+            }
+        }
+    }
+    let agent = remote.issue_token(&["refs/heads/agent/*"], 3600);
+    agent.create_commit(EAST_1, &build_keyed_request(&format!("refs/heads/agent/{directory}"), None, "key"));
+}
+
+#[test]
 fn rejects_input_that_a_route_would_ignore() {
     let cluster = TestCluster::get_shared();
     let remote = cluster.create_remote();
@@ -98,8 +161,9 @@ fn never_rejects_a_collection_that_has_dropped_history() {
     });
 }
 
-#[test]
-fn counts_only_the_refs_of_a_settled_large_transaction() {
+/// Sends a write through a node without a replica, and kills its coordinator after `delay`. With round trips of
+/// 200 ms, the caller chooses a delay that ends in the Accept. The expected result does not depend on that.
+fn write_through_stopping_coordinator(delay: Duration, check_write: impl Fn(&Remote, &str, &str)) {
     let cluster =
         TestCluster::start_private(&["--sites=east=3,west=2,far=1", "--near-rtt=200ms", "--far-rtt=200ms"]);
     let remote = cluster.create_remote();
@@ -108,20 +172,36 @@ fn counts_only_the_refs_of_a_settled_large_transaction() {
     let (coordinators, proxies): (Vec<&str>, Vec<&str>) = [EAST_1, EAST_2, "east-3"]
         .into_iter()
         .partition(|name| replicas.as_array().unwrap().contains(&json!(name)));
-    let names: Vec<_> = (0..300).map(|index| format!("refs/tags/{index:0200}")).collect();
-    let updates: Vec<_> = names.iter().map(|name| (&**name, None, Some(&*oid))).collect();
     remote.wait_until_converged(proxies[0]);
     std::thread::scope(|scope| {
         scope.spawn(|| {
-            // The coordinator is then in the Accept, after five round trips. The result does not depend on that.
-            std::thread::sleep(std::time::Duration::from_millis(1150));
+            std::thread::sleep(delay);
             cluster.kill_nodes(&coordinators);
         });
-        let response = remote.update_refs(proxies[0], &updates);
+        check_write(&remote, proxies[0], &oid);
+    });
+}
+
+#[test]
+fn counts_only_the_refs_of_a_settled_large_transaction() {
+    write_through_stopping_coordinator(Duration::from_millis(1150), |remote, proxy, oid| {
+        let names: Vec<_> = (0..300).map(|index| format!("refs/tags/{index:0200}")).collect();
+        let updates: Vec<_> = names.iter().map(|name| (&**name, None, Some(oid))).collect();
+        let response = remote.update_refs(proxy, &updates);
         // A lock that the coordinator has left delays the next one.
         if !response.is_refused() {
             assert_eq!(response.expect_json(200)["updated_ref_count"], names.len());
         }
+    });
+}
+
+#[test]
+fn acknowledges_a_settled_commit() {
+    write_through_stopping_coordinator(Duration::from_millis(550), |remote, proxy, _| {
+        let request = build_file_commit("refs/heads/work", None, "2");
+        let answer = remote.call_api(proxy, "POST", "/commits", &request).expect_json(201);
+        let commit = remote.send_get(WEST_1, "/commits/refs/heads/work").expect_json(200);
+        assert_eq!(answer, json!({"oid": commit["oid"], "tree": commit["tree"]}));
     });
 }
 
