@@ -105,7 +105,7 @@ fn retry_with_an_idempotency_key_returns_the_first_commit() {
     let oid = get_oid(remote.call_api(EAST_1, "POST", "/commits", &request), 201);
     remote.wait_until_converged(EAST_1);
     let mut later_oid = create_commit(Some(&oid), "2");
-    // These evict the receipt of the first request, which moves to a register of its own.
+    // These evict the receipt of the first request, whose retry then searches the history.
     for index in 0..32 {
         let mut later_request = build_commit_request(Some(&later_oid), json!([]));
         later_request["idempotency_key"] = json!(format!("later-{index}"));

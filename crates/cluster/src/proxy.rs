@@ -9,7 +9,7 @@ use http::header::RETRY_AFTER;
 use http::{HeaderName, HeaderValue, Request, Response, StatusCode, Uri};
 use refquorum_transport::body::create_full_body;
 use refquorum_transport::{Body, BoxFuture, ProxiedRequest};
-use refquorum_types::{NodeId, RefName};
+use refquorum_types::{NodeId, ObjectId, RefName};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::environment::Executor;
@@ -63,8 +63,8 @@ pub trait ProxyHandler: Send + Sync {
 /// The result of proxying a request.
 pub enum Forwarded {
     Response(Response<Body>),
-    /// The replica did not answer, but the write has updated these refs, and no others.
-    Committed(Vec<RefName>),
+    /// The replica did not answer, but the write has given these refs these values, and changed no others.
+    Committed(Vec<(RefName, Option<ObjectId>)>),
 }
 
 fn parse_header<T: std::str::FromStr>(request: &Request<Body>, name: HeaderName) -> Option<T> {
@@ -171,7 +171,7 @@ impl Proxy {
         // A replica claims a transaction only after its previous one has failed, so at most one commits.
         for claim in attempt.map(|attempt| attempt.end_attempt()).unwrap_or_default().iter().rev() {
             if Box::pin(self.claims.settle_claim(claim, node)).await? {
-                return Ok(Forwarded::Committed(claim.list_ref_names()));
+                return Ok(Forwarded::Committed(claim.list_ref_writes()));
             }
         }
         Err(Error::NoQuorum(reason))

@@ -69,8 +69,12 @@ pub fn build_commit(reader: &ObjectReader<'_>, request: &CommitRequest) -> Resul
         check_kind(parent, ObjectKind::Commit, reader.get_entry(parent)?.header.kind)?;
         parent_tree = Some(reader.load_commit(parent, |commit| commit.tree)?);
     }
-    let mut builder =
-        Builder { reader, pack: PackWriter::new(reader.get_object_format()), oids: OidSet::default() };
+    let mut builder = Builder {
+        reader,
+        parent_tree,
+        pack: PackWriter::new(reader.get_object_format()),
+        oids: OidSet::default(),
+    };
     let tree = match builder.build_tree(parent_tree, &root)? {
         Some(tree) => tree,
         None => builder.add_object(ObjectKind::Tree, &[], None)?,
@@ -134,6 +138,7 @@ impl<'a> PathChanges<'a> {
 
 struct Builder<'a> {
     reader: &'a ObjectReader<'a>,
+    parent_tree: Option<ObjectId>,
     pack: PackWriter,
     oids: OidSet,
 }
@@ -201,7 +206,12 @@ impl Builder<'_> {
         mut entry: Option<(FileMode, ObjectId)>,
         changes: &PathChanges<'_>,
     ) -> Result<Option<(FileMode, ObjectId)>> {
-        if changes.is_deleted && entry.take().is_none() {
+        // The deletion of a directory may already have removed the entry.
+        let find_in_parent = |tree| self.reader.find_path(&tree, changes.path);
+        if changes.is_deleted
+            && entry.take().is_none()
+            && self.parent_tree.map(find_in_parent).transpose()?.flatten().is_none()
+        {
             return Err(reject_path(changes.path, "does not exist"));
         }
         if !changes.children.is_empty() {

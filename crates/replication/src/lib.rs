@@ -49,6 +49,6 @@ pub use replaced_values::ReplacedValue;
 pub use replica::Replica;
 pub use seat_copy::SeatCopy;
 pub use settings::Settings;
-pub use size_limit::estimate_size;
+pub use size_limit::{compute_max_data_size, estimate_size};
 pub use transaction::{Transaction, TransactionId, Write};
 pub use weight::MAX_SMALL_WEIGHT;

@@ -10,6 +10,11 @@ pub fn estimate_size(name: &RefName, value: Option<&Value>) -> usize {
     name.as_str().len() + 64 + value.and_then(Value::get_data).map_or(0, Bytes::len)
 }
 
+/// Internal records belong to no token's scope, so they must leave room for refs.
+pub fn compute_max_data_size(max_registers_size: usize) -> usize {
+    max_registers_size / 4 * 3
+}
+
 impl Command {
     /// Returns the most that the command adds to the size. The deletion of an absent name may add a tombstone.
     pub fn compute_max_growth(&self) -> usize {
@@ -50,8 +55,7 @@ impl<H: Host> Replica<H> {
             return Ok(growth);
         }
         let is_full = statistics.size + self.pending.peer_growth + self.proposals.growth + growth > max_size;
-        // Internal records belong to no token's scope, so they must leave room for refs.
-        let max_data_size = max_size / 4 * 3;
+        let max_data_size = compute_max_data_size(max_size);
         let find_rejection = |(index, command): (usize, &Command)| {
             let is_data = matches!(command.new, Some(Value::Data(_)));
             let max_size = match is_full {

@@ -94,7 +94,9 @@ impl Call<'_> {
         let mut repository = self.server.cluster.repositories.open_repository(name, self.hop_count).await?;
         if self.head.method == http::Method::POST {
             repository.set_token_check(self.build_token_check());
-            repository.set_write_prefixes(self.claims.get_write_scope().iterate_prefixes());
+            if !self.claims.is_admin() {
+                repository.set_write_prefixes(self.claims.get_write_scope().iterate_prefixes());
+            }
         }
         repository.set_proxied_write(self.head.extensions.get().copied());
         match self.claims.check_key(&repository.get_token_key()) {

@@ -280,7 +280,7 @@ async fn serve_repository_route(
         RepositoryRoute::PushDiscovery => Box::pin(advertisement::advertise_push(call, repository)).await,
         RepositoryRoute::Describe => Box::pin(repositories::describe_repository(repository)).await,
         // Like the cluster status, this must show an operator why there is no majority.
-        RepositoryRoute::ListReplicas if call.claims.check_admin().is_ok() => {
+        RepositoryRoute::ListReplicas if call.claims.is_admin() => {
             return Box::pin(repositories::list_replicas(repository)).await;
         }
         RepositoryRoute::ListReplicas => Box::pin(repositories::list_replicas(repository)).await,

@@ -15,6 +15,7 @@ use refquorum_transport::{Body, BoxFuture, ShortRequest};
 use refquorum_types::NodeId;
 use tokio::sync::oneshot;
 
+use crate::api::commits::describe_settled_commit;
 use crate::api::refs::build_transaction_response;
 use crate::call::{Call, Origin};
 use crate::connection::{ExecutorKind, get_executor_kind};
@@ -115,10 +116,10 @@ pub(crate) async fn forward_route(call: &Call<'_>, nodes: &[NodeId], route: Rout
         (Forwarded::Committed(names), Route::Repository(_, RepositoryRoute::UpdateRefs)) => {
             Ok(build_transaction_response(names.len()))
         }
-        (Forwarded::Committed(_), _) => {
-            Err(ClusterError::OutcomeUnknown("the replica stopped before it returned the new commit".into())
-                .into())
-        }
+        (Forwarded::Committed(writes), _) => match writes[..] {
+            [(_, Some(oid))] => Box::pin(describe_settled_commit(call, nodes, oid)).await,
+            _ => unreachable!("the only other route that claims a transaction moves one ref to a commit"),
+        },
     }
 }
 

@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use refquorum_replication::{Transaction, UpdateOutcome};
+use refquorum_replication::{Transaction, UpdateOutcome, Value};
 use refquorum_transport::BoxFuture;
-use refquorum_types::{NodeId, RefName, RepositoryId};
+use refquorum_types::{NodeId, ObjectId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
@@ -34,9 +34,10 @@ pub(crate) struct Claim {
 }
 
 impl Claim {
-    /// Returns the written names without those of internal registers.
-    pub fn list_ref_names(&self) -> Vec<RefName> {
-        self.transaction.iterate_names().filter(|name| has_history(name)).cloned().collect()
+    /// Returns the written refs with their new values, without the internal registers.
+    pub fn list_ref_writes(&self) -> Vec<(RefName, Option<ObjectId>)> {
+        let writes = self.transaction.writes.iter().filter(|write| has_history(&write.name));
+        writes.map(|write| (write.name.clone(), write.value.as_ref().and_then(Value::get_oid))).collect()
     }
 }
 

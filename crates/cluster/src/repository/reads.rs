@@ -41,6 +41,7 @@ pub struct Repository {
     pub(crate) root_check: Arc<RootCheck>,
     /// See [`Self::set_write_prefixes`].
     pub(crate) limited_prefixes: smallvec::SmallVec<[Arc<str>; 1]>,
+    pub(crate) namespace_prefixes: smallvec::SmallVec<[Arc<str>; 1]>,
     /// Set by [`Self::confirm_all_refs`].
     pub(crate) has_full_barrier: bool,
     /// Set for an administrator's import. See [`refquorum_git::Limits::allows_unordered_trees`].

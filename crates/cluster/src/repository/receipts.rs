@@ -2,7 +2,7 @@
 //!
 //! Each ref has one internal register with its newest receipts. It is written in the same transaction as
 //! the ref, so of two updates with one request digest at most one commits, whatever value the ref has.
-//! The transaction that evicts a receipt from that register writes it to a register of its own.
+//! A request whose receipt has been evicted is found in the history of the ref.
 
 use std::time::{Duration, SystemTime};
 
@@ -12,6 +12,7 @@ use refquorum_replication::{Command, Guard, Registers, Value};
 use refquorum_types::{ObjectFormat, ObjectId, RefName};
 use serde::{Deserialize, Serialize};
 
+use super::earlier_commit::{CommitPredicate, SearchResult};
 use crate::encoding::{decode_for_update, decode_value, encode_value};
 use crate::{RefError, RefUpdate, Repository, Result};
 
@@ -59,10 +60,6 @@ fn build_register_name(ref_name: &RefName) -> RefName {
     RefName::from_trusted(&(build_register_prefix(ref_name.as_str()) + ":"))
 }
 
-fn build_overflow_name(register_name: &RefName, digest: RequestDigest) -> RefName {
-    RefName::from_trusted(&format!("{register_name}{:032x}", u128::from_be_bytes(digest.0)))
-}
-
 /// Returns the name under which version 0.1.0 stored the receipts. That register is only read and deleted.
 fn build_hashed_name(ref_name: &RefName) -> RefName {
     let digest = u128::from_be_bytes(RequestDigest::from_bytes(ref_name.as_str().as_bytes()).0);
@@ -79,13 +76,9 @@ fn find_receipt(registers: &Registers, ref_name: &RefName, digest: RequestDigest
     if ref_name.check_clonable().is_err() {
         return Ok(None);
     }
-    let decode_register = |name: &RefName| decode_receipts(registers.get_value(name.as_str()));
-    let name = build_register_name(ref_name);
-    let receipts = [
-        decode_register(&name)?,
-        decode_register(&build_overflow_name(&name, digest))?,
-        decode_register(&build_hashed_name(ref_name))?,
-    ];
+    let decode_register = |name: RefName| decode_receipts(registers.get_value(name.as_str()));
+    let receipts =
+        [decode_register(build_register_name(ref_name))?, decode_register(build_hashed_name(ref_name))?];
     Ok(receipts.into_iter().flatten().find(|receipt| receipt.digest == digest))
 }
 
@@ -111,8 +104,8 @@ fn iterate_registers<'a>(
     following.chain(preceding).filter_map(|(name, register)| Some((name, register.value.as_ref()?)))
 }
 
-/// Returns the commands that add `receipt` to the register `name`, whose value is `expected`. If they create a
-/// register, they also delete the expired ones among the first of `other_registers`.
+/// Returns the commands that add `receipt` to the register `name`, whose value is `expected`. A creation also
+/// deletes the expired ones among the first of `other_registers`.
 fn build_commands<'a>(
     name: &RefName,
     expected: Option<&Value>,
@@ -122,17 +115,13 @@ fn build_commands<'a>(
     let (mut commands, mut receipts) = (Vec::new(), vec![receipt]);
     if let Some(data) = expected.and_then(Value::get_data) {
         receipts.extend(decode_for_update::<Vec<Receipt>>(data)?);
-    }
-    receipts.retain(|other| !other.is_expired(receipt.time));
-    for evicted in receipts.split_off(receipts.len().min(MAX_RECEIPTS_PER_REF)) {
-        let new = Some(Value::Data(encode_value(&vec![evicted]).into()));
-        commands.push(Command { name: build_overflow_name(name, evicted.digest), expected: None, new });
-    }
-    if expected.is_none() || !commands.is_empty() {
-        for (name, value) in other_registers.filter(|(other, _)| *other != name).take(SWEPT_REGISTER_COUNT) {
+    } else {
+        for (name, value) in other_registers.take(SWEPT_REGISTER_COUNT) {
             commands.extend(build_expiry_command(name, value, receipt.time)?);
         }
     }
+    receipts.retain(|other| !other.is_expired(receipt.time));
+    receipts.truncate(MAX_RECEIPTS_PER_REF);
     commands.push(Command {
         name: name.clone(),
         expected: expected.cloned(),
@@ -160,18 +149,35 @@ impl Repository {
     }
 
     /// Applies `update` and stores `receipt` atomically. Fails with [`RefError::Duplicate`] if the ref has
-    /// a receipt with the same digest.
+    /// a receipt with the same digest. Changes nothing and returns the earlier commit if the ref has moved from
+    /// `old_oid` to one for which `is_duplicate` holds, and its receipt has been evicted.
     pub async fn update_ref_once(
         &self,
         update: &RefUpdate,
         pack: Bytes,
         receipt: Receipt,
-    ) -> Result<Result<(), RefError>> {
-        let name = build_register_name(&update.name);
+        is_duplicate: CommitPredicate,
+    ) -> Result<Result<Option<ObjectId>, RefError>> {
+        let (name, mut rejection) = (build_register_name(&update.name), None);
         loop {
+            // The update fails unless the register of receipts is as in this snapshot.
             let registers = self.handle.get_registers();
             if find_receipt(&registers, &update.name, receipt.digest)?.is_some() {
                 return Ok(Err(RefError::Duplicate));
+            }
+            let receipts = decode_receipts(registers.get_value(name.as_str()))?;
+            if receipts.len() >= MAX_RECEIPTS_PER_REF {
+                match Box::pin(self.find_earlier_commit(update, &receipts, &is_duplicate)).await? {
+                    SearchResult::Found(oid) => return Ok(Ok(Some(oid))),
+                    SearchResult::Stale(error) if rejection.is_none() => {
+                        rejection = Some(error);
+                        continue;
+                    }
+                    SearchResult::Stale(_) | SearchResult::Absent => {}
+                }
+            }
+            if let Some(error) = rejection {
+                return Ok(Err(error));
             }
             let commands = {
                 let mut cursor = self.handle.admission.sweep_cursor.lock();
@@ -186,8 +192,11 @@ impl Repository {
                 Guard { expected: registers.get_value(hashed_name.as_str()).cloned(), name: hashed_name };
             let (updates, pack) = (std::slice::from_ref(update), Some(PackData::Memory(pack.clone())));
             let results = self.update_refs_and_registers(updates, commands, Some(guard), true, pack).await?;
-            if let Some(result) = find_final_result(results) {
-                return Ok(result);
+            match find_final_result(results) {
+                // The rejection has made the local receipts current, so they are checked once more.
+                Some(Err(error @ RefError::Stale { .. })) => rejection = Some(error),
+                Some(result) => return Ok(result.map(|()| None)),
+                None => {}
             }
         }
     }
@@ -210,9 +219,7 @@ mod tests {
         let digest = RequestDigest::from_bytes(&request.to_le_bytes());
         let receipt =
             Receipt { digest, oid, tree: oid, time: SystemTime::UNIX_EPOCH + Duration::from_hours(hours) };
-        if registers.contains_key(&build_overflow_name(&name, digest))
-            || decode_receipts(registers.get(&name)).unwrap().iter().any(|other| other.digest == digest)
-        {
+        if decode_receipts(registers.get(&name)).unwrap().iter().any(|other| other.digest == digest) {
             return false;
         }
         let commands = build_commands(&name, registers.get(&name), registers.iter(), receipt).unwrap();
@@ -235,11 +242,11 @@ mod tests {
     }
 
     #[test]
-    fn keeps_all_receipts_until_they_expire() {
+    fn keeps_the_newest_receipts_until_they_expire() {
         let registers = &mut BTreeMap::new();
         assert!((0..=MAX_RECEIPTS_PER_REF).all(|request| add_receipt(registers, "c", request, 0)));
         assert!(!add_receipt(registers, "c", 1, 0));
-        assert!(!add_receipt(registers, "c", 0, 0));
+        assert!(add_receipt(registers, "c", 0, 0));
 
         assert!(add_receipt(registers, "b", 0, 23));
         assert!(!add_receipt(registers, "c", 0, 23));

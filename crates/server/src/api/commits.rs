@@ -1,18 +1,26 @@
 //! Creates a commit from file changes, and moves a branch to it.
 //!
 //! A request with an idempotency key stores a [`Receipt`] with its update, from which a retry is answered.
+//! The key is also a trailer of the message, so a retry without a receipt can find the commit in the history.
 
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use http::StatusCode;
-use refquorum_cluster::{Error as ClusterError, Receipt, RefUpdate, Repository, RequestDigest};
-use refquorum_git::object::{FileMode, Signature};
+use bytes::Bytes;
+use http::{Method, Request, StatusCode};
+use http_body_util::BodyExt;
+use refquorum_cluster::{
+    CommitPredicate, Error as ClusterError, Forwarded, Receipt, RefError, RefUpdate, Repository,
+    RequestDigest, Selector,
+};
+use refquorum_git::object::{Commit, FileMode, Signature};
 use refquorum_git::{
     BuiltCommit, CommitRequest, FileChange, ObjectReader, PackData, ShortagePolicy, build_commit,
 };
-use refquorum_types::{ObjectId, RefName};
+use refquorum_transport::body::create_full_body;
+use refquorum_types::{NodeId, ObjectId, RefName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -21,6 +29,7 @@ use super::refs::apply_transaction;
 use super::{parse_oid_field, parse_ref_name};
 use crate::call::Call;
 use crate::error::{Error, Result};
+use crate::proxy::forward_call;
 use crate::response::{Response, build_json_response};
 use crate::token::get_unix_milliseconds;
 
@@ -67,7 +76,7 @@ struct Change {
     mode: Option<String>,
 }
 
-#[derive(Serialize, ToSchema)]
+#[derive(Deserialize, Serialize, ToSchema)]
 struct CreatedCommit {
     oid: String,
     tree: String,
@@ -177,9 +186,10 @@ async fn apply_request(
     let parent = parse_field("parent_oid", &request.parent_oid)?.or(old_oid);
     repository.check_current()?;
     let _pin = match parent {
-        Some(oid) => {
-            Some(pin_object(repository, oid).await?.ok_or(refquorum_git::Error::MissingObject { oid })?)
-        }
+        Some(oid) => match pin_object(repository, oid).await? {
+            Some(pin) => Some(pin),
+            None => return Err(explain_missing_parent(repository, name, old_oid, oid).await?),
+        },
         None => None,
     };
 
@@ -188,17 +198,71 @@ async fn apply_request(
     let build_pack = move || {
         let reader = task_repository.get_reader().with_reservation(&reservation);
         let request = request.into_commit_request(reader, parent)?;
-        Ok(build_commit(&reader, &request)?)
+        Ok((build_commit(&reader, &request)?, request))
     };
-    let BuiltCommit { oid, tree, pack } = call.server.blocking_tasks.run_task(build_pack).await?;
+    let (BuiltCommit { oid, tree, pack }, request) = call.server.blocking_tasks.run_task(build_pack).await?;
     let update = RefUpdate { name: name.clone(), old_oid, new_oid: Some(oid) };
     let Some(digest) = digest else {
         apply_transaction(repository, &[update], Some(PackData::Memory(pack))).await?;
         return Ok((StatusCode::CREATED, oid, tree));
     };
     let receipt = Receipt { digest, oid, tree, time: SystemTime::now() };
-    match repository.update_ref_once(&update, pack, receipt).await? {
-        Ok(()) => Ok((StatusCode::CREATED, oid, tree)),
+    match repository.update_ref_once(&update, pack, receipt, build_duplicate_test(request, tree)).await? {
+        Ok(None) => Ok((StatusCode::CREATED, oid, tree)),
+        Ok(Some(earlier_oid)) => call.check_token().map(|()| (StatusCode::OK, earlier_oid, tree)),
         Err(error) => Err(Error::from_ref_error(name, &error)),
     }
+}
+
+/// Returns the rejection of a request whose parent is missing. A stale `old_oid` comes first, as for any update.
+async fn explain_missing_parent(
+    repository: &Repository,
+    name: &RefName,
+    expected: Option<ObjectId>,
+    parent: ObjectId,
+) -> Result<Error> {
+    let snapshot = repository.read_refs([Selector::Name(name.clone())]).await?;
+    let actual = snapshot.get_ref(name.as_str()).map(|target| target.oid);
+    Ok(match actual == expected {
+        true => refquorum_git::Error::MissingObject { oid: parent }.into(),
+        false => Error::from_ref_error(name, &RefError::Stale { expected, actual }),
+    })
+}
+
+fn build_duplicate_test(request: CommitRequest, tree: ObjectId) -> CommitPredicate {
+    let CommitRequest { parent, author, committer, message, .. } = request;
+    let [author, committer] =
+        [author, committer].map(|Signature { name, email, .. }| format!("{name} <{email}> "));
+    Arc::new(move |commit: &Commit<'_>| {
+        commit.tree == tree
+            && commit.parents[..] == *parent.as_slice()
+            && commit.get_message() == message.as_bytes()
+            && commit.author.starts_with(author.as_bytes())
+            && commit.committer.starts_with(committer.as_bytes())
+    })
+}
+
+/// Answers a proxied request that has committed `oid`, although its replica has stopped. One of `nodes` has the tree.
+pub(crate) async fn describe_settled_commit(
+    call: &Call<'_>,
+    nodes: &[NodeId],
+    oid: ObjectId,
+) -> Result<Response> {
+    let read_commit = async {
+        let mut head = call.head.clone();
+        let path = format!("{}/{oid}", head.uri.path().trim_end_matches('/'));
+        (head.method, head.uri) = (Method::GET, path.parse().ok()?);
+        head.extensions.clear();
+        let read = Call { head: &head, body: Bytes::new(), ..*call };
+        let create_request = || Ok(Request::new(create_full_body(Bytes::new())));
+        let Forwarded::Response(response) = forward_call(&read, nodes, false, create_request).await.ok()?
+        else {
+            return None;
+        };
+        serde_json::from_slice::<CreatedCommit>(&response.into_body().collect().await.ok()?.to_bytes()).ok()
+    };
+    let message =
+        || format!("the replica stopped after it had committed {oid}, and no other has returned its tree");
+    let commit = read_commit.await.ok_or_else(|| ClusterError::OutcomeUnknown(message()))?;
+    Ok(build_json_response(StatusCode::CREATED, &commit))
 }

@@ -254,7 +254,7 @@ async fn forward_push(
         {
             Forwarded::Response(response) => response,
             Forwarded::Committed(names) => {
-                let names: HashSet<_> = names.iter().map(|name| name.as_str().as_bytes()).collect();
+                let names: HashSet<_> = names.iter().map(|(name, _)| name.as_str().as_bytes()).collect();
                 let get_result = |command: &Command| match names.contains(&command.name[..]) {
                     true => Ok(()),
                     false => Err(

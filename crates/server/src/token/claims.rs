@@ -67,6 +67,10 @@ impl Claims {
         }
     }
 
+    pub fn is_admin(&self) -> bool {
+        self.grant == Grant::Admin
+    }
+
     pub fn check_admin(&self) -> Result<()> {
         match self.grant {
             Grant::Admin => Ok(()),

@@ -142,6 +142,7 @@ impl Repositories {
             hop_count,
             proxied_write: None,
             limited_prefixes: Default::default(),
+            namespace_prefixes: Default::default(),
             token_check: None,
             root_check: Arc::default(),
             has_full_barrier: false,

@@ -3,13 +3,19 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use refquorum_replication::{Command, Registers, UpdateOutcome, UpdateRequest, estimate_size};
+use refquorum_replication::{
+    Command, Registers, UpdateOutcome, UpdateRequest, compute_max_data_size, estimate_size,
+};
 use refquorum_types::RefName;
 
 use super::large_updates::MAX_SMALL_SIZE;
 use super::{Push, RefError, build_guarded_request};
 use crate::repository::receipts::{build_expiry_command, build_register_prefix};
 use crate::{Error, Repository, Result};
+
+/// Tokens for a whole namespace leave `max_refs_size` divided by this to all others. The rest exceeds the size
+/// from which tombstones are purged early.
+const RESERVE_DIVISOR: usize = 16;
 
 /// The sizes of the registers under some prefixes.
 #[derive(Default)]
@@ -63,21 +69,25 @@ fn list_expiry_commands(
 
 impl Repository {
     /// Applies `max_scope_percent` to the refs under `prefixes`, which the request's token may write, and to their
-    /// receipts. A prefix of a whole namespace, such as `refs/heads/`, is not limited.
+    /// receipts. A prefix of a whole namespace, such as `refs/heads/`, only has to leave a reserve.
     pub fn set_write_prefixes<'a>(&mut self, prefixes: impl Iterator<Item = &'a Arc<str>>) {
         let is_limited =
             |prefix: &&Arc<str>| prefix.splitn(3, '/').nth(2).is_some_and(|rest| !rest.is_empty());
-        let mut prefixes: Vec<_> = prefixes.filter(is_limited).collect();
-        prefixes.sort_unstable();
-        prefixes.dedup_by(|longer, shorter| longer.starts_with(&***shorter));
-        self.limited_prefixes = prefixes
-            .into_iter()
-            .flat_map(|prefix| [prefix.clone(), build_register_prefix(prefix).into()])
-            .collect();
+        let (limited_prefixes, namespace_prefixes) = prefixes.partition(is_limited);
+        let add_receipts = |mut prefixes: Vec<&Arc<str>>| {
+            prefixes.sort_unstable();
+            prefixes.dedup_by(|longer, shorter| longer.starts_with(&***shorter));
+            prefixes
+                .into_iter()
+                .flat_map(|prefix| [prefix.clone(), build_register_prefix(prefix).into()])
+                .collect()
+        };
+        (self.limited_prefixes, self.namespace_prefixes) =
+            (add_receipts(limited_prefixes), add_receipts(namespace_prefixes));
     }
 
-    async fn measure_scope(&self) -> ScopeUsage {
-        let (registers, prefixes) = (self.handle.get_registers(), self.limited_prefixes.clone());
+    async fn measure_scope(&self, prefixes: &[Arc<str>]) -> ScopeUsage {
+        let (registers, prefixes) = (self.handle.get_registers(), prefixes.to_vec());
         match measure_scope(&registers, &prefixes, MAX_SMALL_SIZE) {
             Some(usage) => usage,
             None => {
@@ -87,9 +97,9 @@ impl Repository {
         }
     }
 
-    /// Deletes some of the expired receipts in the token's scope, and returns whether there were any.
-    async fn delete_expired_receipts(&self) -> Result<bool> {
-        let (registers, prefixes) = (self.handle.get_registers(), self.limited_prefixes.clone());
+    /// Deletes some of the expired receipts under `prefixes`, and returns whether there were any.
+    async fn delete_expired_receipts(&self, prefixes: &[Arc<str>]) -> Result<bool> {
+        let (registers, prefixes) = (self.handle.get_registers(), prefixes.to_vec());
         let now = self.repositories.context.get_system_time();
         let build_request = move || {
             list_expiry_commands(&registers, &prefixes, now)
@@ -117,40 +127,89 @@ impl Repository {
     }
 }
 
+fn compute_growth_under(prefixes: &[Arc<str>], command: &Command) -> usize {
+    let is_covered = prefixes.iter().any(|prefix| command.name.as_str().starts_with(&**prefix));
+    if is_covered { command.compute_max_growth() } else { 0 }
+}
+
 impl Push<'_> {
     /// Fails the commands that enlarge the token's scope if they take it above the limit. Its tombstones may add
     /// half of the limit, and are then purged.
     pub(super) async fn check_scope_limit(&mut self) -> Result<()> {
         let (repository, limits) = (self.repository, &self.repository.repositories.context.config.limits);
-        let max_size = (limits.max_refs_size * limits.max_scope_percent / 100) as usize;
-        let is_in_scope = |name: &RefName| {
-            repository.limited_prefixes.iter().any(|prefix| name.as_str().starts_with(&**prefix))
-        };
-        let get_growth =
-            |command: &Command| if is_in_scope(&command.name) { command.compute_max_growth() } else { 0 };
-        let growth: usize = self.commands.iter().map(|(_, command)| get_growth(command)).sum();
-        if growth == 0 || repository.handle.get_registers_size() + growth <= max_size {
-            return Ok(());
+        if !repository.namespace_prefixes.is_empty() {
+            Box::pin(self.check_reserve()).await?;
         }
-        let mut usage = repository.measure_scope().await;
-        if usage.live_size + growth > max_size && !self.has_full_barrier {
-            Box::pin(self.run_barrier(true)).await?;
-            usage = repository.measure_scope().await;
-        }
-        while usage.live_size + growth > max_size && Box::pin(repository.delete_expired_receipts()).await? {
-            usage = repository.measure_scope().await;
-        }
-        if usage.live_size + growth > max_size {
-            let failures =
-                self.commands.iter().enumerate().filter(|(_, (_, command))| get_growth(command) > 0);
-            self.fail_commands(
-                failures.map(|(index, _)| (index, RefError::ScopeFull { max_size })).collect(),
-            );
-        } else if let Some((_, directory)) =
-            usage.purge_candidate.filter(|_| usage.tombstone_size > max_size / 2)
-        {
+        let (prefixes, max_size) =
+            (&repository.limited_prefixes, (limits.max_refs_size * limits.max_scope_percent / 100) as usize);
+        let get_growth = |command: &Command| compute_growth_under(prefixes, command);
+        let usage =
+            self.check_live_size(prefixes, max_size, get_growth, RefError::ScopeFull { max_size }).await?;
+        if let Some((_, directory)) = usage.purge_candidate.filter(|_| usage.tombstone_size > max_size / 2) {
             Box::pin(repository.purge_tombstones(directory)).await?;
         }
         Ok(())
+    }
+
+    /// Fails the commands under a whole namespace that would use the reserve, of all registers or of the receipts.
+    async fn check_reserve(&mut self) -> Result<()> {
+        let repository = self.repository;
+        let max_refs_size = repository.repositories.context.config.limits.max_refs_size as usize;
+        let get_growth = |command: &Command| compute_growth_under(&repository.namespace_prefixes, command);
+        let (growth, reserve) = (self.sum_growth(get_growth), max_refs_size / RESERVE_DIVISOR);
+        let max_size = max_refs_size - reserve;
+        let is_full = || growth > 0 && repository.handle.get_registers_size() + growth > max_size;
+        if is_full() && !self.has_full_barrier {
+            self.run_barrier(true).await?;
+        }
+        if is_full() {
+            self.fail_growing_commands(get_growth, RefError::TooManyRefs { max_size });
+        }
+        let (receipts, max_size) =
+            ([build_register_prefix("").into()], compute_max_data_size(max_refs_size) - reserve);
+        let get_growth =
+            |command: &Command| get_growth(command).min(compute_growth_under(&receipts, command));
+        self.check_live_size(&receipts, max_size, get_growth, RefError::TooManyRefs { max_size })
+            .await
+            .map(drop)
+    }
+
+    /// Fails the growing commands with `error` if they take the live registers under `prefixes` above `max_size`.
+    /// Otherwise returns the usage, if it was measured.
+    async fn check_live_size(
+        &mut self,
+        prefixes: &[Arc<str>],
+        max_size: usize,
+        get_growth: impl Fn(&Command) -> usize + Copy,
+        error: RefError,
+    ) -> Result<ScopeUsage> {
+        let (repository, growth) = (self.repository, self.sum_growth(get_growth));
+        if growth == 0 || repository.handle.get_registers_size() + growth <= max_size {
+            return Ok(ScopeUsage::default());
+        }
+        let mut usage = repository.measure_scope(prefixes).await;
+        if usage.live_size + growth > max_size && !self.has_full_barrier {
+            Box::pin(self.run_barrier(true)).await?;
+            usage = repository.measure_scope(prefixes).await;
+        }
+        while usage.live_size + growth > max_size
+            && Box::pin(repository.delete_expired_receipts(prefixes)).await?
+        {
+            usage = repository.measure_scope(prefixes).await;
+        }
+        if usage.live_size + growth > max_size {
+            self.fail_growing_commands(get_growth, error);
+            return Ok(ScopeUsage::default());
+        }
+        Ok(usage)
+    }
+
+    fn sum_growth(&self, get_growth: impl Fn(&Command) -> usize) -> usize {
+        self.commands.iter().map(|(_, command)| get_growth(command)).sum()
+    }
+
+    fn fail_growing_commands(&mut self, get_growth: impl Fn(&Command) -> usize, error: RefError) {
+        let failures = self.commands.iter().enumerate().filter(|(_, (_, command))| get_growth(command) > 0);
+        self.fail_commands(failures.map(|(index, _)| (index, error.clone())).collect());
     }
 }
