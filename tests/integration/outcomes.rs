@@ -60,6 +60,21 @@ fn answers_every_duplicate_after_many_keyed_commits_and_a_deletion() {
 }
 
 #[test]
+fn one_clock_expires_no_receipt() {
+    let cluster = TestCluster::start_private(&["--set", "group_count=8"]);
+    let node = PreloadedNode::replace_process(&cluster, WEST_1);
+    let (remote, name) = (cluster.create_remote(), "refs/heads/work");
+    let request = build_keyed_request(name, None, "first");
+    let first_oid = remote.create_commit(EAST_1, &request);
+    remote.wait_until_converged(EAST_1);
+    let agent = remote.issue_token(&[name], 100 * 3600);
+    node.set_clock_offset(25 * 3600);
+    let second_oid = agent.create_commit(WEST_1, &build_keyed_request(name, Some(&first_oid), "second"));
+    remote.update_refs(EAST_1, &[(name, Some(&second_oid), None)]).expect_status(200);
+    assert_eq!(remote.call_api(EAST_1, "POST", "/commits", &request).expect_json(200)["oid"], first_oid);
+}
+
+#[test]
 fn keyed_commits_to_one_ref_use_a_bounded_size() {
     // The scope has room for the receipts of one ref, but not for one register per commit.
     let arguments =

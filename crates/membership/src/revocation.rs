@@ -87,11 +87,6 @@ impl Revocations {
         })
     }
 
-    /// Returns whether a change at the Unix time `now` would prune an entry.
-    pub fn has_expired_entry(&self, now: u64) -> bool {
-        self.expiry_times.values().any(|time| is_prunable(*time, now))
-    }
-
     /// `expires_at` is the Unix time at which the token expires.
     pub fn contains_token(&self, id: u128, expires_at: u64) -> bool {
         expires_at <= self.pruned_until || self.expiry_times.contains_key(&id)

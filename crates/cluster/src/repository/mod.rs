@@ -6,8 +6,9 @@ pub(crate) mod catalog;
 pub(crate) mod claims;
 mod clone_tips;
 mod collection;
+mod damaged_garbage;
 mod earlier_commit;
-mod erasure;
+pub(crate) mod erasure;
 pub(crate) mod history;
 mod inspection;
 mod listing;
@@ -29,7 +30,7 @@ use self::claims::Claims;
 pub use self::claims::ProxiedWrite;
 use self::clone_tips::CloneTips;
 pub use self::clone_tips::ReceivedTip;
-use self::collection::Collector;
+pub(crate) use self::collection::Collector;
 pub use self::earlier_commit::CommitPredicate;
 pub use self::erasure::ReplicaErasure;
 pub use self::history::{HistoryCursor, HistoryPage, RefChange};
@@ -98,6 +99,7 @@ impl Repositories {
         self.context.spawn_task(self.clone().run_audits());
         self.context.spawn_task(self.clone().run_name_repairs());
         self.context.spawn_task(self.collector.clone().run_packing());
+        self.context.spawn_task(self.collector.clone().run_damage_collections());
         self.context.spawn_task(self.collector.clone().run_collections(self.clone()));
     }
 }

@@ -90,6 +90,7 @@ impl Repository {
     /// Keeps those of `oids` that are present, and all that they reach, until the pin is dropped.
     /// An object may be reported as unknown only if it is still absent after [`Self::read_all_refs`].
     pub async fn pin_objects(&self, oids: Vec<ObjectId>) -> Result<Pin> {
+        self.wait_for_erasure_pass(&oids).await;
         Ok(self.repositories.transfer.pin_objects(&self.handle.transfer, oids).await?)
     }
 
@@ -136,8 +137,17 @@ impl Repository {
     /// Returns once a read that began after the opening has shown that the name, which may have come from a cache,
     /// leads to this repository. That read has also made the revocation list current.
     pub async fn confirm_root(&self) -> Result<()> {
+        self.confirm_root_with(self.get_read_options()).await
+    }
+
+    /// Like [`Self::confirm_root`], for a request about this replica, which waits for it if it is behind.
+    pub async fn confirm_local_root(&self) -> Result<()> {
+        self.confirm_root_with(ReadOptions::WAITING).await
+    }
+
+    async fn confirm_root_with(&self, options: ReadOptions) -> Result<()> {
         if !self.root_check.has_passed.load(Ordering::Acquire) {
-            Box::pin(self.read_refs([])).await?;
+            Box::pin(self.run_read(SmallVec::new(), &[], options)).await?;
         }
         Ok(())
     }

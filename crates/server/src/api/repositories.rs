@@ -304,7 +304,11 @@ struct ReplicaCollection {
 ))]
 pub(crate) async fn collect_garbage(call: &Call<'_>, name: &str) -> Result<Response> {
     let request: CollectionRequest = call.parse_json().await?;
-    let repository = call.open_repository(&parse_repository_name(name)?).await?;
+    let name = parse_repository_name(name)?;
+    let repository = match request.erase {
+        true => call.open_repository(&name).await?,
+        false => call.open_called_replica(&name).await?,
+    };
     let retention = request.retention_seconds.map(Duration::from_secs);
     let result = if request.erase {
         let erasures = repository.erase_garbage(retention).await?;

@@ -2,7 +2,9 @@
 
 mod collector;
 mod copy;
+mod index_repair;
 mod marks;
+mod oversized_deltas;
 mod packing;
 mod repair;
 mod source;
@@ -116,7 +118,7 @@ impl ObjectStore {
         old_packs.is_replaced.store(true, Ordering::SeqCst);
         drop(current_packs);
 
-        self.retain_files_for_pins(old_files.keys().copied());
+        self.retain_files_for_pins(old_files.keys().copied(), |_| false);
         engine.block_until_indexed(position)?;
         old_files.into_keys().try_for_each(|file| engine.data_files.delete_file(file))?;
         Ok(true)
