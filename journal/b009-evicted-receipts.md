@@ -7,3 +7,4 @@
 - **Failed attempt:** One register per evicted receipt is exact, but 400 keyed commits per second would reach `max_refs_size` within hours.
 - **Cost:** A keyed commit after a reset or deletion of a ref with 32 receipts reads that ref's history.
 - **Test:** `outcomes::answers_every_duplicate_after_many_keyed_commits_and_a_deletion`, `outcomes::keyed_commits_to_one_ref_use_a_bounded_size`.
+- **Same mistake:** a keyed commit through a node whose clock was a day ahead expired the ref's other receipts. Receipts now use the cluster's time. Test: `outcomes::one_clock_expires_no_receipt`.

@@ -148,16 +148,21 @@ impl Repository {
         find_receipt(&self.handle.get_registers(), name, digest)
     }
 
-    /// Applies `update` and stores `receipt` atomically. Fails with [`RefError::Duplicate`] if the ref has
+    /// Applies `update` and stores a receipt atomically. Fails with [`RefError::Duplicate`] if the ref has
     /// a receipt with the same digest. Changes nothing and returns the earlier commit if the ref has moved from
     /// `old_oid` to one for which `is_duplicate` holds, and its receipt has been evicted.
     pub async fn update_ref_once(
         &self,
         update: &RefUpdate,
         pack: Bytes,
-        receipt: Receipt,
+        digest: RequestDigest,
+        tree: ObjectId,
         is_duplicate: CommitPredicate,
     ) -> Result<Result<Option<ObjectId>, RefError>> {
+        let (context, oid) = (&self.repositories.context, update.new_oid.expect("the update is to a commit"));
+        // This time also expires other receipts, so it must not depend on one clock.
+        context.initialize_cluster_clock().await;
+        let receipt = Receipt { digest, oid, tree, time: context.estimate_cluster_time() };
         let (name, mut rejection) = (build_register_name(&update.name), None);
         loop {
             // The update fails unless the register of receipts is as in this snapshot.

@@ -1,10 +1,9 @@
 //! Creates a commit from file changes, and moves a branch to it.
 //!
-//! A request with an idempotency key stores a [`Receipt`] with its update, from which a retry is answered.
+//! A request with an idempotency key stores a receipt with its update, from which a retry is answered.
 //! The key is also a trailer of the message, so a retry without a receipt can find the commit in the history.
 
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
@@ -12,8 +11,8 @@ use bytes::Bytes;
 use http::{Method, Request, StatusCode};
 use http_body_util::BodyExt;
 use refquorum_cluster::{
-    CommitPredicate, Error as ClusterError, Forwarded, Receipt, RefError, RefUpdate, Repository,
-    RequestDigest, Selector,
+    CommitPredicate, Error as ClusterError, Forwarded, RefError, RefUpdate, Repository, RequestDigest,
+    Selector,
 };
 use refquorum_git::object::{Commit, FileMode, Signature};
 use refquorum_git::{
@@ -206,8 +205,8 @@ async fn apply_request(
         apply_transaction(repository, &[update], Some(PackData::Memory(pack))).await?;
         return Ok((StatusCode::CREATED, oid, tree));
     };
-    let receipt = Receipt { digest, oid, tree, time: SystemTime::now() };
-    match repository.update_ref_once(&update, pack, receipt, build_duplicate_test(request, tree)).await? {
+    match repository.update_ref_once(&update, pack, digest, tree, build_duplicate_test(request, tree)).await?
+    {
         Ok(None) => Ok((StatusCode::CREATED, oid, tree)),
         Ok(Some(earlier_oid)) => call.check_token().map(|()| (StatusCode::OK, earlier_oid, tree)),
         Err(error) => Err(Error::from_ref_error(name, &error)),

@@ -100,7 +100,7 @@ impl Repository {
     /// Deletes some of the expired receipts under `prefixes`, and returns whether there were any.
     async fn delete_expired_receipts(&self, prefixes: &[Arc<str>]) -> Result<bool> {
         let (registers, prefixes) = (self.handle.get_registers(), prefixes.to_vec());
-        let now = self.repositories.context.get_system_time();
+        let now = self.repositories.context.get_confirmed_time();
         let build_request = move || {
             list_expiry_commands(&registers, &prefixes, now)
                 .map(|commands| build_guarded_request(commands, &registers))
