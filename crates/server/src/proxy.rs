@@ -118,7 +118,7 @@ pub(crate) async fn forward_route(call: &Call<'_>, nodes: &[NodeId], route: Rout
         }
         (Forwarded::Committed(writes), _) => match writes[..] {
             [(_, Some(oid))] => Box::pin(describe_settled_commit(call, nodes, oid)).await,
-            _ => unreachable!("the only other route that claims a transaction moves one ref to a commit"),
+            _ => Err(ClusterError::OutcomeUnknown("the replica stopped before it answered".into()).into()),
         },
     }
 }
