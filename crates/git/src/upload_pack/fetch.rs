@@ -84,6 +84,21 @@ impl FetchRequest {
         &self.wants
     }
 
+    pub fn get_version(&self) -> ProtocolVersion {
+        self.version
+    }
+
+    /// Returns whether this is the version 0 request that asks only for the shallow list.
+    pub fn is_shallow_list_request(&self) -> bool {
+        !self.has_negotiation
+    }
+
+    /// Returns the shallow commits of the client if the request is `--unshallow`, which completes each that is stored.
+    /// Any other shallow list depends only on what the wants reach, and so is the same on every replica.
+    pub fn get_unshallowed_oids(&self) -> &[ObjectId] {
+        if self.deepen.is_infinite() { &self.shallow_oids } else { &[] }
+    }
+
     /// Returns the oids to pin until the response ends. Some may not be stored, which is not an error here.
     pub fn list_pin_oids(&self, refs: &dyn RefSnapshot) -> Vec<ObjectId> {
         let ref_oids = self.list_ref_names().filter_map(|name| Some(find_ref(refs, &name)?.oid));
@@ -160,11 +175,14 @@ impl FetchRequest {
                 .extend(stored_objects.filter(|(_, kind)| *kind == ObjectKind::Commit).map(|(oid, _)| oid));
             if self.deepen.is_requested() {
                 let excluded_commits = self.resolve_excluded_commits(reader, refs)?;
+                // Each request of a version 0 fetch has other haves, and all must get the same list.
+                let final_haves = if self.version == ProtocolVersion::V0 { &[][..] } else { &haves };
                 update = self.deepen.compute_update(
                     reader,
                     &peel_to_commits(reader, &wants)?,
                     &client_shallow,
                     &excluded_commits,
+                    &peel_to_commits(reader, final_haves)?,
                 )?;
             }
         }
@@ -257,7 +275,11 @@ impl FetchRequest {
             return;
         }
         let (Some((first_have, _)), Some((last_have, _))) = (haves.first(), haves.last()) else {
-            return encode_line(output, "NAK");
+            // Another replica may have acknowledged a have, after which Git accepts only an ACK before the pack.
+            return match self.haves.last().filter(|_| self.is_done && self.ack_mode == AckMode::Detailed) {
+                Some(oid) => encode_line(output, format_args!("ACK {oid}")),
+                None => encode_line(output, "NAK"),
+            };
         };
         if self.ack_mode == AckMode::FirstOnly {
             return encode_line(output, format_args!("ACK {first_have}"));
