@@ -32,6 +32,7 @@ mod limits;
 mod load_balancing;
 mod logs;
 mod membership;
+mod membership_commands;
 mod moving_refs;
 mod node_process;
 mod other_clients;

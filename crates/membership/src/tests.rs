@@ -344,6 +344,23 @@ fn recovery_survives_a_reboot_and_excludes_another_image_of_its_source() {
     assert_eq!(cluster.merge_seat("a", None), None);
 }
 
+#[test]
+fn repeats_an_unfinished_recovery_of_the_first_release_from_all_its_sources() {
+    let mut cluster = Cluster::create_cluster();
+    FOUNDERS[2..].iter().for_each(|name| cluster.start_node(name, State::default()));
+    let sources = [(SYSTEM_GROUP, BTreeMap::new())].into();
+    let mut map = cluster.get_map().recover_groups(&sources, 100, 0).unwrap();
+    map.recoveries.values_mut().for_each(|recovery| recovery.sources = None);
+    // That release relabelled a source when it began to merge.
+    let occupancy = cluster.get_state("a").occupancies.get_mut(&SYSTEM_GROUP).unwrap();
+    (occupancy.phase, occupancy.since_epoch) = (Phase::Incomplete, map.groups[0].epoch);
+    cluster.broadcast_map(map);
+    cluster.recover_group();
+    for name in ["a", "b"] {
+        assert_eq!(cluster.states[name].occupancies[&SYSTEM_GROUP].phase, Phase::RecoverySource, "name={name}");
+    }
+}
+
 /// Returns a cluster that was recovered from `backup` of "a" alone. Its random ids follow `last_random_id`.
 fn recover_from_backup(backup: &State, last_random_id: u64) -> Cluster {
     let mut cluster = Cluster { last_random_id, ..Cluster::default() };

@@ -162,3 +162,64 @@ impl MembershipDriver {
         self.adopt_first_map(Arc::new(create_first_map(map, 1, &storage_ids))).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    fn create_config() -> (tempfile::TempDir, NodeConfig) {
+        let directory = tempfile::tempdir().unwrap();
+        let peers = ('a'..='e').map(|name| format!("{{ name = '{name}', site = 'east', address = '{name}:1' }}"));
+        let text = format!(
+            "name = 'a'\nsite = 'east'\ndata_directory = 'data'\ntoken_key_file = 'unused'\npeers = [{}]\n\
+             [http]\nlisten_address = '127.0.0.1:0'\n[peer_network]\nlisten_address = '127.0.0.1:0'\n\
+             ca_file = 'unused'\ncertificate_file = 'unused'\nkey_file = 'unused'",
+            peers.collect::<Vec<_>>().join(", ")
+        );
+        let config = NodeConfig::parse_toml(&text, &directory.path().join("node.toml")).unwrap();
+        (directory, config)
+    }
+
+    #[test]
+    fn init_succeeds_after_an_interrupted_creation_of_the_directory() {
+        let (_directory, config) = create_config();
+        let index_path = config.data_directory.join("index");
+        fs::create_dir(&config.data_directory).unwrap();
+        // The creation fails at this dangling link, after that of the other subdirectories.
+        std::os::unix::fs::symlink("absent/index", &index_path).unwrap();
+        initialize_node(&config).unwrap_err();
+        fs::remove_file(index_path).unwrap();
+        assert_eq!(initialize_node(&config).unwrap(), Initialization::Founder);
+
+        // A complete directory that loses the file is damaged, not new.
+        fs::remove_file(config.data_directory.join("FORMAT")).unwrap();
+        assert_ne!(initialize_node(&config).unwrap(), Initialization::Founder);
+    }
+
+    #[test]
+    fn init_keeps_a_founding_promise() {
+        let (_directory, config) = create_config();
+        let open_storage = || Storage::open_directory(build_storage_options(&config)).unwrap();
+        let founding = Founding::Promised { cluster_id: 1, storage_id: 2 };
+        append_changes(&open_storage(), &State::default(), &State { founding, ..State::default() });
+        assert_eq!(initialize_node(&config).unwrap(), Initialization::Founder);
+        assert_eq!(load_state(&open_storage()).unwrap().founding, founding);
+    }
+
+    #[test]
+    fn init_does_not_upgrade_the_disk_format() {
+        let (_directory, config) = create_config();
+        initialize_node(&config).unwrap();
+        let path = config.data_directory.join("FORMAT");
+        let mut expected = fs::read(&path).unwrap();
+        expected["refquorum".len()] -= 1;
+        let (content, checksum) = expected.split_last_chunk_mut().unwrap();
+        *checksum = crc32fast::hash(content).to_le_bytes();
+        fs::write(&path, &expected).unwrap();
+        let result = initialize_node(&config).unwrap();
+        assert_eq!(fs::read(&path).unwrap(), expected);
+        assert!(matches!(result, Initialization::Unchanged(reason) if reason.contains("format")), "{result:?}");
+    }
+}

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use refquorum_replication::{Host, Message, Register, SeatCopy, TransactionId, Value};
+use refquorum_membership::{Continuity, State};
+use refquorum_storage::StateBatch;
 use refquorum_transport::PeerHandler;
 use refquorum_types::{
     Epoch, GroupId, NodeId, ObjectFormat, RefName, RepositoryId, RepositoryKey, RepositoryName,
@@ -14,6 +16,7 @@ use super::witness::Witness;
 use crate::Error;
 use crate::encoding::encode_value;
 use crate::node::peer::PeerEndpoint;
+use crate::repository::history::entries::{build_key, encode_entry};
 use crate::test_node::TestNode;
 
 const GROUP: GroupId = GroupId(0);
@@ -152,4 +155,27 @@ async fn votes_after_a_copy_only_once_its_index_lists_the_repositories() {
     driver.update_state(move |state| state.handle_rollback(storage_id, !storage_id)).await;
     view_changes.wait_for(|()| context.membership.get_voting_group(GROUP).is_some()).await.unwrap();
     assert!(context.storage.list_repositories(GROUP, None, 10).unwrap().contains(&REPOSITORY));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn copies_the_history_of_equal_replicas_into_the_data_of_an_earlier_release() {
+    let (nodes, name) = (TestNode::start_cluster().await, RefName::from_trusted("refs/heads/main"));
+    let (driver, context) = (&nodes[0].cluster.membership, &nodes[0].cluster.context);
+    for node in &nodes {
+        node.store_register(&REPOSITORY, name.as_str(), vec![1]).await;
+    }
+    for node in &nodes[1..] {
+        let (storage, mut batch) = (&node.cluster.context.storage, StateBatch::new());
+        batch.put_key(&build_key(&name, 0), encode_entry(None, context.get_system_time()).as_ref());
+        storage.wait_until_indexed(storage.append_batch(&REPOSITORY, batch)).await;
+    }
+    let (node_id, storage_id) = (context.node_id, !context.membership.get_storage_id());
+    let start_after_upgrade = move |state: &mut State| {
+        state.occupancies.values_mut().for_each(|own| own.seat_index = None);
+        state.handle_start(node_id, Continuity::Unverified, storage_id);
+    };
+    driver.update_state(start_after_upgrade).await;
+    let mut view_changes = context.membership.view_changes.subscribe();
+    view_changes.wait_for(|()| context.membership.get_voting_group(GROUP).is_some()).await.unwrap();
+    assert!(context.storage.get_state(&REPOSITORY, &build_key(&name, 0)).unwrap().is_some());
 }

@@ -175,3 +175,26 @@ fn repository_gets_another_name_if_a_recovery_restores_the_previous_owner() {
         simulation.assert_branch(names[0].as_str(), Some(&renamed_oid)).await
     });
 }
+
+#[test]
+fn marks_of_the_peers_reveal_three_images_from_before_a_reboot() {
+    run_sequence(&[], 2, async |simulation| {
+        let (restored_names, other_names) = FOUNDER_NAMES.split_at(3);
+        simulation.push_commit("east-1", REPOSITORY, false).await?;
+        simulation.apply_to_machines(restored_names, Machine::create_image);
+        for name in restored_names {
+            simulation.get_machine(name).cut_power();
+            simulation.settle_cluster().await?;
+        }
+        sleep(REACTION_TIME).await;
+        simulation.apply_to_machines(other_names, Machine::kill_process);
+        simulation.push_commit("east-1", REPOSITORY, false).await?;
+        simulation.apply_to_machines(restored_names, |machine| machine.restore_random_image(Scope::WholeMachine));
+        simulation.start_nodes(&FOUNDER_NAMES);
+        sleep(REACTION_TIME).await;
+        let response = simulation.send_call(simulation.get_machine("far-1"), build_listing(REPOSITORY)).await;
+        assert!(matches!(response, Response::Refused(_)), "{response:?}");
+        simulation.record_losses(&simulation.machines, true);
+        Ok(())
+    });
+}

@@ -71,3 +71,21 @@ fn repairs_a_group_whose_third_voter_is_marked_dead() {
         simulation.wait_for_status(system_names[0], "the seats have moved", is_repaired).await.map(drop)
     });
 }
+
+#[test]
+fn replaced_or_removed_node_does_not_return_with_its_damaged_disk() {
+    run_sequence(&["east-3", "east-4"], 4, async |simulation| {
+        for name in ["east-1", "east-2"] {
+            simulation.get_machine(name).damage_index();
+            simulation.change_node_through("west-1", name, NodeCommand::Replace).await;
+            simulation.wait_for_status("west-1", "the seats have moved", |status| status.is_settled).await?;
+        }
+        simulation.change_node_through("west-1", "east-2", NodeCommand::Remove).await;
+        simulation.start_nodes(&["east-1", "east-2"]);
+        sleep(REACTION_TIME).await;
+        let status = describe_cluster(simulation.get_machine("west-1")).await.unwrap();
+        assert_eq!(find_node(&status, "east-1").state, "dead");
+        assert!(status.nodes.iter().all(|node| node.name != "east-2"), "{status:?}");
+        Ok(())
+    });
+}

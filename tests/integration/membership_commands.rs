@@ -1,0 +1,35 @@
+//! The ways out that the status and the refusals of a cluster name.
+
+use serde_json::json;
+
+use crate::harness::*;
+
+#[test]
+fn refused_writes_name_the_awaited_nodes() {
+    let cluster = TestCluster::start_private(&["--set", "group_count=1"]);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_with_history(1));
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    cluster.kill_nodes(&[WEST_1, WEST_2, FAR_1]);
+    cluster.reboot_node(FAR_1).unwrap();
+    wait_until("a refused read names the node", || {
+        remote.send_get(EAST_1, "/refs").text.contains("declare-lost west-1")
+    });
+    let update = json!({"name": "refs/heads/topic", "old_oid": null, "new_oid": local.resolve_revision("main")});
+    for (method, suffix, body) in [
+        ("POST", "/ref-transactions", json!({"updates": [update]})),
+        ("POST", "/rename", json!({"name": "tests/renamed"})),
+    ] {
+        let response = remote.call_api(EAST_1, method, suffix, &body).expect_status(503);
+        assert_contains(&response.text, "declare-lost west-1");
+    }
+}
+
+#[test]
+fn ends_a_dedication_by_its_group_after_the_purge_of_the_repository() {
+    let cluster = TestCluster::start_private(&["--set", "group_count=1"]);
+    let remote = cluster.create_remote();
+    cluster.run_admin(&format!("cluster dedicate {} {}", remote.name, NODES.join(",")));
+    remote.call_api(EAST_1, "DELETE", "?purge=true", &json!(null)).expect_status(204);
+    assert_contains(&cluster.run_admin("cluster status"), "undedicate --group 0");
+    assert!(!cluster.run_admin("cluster undedicate --group 0").contains("is dedicated"));
+}
