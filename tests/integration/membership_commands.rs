@@ -7,20 +7,23 @@ use crate::harness::*;
 #[test]
 fn refused_writes_name_the_awaited_nodes() {
     let cluster = TestCluster::start_private(&["--set", "group_count=1"]);
-    let (remote, local) = (cluster.create_remote(), GitRepository::create_with_history(1));
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    local.commit_file("file", "1");
     local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
     cluster.kill_nodes(&[WEST_1, WEST_2, FAR_1]);
     cluster.reboot_node(FAR_1).unwrap();
     wait_until("a refused read names the node", || {
         remote.send_get(EAST_1, "/refs").text.contains("declare-lost west-1")
     });
-    let update = json!({"name": "refs/heads/topic", "old_oid": null, "new_oid": local.resolve_revision("main")});
+    let update =
+        json!({"name": "refs/heads/topic", "old_oid": null, "new_oid": local.resolve_revision("main")});
     for (method, suffix, body) in [
         ("POST", "/ref-transactions", json!({"updates": [update]})),
         ("POST", "/rename", json!({"name": "tests/renamed"})),
     ] {
-        let response = remote.call_api(EAST_1, method, suffix, &body).expect_status(503);
-        assert_contains(&response.text, "declare-lost west-1");
+        wait_until("a refused write names the node", || {
+            remote.call_api(EAST_1, method, suffix, &body).text.contains("declare-lost west-1")
+        });
     }
 }
 

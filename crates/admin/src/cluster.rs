@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use refquorum_config::validate_name;
+use refquorum_types::RepositoryName;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use ureq::http::Method;
@@ -56,8 +57,11 @@ pub enum ClusterCommand {
     },
     /// End the reservation for the placement group of a repository
     Undedicate {
-        #[command(flatten)]
-        repository: NameArgument,
+        #[arg(value_name = "OWNER/NAME", value_parser = RepositoryName::parse_str, required_unless_present = "group")]
+        name: Option<RepositoryName>,
+        /// The number of the group in `cluster status`, in place of a repository
+        #[arg(long, conflicts_with = "name")]
+        group: Option<u32>,
         #[command(flatten)]
         change: ChangeArguments,
     },
@@ -228,7 +232,10 @@ fn print_status(output: Output, value: &Value) -> Result<()> {
         text += &format!("\n\nlineage (recoveries of group 0): {}", status.lineage.join(", "));
     }
     for DedicatedGroup { group, nodes } in &status.dedicated_groups {
-        text += &format!("\n\ngroup {group} is dedicated to {}", nodes.join(", "));
+        text += &format!(
+            "\n\ngroup {group} is dedicated to {}; `refquorum cluster undedicate --group {group}` ends that",
+            nodes.join(", ")
+        );
     }
     for description in status.list_blocked_nodes() {
         text += &format!("\n\n{description}");
@@ -290,7 +297,6 @@ pub(crate) fn run_cluster_command(client: &Client, output: Output, command: Clus
     let describe_change = |method, suffix: &str, NodeChange { node_name, change }| {
         (method, format!("cluster/nodes/{node_name}{suffix}"), Value::Null, change)
     };
-    let get_dedication_path = |repository: NameArgument| format!("cluster/dedications/{}", repository.name);
     let (method, path, request, change) = match command {
         ClusterCommand::Status => return print_status(output, &client.get_json("cluster")?),
         ClusterCommand::Wait { node_names, wait } => {
@@ -303,11 +309,15 @@ pub(crate) fn run_cluster_command(client: &Client, output: Output, command: Clus
         ClusterCommand::Replace(node) => describe_change(Method::POST, "/replace", node),
         ClusterCommand::Activate(node) => describe_change(Method::POST, "/activate", node),
         ClusterCommand::Remove(node) => describe_change(Method::DELETE, "", node),
-        ClusterCommand::Dedicate { repository, node_names, change } => {
-            (Method::PUT, get_dedication_path(repository), json!({"nodes": node_names}), change)
-        }
-        ClusterCommand::Undedicate { repository, change } => {
-            (Method::DELETE, get_dedication_path(repository), Value::Null, change)
+        ClusterCommand::Dedicate { repository, node_names, change } => (
+            Method::PUT,
+            format!("cluster/dedications/{}", repository.name),
+            json!({"nodes": node_names}),
+            change,
+        ),
+        ClusterCommand::Undedicate { name, group, change } => {
+            let item = name.map(|name| name.to_string()).or(group.map(|group| group.to_string()));
+            (Method::DELETE, format!("cluster/dedications/{}", item.unwrap_or_default()), Value::Null, change)
         }
     };
     let response: Value = client.call_api(method, &path, &request)?;

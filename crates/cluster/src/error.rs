@@ -58,9 +58,11 @@ impl From<MembershipError> for Error {
 
 impl Error {
     pub(crate) fn from_refused_update() -> Self {
-        Self::NoQuorum(format!(
-            "fewer than {QUORUM_SIZE} of {SEAT_COUNT} replicas accepted the update in time"
-        ))
+        Self::NoQuorum(Self::describe_refused_update())
+    }
+
+    pub(crate) fn describe_refused_update() -> String {
+        format!("fewer than {QUORUM_SIZE} of {SEAT_COUNT} replicas accepted the update in time")
     }
 
     pub(crate) fn from_unknown_update() -> Self {

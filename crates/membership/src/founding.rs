@@ -47,7 +47,8 @@ impl State {
             for (id, group) in map.iterate_groups() {
                 let seat_index = group.find_seat(node_id);
                 if seat_index.is_some_and(|index| group.seats[index].since_epoch == INITIAL_EPOCH) {
-                    self.occupancies.insert(id, Occupancy { seat_index, ..occupancy.clone() });
+                    self.occupancies
+                        .insert(id, Occupancy { seat_index, map_version: map.version, ..occupancy.clone() });
                 }
             }
         }

@@ -20,6 +20,9 @@ pub struct Mark {
     /// Random, because a restored directory repeats indexes.
     run_id: u64,
     pub position: LogPosition,
+    /// Only in the mark of a peer: a version of the map that names `storage_id`, or 0.
+    #[serde(with = "refquorum_types::added_field")]
+    pub map_version: u64,
 }
 
 /// The part of a mark that advances within a run. Votes carry it, because a heartbeat may come too late.
@@ -53,7 +56,7 @@ impl Mark {
     pub fn decode_bytes(bytes: &[u8]) -> Option<Self> {
         let numbers: &[[u8; 8]; 4] = bytes.as_chunks().0.first_chunk()?;
         let [storage_id, run_index, run_id, position] = numbers.map(u64::from_le_bytes);
-        let mark = Self { storage_id, run_index, run_id, position: LogPosition(position) };
+        let mark = Self { storage_id, run_index, run_id, position: LogPosition(position), map_version: 0 };
         bytes.starts_with(&mark.encode_bytes()).then_some(mark)
     }
 }
@@ -89,6 +92,7 @@ impl RunHistory {
             run_index: self.first_index + self.runs.len() as u64 - 1,
             run_id: *run_id,
             position,
+            map_version: 0,
         }
     }
 
@@ -131,7 +135,7 @@ mod tests {
     use super::*;
 
     fn create_mark(run_index: u64, run_id: u64, position: u64) -> Mark {
-        Mark { storage_id: 9, run_index, run_id, position: LogPosition(position) }
+        Mark { storage_id: 9, run_index, run_id, position: LogPosition(position), map_version: 0 }
     }
 
     #[test]

@@ -144,8 +144,15 @@ impl ClusterInventory {
             (held.phase != Phase::Incomplete, !held.is_obsolete(&self.map, group), held.since_epoch)
         });
         let generation = latest.map(get_generation);
+        // Version 0.1.0, whose generation is 0, relabelled a source in this way when it began to merge. Until the end
+        // of that merge, its data belongs with that of the sources that it had not relabelled.
+        let recovery = self.map.recoveries.get(&group).filter(|recovery| recovery.generation == 0);
+        let is_relabelled_source = |held: &Occupancy| {
+            let label = recovery.map(|recovery| (0, Phase::Incomplete, recovery.epoch));
+            generation == Some((0, true)) && label == Some((held.generation, held.phase, held.since_epoch))
+        };
         holders
-            .filter(|(_, held)| Some(get_generation(held)) == generation)
+            .filter(|(_, held)| Some(get_generation(held)) == generation || is_relabelled_source(held))
             .map(|(source, _)| source)
             .collect()
     }

@@ -14,7 +14,7 @@ pub struct Registration {
     storage_id: u64,
     /// The storage id that the node wants to replace. A delayed request therefore reverts no later registration.
     replaced_storage_id: Option<u64>,
-    /// The data directory has never been a part of the cluster.
+    /// The data directory has never been a part of the cluster, also not before damage emptied it.
     is_new_disk: bool,
     has_damaged_files: bool,
 }
@@ -74,7 +74,7 @@ impl State {
                 .get_node(NodeId::from_name(&description.name))
                 .map(|node| node.storage_id),
             description,
-            is_new_disk: self.founding != Founding::Joined,
+            is_new_disk: self.founding != Founding::Joined && !has_damaged_files,
             has_damaged_files,
         };
         registration.changes_map(map).then_some(registration)

@@ -41,9 +41,9 @@ pub enum ReportClass {
     /// The peer has state that this node should fetch.
     Newer,
     Consistent,
-    /// The data directory lacks the peer's mark of `storage_id`.
+    /// The data directory lacks the peer's `mark`.
     RolledBack {
-        storage_id: u64,
+        mark: Mark,
     },
     /// The peer has another cluster id, or descends from an independent recovery of the system group.
     ForeignCluster,
@@ -84,9 +84,9 @@ impl View {
             ReportClass::ForeignCluster
         } else if let Some(mark) = &report.receiver_mark
             && !contains_mark(mark)
-            && state.relies_on_storage(mark.storage_id)
+            && state.relies_on_mark(mark)
         {
-            ReportClass::RolledBack { storage_id: mark.storage_id }
+            ReportClass::RolledBack { mark: *mark }
         } else if report.map_version > state.get_map_version()
             || report.revocation_version > state.revocations.version
             || state.lacks_declarations(&report.declarations)

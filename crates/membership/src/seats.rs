@@ -55,7 +55,11 @@ impl View {
         let seat_index =
             seats.find_seat(self.node_id).or_else(|| Some(self.get_pending_move(group)?.seat_index));
         let storage_id = self.state.identity.storage_id;
-        let result = Occupancy { seat_index, ..Occupancy::new(storage_id, since_epoch, phase, generation) };
+        let result = Occupancy {
+            seat_index,
+            map_version: map.version,
+            ..Occupancy::new(storage_id, since_epoch, phase, generation)
+        };
         Some(SeatTask::Copy(CopyTask { group, kind, result }))
     }
 

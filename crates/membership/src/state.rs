@@ -7,7 +7,7 @@ use refquorum_placement::ClusterMap;
 use refquorum_types::{Epoch, GroupId, NodeId, RepositoryId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Continuity, Declaration, Founding, RestartState, Revocations};
+use crate::{Continuity, Declaration, Founding, Mark, RestartState, Revocations};
 
 /// The identity of the data directory. It lasts as long as the node can prove that it has lost no vote.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +55,9 @@ pub struct Occupancy {
     /// can have different histories, because a catch-up copies none.
     #[serde(with = "refquorum_types::added_field")]
     pub seat_index: Option<usize>,
+    /// A version of the map that names `storage_id`, or 0.
+    #[serde(with = "refquorum_types::added_field")]
+    pub map_version: u64,
 }
 
 impl Occupancy {
@@ -68,6 +71,7 @@ impl Occupancy {
             missing_repositories,
             unmerged_repositories,
             seat_index,
+            map_version: 0,
         }
     }
 
@@ -79,6 +83,12 @@ impl Occupancy {
     /// Returns whether the node may have voted with this data, and is not known to have lost any of it.
     pub fn is_intact(&self) -> bool {
         matches!(self.phase, Phase::Complete | Phase::Released { .. })
+    }
+
+    /// Returns whether this data should contain `mark`, which is of its storage or of a later one. The mark of an
+    /// earlier storage may be absent, because the merge has made up for it.
+    fn should_contain(&self, mark: &Mark) -> bool {
+        self.storage_id == mark.storage_id || self.map_version < mark.map_version
     }
 
     /// Returns whether a recovery of `group` has excluded this data. It may hold other updates under the same
@@ -148,18 +158,18 @@ impl State {
         }
     }
 
-    /// Handles a peer's mark of `storage_id` that the data directory lacks.
-    pub fn handle_rollback(&mut self, storage_id: u64, random_id: u64) {
-        self.mark_rolled_back(|own| own.storage_id == storage_id);
-        if self.identity.storage_id == storage_id {
+    /// Handles a peer's `mark` that the data directory lacks.
+    pub fn handle_rollback(&mut self, mark: &Mark, random_id: u64) {
+        self.mark_rolled_back(|own| own.should_contain(mark));
+        if self.identity.storage_id == mark.storage_id {
             self.replace_identity(random_id);
         }
     }
 
     /// Returns whether [`Self::handle_rollback`] would change anything.
-    pub(crate) fn relies_on_storage(&self, storage_id: u64) -> bool {
-        self.identity.storage_id == storage_id
-            || self.occupancies.values().any(|own| own.storage_id == storage_id && own.is_intact())
+    pub(crate) fn relies_on_mark(&self, mark: &Mark) -> bool {
+        self.identity.storage_id == mark.storage_id
+            || self.occupancies.values().any(|own| own.should_contain(mark) && own.is_intact())
     }
 
     fn mark_rolled_back(&mut self, is_affected: impl Fn(&Occupancy) -> bool) {

@@ -98,7 +98,8 @@ impl Cluster {
 
     fn register_node(&mut self, name: &str) {
         self.broadcast_map(self.get_map());
-        let registration = self.states[name].build_registration(describe_node(name), true).unwrap();
+        let is_member = self.get_map().get_node(NodeId::from_name(name)).is_some();
+        let registration = self.states[name].build_registration(describe_node(name), is_member).unwrap();
         self.broadcast_map(registration.edit_map(&self.get_map()).unwrap().unwrap());
     }
 
@@ -357,7 +358,11 @@ fn repeats_an_unfinished_recovery_of_the_first_release_from_all_its_sources() {
     cluster.broadcast_map(map);
     cluster.recover_group();
     for name in ["a", "b"] {
-        assert_eq!(cluster.states[name].occupancies[&SYSTEM_GROUP].phase, Phase::RecoverySource, "name={name}");
+        assert_eq!(
+            cluster.states[name].occupancies[&SYSTEM_GROUP].phase,
+            Phase::RecoverySource,
+            "name={name}"
+        );
     }
 }
 

@@ -52,6 +52,7 @@ impl Call<'_> {
             | AdminRoute::CreateDedication(_)
             | AdminRoute::ListDivergences
             | AdminRoute::ResolveDivergence
+            | AdminRoute::DeleteGroupDedication(_)
             | AdminRoute::DeleteDedication(_) => None,
         };
         Ok(self.server.cluster.repositories.check_token(name.as_ref(), self.claims.get_id()).await?)

@@ -237,6 +237,7 @@ async fn serve_admin_route(call: &Call<'_>, route: AdminRoute<'_>) -> Result<Res
         AdminRoute::ResolveDivergence => divergences::resolve_divergence(call).await,
         AdminRoute::CreateDedication(name) => cluster::create_dedication(call, name).await,
         AdminRoute::DeleteDedication(name) => cluster::delete_dedication(call, name).await,
+        AdminRoute::DeleteGroupDedication(group) => cluster::delete_group_dedication(call, group).await,
     }
 }
 

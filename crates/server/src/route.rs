@@ -53,6 +53,7 @@ pub(crate) enum AdminRoute<'a> {
     ResolveDivergence,
     CreateDedication(&'a str),
     DeleteDedication(&'a str),
+    DeleteGroupDedication(&'a str),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -234,6 +235,7 @@ fn find_cluster_route<'a>(method: &str, path: &'a str) -> Option<AdminRoute<'a>>
         ("POST", "divergences", _) if item == "resolve" => AdminRoute::ResolveDivergence,
         ("PUT", "dedications", Some(_)) => AdminRoute::CreateDedication(item),
         ("DELETE", "dedications", Some(_)) => AdminRoute::DeleteDedication(item),
+        ("DELETE", "dedications", None) => AdminRoute::DeleteGroupDedication(item),
         _ => return None,
     })
 }

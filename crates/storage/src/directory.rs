@@ -16,6 +16,8 @@ const MIN_DISK_FORMAT_VERSION: u16 = 2;
 
 const MAGIC: &[u8] = b"refquorum";
 const FORMAT_FILE: &str = "FORMAT";
+/// Exists during the creation, which ends with its renaming to `FORMAT_FILE`.
+const NEW_FORMAT_FILE: &str = "FORMAT.new";
 const DAMAGE_FILE: &str = "DAMAGED";
 const LOCK_FILE: &str = "LOCK";
 
@@ -89,12 +91,36 @@ impl Directory {
         fs::read_dir(&self.spool)?.try_for_each(|entry| fs::remove_file(entry?.path()))
     }
 
-    /// Atomically completes the creation or the upgrade of the directory.
-    pub fn write_format(&self, checksum_seed: u64) -> io::Result<()> {
-        let mut bytes = [MAGIC, &DISK_FORMAT_VERSION.to_le_bytes(), &checksum_seed.to_le_bytes()].concat();
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        self.write_file(FORMAT_FILE, &bytes)?;
+    /// Deletes what an interrupted creation has left, which contains no record.
+    pub fn revert_creation(&self) -> io::Result<()> {
+        if self.root.join(NEW_FORMAT_FILE).try_exists()? && !self.root.join(FORMAT_FILE).try_exists()? {
+            let ignore_absence = |error: io::Error| match error.kind() {
+                io::ErrorKind::NotFound => Ok(()),
+                _ => Err(error),
+            };
+            fs::remove_file(self.root.join(DAMAGE_FILE)).or_else(ignore_absence)?;
+            for path in [&self.log, &self.index, &self.data] {
+                fs::remove_dir_all(path).or_else(ignore_absence)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Precedes every other change of a new directory.
+    pub fn begin_creation(&self, checksum_seed: u64) -> io::Result<()> {
+        fs::create_dir_all(&self.spool)?;
+        self.write_file(NEW_FORMAT_FILE, &encode_format(checksum_seed))
+    }
+
+    pub fn finish_creation(&self) -> io::Result<()> {
+        fs::rename(self.root.join(NEW_FORMAT_FILE), self.root.join(FORMAT_FILE))?;
+        sync_directory(&self.root)?;
         self.root.parent().map_or(Ok(()), sync_directory)
+    }
+
+    /// Atomically completes the upgrade of the directory.
+    pub fn write_format(&self, checksum_seed: u64) -> io::Result<()> {
+        self.write_file(FORMAT_FILE, &encode_format(checksum_seed))
     }
 
     /// Moves the stored data into `destination`. After an interruption, the remainder still opens as corrupt.
@@ -124,6 +150,12 @@ impl Directory {
         file.persist(self.root.join(name))?;
         sync_directory(&self.root)
     }
+}
+
+fn encode_format(checksum_seed: u64) -> Vec<u8> {
+    let mut bytes = [MAGIC, &DISK_FORMAT_VERSION.to_le_bytes(), &checksum_seed.to_le_bytes()].concat();
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    bytes
 }
 
 fn decode_format(bytes: &[u8]) -> Option<(u16, u64)> {

@@ -54,9 +54,13 @@ impl Engine {
         options: StorageOptions,
         directory: Arc<Directory>,
     ) -> Result<(Self, ThreadState), OpenError> {
+        directory.revert_creation()?;
         let stored_format = directory.read_format()?;
         let is_new = stored_format.is_none();
         let seed = stored_format.map_or_else(generate_random, |format| format.checksum_seed);
+        if is_new {
+            directory.begin_creation(seed)?;
+        }
         directory.prepare_subdirectories()?;
         let space = SpaceMonitor::new(&options);
         let initial_space = space.measure_before_write(0);
@@ -97,7 +101,7 @@ impl Engine {
         let mut frame_writer = FrameWriter::new(ring.clone(), seed, tail);
         if is_new {
             frame_writer.write_parts([])?;
-            directory.write_format(seed)?;
+            directory.finish_creation()?;
         } else if let Some(format) = stored_format.filter(|format| format.version < DISK_FORMAT_VERSION) {
             // The old records remain valid. The marker keeps an older release from reading the new ones.
             directory.write_format(seed)?;

@@ -11,7 +11,7 @@ use refquorum_types::{GroupId, LogPosition, ObjectId, RepositoryId};
 use tempfile::NamedTempFile;
 use tokio::sync::oneshot;
 
-use crate::directory::{Directory, DirectoryLock};
+use crate::directory::{DISK_FORMAT_VERSION, Directory, DirectoryLock};
 use crate::engine::{Engine, ThreadState};
 use crate::index::keys::{Key, Table};
 use crate::index::run_indexer;
@@ -74,6 +74,13 @@ impl Storage {
             ObjectStore::finish_removals(&storage.engine, &[storage.open_objects(&repository)])?;
         }
         Ok(Arc::new(storage))
+    }
+
+    /// Returns whether [`Self::open_directory`] would upgrade `data_directory`.
+    pub fn has_earlier_format(data_directory: &Path) -> bool {
+        let format =
+            Directory::new(data_directory).ok().and_then(|directory| directory.read_format().ok()?);
+        format.is_some_and(|format| format.version < DISK_FORMAT_VERSION)
     }
 
     /// Moves the contents of a closed `data_directory` into the new directory `destination`, which must be

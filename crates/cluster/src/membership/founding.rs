@@ -47,6 +47,11 @@ pub fn initialize_node(config: &NodeConfig) -> Result<Initialization, StartError
     if config.find_own_peer_entry().is_none() {
         return Ok(Initialization::Unchanged("it is not in peers, so it joins their cluster when it starts"));
     }
+    if Storage::has_earlier_format(&config.data_directory) {
+        return Ok(Initialization::Unchanged(
+            "its data directory has the format of an earlier release, which only a start of the node upgrades",
+        ));
+    }
     let storage = match Storage::open_directory(build_storage_options(config)) {
         Err(OpenError::Locked(_)) => return Ok(Initialization::Unchanged("it is running")),
         Err(OpenError::Corrupt(_)) => return Ok(Initialization::Unchanged("its data directory is damaged")),
@@ -72,7 +77,10 @@ fn permit_founding(config: &NodeConfig, storage: &Storage) -> Result<Initializat
         ));
     }
     build_initial_map(config)?;
-    append_changes(storage, &state, &State { founding: Founding::Permitted, ..state.clone() });
+    // The first map may already rely on a promise.
+    if !state.can_found_cluster() {
+        append_changes(storage, &state, &State { founding: Founding::Permitted, ..state.clone() });
+    }
     storage.block_until_indexed(storage.get_last_position())?;
     Ok(Initialization::Founder)
 }
@@ -171,7 +179,8 @@ mod tests {
 
     fn create_config() -> (tempfile::TempDir, NodeConfig) {
         let directory = tempfile::tempdir().unwrap();
-        let peers = ('a'..='e').map(|name| format!("{{ name = '{name}', site = 'east', address = '{name}:1' }}"));
+        let peers =
+            ('a'..='e').map(|name| format!("{{ name = '{name}', site = 'east', address = '{name}:1' }}"));
         let text = format!(
             "name = 'a'\nsite = 'east'\ndata_directory = 'data'\ntoken_key_file = 'unused'\npeers = [{}]\n\
              [http]\nlisten_address = '127.0.0.1:0'\n[peer_network]\nlisten_address = '127.0.0.1:0'\n\
@@ -220,6 +229,9 @@ mod tests {
         fs::write(&path, &expected).unwrap();
         let result = initialize_node(&config).unwrap();
         assert_eq!(fs::read(&path).unwrap(), expected);
-        assert!(matches!(result, Initialization::Unchanged(reason) if reason.contains("format")), "{result:?}");
+        assert!(
+            matches!(result, Initialization::Unchanged(reason) if reason.contains("format")),
+            "{result:?}"
+        );
     }
 }

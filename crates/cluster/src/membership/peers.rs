@@ -116,8 +116,17 @@ impl MembershipDriver {
         if let Some(mut mark) = report.sender_mark.filter(|_| class != ReportClass::ForeignCluster) {
             let mut marks = membership.peers.marks.lock();
             // A vote that was sent later may have arrived before this heartbeat.
-            let previous = marks.get(&sender).map(Mark::get_run_position);
-            previous.into_iter().for_each(|position| mark.raise_position(position));
+            if let Some(previous) =
+                marks.get(&sender).filter(|previous| previous.storage_id == mark.storage_id)
+            {
+                mark.raise_position(previous.get_run_position());
+                mark.map_version = previous.map_version;
+            }
+            // Only a version of this node's own map is comparable with the versions of all its later maps.
+            if mark.map_version == 0 && view.can_vote() && report.map_version == view.state.get_map_version()
+            {
+                mark.map_version = report.map_version;
+            }
             marks.insert(sender, mark);
         }
         let is_voter = report.can_vote;
@@ -132,11 +141,11 @@ impl MembershipDriver {
                 membership.record_foreign_peer(sender);
                 membership.peers.has_seen_foreign_peer.store(true, Ordering::Relaxed);
             }
-            ReportClass::RolledBack { storage_id } => {
+            ReportClass::RolledBack { mark } => {
                 tracing::error!(peer = %sender, "the data directory is older than a peer's mark; rebuilding from the peers");
-                membership.suspend_voting(storage_id);
+                membership.suspend_voting(mark.storage_id);
                 let random_id = context.environment.generate_random();
-                drop(self.update_state(move |state| state.handle_rollback(storage_id, random_id)));
+                drop(self.update_state(move |state| state.handle_rollback(&mark, random_id)));
             }
             ReportClass::Consistent => {}
         }

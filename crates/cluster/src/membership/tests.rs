@@ -4,8 +4,8 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use refquorum_replication::{Host, Message, Register, SeatCopy, TransactionId, Value};
 use refquorum_membership::{Continuity, State};
+use refquorum_replication::{Host, Message, Register, SeatCopy, TransactionId, Value};
 use refquorum_storage::StateBatch;
 use refquorum_transport::PeerHandler;
 use refquorum_types::{
@@ -101,8 +101,9 @@ async fn vote_raises_the_mark_of_its_sender_before_the_next_heartbeat() {
     send_heartbeat(old_mark);
     node.store_register(&REPOSITORY, "refs/heads/main", vec![1]).await;
     membership.advance_mark(node.cluster.context.storage.get_durable_position());
-    let expected = membership.marks.get_mark(0);
+    let mut expected = membership.marks.get_mark(0);
     assert_ne!(expected, old_mark);
+    expected.map_version = membership.get_map().unwrap().version;
 
     let message = Message::Commit { transaction: TransactionId { proposer: 1, counter: 1 } };
     let header = encode_value(&(REPOSITORY, Epoch(1), message, Some(expected.get_run_position()), 0u64));
@@ -152,7 +153,8 @@ async fn votes_after_a_copy_only_once_its_index_lists_the_repositories() {
         node.store_register(&REPOSITORY, "refs/heads/main", vec![1]).await;
     }
     let mut view_changes = context.membership.view_changes.subscribe();
-    driver.update_state(move |state| state.handle_rollback(storage_id, !storage_id)).await;
+    let mark = context.membership.marks.get_mark(storage_id);
+    driver.update_state(move |state| state.handle_rollback(&mark, !storage_id)).await;
     view_changes.wait_for(|()| context.membership.get_voting_group(GROUP).is_some()).await.unwrap();
     assert!(context.storage.list_repositories(GROUP, None, 10).unwrap().contains(&REPOSITORY));
 }

@@ -59,7 +59,7 @@ impl ReplicaHost {
         let (started_at, mut copy_count) = (Instant::now(), 1);
         while copy_count < QUORUM_SIZE {
             let Some(result) = pulls.next().await else {
-                return Err(Error::NoQuorum(format!(
+                return Err(self.context.build_no_quorum_error(format!(
                     "{copy_count} of the required {QUORUM_SIZE} replicas stored the pack"
                 )));
             };

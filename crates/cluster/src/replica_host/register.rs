@@ -126,7 +126,9 @@ impl ReplicaHost {
                 Ok(SwapOutcome::Swapped) => return Ok(true),
                 Ok(SwapOutcome::Stale) => return Ok(false),
                 Ok(SwapOutcome::NotVoter) => {}
-                Ok(SwapOutcome::Refused) => return Err(Error::from_refused_update()),
+                Ok(SwapOutcome::Refused) => {
+                    return Err(self.context.build_no_quorum_error(Error::describe_refused_update()));
+                }
                 Ok(SwapOutcome::Unknown) => return Err(Error::from_unknown_update()),
                 Err(error) if error.may_have_been_sent() => {
                     return Err(Error::OutcomeUnknown(error.to_string()));

@@ -30,7 +30,7 @@ impl Repository {
             }
             Ok(()) => Ok(()),
             Err(ReadError::NotVoter) => Err(Error::Moved),
-            Err(error) => Err(Error::NoQuorum(error.to_string())),
+            Err(error) => Err(context.build_no_quorum_error(error)),
         }
     }
 }

@@ -90,7 +90,7 @@ impl Repositories {
         };
         while let Some(group) = epochs.iter().position(|epochs| !has_majority(epochs)) {
             let response = responses.next().await.ok_or_else(|| {
-                Error::NoQuorum(format!(
+                self.context.build_no_quorum_error(format!(
                     "fewer than {QUORUM_SIZE} replicas of placement group {group} answered"
                 ))
             })?;

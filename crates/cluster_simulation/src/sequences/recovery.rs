@@ -189,7 +189,8 @@ fn marks_of_the_peers_reveal_three_images_from_before_a_reboot() {
         sleep(REACTION_TIME).await;
         simulation.apply_to_machines(other_names, Machine::kill_process);
         simulation.push_commit("east-1", REPOSITORY, false).await?;
-        simulation.apply_to_machines(restored_names, |machine| machine.restore_random_image(Scope::WholeMachine));
+        simulation
+            .apply_to_machines(restored_names, |machine| machine.restore_random_image(Scope::WholeMachine));
         simulation.start_nodes(&FOUNDER_NAMES);
         sleep(REACTION_TIME).await;
         let response = simulation.send_call(simulation.get_machine("far-1"), build_listing(REPOSITORY)).await;

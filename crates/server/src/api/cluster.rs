@@ -2,11 +2,12 @@
 
 use http::StatusCode;
 use refquorum_cluster::NodeCommand;
+use refquorum_types::GroupId;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::call::{Call, parse_repository_name};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::response::{Response, build_json_response};
 
 #[derive(Serialize, ToSchema)]
@@ -121,6 +122,16 @@ pub(crate) async fn create_dedication(call: &Call<'_>, name: &str) -> Result<Res
 ))]
 pub(crate) async fn delete_dedication(call: &Call<'_>, name: &str) -> Result<Response> {
     change_dedication(call, name, None).await
+}
+
+/// End the reservation for a placement group, by its number in the cluster status. Needs an admin token.
+#[utoipa::path(delete, path = "/cluster/dedications/{group}", responses(
+    (status = 200, description = "The seats move in the background", body = MapChange),
+))]
+pub(crate) async fn delete_group_dedication(call: &Call<'_>, group: &str) -> Result<Response> {
+    let group = group.parse().map_err(|_| Error::from_invalid("invalid group: expected a number"))?;
+    let membership = &call.server.cluster.membership;
+    Ok(build_change_response(membership.dedicate_group(GroupId(group), None).await?))
 }
 
 async fn change_dedication(call: &Call<'_>, name: &str, nodes: Option<&[String]>) -> Result<Response> {

@@ -46,6 +46,7 @@ use crate::response::{ErrorResponse, JSON_TYPE, Response, build_ok_response};
         divergences::resolve_divergence,
         cluster::create_dedication,
         cluster::delete_dedication,
+        cluster::delete_group_dedication,
     )
 )]
 struct Document;
@@ -76,6 +77,7 @@ fn describe_path_parameter(name: &str) -> Value {
         "owner" => "The part of the repository name before the slash",
         "ref" => "A full ref name, such as `refs/heads/main`",
         "revision" => "`HEAD`, a full ref name or a full oid",
+        "group" => "The number of a placement group",
         "path" => "Relative to the root of the tree",
         _ => "A name",
     };

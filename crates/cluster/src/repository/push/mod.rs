@@ -178,7 +178,7 @@ impl Repository {
     fn build_refusal(&self) -> Error {
         match self.handle.get_divergence() {
             Some(_) => Error::NoQuorum(ReadError::Diverged.to_string()),
-            None => Error::from_refused_update(),
+            None => self.repositories.context.build_no_quorum_error(Error::describe_refused_update()),
         }
     }
 
