@@ -59,6 +59,7 @@ fn find_record(repository: &RepositoryId, root: &Root) -> Option<RootRecord> {
         predecessor: None,
         undelete_count: 0,
         undelete_nonce: 0,
+        rename_count: 0,
     };
     Some(RootRecord { entry, state: RepositoryState::Live, settings: root.get_settings() })
 }
