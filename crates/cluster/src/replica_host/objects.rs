@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::{ReplicaHandle, ReplicaHost};
+use crate::Result;
 use crate::rpc::{Rpc, RpcResult, Service};
-use crate::{Error, Result};
 
 /// Asks the receiver to fetch from the caller. The response tells whether it has all `wants` afterwards.
 #[derive(Clone, Serialize, Deserialize)]

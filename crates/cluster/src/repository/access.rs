@@ -36,7 +36,7 @@ impl Repository {
         match self.repositories.replicas.confirm_revocations(&self.handle).await {
             Ok(()) => self.token_check.as_ref().map_or(Ok(()), |check| check()),
             Err(ReadError::NotVoter) => Err(Error::Moved),
-            Err(error) => Err(context.build_no_quorum_error(error)),
+            Err(error) => Err(self.repositories.context.build_no_quorum_error(error)),
         }
     }
 
