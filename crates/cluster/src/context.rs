@@ -15,9 +15,9 @@ use refquorum_storage::Storage;
 use refquorum_types::NodeId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tempfile::NamedTempFile;
 use tokio::time::Instant;
 
+use crate::cluster_clock::ClusterClock;
 use crate::disk_stall::LogProgress;
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::{BlockingPool, Environment, Executor, PeerNetwork, TaskHandle};
@@ -62,6 +62,7 @@ pub struct NodeContext {
     pub(crate) peer_connectivity: PeerConnectivity,
     pub(crate) log_progress: LogProgress,
     pub(crate) ballot_clock: BallotClock,
+    pub(crate) cluster_clock: ClusterClock,
     pub(crate) counters: Counters,
     pub(crate) started_at: Instant,
     generation: u64,
@@ -97,6 +98,7 @@ impl NodeContext {
             transport,
             membership,
             peer_connectivity: PeerConnectivity::default(),
+            cluster_clock: ClusterClock::default(),
             log_progress: LogProgress::default(),
             counters: Counters::default(),
             started_at: Instant::now(),
@@ -152,7 +154,7 @@ impl NodeContext {
     }
 
     /// Creates a file for a pack that is larger than [`MAX_INLINE_PACK_SIZE`](crate::MAX_INLINE_PACK_SIZE).
-    pub fn create_spool_file(&self) -> io::Result<NamedTempFile> {
+    pub fn create_spool_file(&self) -> io::Result<refquorum_git::SpoolFile> {
         self.storage.create_spool_file()
     }
 

@@ -15,6 +15,10 @@ use crate::{Error, ObjectKind, ObjectReader, OidSet, PackWriter, Result, hash_ob
 const MAX_PATH_DEPTH: u64 = 256;
 /// The memory of the parsed entries, the new version and the delta of a changed tree.
 const BYTES_PER_TREE_BYTE: usize = 8;
+/// The memory of a changed directory: a node of its map of children, and the record of its new tree.
+const BYTES_PER_DIRECTORY: usize = 1536;
+/// The memory of a changed name in a directory: its slots in the maps of changes and of entries, and its new object.
+const BYTES_PER_NAME: usize = 512;
 
 #[derive(Clone, Debug)]
 pub enum FileChange {
@@ -62,6 +66,7 @@ pub fn build_commit(reader: &ObjectReader<'_>, request: &CommitRequest) -> Resul
     if request.message.contains('\0') {
         return Err(Error::InvalidRequest("message contains a NUL byte".into()));
     }
+    reader.charge_bytes(estimate_path_memory(&request.changes))?;
     let mut root = PathChanges::default();
     request.changes.iter().try_for_each(|change| root.insert_change(change))?;
     let mut parent_tree = None;
@@ -87,6 +92,22 @@ pub fn build_commit(reader: &ObjectReader<'_>, request: &CommitRequest) -> Resul
     }
     let oid = builder.add_object(ObjectKind::Commit, &commit, None)?;
     Ok(BuiltCommit { oid, tree, pack: builder.pack.finish_pack()?.into() })
+}
+
+/// Returns the memory that the builder needs for the distinct names and directories of `changes`.
+fn estimate_path_memory(changes: &[FileChange]) -> usize {
+    let mut paths: Vec<&[u8]> = changes
+        .iter()
+        .map(|(FileChange::Write { path, .. } | FileChange::Delete { path })| &path[..])
+        .collect();
+    paths.sort_unstable();
+    let count_new_directories = |(path, previous): (&&[u8], &&[u8])| {
+        let common_length = path.iter().zip(*previous).take_while(|(left, right)| left == right).count();
+        path[common_length..].iter().filter(|byte| **byte == b'/').count().min(MAX_PATH_DEPTH as usize)
+    };
+    let directory_count: usize =
+        paths.iter().zip([&&[][..]].into_iter().chain(&paths)).map(count_new_directories).sum();
+    BYTES_PER_NAME * paths.len() + (BYTES_PER_NAME + BYTES_PER_DIRECTORY) * directory_count
 }
 
 fn check_signature(role: &str, signature: &Signature) -> Result<()> {

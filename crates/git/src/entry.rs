@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use refquorum_types::{ObjectFormat, ObjectId};
 use serde::{Deserialize, Serialize};
-use tempfile::NamedTempFile;
 
+use crate::SpoolFile;
 use crate::packed::PackedHistory;
 
 /// Git cannot apply a delta with fewer bytes of instructions. Only a delta with an empty result has fewer.
@@ -107,7 +107,8 @@ pub trait EntrySource: Send + Sync {
     /// Reports that the stored bytes of `entry` failed their checksum.
     fn report_corruption(&self, entry: &StoredEntry);
 
-    /// Reports a chain of more than [`MAX_TOLERATED_DELTA_DEPTH`] deltas, which the source should shorten.
+    /// Reports a chain of more than [`MAX_TOLERATED_DELTA_DEPTH`] deltas, or one that exceeds the memory budget.
+    /// The source should re-encode it.
     fn report_deep_chain(&self) {}
 
     /// Returns the bulk access that full clones use, if the source has it.
@@ -132,7 +133,7 @@ pub trait EntryScanner {
 #[derive(Debug)]
 pub enum PackData {
     Memory(Bytes),
-    File(NamedTempFile),
+    File(SpoolFile),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,8 @@ pub(crate) mod catalog;
 pub(crate) mod claims;
 mod clone_tips;
 mod collection;
-mod erasure;
+mod damaged_garbage;
+pub(crate) mod erasure;
 pub(crate) mod history;
 mod inspection;
 mod listing;
@@ -28,7 +29,7 @@ use self::claims::Claims;
 pub use self::claims::ProxiedWrite;
 use self::clone_tips::CloneTips;
 pub use self::clone_tips::ReceivedTip;
-use self::collection::Collector;
+pub(crate) use self::collection::Collector;
 pub use self::erasure::ReplicaErasure;
 pub use self::history::{HistoryCursor, HistoryPage, RefChange};
 pub use self::inspection::{ReplicaDescription, ReplicaState};
@@ -96,6 +97,7 @@ impl Repositories {
         self.context.spawn_task(self.clone().run_audits());
         self.context.spawn_task(self.clone().run_name_repairs());
         self.context.spawn_task(self.collector.clone().run_packing());
+        self.context.spawn_task(self.collector.clone().run_damage_collections());
         self.context.spawn_task(self.collector.clone().run_collections(self.clone()));
     }
 }

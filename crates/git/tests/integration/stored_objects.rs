@@ -74,7 +74,7 @@ fn uses_its_own_copy_of_a_base_that_is_collected_before_the_pin() {
     let mut writer = PackWriter::new(SHA1);
     writer.add_ref_delta(&base_oid, &create_delta(base, result));
     writer.add_ref_delta(&root_oid, &create_delta(root, base));
-    let mut file = tempfile::NamedTempFile::new().unwrap();
+    let mut file = refquorum_git::SpoolFile::create_named(&std::env::temp_dir()).unwrap();
     io::Write::write_all(&mut file, &writer.finish_pack().unwrap()).unwrap();
     let mut pin_prerequisites = |oids: &[ObjectId]| {
         repository.source.remove_object(&base_oid);
