@@ -73,13 +73,15 @@ impl MembershipDriver {
         lost_node_names: &[String],
         accepts_data_loss: bool,
     ) -> Result<RecoveryReport> {
-        let (context, generation) = (&self.context, self.context.environment.generate_random());
+        let (context, mut generation) = (&self.context, self.context.environment.generate_random());
         let (mut map, mut plan) =
             self.plan_recovery(lost_node_names, accepts_data_loss.then_some(generation)).await?;
         let unreadable_refs = (self.check_recovery_sources(&plan, accepts_data_loss).await)
             .map_err(|error| Error::NoQuorum(format!("cannot verify the objects of a source: {error}")))?;
         if unreadable_refs.is_some() {
-            // The check can take long enough for a source to restart.
+            // The check can take long enough for a source to restart. An image from before its changes must not pass as
+            // a source, so the nodes record another generation.
+            generation = context.environment.generate_random();
             (map, plan) =
                 self.plan_recovery(lost_node_names, accepts_data_loss.then_some(generation)).await?;
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use refquorum_membership::{Continuity, State};
-use refquorum_replication::{Host, Message, Register, SeatCopy, TransactionId, Value};
+use refquorum_replication::{Host, Message, Register, ReplacementCause, SeatCopy, TransactionId, Value};
 use refquorum_storage::StateBatch;
 use refquorum_transport::PeerHandler;
 use refquorum_types::{
@@ -16,7 +16,7 @@ use super::witness::Witness;
 use crate::Error;
 use crate::encoding::encode_value;
 use crate::node::peer::PeerEndpoint;
-use crate::repository::history::entries::{build_key, encode_entry};
+use crate::repository::history::entries::{HistoryEntry, build_key, encode_entry};
 use crate::test_node::TestNode;
 
 const GROUP: GroupId = GroupId(0);
@@ -168,7 +168,8 @@ async fn copies_the_history_of_equal_replicas_into_the_data_of_an_earlier_releas
     }
     for node in &nodes[1..] {
         let (storage, mut batch) = (&node.cluster.context.storage, StateBatch::new());
-        batch.put_key(&build_key(&name, 0), encode_entry(None, context.get_system_time()).as_ref());
+        let entry = HistoryEntry::new(0, None, ReplacementCause::Missed, context.get_system_time());
+        batch.put_key(&build_key(&name, 0), &encode_entry(&entry));
         storage.wait_until_indexed(storage.append_batch(&REPOSITORY, batch)).await;
     }
     let (node_id, storage_id) = (context.node_id, !context.membership.get_storage_id());
