@@ -61,7 +61,7 @@ impl Link {
 pub struct Endpoint {
     pub(super) network: Arc<Network>,
     pub(super) process: ProcessId,
-    node: NodeId,
+    pub(super) node: NodeId,
     address: String,
     is_far: bool,
     /// A task of the process owns the handler, which owns this endpoint.

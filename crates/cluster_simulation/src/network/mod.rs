@@ -34,6 +34,8 @@ pub struct Network {
     pub conditions: Mutex<Conditions>,
     /// Each pair has a sender and a receiver.
     pub blocked_links: Mutex<BTreeSet<(NodeId, NodeId)>>,
+    /// Requests with such a path are not sent, neither from nor to the node.
+    pub blocked_requests: Mutex<Vec<(NodeId, &'static str)>>,
     /// The port of each node that has left port 1. A process reads the addresses at its start.
     pub ports: Mutex<BTreeMap<NodeId, u16>>,
     listeners: Mutex<BTreeMap<NodeId, Weak<Endpoint>>>,

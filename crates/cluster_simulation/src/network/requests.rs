@@ -58,7 +58,9 @@ impl Endpoint {
         request: Request<Body>,
     ) -> Result<Response<Body>, RequestError> {
         let (head, body) = request.into_parts();
-        let listener = self.network.find_listener(node);
+        let is_blocked = (self.network.blocked_requests.lock().iter())
+            .any(|(blocked, path)| [self.node, node].contains(blocked) && head.uri.path() == *path);
+        let listener = self.network.find_listener(node).filter(|_| !is_blocked);
         let listener = listener.filter(|listener| !self.is_silent(node) && self.has_address_of(listener));
         let (Some(listener), Ok(body)) = (listener, body.collect().await) else {
             sleep(Duration::from_millis(1)).await;

@@ -1,9 +1,6 @@
 //! Recoveries, and what must survive them.
 
-use futures_util::future::join;
-
 use super::*;
-use crate::executor::pause_process;
 
 impl Simulation {
     /// Restores `names` from their only images, and recovers their groups without the nodes that are cut off.
@@ -72,13 +69,14 @@ fn source_that_reboots_during_the_recovery_keeps_its_data() {
         let oid = simulation.leave_last_push_on_east_1().await?;
         simulation.start_nodes(&["east-1"]);
         sleep(REACTION_TIME).await;
-        // The inventory of far-1 delays the new map until east-1 is down.
-        pause_process(simulation.get_machine("far-1").get_process().unwrap(), Duration::from_millis(600));
-        let reboot_source = async {
-            sleep(Duration::from_millis(400)).await;
-            simulation.get_machine("east-1").cut_power();
-        };
-        join(simulation.run_recovery("west-2", &[]), reboot_source).await;
+        // The source answers the command, but reboots before it receives the new map.
+        let source = simulation.get_machine("east-1");
+        *simulation.network.blocked_requests.lock() =
+            ["/offer-state", "/fetch-state"].map(|path| (source.node, path)).into();
+        simulation.run_recovery("west-2", &[]).await;
+        assert!(describe_cluster(source).await.unwrap().lineage.is_empty());
+        source.cut_power();
+        simulation.network.blocked_requests.lock().clear();
         simulation.settle_cluster().await?;
         simulation.assert_branch(REPOSITORY, Some(&oid)).await
     });
