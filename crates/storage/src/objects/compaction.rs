@@ -249,11 +249,28 @@ impl<'a> Output<'a> {
         result.and(self.engine.block_until_all_indexed())
     }
 
+    /// Starts again with the intact entries of `copy_groups`. No record would count the copy of a damaged one.
+    fn move_intact_entries<'b>(
+        &self,
+        copy_groups: impl IntoIterator<Item = (&'b Arc<ObjectStore>, Copies)>,
+        limiter: &mut RateLimiter<'_>,
+    ) -> io::Result<()> {
+        let mut output =
+            Self { indexed_position: self.indexed_position, ..Self::new(self.engine, self.pacer) };
+        for (store, (originals, _)) in copy_groups {
+            originals.iter().for_each(|entry| output.add_entry(store, entry));
+        }
+        output.move_entries(limiter)
+    }
+
     fn move_through_log(&self, limiter: &mut RateLimiter<'_>) -> io::Result<()> {
         self.groups.iter().try_for_each(|(store, entries)| {
             let mut bytes = Vec::new();
             let copies =
                 self.copy_streams(store, entries, &mut 0, limiter, |chunk, _| bytes.write_all(chunk))?;
+            if copies.0.len() < entries.len() {
+                return self.move_intact_entries([(store, copies)], limiter);
+            }
             self.switch_to_copies(store, copies, Payload::Logged(bytes.into()))
         })
     }
@@ -269,6 +286,10 @@ impl<'a> Output<'a> {
                     .start_writeback(writer.get_ref().as_file(), end_offset - writer.buffer().len() as u64)
             })?;
             copy_groups.push((store, copies));
+        }
+        if copy_groups.iter().map(|(_, (originals, _))| originals.len()).sum::<usize>() < self.offsets.len() {
+            drop(writer);
+            return self.move_intact_entries(copy_groups, limiter);
         }
         let payload = self.groups[0].0.adopt_payload(writer.into_inner()?)?;
         copy_groups

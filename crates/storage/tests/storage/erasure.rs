@@ -222,3 +222,25 @@ fn keeps_a_replaced_file_readable_and_waits_only_if_it_has_a_removed_object() {
     storage.close_replaced_files(&[REPOSITORY], Duration::ZERO).unwrap();
     read_file().unwrap_err();
 }
+
+#[test]
+fn compaction_leaves_no_copy_of_a_damaged_entry() {
+    // The larger output is a file of its own, and the smaller one goes through the log.
+    for kept_length in [1000, 2 << 20] {
+        let (fixture, secret) = (Fixture::new(), generate_secret(0));
+        let (storage, mut builder) = (fixture.open_storage(), PackBuilder::default());
+        let kept = generate_bytes(0, kept_length);
+        let (secret_oid, kept_oid) = (builder.add_blob(&secret), builder.add_blob(&kept));
+        builder.add_blob(b"garbage");
+        let store = storage.open_objects(&REPOSITORY);
+        store.insert_pack(builder.build_file_pack(&storage)).unwrap();
+        storage.collect_garbage(&REPOSITORY, || Ok(vec![secret_oid, kept_oid])).unwrap();
+        let entry = store.find_entry(&secret_oid).unwrap().unwrap();
+        flip_byte(&fixture.get_path(&format!("data/{}", entry.file)), entry.offset + 500);
+        storage.erase_dead_bytes(&[REPOSITORY]).unwrap_err();
+
+        erase_garbage(&storage, &[kept_oid]);
+        assert_eq!(find_files(&fixture, &secret), [] as [PathBuf; 0], "kept_length={kept_length}");
+        assert!(read_blob(&store, &kept_oid).unwrap() == kept);
+    }
+}
