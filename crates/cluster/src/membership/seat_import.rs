@@ -173,7 +173,8 @@ impl Importer<'_> {
         let handles = imports.iter().map(|import| import.handle.clone());
         let old_handles: Vec<_> = handles.filter(|handle| !handle.get_registers().is_empty()).collect();
         let (replicas, kind) = (self.driver.replicas.clone(), self.kind);
-        let import_copies = move |Import { handle, mut copies, pin: _pin, .. }| {
+        let import_copies = move |Import { handle, mut copies, wants, pin: _pin }| {
+            handle.objects.trace_damage(&wants)?;
             if kind == CopyKind::FirstPass {
                 copies.iter_mut().for_each(|copy| copy.votes.clear());
             }

@@ -111,7 +111,8 @@ impl ObjectStore {
         Ok(pin)
     }
 
-    /// Returns whether all `oids` are present. A collection in progress treats them as roots.
+    /// Returns whether all `oids` are present and reach no object that is known to be damaged, which in a damaged
+    /// store needs [`Self::trace_damage`] first. A collection in progress treats them as roots.
     pub fn touch_objects(&self, oids: &[ObjectId]) -> io::Result<bool> {
         self.pins.lock().track_roots(|| oids.into());
         for oid in oids {
@@ -119,7 +120,7 @@ impl ObjectStore {
                 return Ok(false);
             }
         }
-        Ok(true)
+        Ok(self.are_known_intact(oids))
     }
 
     /// Returns the unreachable objects whose pins [`Storage::collect_all_garbage`](crate::Storage::collect_all_garbage)

@@ -2,7 +2,9 @@
 
 mod collector;
 mod copy;
+mod index_repair;
 mod marks;
+mod oversized_deltas;
 mod packing;
 mod repair;
 mod source;
