@@ -207,6 +207,7 @@ struct RepositoryList {
     ("limit" = Option<u32>, Query, description = "1 to 1000; the default is 100"),
 ), responses((status = 200, description = "One page", body = RepositoryList)))]
 pub(crate) async fn list_repositories(call: &Call<'_>, owner: &str) -> Result<Response> {
+    let owner = &*percent_encoding::percent_decode_str(owner).decode_utf8_lossy();
     if !RepositoryName::is_valid_owner(owner) {
         return Err(Error::from_invalid(format_args!("invalid owner {owner:?}")));
     }
@@ -303,7 +304,11 @@ struct ReplicaCollection {
 ))]
 pub(crate) async fn collect_garbage(call: &Call<'_>, name: &str) -> Result<Response> {
     let request: CollectionRequest = call.parse_json().await?;
-    let repository = call.open_repository(&parse_repository_name(name)?).await?;
+    let name = parse_repository_name(name)?;
+    let repository = match request.erase {
+        true => call.open_repository(&name).await?,
+        false => call.open_called_replica(&name).await?,
+    };
     let retention = request.retention_seconds.map(Duration::from_secs);
     let result = if request.erase {
         let erasures = repository.erase_garbage(retention).await?;

@@ -22,6 +22,7 @@ pub use self::deletion::PurgeScope;
 pub use self::records::MutableSettings;
 pub(crate) use self::records::{CatalogEntry, ROOT_NAME, find_stored_name, is_deletion_marker};
 use self::records::{ENTRY_NAME, Root, RootRecord};
+pub(super) use self::resolution::NameObservation;
 use super::Repositories;
 use crate::encoding::decode_value;
 use crate::replica_host::read_stored_value;
@@ -29,7 +30,7 @@ use crate::{Error, Repository, Result};
 
 const CACHED_NAME_COUNT: usize = 32_768;
 /// Bounds the retries of an operation that races with others on the same name.
-const MAX_ATTEMPT_COUNT: usize = 16;
+pub(super) const MAX_ATTEMPT_COUNT: usize = 16;
 
 /// The properties of a repository that are fixed at its creation.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -141,6 +142,7 @@ impl Repositories {
             hop_count,
             proxied_write: None,
             limited_prefixes: Default::default(),
+            namespace_prefixes: Default::default(),
             token_check: None,
             root_check: Arc::default(),
             has_full_barrier: false,
@@ -150,14 +152,6 @@ impl Repositories {
 
     pub async fn find_repository(&self, name: &RepositoryName) -> Result<RepositoryId> {
         Ok(self.resolve_valid_name(name).await?.entry.repository)
-    }
-
-    pub(crate) async fn find_repository_id(
-        self: &Arc<Self>,
-        name: &RepositoryName,
-    ) -> Result<Option<RepositoryId>> {
-        let resolution = self.resolve_name(name).await?.filter(|resolution| resolution.is_valid());
-        Ok(resolution.map(|resolution| resolution.entry.repository))
     }
 
     pub async fn create_repository(
