@@ -23,8 +23,21 @@ fn build_commit(content: &[u8], parent: Option<&str>) -> (String, String, Vec<u8
 }
 
 fn push_content(remote: &Remote, ref_name: &str, parent: Option<&str>, content: &[u8]) -> String {
+    push_content_through(remote, EAST_1, ref_name, parent, content)
+}
+
+fn push_content_through(
+    remote: &Remote,
+    node_name: &str,
+    ref_name: &str,
+    parent: Option<&str>,
+    content: &[u8],
+) -> String {
     let (oid, _, pack) = build_commit(content, parent);
-    assert_contains(&remote.send_raw_push(EAST_1, "", &[(ref_name, parent, Some(&oid))], &pack), "ok refs/");
+    assert_contains(
+        &remote.send_raw_push(node_name, "", &[(ref_name, parent, Some(&oid))], &pack),
+        "ok refs/",
+    );
     oid
 }
 
@@ -136,4 +149,33 @@ fn metrics_show_damage_at_a_start_and_the_duration_of_response_bodies() {
     GitRepository::clone_remote(&[&remote.get_url(EAST_1)]);
     let name = r#"http_response_body_duration_seconds_count{route="upload_pack"}"#;
     wait_until("the body is counted", || read_counter(&cluster, EAST_1, name) > 0);
+}
+
+#[test]
+fn node_rebuilds_a_pack_index_that_its_merge_after_a_reboot_needs() {
+    let cluster = TestCluster::start_private(&[
+        "--set=group_count=1",
+        "--set=packing.min_object_count=3",
+        "--set=packing.delay=1s",
+    ]);
+    let remote = cluster.create_remote();
+    let oid = push_content(&remote, MAIN, None, b"first");
+    let directory = cluster.get_node(EAST_1).data_directory.join("data");
+    let oid_bytes = refquorum_types::ObjectId::from_hex(oid.as_bytes()).unwrap();
+    let mut index_path = None;
+    wait_until("east-1 has only a pack and its index", || {
+        let mut paths: Vec<_> =
+            fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path()).collect();
+        let has_oid = |path: &_| {
+            fs::read(path).is_ok_and(|bytes| bytes.windows(20).any(|bytes| bytes == oid_bytes.as_bytes()))
+        };
+        index_path = paths.iter().position(has_oid).map(|index| paths.remove(index));
+        index_path.is_some() && paths.len() == 1
+    });
+    stop_and_damage_node(&cluster, &[]);
+    fs::remove_file(index_path.unwrap()).unwrap();
+    push_content_through(&remote, WEST_1, MAIN, Some(&oid), b"second");
+    cluster.reboot_node(EAST_1).unwrap();
+    remote.wait_until_converged(WEST_1);
+    assert!(!cluster.read_log(EAST_1).contains("moving it aside"));
 }

@@ -19,6 +19,7 @@ const FORMAT_FILE: &str = "FORMAT";
 /// Exists during the creation, which ends with its renaming to `FORMAT_FILE`.
 const NEW_FORMAT_FILE: &str = "FORMAT.new";
 const DAMAGE_FILE: &str = "DAMAGED";
+const UNREADABLE_FILE: &str = "UNREADABLE";
 const LOCK_FILE: &str = "LOCK";
 
 pub struct Directory {
@@ -148,6 +149,23 @@ impl Directory {
     /// Makes every later open fail with [`OpenError::Corrupt`].
     pub fn mark_damaged(&self, detail: &str) -> io::Result<()> {
         self.write_file(DAMAGE_FILE, detail.as_bytes())
+    }
+
+    pub fn get_format_path(&self) -> PathBuf {
+        self.root.join(FORMAT_FILE)
+    }
+
+    /// Makes the next open run [`Self::check_sectors`].
+    pub fn mark_unreadable(&self, detail: &str) -> io::Result<()> {
+        self.write_file(UNREADABLE_FILE, detail.as_bytes())
+    }
+
+    /// Removes the marker of [`Self::mark_unreadable`], and returns whether there was one.
+    pub fn take_unreadable_marker(&self) -> io::Result<bool> {
+        match fs::remove_file(self.root.join(UNREADABLE_FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            result => result.map(|()| true),
+        }
     }
 
     fn write_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {

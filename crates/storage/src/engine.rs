@@ -58,6 +58,9 @@ impl Engine {
         directory.revert_creation()?;
         let stored_format = directory.read_format()?;
         let is_new = stored_format.is_none();
+        if directory.take_unreadable_marker()? && !is_new {
+            directory.check_sectors(options.bad_sector_timeout)?;
+        }
         let seed = stored_format.map_or_else(generate_random, |format| format.checksum_seed);
         if is_new {
             directory.begin_creation(seed)?;

@@ -61,8 +61,7 @@ pub enum Corruption {
 /// Returns whether a read failed because the file is deleted, truncated or on an unreadable sector. It must not be
 /// applied to the error of a write, which never means damage, nor to a read that [`repeat_failed_read`] has not run.
 pub(crate) fn is_data_loss(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
-        || Errno::from_io_error(error) == Some(Errno::IO)
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) || is_device_error(error)
 }
 
 /// Like [`is_data_loss`], and also true for stored bytes that failed a check.
@@ -75,9 +74,24 @@ pub(crate) fn repeat_failed_read<T>(mut read: impl FnMut() -> io::Result<T>) -> 
     read().or_else(|error| if is_damage(&error) { read() } else { Err(error) })
 }
 
-/// Runs [`repeat_failed_read`] on the log or the index, and gives damage the kind `InvalidData`.
-pub(crate) fn read_or_prove_damage<T>(name: &str, read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
-    repeat_failed_read(read).map_err(|error| match is_damage(&error) {
+/// Returns whether the device may have failed a read, which an outage of a whole disk causes too. The LSM tree reports
+/// a read that ends before the failing sector as `UnexpectedEof`.
+pub(crate) fn may_be_device_error(error: &io::Error) -> bool {
+    is_data_loss(error) && error.kind() != io::ErrorKind::NotFound
+}
+
+pub(crate) fn is_device_error(error: &io::Error) -> bool {
+    Errno::from_io_error(error) == Some(Errno::IO)
+}
+
+/// Runs [`repeat_failed_read`] on the log or the index, and gives damage the kind `InvalidData`. An error that
+/// `is_inconclusive` is returned unchanged: only [`crate::bad_sectors`] can attribute it to damage.
+pub(crate) fn read_or_prove_damage<T>(
+    name: &str,
+    is_inconclusive: fn(&io::Error) -> bool,
+    read: impl FnMut() -> io::Result<T>,
+) -> io::Result<T> {
+    repeat_failed_read(read).map_err(|error| match is_damage(&error) && !is_inconclusive(&error) {
         true => create_corruption_error(format!("cannot read {name}: {error}")),
         false => error,
     })

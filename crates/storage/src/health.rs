@@ -1,8 +1,10 @@
 //! Reports fatal errors and corruption to the owner of the storage.
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use crate::directory::Directory;
 use crate::{Corruption, CorruptionCallback, FatalErrorCallback, StorageOptions};
@@ -11,6 +13,7 @@ pub struct Health {
     directory: Arc<Directory>,
     on_fatal_error: FatalErrorCallback,
     on_corruption: CorruptionCallback,
+    bad_sector_timeout: Duration,
     has_failed: AtomicBool,
     is_index_damaged: AtomicBool,
     pub corruption_count: AtomicU64,
@@ -22,6 +25,7 @@ impl Health {
             directory,
             on_fatal_error: options.on_fatal_error.clone(),
             on_corruption: options.on_corruption.clone(),
+            bad_sector_timeout: options.bad_sector_timeout,
             has_failed: AtomicBool::new(false),
             is_index_damaged: AtomicBool::new(false),
             corruption_count: AtomicU64::new(0),
@@ -41,6 +45,20 @@ impl Health {
     pub fn report_corruption(&self, corruption: Corruption) {
         self.corruption_count.fetch_add(1, Ordering::Relaxed);
         (self.on_corruption)(corruption);
+    }
+
+    /// Reports the index as damaged if the table at `path` has a bad sector. Blocks. The next open checks that again,
+    /// and keeps the data if the table has become readable.
+    pub fn inspect_unreadable_table(&self, path: &Path) {
+        if self.directory.has_bad_sector(path, self.bad_sector_timeout).unwrap_or(false)
+            && !self.is_index_damaged.swap(true, Ordering::SeqCst)
+        {
+            let detail = format!("{} is unreadable", path.display());
+            if let Err(error) = self.directory.mark_unreadable(&detail) {
+                tracing::error!(%error, "cannot mark the data directory as unreadable");
+            }
+            self.report_corruption(Corruption::Index { detail });
+        }
     }
 
     /// Reports `error` from an operation on the index if it means damage, and returns it.

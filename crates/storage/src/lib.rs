@@ -4,6 +4,7 @@
 //! another thread then applies it to the index and the data files. `docs/storage.md` gives the formats.
 
 mod background;
+mod bad_sectors;
 mod batch;
 mod directory;
 mod engine;

@@ -69,6 +69,8 @@ pub struct StorageOptions {
     pub scrub_bytes_per_second: u64,
     /// Pause between two scrub passes.
     pub scrub_interval: Duration,
+    /// A file of the log or the index is damaged once it has been unreadable for this long on a working disk.
+    pub bad_sector_timeout: Duration,
     /// Free space that no push may use, up to an eighth of the file system. With less, the log is smaller.
     pub reserve_bytes: u64,
     /// Returns the available and the total bytes of the file system of a directory.
@@ -97,6 +99,7 @@ impl StorageOptions {
             entry_cache_bytes: 64 * MIB,
             scrub_bytes_per_second: 8 * MIB,
             scrub_interval: Duration::from_secs(6 * 3600),
+            bad_sector_timeout: Duration::from_secs(8),
             reserve_bytes: 2048 * MIB,
             measure_space: Arc::new(measure_file_system),
             on_fatal_error: Arc::new(|error| {

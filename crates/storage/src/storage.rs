@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 
 use crate::directory::{DISK_FORMAT_VERSION, Directory, DirectoryLock};
 use crate::engine::{Engine, ThreadState};
+use crate::error::may_be_device_error;
 use crate::index::keys::{Key, Table};
 use crate::index::run_indexer;
 use crate::log::Callback;
@@ -65,7 +66,14 @@ impl Storage {
         };
         let directory = Arc::new(Directory::new(&options.data_directory)?);
         let directory_lock = Some(directory.acquire_lock()?);
-        let (engine, thread_state) = Engine::open_directory(options, directory)?;
+        let bad_sector_timeout = options.bad_sector_timeout;
+        let result = Engine::open_directory(options, directory.clone());
+        if let Err(OpenError::Io(error)) = &result
+            && may_be_device_error(error)
+        {
+            directory.check_sectors(bad_sector_timeout)?;
+        }
+        let (engine, thread_state) = result?;
         let threads = Mutex::new(Threads { handles: Vec::new(), directory_lock });
         let storage =
             Self { recovered_position: engine.log.get_last_position(), engine: Arc::new(engine), threads };

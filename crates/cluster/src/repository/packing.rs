@@ -17,17 +17,15 @@ impl Collector {
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
             for repository in self.context.storage.list_due_packings() {
-                // During a seat copy, the objects arrive before the refs.
-                if self.context.membership.get_voting_group(repository.group).is_none() {
-                    continue;
-                }
+                // During a seat copy, the objects arrive before the refs. The copy itself needs the pack indexes.
+                let is_voter = self.context.membership.get_voting_group(repository.group).is_some();
                 let (collector, id) = (self.clone(), repository.clone());
                 let pack_objects = move || {
-                    collector
-                        .context
-                        .storage
-                        .open_objects(&id)
-                        .run_due_packing(collector.find_default_branch(&id)?)
+                    let objects = collector.context.storage.open_objects(&id);
+                    match is_voter {
+                        true => objects.run_due_packing(collector.find_default_branch(&id)?),
+                        false => objects.repair_pack_indexes(),
+                    }
                 };
                 if let Err(error) = self.context.run_in_pool(BlockingPool::NormalPriority, pack_objects).await
                 {

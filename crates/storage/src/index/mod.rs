@@ -44,7 +44,7 @@ use self::view::{Tables, View};
 use self::writeback::TableWriteback;
 use self::writer::IndexWriter;
 use crate::directory::sync_directory;
-use crate::error::{create_corruption_error, read_or_prove_damage};
+use crate::error::{create_corruption_error, may_be_device_error, read_or_prove_damage};
 use crate::health::Health;
 use crate::pacing::{Pacer, Urgency, WriteLoad};
 use crate::record::decode_value;
@@ -328,7 +328,7 @@ impl Index {
 
     /// Reports the index as damaged if `read` fails repeatedly. It must not write.
     fn run_read<T>(&self, mut read: impl FnMut() -> lsm_tree::Result<T>) -> io::Result<T> {
-        read_or_prove_damage("the index", || read().map_err(convert_read_error))
+        read_or_prove_damage("the index", may_be_device_error, || read().map_err(convert_read_error))
             .map_err(|error| self.health.inspect_index_error(error))
     }
 }

@@ -7,18 +7,17 @@ use std::path::Path;
 use lsm_tree::AnyTree;
 use lsm_tree::coding::Decode;
 use lsm_tree::table::block::Header;
-use rustix::io::Errno;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 use super::{Index, convert_read_error};
-use crate::error::{create_corruption_error, is_damage, read_or_prove_damage, repeat_failed_read};
+use crate::error::{create_corruption_error, is_damage, is_device_error, read_or_prove_damage};
 
 const TABLE_VERSION: u8 = 3;
 const TRAILER_BYTES: u64 = 38;
 
 /// Checks the list of tables against the version number and checksum in the file `current`.
 pub fn verify_manifest(index_path: &Path) -> io::Result<()> {
-    read_or_prove_damage("the index", || check_manifest(index_path))
+    read_or_prove_damage("the index", is_device_error, || check_manifest(index_path))
 }
 
 fn check_manifest(index_path: &Path) -> io::Result<()> {
@@ -39,17 +38,16 @@ pub fn open_existing_tree(
     index_path: &Path,
     open_tree: impl Fn() -> lsm_tree::Result<AnyTree>,
 ) -> io::Result<AnyTree> {
-    repeat_failed_read(|| open_tree().map_err(convert_read_error)).or_else(|error| {
-        // The open also syncs and deletes files, so only a read can attribute this error to damage.
-        if Errno::from_io_error(&error) == Some(Errno::IO) {
-            for entry in fs::read_dir(index_path.join("tables"))? {
-                let path = entry?.path();
-                read_or_prove_damage("the index", || hash_file(&path, |_| Ok(())))?;
-            }
-        } else if is_damage(&error) {
-            return Err(create_corruption_error(format!("cannot open the index: {error}")));
+    open_tree().map_err(convert_read_error).or_else(|error| {
+        if !is_damage(&error) {
+            return Err(error);
         }
-        Err(error)
+        read_or_prove_damage("the index", is_device_error, || {
+            // The tree takes a read that ends before a failing sector for a truncated file.
+            fs::read_dir(index_path.join("tables"))?
+                .try_for_each(|entry| hash_file(&entry?.path(), |_| Ok(())).map(drop))?;
+            open_tree().map_err(convert_read_error)
+        })
     })
 }
 
@@ -108,8 +106,11 @@ impl Index {
                     .then_some(())
                     .ok_or_else(|| create_corruption_error(format!("table {table_id} failed its checksum")))
             };
-            read_or_prove_damage("the index", verify_table)
-                .map_err(|error| self.health.inspect_index_error(error))?;
+            let result = read_or_prove_damage("the index", is_device_error, verify_table);
+            if result.as_ref().is_err_and(is_device_error) {
+                self.health.inspect_unreadable_table(&table.path);
+            }
+            result.map_err(|error| self.health.inspect_index_error(error))?;
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use rustix::fs::Advice;
 use super::frame::{AlignedBuffer, BLOCK_BYTES, FrameHeader, HEADER_BYTES};
 use super::ring::{Ring, Segment};
 use super::writer::Tail;
-use crate::error::{create_corruption_error, read_or_prove_damage};
+use crate::error::{create_corruption_error, is_device_error, read_or_prove_damage};
 use crate::record::split_record;
 
 const SCAN_CHUNK_BYTES: usize = 1 << 20;
@@ -109,9 +109,11 @@ impl Reader {
         Ok(self.files.iter().try_for_each(|file| rustix::fs::fadvise(file, 0, None, Advice::DontNeed))?)
     }
 
-    /// An unreadable block may hold the newest frames, so it is damage wherever it is.
+    /// An unreadable block may hold the newest frames, so none is skipped.
     fn read_bytes(&self, segment_index: usize, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        read_or_prove_damage("the log", || self.files[segment_index].read_exact_at(buffer, offset))
+        read_or_prove_damage("the log", is_device_error, || {
+            self.files[segment_index].read_exact_at(buffer, offset)
+        })
     }
 
     /// Checks every block, so that a frame is found even if the frames before it are damaged.

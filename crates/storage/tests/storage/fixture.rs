@@ -45,6 +45,7 @@ impl Fixture {
         let options = StorageOptions {
             segment_bytes: 64 << 10,
             data_file_bytes: 256 << 10,
+            bad_sector_timeout: Duration::from_millis(8),
             max_logged_pack_bytes_per_second: u64::MAX,
             on_corruption: Arc::new(move |corruption| corruption_sink.lock().push(corruption)),
             on_fatal_error: Arc::new(move |error| error_sink.lock().push(error.to_string())),

@@ -129,6 +129,42 @@ fn takes_an_unreadable_log_or_index_for_damage() {
     let storage = fixture.open_storage();
     run_with_read_errors(&fixture, "index", fault(), || storage.scrub_all()).0.unwrap_err();
     assert!(matches!(fixture.corruptions.lock()[..], [Corruption::Index { .. }]));
+    storage.close_storage();
+    let copy = fixture.copy_directory();
+    let (result, _) = run_with_read_errors(&copy, "index/tables", fault(), || copy.try_open_storage());
+    assert!(matches!(result, Err(OpenError::Corrupt(_))));
+    // The table has become readable again.
+    assert!(fixture.open_storage().get_state(&REPOSITORY, b"key").unwrap().is_some());
+}
+
+#[test]
+fn takes_no_outage_of_the_disk_for_damage() {
+    let original = Fixture::with_small_packs();
+    let storage = original.open_storage();
+    let tree = store_repository(&storage, 10);
+    storage.open_objects(&REPOSITORY).pack_objects(None).unwrap();
+    storage.close_storage();
+    for first_index in 0.. {
+        let fixture = original.copy_directory();
+        let read_everything = || {
+            let Ok(storage) = fixture
+                .try_open_storage()
+                .map_err(|error| assert!(matches!(error, OpenError::Io(_)), "{error}"))
+            else {
+                return;
+            };
+            let store = storage.open_objects(&REPOSITORY);
+            _ = (storage.get_state(&REPOSITORY, b"key"), store.find_entry(&tree), storage.scrub_all());
+            _ = store.run_due_packing(None);
+        };
+        if !run_with_read_errors(&fixture, "", (Errno::EIO, first_index..usize::MAX), read_everything).1 {
+            return assert!(first_index > 10, "first_index={first_index}");
+        }
+        let storage = fixture.open_storage();
+        let store = storage.open_objects(&REPOSITORY);
+        assert!(store.list_damaged_objects().iter().all(|oid| !store.confirm_damage(oid).unwrap()));
+        assert_repository(&storage, tree, 10);
+    }
 }
 
 #[test]

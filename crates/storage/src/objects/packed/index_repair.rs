@@ -11,8 +11,9 @@ use refquorum_types::{ObjectFormat, ObjectId};
 use super::MaintenanceSource;
 use super::writer::{ManifestUpdate, update_locators};
 use crate::SpaceUse;
-use crate::error::{create_corruption_error, is_data_loss, repeat_failed_read};
+use crate::error::{create_corruption_error, is_data_loss, is_device_error, repeat_failed_read};
 use crate::objects::{COPY_CHUNK_BYTES, Damage, ObjectStore, convert_git_error};
+use crate::pacing::Urgency;
 use crate::packs::{ChecksumWriter, FileRecord, PackSet};
 
 const OBJECT_CACHE_BYTES: u64 = 64 << 20;
@@ -52,7 +53,7 @@ impl EntrySource for ScannedSource<'_> {
     }
 }
 
-/// Ends at lost bytes, so that the scan finds the pack invalid.
+/// Ends where the file is deleted or truncated, so that the scan finds the pack invalid.
 struct PackInput<'a> {
     source: &'a MaintenanceSource<'a>,
     file: FileRecord,
@@ -68,7 +69,7 @@ impl Read for PackInput<'_> {
             self.offset,
             &mut buffer[..length],
         ) {
-            Err(error) if is_data_loss(&error) => return Ok(0),
+            Err(error) if is_data_loss(&error) && !is_device_error(&error) => return Ok(0),
             result => result?,
         }
         self.offset += length as u64;
@@ -77,6 +78,14 @@ impl Read for PackInput<'_> {
 }
 
 impl ObjectStore {
+    /// Does only the part of [`Self::run_due_packing`] without which lookups fail. It needs no refs. Blocks.
+    pub fn repair_pack_indexes(&self) -> io::Result<()> {
+        if !self.has_damaged_files() {
+            return Ok(());
+        }
+        self.repair_indexes(&MaintenanceSource::new(self, Urgency::Requested))
+    }
+
     /// Replaces the damaged indexes and locators.
     pub(super) fn repair_indexes(&self, source: &MaintenanceSource<'_>) -> io::Result<()> {
         let get_file = |damage| if let Damage::PackIndex(file) = damage { Some(file) } else { None };
