@@ -43,6 +43,7 @@ mod packing;
 mod proxy;
 mod push;
 mod recovery;
+mod request_resources;
 mod revocation;
 mod seat_copies;
 mod slow_peers;

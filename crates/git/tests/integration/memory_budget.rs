@@ -1,5 +1,9 @@
-//! Requests whose memory is out of proportion to their input.
+//! Requests whose memory or descriptors are out of proportion to their input.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use refquorum_git::delta::DeltaEncoder;
 use refquorum_git::object::{FileMode, encode_commit};
 use refquorum_git::*;
 
@@ -36,5 +40,47 @@ fn sends_versions_whole_if_their_delta_would_exceed_the_budget() {
         let (reader, mut pack) = (repository.get_reader().with_reservation(&reservation), Vec::new());
         write_pack(&reader, tip.as_slice(), &[], &PackOptions::THIN, &mut pack).unwrap();
         assert_eq!(count_pack_objects(&pack), 6);
+    }
+}
+
+#[test]
+fn keeps_the_waiting_delta_bases_in_one_file() {
+    for (size, level_count) in [(1 << 20, 40), (MAX_BUFFERED_OBJECT_SIZE as usize + 1, 6)] {
+        // Each level has two deltas on the previous one, and each of these is a base. One of them must wait.
+        let (mut writer, mut content) = (PackWriter::new(SHA1), vec![0; size]);
+        writer.add_object(ObjectKind::Blob, &content);
+        let mut expected_oids = vec![hash_object(SHA1, ObjectKind::Blob, &content).unwrap()];
+        let mut add_delta = |base: &[u8], suffix: u8| {
+            let (mut delta, content) =
+                (DeltaEncoder::new(base.len(), base.len() + 1), [base, &[suffix]].concat());
+            delta.copy_range(0, base.len());
+            delta.insert_bytes(&[suffix]);
+            writer.add_ref_delta(&hash_object(SHA1, ObjectKind::Blob, base).unwrap(), &delta.into_bytes());
+            expected_oids.push(hash_object(SHA1, ObjectKind::Blob, &content).unwrap());
+            content
+        };
+        for _ in 0..level_count {
+            let [next_content, side_content] = [1, 2].map(|suffix| add_delta(&content, suffix));
+            add_delta(&side_content, 3);
+            content = next_content;
+        }
+        let (directory, max_file_count) = (tempfile::tempdir().unwrap(), Arc::new(AtomicUsize::new(0)));
+        let (path, max_count) = (directory.path().to_owned(), max_file_count.clone());
+        let count_files = move |_| {
+            let targets =
+                std::fs::read_dir("/proc/self/fd")?.filter_map(|entry| entry.ok()?.path().read_link().ok());
+            max_count
+                .fetch_max(targets.filter(|target| target.starts_with(&path)).count(), Ordering::Relaxed);
+            Ok(())
+        };
+        let (temporary_directory, space_check) = (directory.path().into(), SpaceCheck::new(count_files));
+        let limits = Limits { temporary_directory, space_check, ..Limits::default() };
+        let data = PackData::Memory(writer.finish_pack().unwrap().into());
+        let pack = index_pack(data, &Repository::new(SHA1).get_reader(), &limits).unwrap();
+        let mut oids: Vec<_> = pack.manifest.entries.iter().map(|entry| entry.oid).collect();
+        [&mut oids, &mut expected_oids].into_iter().for_each(|oids| oids.sort());
+        assert_eq!(oids, expected_oids, "size={size}");
+        let max_file_count = max_file_count.load(Ordering::Relaxed);
+        assert!((1..=4).contains(&max_file_count), "size={size}, max_file_count={max_file_count}");
     }
 }

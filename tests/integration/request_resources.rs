@@ -1,0 +1,85 @@
+//! The descriptors, memory and time of one request are bounded, and leave room for the other requests.
+
+use std::io::{BufRead, BufReader, Write};
+
+use refquorum_git::object::FileMode;
+use refquorum_git::{ObjectKind, PackWriter};
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use serde_json::{Value, json};
+
+use crate::disks::read_counter;
+use crate::harness::pack::{FORMAT, add_commit, add_object, add_tree};
+use crate::harness::*;
+
+#[test]
+fn refuses_uploads_beyond_an_eighth_of_the_descriptor_limit() {
+    const DESCRIPTOR_LIMIT: u64 = 800;
+    let cluster = TestCluster::start_private(&[]);
+    let (remote, mut pack, pid) =
+        (cluster.create_remote(), PackWriter::new(FORMAT), cluster.get_node(EAST_1).pid.unwrap());
+    let limit = Rlimit { current: Some(DESCRIPTOR_LIMIT), maximum: Some(DESCRIPTOR_LIMIT) };
+    prlimit(Pid::from_raw(pid.cast_signed()), Resource::Nofile, limit).unwrap();
+    let blob = add_object(&mut pack, ObjectKind::Blob, &generate_random_bytes(140 << 10));
+    let tree = add_tree(&mut pack, FileMode::FILE, [blob]);
+    let (oid, pack) = (add_commit(&mut pack, tree, None), pack.finish_pack().unwrap());
+    let body = build_creation("refs/heads/other", &oid, &pack);
+    let uploads: Vec<_> = (0..DESCRIPTOR_LIMIT / 8).map(|_| remote.start_upload(EAST_1, &body)).collect();
+    wait_until("each upload has a file", || {
+        read_counter(&cluster, EAST_1, "{budget=\"spool_files\"}")
+            == (uploads.len() * (pack.len() - 1)) as u64
+    });
+    let send_push = || remote.send_raw_push(EAST_1, "", &[(MAIN, None, Some(&oid))], &pack);
+    assert_contains(&send_push(), "overloaded");
+    drop(uploads);
+    wait_until("the push is accepted", || send_push().contains("ok refs/heads/main"));
+}
+
+#[test]
+fn charges_an_unread_report_and_does_not_repeat_a_long_reason() {
+    const COMMAND_COUNT: usize = 100_000;
+    let cluster = TestCluster::start_private(&[]);
+    let remote = cluster.create_remote();
+    let deep_name = format!("refs/heads{}\0report-status", format!("/{}", "a".repeat(29)).repeat(33));
+    let names = [deep_name].into_iter().chain((1..COMMAND_COUNT).map(|index| format!("refs/heads/{index}")));
+    let format_command =
+        |name: String| format!("{:04x}{} {} {name}", 86 + name.len(), "1".repeat(40), "0".repeat(40));
+    let body = names.map(format_command).collect::<String>() + "0000";
+    let mut socket = remote.send_raw_request(
+        EAST_1,
+        "POST",
+        "git-receive-pack",
+        &format!("Content-Length: {}", body.len()),
+    );
+    socket.write_all(body.as_bytes()).unwrap();
+    let mut lines = BufReader::new(socket).lines().map(Result::unwrap);
+    assert_contains(&lines.find(|line| line.contains("ng refs/")).unwrap(), "max_ref_name_depth");
+    let reserved_size = read_counter(&cluster, EAST_1, "{budget=\"request_memory\"}") as usize;
+    let report_size: usize = lines.map(|line| line.len()).sum();
+    assert!(
+        report_size < 200 * COMMAND_COUNT && report_size <= reserved_size,
+        "report_size={report_size}, reserved_size={reserved_size}"
+    );
+}
+
+/// A search of the directory for each old mode would exceed the timeout of the request.
+#[test]
+fn rewrites_a_large_directory_without_modes() {
+    const FILE_COUNT: usize = 200_000;
+    let cluster = TestCluster::start_private(&[]);
+    let (remote, mut pack) = (cluster.create_remote(), PackWriter::new(FORMAT));
+    let [old_blob, new_blob] =
+        [b"old", b"new"].map(|content| add_object(&mut pack, ObjectKind::Blob, content));
+    let expected_tree =
+        add_tree(&mut PackWriter::new(FORMAT), FileMode::EXECUTABLE, vec![new_blob; FILE_COUNT]);
+    let tree = add_tree(&mut pack, FileMode::EXECUTABLE, vec![old_blob; FILE_COUNT]);
+    let (old_oid, _) = pack::push_tree(&remote, pack, tree, None);
+    let changes: Value =
+        (0..FILE_COUNT).map(|index| json!({"path": format!("{index:06}"), "content": "new"})).collect();
+    let author = json!({"name": "A", "email": "a@example.com"});
+    let request =
+        json!({"ref": MAIN, "old_oid": old_oid, "message": "Rewrite", "author": author, "changes": changes});
+    assert_eq!(
+        remote.call_api(EAST_1, "POST", "/commits", &request).expect_json(201)["tree"],
+        expected_tree.to_string()
+    );
+}
