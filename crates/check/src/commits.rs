@@ -66,7 +66,7 @@ impl CommitStore {
                 .filter(|oid| reader.find_header(oid).is_ok_and(|header| header.is_some())),
             changes: vec![FileChange::Write {
                 path: path.into(),
-                mode: FileMode::FILE,
+                mode: Some(FileMode::FILE),
                 content: content.into(),
             }],
             author: signature.clone(),

@@ -102,7 +102,7 @@ impl Workload {
         };
         let changes = files.into_iter().map(|(index, content)| FileChange::Write {
             path: format_path(index),
-            mode: FileMode::FILE,
+            mode: Some(FileMode::FILE),
             content: content.into(),
         });
         build_commit(

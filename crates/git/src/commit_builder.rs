@@ -22,8 +22,9 @@ const BYTES_PER_NAME: usize = 512;
 
 #[derive(Clone, Debug)]
 pub enum FileChange {
-    /// Creates or replaces a file. `mode` is `FILE`, `EXECUTABLE` or `SYMLINK`.
-    Write { path: Vec<u8>, mode: FileMode, content: Bytes },
+    /// Creates or replaces a file. `mode` is `FILE`, `EXECUTABLE` or `SYMLINK`. Without it, the file is
+    /// executable if the parent commit has an executable at `path`.
+    Write { path: Vec<u8>, mode: Option<FileMode>, content: Bytes },
     /// Deletes a file or a directory, which must exist.
     Delete { path: Vec<u8> },
 }
@@ -51,7 +52,7 @@ pub struct BuiltCommit {
 struct PathChanges<'a> {
     path: &'a [u8],
     is_deleted: bool,
-    file: Option<(FileMode, &'a [u8])>,
+    file: Option<(Option<FileMode>, &'a [u8])>,
     children: BTreeMap<&'a [u8], PathChanges<'a>>,
 }
 
@@ -76,7 +77,7 @@ pub fn build_commit(reader: &ObjectReader<'_>, request: &CommitRequest) -> Resul
     }
     let mut builder =
         Builder { reader, pack: PackWriter::new(reader.get_object_format()), oids: OidSet::default() };
-    let tree = match builder.build_tree(parent_tree, &root)? {
+    let tree = match builder.build_tree(parent_tree, &root, false)? {
         Some(tree) => tree,
         None => builder.add_object(ObjectKind::Tree, &[], None)?,
     };
@@ -141,11 +142,11 @@ impl<'a> PathChanges<'a> {
         let is_duplicate = match change {
             FileChange::Delete { .. } => std::mem::replace(&mut node.is_deleted, true),
             FileChange::Write {
-                mode: mode @ (FileMode::FILE | FileMode::EXECUTABLE | FileMode::SYMLINK),
+                mode: mode @ (None | Some(FileMode::FILE | FileMode::EXECUTABLE | FileMode::SYMLINK)),
                 content,
                 ..
             } => node.file.replace((*mode, content)).is_some(),
-            FileChange::Write { mode, .. } => {
+            FileChange::Write { mode: Some(mode), .. } => {
                 return Err(reject_path(path, &format!("unsupported mode {:o}", mode.0)));
             }
         };
@@ -178,11 +179,12 @@ impl Builder<'_> {
         Ok(oid)
     }
 
-    /// Returns the oid of the changed tree, or `None` if it is empty.
+    /// Returns the oid of the changed tree, or `None` if it is empty. With `is_deleted`, the old tree supplies only modes.
     fn build_tree(
         &mut self,
         old_oid: Option<ObjectId>,
         changes: &PathChanges<'_>,
+        is_deleted: bool,
     ) -> Result<Option<ObjectId>> {
         let old_data =
             old_oid.map(|oid| self.reader.load_data(&oid, ObjectKind::Tree)).transpose()?.unwrap_or_default();
@@ -193,6 +195,7 @@ impl Builder<'_> {
                 let entry = entry.map_err(|error| error.attach_object(old_oid, ObjectKind::Tree))?;
                 // An imported tree can repeat a name. The new tree cannot, so it would lose an entry.
                 if entries.insert(entry.name, (entry.mode, entry.oid)).is_some()
+                    && !is_deleted
                     && !changes.children.get(entry.name).is_some_and(|child| child.is_deleted)
                 {
                     let separator: &[u8] = if changes.path.is_empty() { b"" } else { b"/" };
@@ -203,8 +206,12 @@ impl Builder<'_> {
                 }
             }
         }
-        for (name, child) in &changes.children {
-            if let Some(entry) = self.build_entry(entries.remove(name), child)? {
+        let old_entries: Vec<_> = changes.children.keys().map(|name| entries.remove(name)).collect();
+        if is_deleted {
+            entries.clear();
+        }
+        for ((name, child), old_entry) in changes.children.iter().zip(old_entries) {
+            if let Some(entry) = self.build_entry(old_entry, child, is_deleted)? {
                 entries.insert(name, entry);
             }
         }
@@ -219,9 +226,11 @@ impl Builder<'_> {
 
     fn build_entry(
         &mut self,
-        mut entry: Option<(FileMode, ObjectId)>,
+        old_entry: Option<(FileMode, ObjectId)>,
         changes: &PathChanges<'_>,
+        is_directory_deleted: bool,
     ) -> Result<Option<(FileMode, ObjectId)>> {
+        let mut entry = old_entry.filter(|_| !is_directory_deleted);
         if changes.is_deleted && entry.take().is_none() {
             return Err(reject_path(changes.path, "does not exist"));
         }
@@ -229,12 +238,16 @@ impl Builder<'_> {
             if entry.is_some_and(|(mode, _)| !mode.is_tree()) {
                 return Err(reject_path(changes.path, "is not a directory"));
             }
-            entry = self.build_tree(entry.map(|(_, oid)| oid), changes)?.map(|oid| (FileMode::TREE, oid));
+            let old_tree = old_entry.filter(|(mode, _)| mode.is_tree()).map(|(_, oid)| oid);
+            entry = self.build_tree(old_tree, changes, entry.is_none())?.map(|oid| (FileMode::TREE, oid));
         }
         if let Some((mode, content)) = changes.file {
             if entry.is_some_and(|(mode, _)| mode.is_tree()) {
                 return Err(reject_path(changes.path, "is a directory"));
             }
+            let old_mode = old_entry.and_then(|(mode, _)| mode.normalize_mode());
+            let mode =
+                mode.or(old_mode.filter(|mode| *mode == FileMode::EXECUTABLE)).unwrap_or(FileMode::FILE);
             entry = Some((mode, self.add_object(ObjectKind::Blob, content, None)?));
         }
         Ok(entry)

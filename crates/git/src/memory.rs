@@ -3,6 +3,7 @@
 //! A task charges its [`Reservation`] as its tables grow, and releases everything at its end. Large and long-lived
 //! tasks share three quarters of the budget, so small ones always find memory, and never wait. A task waits once,
 //! when it stops being small. Afterwards it grows or fails at once, so no task waits for a waiting one.
+//! Large reads stop growing at half of the budget, and other tasks do not wait for them, so they cannot starve writes.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use crate::{Error, Result};
 
 /// A task is small up to this fraction of the budget.
 const SMALL_TASK_DIVISOR: u64 = 256;
-/// The waiting tasks are small, so they hold at most an eighth of the budget.
+/// For reads, and again for other tasks. The waiting tasks are small, so each kind holds at most an eighth of the budget.
 const MAX_WAITING_COUNT: usize = 32;
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(30);
 /// A reservation grows by this and a sixteenth more than it needs, so that few charges take the lock.
@@ -58,13 +59,20 @@ struct BudgetState {
     small_size: u64,
     /// The total of the large and the long-lived reservations.
     large_size: u64,
+    /// The part of `large_size` that reads hold.
+    read_size: u64,
     waiting_tickets: VecDeque<u64>,
+    waiting_read_tickets: VecDeque<u64>,
     next_ticket: u64,
 }
 
 impl BudgetState {
     fn select_total(&mut self, is_large: bool) -> &mut u64 {
         if is_large { &mut self.large_size } else { &mut self.small_size }
+    }
+
+    fn select_queue(&mut self, is_read: bool) -> &mut VecDeque<u64> {
+        if is_read { &mut self.waiting_read_tickets } else { &mut self.waiting_tickets }
     }
 }
 
@@ -79,20 +87,29 @@ impl MemoryBudget {
 
     pub fn create_reservation(self: &Arc<Self>, policy: ShortagePolicy) -> Reservation {
         let (charged_size, granted_size, object_buffers, state) = Default::default();
-        Reservation { budget: self.clone(), policy, charged_size, granted_size, object_buffers, state }
+        Reservation {
+            budget: self.clone(),
+            policy,
+            is_read: false,
+            charged_size,
+            granted_size,
+            object_buffers,
+            state,
+        }
     }
 
-    /// Charges a response to the budget until it has been sent, which can take long. Does not wait.
+    /// Like [`Self::create_reservation`], for a task that no write depends on.
+    pub fn create_read_reservation(self: &Arc<Self>, policy: ShortagePolicy) -> Reservation {
+        let mut reservation = self.create_reservation(policy);
+        reservation.is_read = true;
+        reservation
+    }
+
+    /// Charges the response to a read to the budget until it has been sent, which can take long. Does not wait.
     pub fn reserve_response(self: &Arc<Self>, content: Bytes) -> Result<Bytes> {
-        struct ReservedBytes(Bytes, #[expect(dead_code)] Reservation);
-        impl AsRef<[u8]> for ReservedBytes {
-            fn as_ref(&self) -> &[u8] {
-                &self.0
-            }
-        }
-        let reservation = self.create_reservation(ShortagePolicy::Fail);
+        let reservation = self.create_read_reservation(ShortagePolicy::Fail);
         reservation.charge_transfer_bytes(content.len())?;
-        Ok(Bytes::from_owner(ReservedBytes(content, reservation)))
+        Ok(reservation.attach_bytes(content))
     }
 
     pub fn get_reserved_size(&self) -> u64 {
@@ -109,21 +126,23 @@ impl MemoryBudget {
         self.capacity / 4 * 3
     }
 
-    /// Waits in order of arrival until `size` fits, and the other large tasks have room to double.
-    fn wait_for_admission(&self, state: &mut MutexGuard<'_, BudgetState>, size: u64) -> bool {
+    /// Waits in order of arrival until `size` fits, and the other large tasks have room to double. Only a read waits
+    /// for that room of the other reads.
+    fn wait_for_admission(&self, state: &mut MutexGuard<'_, BudgetState>, size: u64, is_read: bool) -> bool {
         let (ticket, limit) = (state.next_ticket, self.get_large_limit());
         let is_blocked = |state: &mut BudgetState| {
-            state.waiting_tickets[0] != ticket
-                || state.large_size > (limit / 2).min(limit.saturating_sub(size))
+            state.select_queue(is_read)[0] != ticket
+                || state.large_size - if is_read { 0 } else { state.read_size } > limit / 2
+                || state.large_size > limit.saturating_sub(size)
         };
-        if state.waiting_tickets.len() == MAX_WAITING_COUNT {
+        if state.select_queue(is_read).len() == MAX_WAITING_COUNT {
             return false;
         }
         state.next_ticket += 1;
-        state.waiting_tickets.push_back(ticket);
+        state.select_queue(is_read).push_back(ticket);
         self.state_change.wait_while_for(state, is_blocked, self.admission_timeout);
         let is_admitted = !is_blocked(state);
-        state.waiting_tickets.retain(|other| *other != ticket);
+        state.select_queue(is_read).retain(|other| *other != ticket);
         self.state_change.notify_all();
         is_admitted
     }
@@ -133,6 +152,7 @@ impl MemoryBudget {
 pub struct Reservation {
     budget: Arc<MemoryBudget>,
     policy: ShortagePolicy,
+    is_read: bool,
     charged_size: AtomicU64,
     /// The share of the budget. It changes under the lock of `state`.
     granted_size: AtomicU64,
@@ -179,6 +199,17 @@ impl Reservation {
         self.charge_bytes(byte_count)
     }
 
+    /// Returns `content`, which keeps this reservation until it is dropped.
+    pub fn attach_bytes(self, content: Bytes) -> Bytes {
+        struct ReservedBytes(Bytes, #[expect(dead_code)] Reservation);
+        impl AsRef<[u8]> for ReservedBytes {
+            fn as_ref(&self) -> &[u8] {
+                &self.0
+            }
+        }
+        Bytes::from_owner(ReservedBytes(content, self))
+    }
+
     /// Charges the buffers for an object of `size` bytes, unless the task has had a larger one.
     pub(crate) fn charge_object(&self, size: u64) -> Result<()> {
         self.charge_bytes(self.object_buffers.record_size((BUFFERS_PER_OBJECT * size) as usize))
@@ -221,7 +252,7 @@ impl Reservation {
         let needs_admission =
             matches!(self.policy, ShortagePolicy::WaitOrFail | ShortagePolicy::WaitOrExceed)
                 && (old_size..new_size).contains(&max_small_size);
-        let is_admitted = !needs_admission || budget.wait_for_admission(&mut state, new_size);
+        let is_admitted = !needs_admission || budget.wait_for_admission(&mut state, new_size, self.is_read);
         let limit = if is_large {
             large_limit.min(capacity.saturating_sub(state.small_size))
         } else {
@@ -229,9 +260,13 @@ impl Reservation {
         };
         let other_size =
             *state.select_total(is_large) - if is_large == own_state.is_large { old_size } else { 0 };
-        if !(may_exceed || is_admitted && other_size + new_size <= limit) {
+        let other_read_size = state.read_size - if self.is_read && own_state.is_large { old_size } else { 0 };
+        let is_large_read = self.is_read && is_large;
+        let has_room = other_size + new_size <= limit && !(is_large_read && other_read_size > capacity / 2);
+        if !(may_exceed || is_admitted && has_room) {
             return Err(Error::MemoryShortage { capacity });
         }
+        state.read_size = other_read_size + if is_large_read { new_size } else { 0 };
         *state.select_total(own_state.is_large) -= old_size;
         *state.select_total(is_large) += new_size;
         own_state.is_large = is_large;
@@ -244,7 +279,9 @@ impl Drop for Reservation {
     fn drop(&mut self) {
         let (size, is_large) = (*self.granted_size.get_mut(), self.state.get_mut().is_large);
         if size > 0 {
-            *self.budget.state.lock().select_total(is_large) -= size;
+            let mut state = self.budget.state.lock();
+            *state.select_total(is_large) -= size;
+            state.read_size -= if self.is_read && is_large { size } else { 0 };
         }
         if is_large {
             self.budget.state_change.notify_all();
@@ -279,6 +316,17 @@ mod tests {
         assert!(small_tasks[0].mark_long_lived().is_err());
         drop((large_tasks, peer_task, small_tasks));
         assert_eq!(budget.get_reserved_size(), 0);
+    }
+
+    #[test]
+    fn admits_a_write_beside_as_many_responses_as_fit() {
+        let (budget, content) =
+            (MemoryBudget::with_timeout(1 << 30, Duration::ZERO), Bytes::from(vec![0; 2 * MIB]));
+        let responses: Vec<_> =
+            std::iter::from_fn(|| budget.reserve_response(content.clone()).ok()).collect();
+        assert!(budget.get_reserved_size() > 1 << 29);
+        drop((reserve_bytes(&budget, WaitOrFail, 200 * MIB).unwrap(), responses));
+        assert_eq!(budget.state.lock().read_size, 0);
     }
 
     #[test]

@@ -28,6 +28,7 @@ pub(crate) struct BlockingTasks {
     cluster: Arc<Cluster>,
     /// Fetches and reads of objects have their own queues, so that they delay no write.
     read_quotas: ReadQuotaTable,
+    commit_quotas: ReadQuotaTable,
     task_queue: TaskQueue,
     hot_task_queue: TaskQueue,
 }
@@ -38,6 +39,7 @@ impl BlockingTasks {
         Self {
             cluster,
             read_quotas: ReadQuotaTable::new(task_count),
+            commit_quotas: ReadQuotaTable::new(task_count),
             task_queue: TaskQueue::new(task_count),
             hot_task_queue: TaskQueue::new(task_count),
         }
@@ -52,6 +54,16 @@ impl BlockingTasks {
         self.cluster.context.run_blocking(move || (task(), permit).0).await
     }
 
+    /// Like [`Self::run_task`], for the creation of a commit. One repository cannot take all permits.
+    pub async fn run_commit_task<T: Send + 'static>(
+        &self,
+        repository: &RepositoryId,
+        task: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let permits = self.commit_quotas.get_quotas(repository).acquire_task_permits().await?;
+        self.cluster.context.run_blocking(move || (task(), permits).0).await
+    }
+
     /// Like [`Self::run_task`], for a task that no write depends on.
     pub async fn run_read_task<T: Send + 'static>(
         &self,
@@ -64,7 +76,8 @@ impl BlockingTasks {
 
     /// The permits bound the small tasks. The memory budget bounds a task that has become large, until its end.
     async fn admit_read(&self, quotas: &ReadQuotas) -> Result<Reservation> {
-        let reservation = self.cluster.context.memory_budget.create_reservation(ShortagePolicy::WaitOrFail);
+        let reservation =
+            self.cluster.context.memory_budget.create_read_reservation(ShortagePolicy::WaitOrFail);
         reservation.hold_while_small(quotas.acquire_task_permits().await?);
         Ok(reservation)
     }

@@ -43,6 +43,8 @@ pub(crate) struct Server {
 pub(crate) struct Budgets {
     pub request_memory: Arc<MemoryBudget>,
     pub spool_files: Arc<ByteBudget>,
+    /// Each upload in a file holds a clone.
+    pub spooled_uploads: Arc<()>,
     pub response_cache: Arc<ByteBudget>,
 }
 
@@ -52,6 +54,7 @@ impl Budgets {
         Self {
             request_memory,
             spool_files: ByteBudget::new("uploads in progress", max_pack_size.saturating_mul(4).max(4 * GIB)),
+            spooled_uploads: Arc::default(),
             response_cache: ByteBudget::new("cached advertisements", config.cache.response_size),
         }
     }

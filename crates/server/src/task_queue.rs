@@ -51,7 +51,7 @@ impl TaskQueue {
     }
 }
 
-/// The limits on fetches and reads of objects.
+/// The limits on fetches and reads of objects, or on the creation of commits.
 struct ReadQuota {
     queue: TaskQueue,
     max_stream_count: usize,

@@ -129,3 +129,24 @@ fn changes_a_tree_with_duplicate_entries_only_if_it_deletes_them() {
     repository.store_pack(built.pack.into()).unwrap();
     assert_eq!(repository.get_reader().find_path(&built.oid, b"config").unwrap(), None);
 }
+
+#[test]
+fn keeps_an_executable_that_is_written_again_after_the_deletion_of_its_directory() {
+    let repository = Repository::new(SHA1);
+    let write_file = |path: &str, mode| FileChange::Write { path: path.into(), mode, content: "text".into() };
+    let commit_changes = |parent, changes| {
+        let request = CommitRequest { changes, ..create_commit_request(parent, &[]) };
+        let built = build_commit(&repository.get_reader(), &request).unwrap();
+        repository.store_pack(built.pack.into()).map(|_| built.oid).unwrap()
+    };
+    let parent = commit_changes(
+        None,
+        ["a/b/run", "a/b/old", "a/old"].map(|path| write_file(path, Some(FileMode::EXECUTABLE))).into(),
+    );
+    let changes =
+        vec![FileChange::Delete { path: "a".into() }, write_file("a/b/run", None), write_file("a/new", None)];
+    let oid = commit_changes(Some(parent), changes);
+    let find_mode = |path: &str| Some(repository.get_reader().find_path(&oid, path.as_bytes()).unwrap()?.0);
+    let expected = [Some(FileMode::EXECUTABLE), Some(FileMode::FILE), None, None];
+    assert_eq!(["a/b/run", "a/new", "a/b/old", "a/old"].map(find_mode), expected);
+}

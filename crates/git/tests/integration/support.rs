@@ -97,7 +97,7 @@ pub fn create_signature() -> Signature {
 pub fn create_commit_request(parent: Option<ObjectId>, files: &[(&str, &str)]) -> CommitRequest {
     let create_change = |(path, content): &(&str, &str)| FileChange::Write {
         path: path.as_bytes().into(),
-        mode: FileMode::FILE,
+        mode: Some(FileMode::FILE),
         content: content.to_string().into(),
     };
     CommitRequest {

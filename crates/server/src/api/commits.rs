@@ -9,9 +9,7 @@ use base64::engine::general_purpose::STANDARD;
 use http::StatusCode;
 use refquorum_cluster::{Error as ClusterError, Receipt, RefUpdate, Repository, RequestDigest};
 use refquorum_git::object::{FileMode, Signature};
-use refquorum_git::{
-    BuiltCommit, CommitRequest, FileChange, ObjectReader, PackData, ShortagePolicy, build_commit,
-};
+use refquorum_git::{BuiltCommit, CommitRequest, FileChange, PackData, ShortagePolicy, build_commit};
 use refquorum_types::{ObjectId, RefName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -80,7 +78,7 @@ impl Identity {
 }
 
 impl Change {
-    fn into_file_change(self, reader: ObjectReader<'_>, parent: Option<ObjectId>) -> Result<FileChange> {
+    fn into_file_change(self) -> Result<FileChange> {
         let reject_change =
             |reason: &str| Error::from_invalid(format_args!("change of {:?}: {reason}", self.path));
         let path = self.path.as_bytes().to_vec();
@@ -93,26 +91,18 @@ impl Change {
             _ => return Err(reject_change("expected exactly one of content, content_base64 and delete")),
         };
         let mode = match self.mode.as_deref() {
-            Some("100644") => FileMode::FILE,
-            Some("100755") => FileMode::EXECUTABLE,
-            Some("120000") => FileMode::SYMLINK,
+            Some("100644") => Some(FileMode::FILE),
+            Some("100755") => Some(FileMode::EXECUTABLE),
+            Some("120000") => Some(FileMode::SYMLINK),
             Some(_) => return Err(reject_change("expected mode 100644, 100755 or 120000")),
-            None => {
-                let old_entry = parent.map(|parent| reader.find_path(&parent, &path)).transpose()?.flatten();
-                let old_mode = old_entry.and_then(|(mode, _)| mode.normalize_mode());
-                old_mode.filter(|mode| *mode == FileMode::EXECUTABLE).unwrap_or(FileMode::FILE)
-            }
+            None => None,
         };
         Ok(FileChange::Write { path, mode, content: content.into() })
     }
 }
 
 impl CreateCommitRequest {
-    fn into_commit_request(
-        self,
-        reader: ObjectReader<'_>,
-        parent: Option<ObjectId>,
-    ) -> Result<CommitRequest> {
+    fn into_commit_request(self, parent: Option<ObjectId>) -> Result<CommitRequest> {
         let mut message = format!("{}\n", self.message.trim_end());
         if let Some(key) = &self.idempotency_key {
             if !(1..=MAX_KEY_LENGTH).contains(&key.len()) || !key.bytes().all(|byte| byte.is_ascii_graphic())
@@ -124,7 +114,7 @@ impl CreateCommitRequest {
             message += &format!("\nIdempotency-Key: {key}\n");
         }
         let unix_seconds = (get_unix_milliseconds() / 1000).cast_signed();
-        let changes = self.changes.into_iter().map(|change| change.into_file_change(reader, parent));
+        let changes = self.changes.into_iter().map(Change::into_file_change);
         Ok(CommitRequest {
             parent,
             changes: changes.collect::<Result<_>>()?,
@@ -187,10 +177,11 @@ async fn apply_request(
     let reservation = call.server.budgets.request_memory.create_reservation(ShortagePolicy::WaitOrFail);
     let build_pack = move || {
         let reader = task_repository.get_reader().with_reservation(&reservation);
-        let request = request.into_commit_request(reader, parent)?;
+        let request = request.into_commit_request(parent)?;
         Ok(build_commit(&reader, &request)?)
     };
-    let BuiltCommit { oid, tree, pack } = call.server.blocking_tasks.run_task(build_pack).await?;
+    let BuiltCommit { oid, tree, pack } =
+        call.server.blocking_tasks.run_commit_task(repository.get_id(), build_pack).await?;
     let update = RefUpdate { name: name.clone(), old_oid, new_oid: Some(oid) };
     let Some(digest) = digest else {
         apply_transaction(repository, &[update], Some(PackData::Memory(pack))).await?;

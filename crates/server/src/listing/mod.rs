@@ -25,6 +25,8 @@ use crate::smart_http::RepositoryCache;
 
 /// A prefix with more refs is served from the cache.
 const MAX_UNCACHED_REF_COUNT: usize = 256;
+/// The uncached lines are charged to the memory budget in steps of this size.
+const MAX_UNCHARGED_SIZE: usize = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LineFormat {
@@ -83,6 +85,8 @@ pub(crate) struct ListingWriter<'a> {
     segments: Vec<Segment>,
     /// A slow client keeps `segments` in memory after the cache has replaced them.
     reservation: Reservation,
+    /// The part of `buffer` that `reservation` covers.
+    charged_size: usize,
     /// The caller appends its own lines here.
     pub buffer: Vec<u8>,
 }
@@ -94,13 +98,14 @@ impl<'a> ListingWriter<'a> {
         snapshot: &'a RefSnapshot,
         format: LineFormat,
     ) -> Self {
-        let reservation = call.server.budgets.request_memory.create_reservation(ShortagePolicy::Fail);
+        let reservation = call.server.budgets.request_memory.create_read_reservation(ShortagePolicy::Fail);
         Self {
             call,
             repository,
             snapshot,
             format,
             reservation,
+            charged_size: 0,
             segments: Vec::new(),
             buffer: Vec::with_capacity(512),
         }
@@ -116,6 +121,7 @@ impl<'a> ListingWriter<'a> {
         prefix: &str,
         encode_first_ref: impl FnOnce(&mut Vec<u8>, &str, &RefTarget),
     ) -> Result<()> {
+        self.charge_buffer()?;
         let has_more_refs = {
             let mut refs = self.snapshot.iterate_prefix(prefix);
             let Some((name, target)) = refs.next() else { return Ok(()) };
@@ -129,6 +135,7 @@ impl<'a> ListingWriter<'a> {
             }
             refs.len() == MAX_UNCACHED_REF_COUNT
         };
+        self.charge_buffer()?;
         if has_more_refs {
             return Box::pin(self.append_cached_refs(prefix)).await;
         }
@@ -137,7 +144,16 @@ impl<'a> ListingWriter<'a> {
         Ok(())
     }
 
+    fn charge_buffer(&mut self) -> Result<()> {
+        if self.buffer.len() > self.charged_size + MAX_UNCHARGED_SIZE {
+            self.reservation.charge_transfer_bytes(self.buffer.len() - self.charged_size)?;
+            self.charged_size = self.buffer.len();
+        }
+        Ok(())
+    }
+
     async fn append_cached_refs(&mut self, prefix: &str) -> Result<()> {
+        self.charged_size = 0;
         let key = ListingKey { prefix: prefix.into(), format: self.format, encoding: self.get_encoding() };
         self.segments.push(Segment::store_bytes(key.encoding, std::mem::take(&mut self.buffer)));
         let cache = &self.repository.get_cache::<RepositoryCache>().listings;
@@ -150,7 +166,10 @@ impl<'a> ListingWriter<'a> {
 
     pub fn finish_response(mut self, content_type: HeaderValue) -> Response {
         if self.segments.is_empty() {
-            return build_ok_response(content_type, self.buffer);
+            return match self.charged_size {
+                0 => build_ok_response(content_type, self.buffer),
+                _ => build_ok_response(content_type, self.reservation.attach_bytes(self.buffer.into())),
+            };
         }
         let encoding = self.get_encoding();
         self.segments.push(Segment::store_bytes(encoding, self.buffer));

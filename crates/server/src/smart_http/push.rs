@@ -15,6 +15,7 @@ use http::{HeaderValue, StatusCode};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
 use refquorum_cluster::{Error as ClusterError, Forwarded, RefError, RefUpdate, Repository};
+use refquorum_git::ShortagePolicy;
 use refquorum_git::pkt_line::KEEPALIVE_PACKET;
 use refquorum_git::receive_pack::{Capabilities, Command, PushRequest, encode_fatal_message, encode_report};
 use refquorum_transport::Body;
@@ -33,6 +34,10 @@ use crate::response::{Response, build_ok_response, build_response};
 
 const RESULT_TYPE: HeaderValue = HeaderValue::from_static("application/x-git-receive-pack-result");
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+/// A failure of the whole push has its complete reason only in the first line.
+const MAX_REPEATED_REASON_LENGTH: usize = 128;
+/// A smaller report fits into the buffer of its connection.
+const MAX_UNCHARGED_REPORT_SIZE: usize = 4096;
 
 /// `Ok`, or the `ng` reason.
 type CommandResult = Result<(), String>;
@@ -172,7 +177,7 @@ async fn complete_push(
                 let outcome = if is_acknowledged { PushOutcome::Acknowledged } else { PushOutcome::Rejected };
                 call.server.metrics.record_push(outcome, started_at.elapsed());
                 let results = results.iter().map(|result| result.as_ref().copied().map_err(String::as_str));
-                return build_report(request, Ok(()), results);
+                return build_report(call, request, Ok(()), results);
             }
             Err(Error::Cluster(ClusterError::Elsewhere(nodes))) if upload.is_spooled() == is_spooled => {
                 match Box::pin(forward_push(call, &nodes, request, &upload)).await {
@@ -261,18 +266,19 @@ async fn forward_push(
                         "overloaded: the replica stopped before it reported why it left this ref unchanged",
                     ),
                 };
-                return Ok(build_report(request, Ok(()), request.commands.iter().map(get_result)));
+                return Ok(build_report(call, request, Ok(()), request.commands.iter().map(get_result)));
             }
         };
     let (status, content) = (response.status(), response.into_body().collect().await);
     let content = content.map_err(|error| ClusterError::OutcomeUnknown(error.to_string()))?.to_bytes();
     match status {
-        StatusCode::OK => Ok(content),
+        StatusCode::OK => Ok(reserve_report(call, content)),
         _ => Err(Error::new(status, "peer_error", String::from_utf8_lossy(&content).trim_end())),
     }
 }
 
 fn build_report<'a>(
+    call: &Call<'_>,
     request: &'a PushRequest,
     unpack_result: Result<(), &str>,
     results: impl Iterator<Item = Result<(), &'a str>>,
@@ -280,7 +286,17 @@ fn build_report<'a>(
     let mut output = Vec::with_capacity(128);
     let names = request.commands.iter().map(|command| &command.name[..]);
     encode_report(&mut output, &request.capabilities, unpack_result, names.zip(results));
-    output.into()
+    reserve_report(call, output.into())
+}
+
+/// Charges `report` to the memory budget until it has been sent. It is never refused, because the push has ended.
+fn reserve_report(call: &Call<'_>, report: Bytes) -> Bytes {
+    if report.len() <= MAX_UNCHARGED_REPORT_SIZE {
+        return report;
+    }
+    let reservation = call.server.budgets.request_memory.create_reservation(ShortagePolicy::Exceed);
+    reservation.charge_transfer_bytes(report.len()).expect("the reservation may exceed the budget");
+    reservation.attach_bytes(report)
 }
 
 /// Reports a failure of the whole push. An unknown outcome has no `ok` or `ng` line.
@@ -299,11 +315,13 @@ fn report_failure(call: &Call<'_>, request: &PushRequest, error: &Error, started
         encode_fatal_message(&mut output, &request.capabilities, &message);
         return output.into();
     }
+    let short_message = &message[..message.floor_char_boundary(MAX_REPEATED_REASON_LENGTH)];
     let is_pack_error = matches!(error, Error::Cluster(ClusterError::Git(error)) if error.is_client_error());
     build_report(
+        call,
         request,
         if is_pack_error { Err(&message) } else { Ok(()) },
-        std::iter::repeat(Err(&*message)),
+        [Err(&*message)].into_iter().chain(std::iter::repeat(Err(short_message))),
     )
 }
 

@@ -10,6 +10,7 @@ use refquorum_git::receive_pack::{Capabilities, PushParser, PushRequest};
 use refquorum_transport::Body;
 use refquorum_transport::body::{create_channel_body, create_full_body};
 use refquorum_types::ObjectFormat;
+use rustix::process::{Resource, getrlimit};
 use tempfile::NamedTempFile;
 
 use crate::body::{Buffer, RequestBody};
@@ -19,6 +20,8 @@ use crate::node::Server;
 
 /// The length prefix, `shallow ` and a SHA-256 oid. Every command is longer.
 const FORMAT_DETECTION_LENGTH: usize = 76;
+/// The files of uploads may take this fraction of the descriptor limit. The connections take up to 9/16.
+const DESCRIPTOR_DIVISOR: u64 = 8;
 
 /// The part of a push that precedes the pack.
 pub(super) struct CommandSection {
@@ -34,7 +37,8 @@ pub(super) struct Upload {
     bytes: Bytes,
     pack_offset: usize,
     spool_file: Option<NamedTempFile>,
-    _spool_reservation: Option<Reservation>,
+    /// The shares of `Budgets::spool_files` and `Budgets::spooled_uploads`.
+    _spool_reservation: Option<(Reservation, Arc<()>)>,
 }
 
 /// A node that proxies the push does not know the repository, so the first oid tells the format.
@@ -48,6 +52,18 @@ fn detect_format(body: &[u8]) -> ObjectFormat {
         64 if packet_length >= Some(FORMAT_DETECTION_LENGTH) => ObjectFormat::Sha256,
         _ => ObjectFormat::Sha1,
     }
+}
+
+fn reserve_descriptor(server: &Server) -> Result<Arc<()>> {
+    let max_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / DESCRIPTOR_DIVISOR;
+    let share = server.budgets.spooled_uploads.clone();
+    // One reference is that of `Budgets`.
+    if Arc::strong_count(&share) as u64 - 1 > max_count {
+        return Err(Error::from_overload(format_args!(
+            "{max_count} uploads are in files, an eighth of the descriptor limit"
+        )));
+    }
+    Ok(share)
 }
 
 impl CommandSection {
@@ -107,6 +123,7 @@ impl CommandSection {
             buffer.append_bytes(&chunk)?;
         }
 
+        let descriptor_share = reserve_descriptor(server)?;
         let (mut reservation, mut size) = (server.budgets.spool_files.create_reservation(), 0);
         let cluster = server.cluster.clone();
         let mut file =
@@ -130,7 +147,7 @@ impl CommandSection {
             bytes: Bytes::from_owner(buffer),
             pack_offset,
             spool_file,
-            _spool_reservation: Some(reservation),
+            _spool_reservation: Some((reservation, descriptor_share)),
         })
     }
 }

@@ -1,0 +1,8 @@
+# B118: Slow downloads caused refused pushes
+
+- **Finder:** an independent tester (a model).
+- **Symptom:** With 220 slow downloads in a budget of 512 MiB, a push of 3 MiB was refused after 30 s.
+- **Cause:** A push waited until large tasks used at most 3/8 of the budget, whereas streams could grow to 3/4 without waiting.
+- **Fix:** Large reads stop growing once the others use half of the budget. They wait in their own queue, and other tasks wait only until their own size fits beside them.
+- **Cost:** Concurrent large reads get about half of the budget instead of 3/4.
+- **Tests:** `memory::tests::admits_a_write_beside_as_many_responses_as_fit` in `refquorum-git`.
