@@ -1,23 +1,24 @@
 //! Resolves the deltas of a pack depth first from each base, and checks every object.
 
-use std::io::{self, BufWriter, Seek, Write};
+use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
+use bytes::Bytes;
 use gix_zlib::Compression;
 use gix_zlib::stream::deflate;
 use parking_lot::Mutex;
 use refquorum_types::{ObjectFormat, ObjectId};
 use smallvec::SmallVec;
-use tempfile::SpooledTempFile;
 
 use super::Limits;
+use super::content_stack::ContentStack;
 use super::fsck::check_object;
 use super::scan::{ScannedDelta, ScannedPack, check_object_size};
 use super::table::{MAX_IMPLIED_OBJECT_COUNT, PackTable};
 use crate::cache::CachedObject;
-use crate::content::Content;
+use crate::content::{Appendix, Content};
 use crate::delta::{DeltaDecoder, Instruction, apply_delta};
 use crate::error::check_limit;
 use crate::memory::PeakSize;
@@ -32,9 +33,6 @@ use crate::{
 /// A pack of at most this many objects is an ordinary push: its objects are cached and its chains kept short.
 const MAX_SMALL_PACK_OBJECT_COUNT: usize = 256;
 const MIN_PARALLEL_OBJECT_COUNT: usize = 10_000;
-/// Memory per thread for bases that wait for more deltas. Further bases wait in files.
-const MAX_WAITING_BASE_SIZE: usize = 16 << 20;
-const MAX_MEMORY_APPENDIX_SIZE: usize = 4 << 20;
 const MIN_EXPANSION_LIMIT: u64 = 1 << 30;
 
 struct Base {
@@ -57,7 +55,7 @@ struct Resolver<'a> {
     thread_count: usize,
     table: Mutex<PackTable>,
     /// Whole copies of the deltas that are too deep or too large.
-    appendix: Mutex<SpooledTempFile>,
+    appendix: Mutex<Appendix>,
     peak_waiting_size: PeakSize,
     inflated_size: AtomicU64,
     expanded_size: AtomicU64,
@@ -72,7 +70,7 @@ pub(super) fn resolve_pack(
     reader: &ObjectReader<'_>,
     limits: &Limits,
     uses_cached_bases: bool,
-) -> Result<(PackTable, SpooledTempFile)> {
+) -> Result<(PackTable, Appendix)> {
     let object_count = scanned.whole_entries.len() + scanned.deltas.len();
     let resolver = Resolver {
         pack,
@@ -84,7 +82,7 @@ pub(super) fn resolve_pack(
         is_small_pack: object_count <= MAX_SMALL_PACK_OBJECT_COUNT,
         thread_count: if object_count < MIN_PARALLEL_OBJECT_COUNT { 1 } else { limits.thread_count },
         table: table.into(),
-        appendix: tempfile::spooled_tempfile_in(MAX_MEMORY_APPENDIX_SIZE, &limits.temporary_directory).into(),
+        appendix: Appendix::new(&limits.temporary_directory).into(),
         peak_waiting_size: PeakSize::default(),
         expanded_size: 0.into(),
         max_expanded_size: pack
@@ -233,14 +231,15 @@ impl Resolver<'_> {
     }
 
     fn resolve_descendants(&self, root: Base) -> Result<()> {
-        let mut waiting_bases = Vec::new();
-        let mut waiting_size = 0;
+        let (mut waiting_bases, mut waiting_contents) = (Vec::new(), ContentStack::default());
         let mut base = root;
         loop {
             let Some(delta_index) = base.delta_indexes.pop() else {
-                let Some(waiting_base): Option<Base> = waiting_bases.pop() else { return Ok(()) };
-                waiting_size -= waiting_base.content.get_memory_size();
-                base = waiting_base;
+                let Some((waiting_base, content)) = waiting_bases.pop().zip(waiting_contents.pop_content())
+                else {
+                    return Ok(());
+                };
+                base = Base { content, ..waiting_base };
                 continue;
             };
             let object = self.resolve_delta(&base, &self.scanned.deltas[delta_index as usize])?;
@@ -248,13 +247,9 @@ impl Resolver<'_> {
                 continue;
             }
             if !base.delta_indexes.is_empty() {
-                if let Content::Memory(data) = &base.content
-                    && waiting_size + data.len() > MAX_WAITING_BASE_SIZE
-                {
-                    base.content = self.spool_content(|output| Ok(output.write_all(data)?))?;
-                }
-                waiting_size += base.content.get_memory_size();
-                waiting_bases.push(base);
+                waiting_contents.push_content(base.content, self.limits)?;
+                waiting_bases.push(Base { content: Content::Memory(Bytes::new()), ..base });
+                let waiting_size = waiting_contents.get_memory_size();
                 self.reader
                     .charge_bytes(self.peak_waiting_size.record_size(self.thread_count * waiting_size))?;
             }
@@ -374,7 +369,7 @@ impl Resolver<'_> {
     /// Compresses `content` into the appendix, and returns its range in the final pack data and its CRC-32.
     fn append_whole(&self, kind: ObjectKind, content: &Content) -> Result<(Range<u64>, u32)> {
         let mut appendix = self.appendix.lock();
-        let start = self.pack.get_size() + appendix.stream_position()?;
+        let start = self.pack.get_size() + appendix.get_size();
         let output =
             flate2::CrcWriter::new(BufWriter::new(self.limits.space_check.wrap_writer(&mut *appendix)));
         let level = choose_compression(kind, content.get_size(), Compression::BEST_SPEED);
@@ -384,7 +379,7 @@ impl Resolver<'_> {
         let output = deflater.into_inner();
         let crc32 = output.crc().sum();
         output.into_inner().into_inner().map_err(io::Error::from)?;
-        let end = self.pack.get_size() + appendix.stream_position()?;
+        let end = self.pack.get_size() + appendix.get_size();
         check_limit("max_pack_size", self.limits.max_pack_size, end)?;
         Ok((start..end, crc32))
     }

@@ -14,3 +14,4 @@ mod server;
 mod shallow;
 mod stored_objects;
 mod support;
+mod temporary_files;
