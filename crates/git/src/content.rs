@@ -131,7 +131,7 @@ pub(crate) fn append_to_pack(data: PackData, appendix: Appendix, limits: &Limits
         (PackData::Memory(bytes), Content::Memory(appendix)) => {
             return Ok(PackData::Memory([&bytes[..], appendix].concat().into()));
         }
-        (PackData::Memory(bytes), Content::File(_)) => {
+        (PackData::Memory(bytes), _) => {
             let mut file = SpoolFile::create_named(&limits.temporary_directory)?;
             file.write_all(&bytes)?;
             file
