@@ -150,3 +150,36 @@ fn keeps_an_executable_that_is_written_again_after_the_deletion_of_its_directory
     let expected = [Some(FileMode::EXECUTABLE), Some(FileMode::FILE), None, None];
     assert_eq!(["a/b/run", "a/new", "a/b/old", "a/old"].map(find_mode), expected);
 }
+
+#[test]
+fn counts_each_comparison_with_a_cached_tree_as_inflated() {
+    let repository = Repository::new(SHA1);
+    let paths: Vec<_> = (0..3000).map(|index| index.to_string()).collect();
+    let (parent, _) =
+        repository.commit_files(None, &paths.iter().map(|path| (&path[..], "")).collect::<Vec<_>>());
+    let (_, old_tree) = repository.get_reader().find_path(&parent, b"").unwrap().unwrap();
+    let old_data = repository.get_reader().read_object(&old_tree).unwrap().data;
+    let limits = Limits { max_inflated_size: 4 * old_data.len() as u64, ..Limits::default() };
+    for uses_deltas in [false, true] {
+        let (mut writer, signature) = (PackWriter::new(SHA1), create_signature());
+        for content in 0..10 {
+            let blob = repository.source.insert_object(Blob, &[content]).unwrap();
+            let data = create_tree(&[(FileMode::FILE, "file", blob)]);
+            if uses_deltas {
+                writer.add_ref_delta(&old_tree, &create_delta(&old_data, &data));
+            } else {
+                let tree = hash_object(SHA1, Tree, &data).unwrap();
+                writer.add_object(Tree, &data);
+                writer.add_object(Commit, &encode_commit(&tree, &[parent], &signature, &signature, b"\n"));
+            }
+        }
+        let result = index_pack(
+            PackData::Memory(writer.finish_pack().unwrap().into()),
+            &repository.get_reader(),
+            &limits,
+        );
+        let is_limited =
+            matches!(result, Err(Error::LimitExceeded { name: Limits::MAX_INFLATED_SIZE_NAME, .. }));
+        assert!(is_limited, "uses_deltas={uses_deltas}");
+    }
+}
