@@ -17,6 +17,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
+use crate::cluster_clock::ClusterClock;
 use crate::disk_stall::LogProgress;
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::{BlockingPool, Environment, Executor, PeerNetwork, TaskHandle};
@@ -61,6 +62,7 @@ pub struct NodeContext {
     pub(crate) peer_connectivity: PeerConnectivity,
     pub(crate) log_progress: LogProgress,
     pub(crate) ballot_clock: BallotClock,
+    pub(crate) cluster_clock: ClusterClock,
     pub(crate) counters: Counters,
     pub(crate) started_at: Instant,
     generation: u64,
@@ -96,6 +98,7 @@ impl NodeContext {
             transport,
             membership,
             peer_connectivity: PeerConnectivity::default(),
+            cluster_clock: ClusterClock::default(),
             log_progress: LogProgress::default(),
             counters: Counters::default(),
             started_at: Instant::now(),

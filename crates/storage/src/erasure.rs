@@ -1,6 +1,7 @@
 //! Removes the bytes of deleted objects from the data files and the log.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -28,33 +29,58 @@ impl Storage {
         let store = self.open_objects(repository);
         let first = store.collect_garbage(Urgency::Requested, &get_roots)?;
         let (mut removed_count, mut remaining) = (first.removed_count, first.pinned_garbage);
-        let (deadline, mut delay) = (Instant::now() + pin_timeout, FIRST_PIN_DELAY);
-        while !remaining.is_empty() {
-            let remaining_time = deadline.saturating_duration_since(Instant::now());
-            if remaining_time.is_zero() {
-                let count = remaining.len();
-                return Err(io::Error::other(format!(
-                    "requests still use {count} unreachable objects after {pin_timeout:?}"
-                )));
+        let (mut deadline, mut delay) = (None::<Instant>, FIRST_PIN_DELAY);
+        let mut collect_remaining = || {
+            while !remaining.is_empty() {
+                let remaining_time = deadline.map_or(pin_timeout, |deadline| deadline - Instant::now());
+                if remaining_time.is_zero() {
+                    let count = remaining.len();
+                    return Err(io::Error::other(format!(
+                        "requests still use {count} unreachable objects after {pin_timeout:?}"
+                    )));
+                }
+                self.pause_erasure(delay.min(remaining_time))?;
+                delay *= 2;
+                let result = store.collect_garbage(Urgency::Requested, &get_roots)?;
+                removed_count += result.removed_count;
+                remaining.retain(|oid| result.pinned_garbage.contains(oid));
+                // After the first collection, the set would still have the objects of pushes that commit at once.
+                store.set_awaited_garbage(Some(Arc::new(remaining.clone())));
+                deadline.get_or_insert_with(|| Instant::now() + pin_timeout);
             }
-            self.pause_erasure(delay.min(remaining_time))?;
-            delay *= 2;
-            let result = store.collect_garbage(Urgency::Requested, &get_roots)?;
-            removed_count += result.removed_count;
-            remaining.retain(|oid| result.pinned_garbage.contains(oid));
-        }
-        Ok(removed_count)
+            Ok(removed_count)
+        };
+        let result = collect_remaining();
+        store.set_awaited_garbage(None);
+        result
     }
 
     /// Blocks until no file of the storage has the bytes of an object that was removed from `repositories`
-    /// before the call. After a crash during the call, call it again.
+    /// before the call, except the unlinked ones of [`Self::close_replaced_files`]. After a crash during the call, call it again.
     pub fn erase_dead_bytes(&self, repositories: &[RepositoryId]) -> io::Result<()> {
         let _guard = self.engine.erasure_lock.lock();
         compact_files_of_repositories(&self.engine, repositories)?;
-        repositories.iter().for_each(|repository| self.open_objects(repository).close_retained_files());
-        self.engine.data_files.close_released_files();
         self.erase_log()?;
         self.engine.data_files.sync_directory()
+    }
+
+    /// Waits until no reader of `repositories` keeps a replaced file open that may have a removed object. Fails if
+    /// one still does after `timeout`.
+    pub fn close_replaced_files(&self, repositories: &[RepositoryId], timeout: Duration) -> io::Result<()> {
+        let deadline = Instant::now() + timeout;
+        for store in repositories.iter().map(|repository| self.open_objects(repository)) {
+            let has_readers = store.track_retained_files();
+            while has_readers() {
+                if Instant::now() >= deadline {
+                    return Err(io::Error::other(format!(
+                        "requests still read a replaced file after {timeout:?}"
+                    )));
+                }
+                self.pause_erasure(POLL_INTERVAL)?;
+            }
+        }
+        self.engine.data_files.close_released_files();
+        Ok(())
     }
 
     /// Overwrites all records so far with zeros.
