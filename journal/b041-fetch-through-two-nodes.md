@@ -8,6 +8,8 @@
   `multi_ack_detailed`, `done` after any have gets an ACK.
 - **Rejected attempts:** Considered only. Failing for every absent shallow commit breaks `--unshallow` for good after a collection. Unshallowing
   only what the wants reach leaves a clone shallow where stock Git completes it.
+  The first fix recorded 16-bit hashes. An independent reviewer (a model) showed that a clone with many branches collides with itself on every
+  retry (`unshallows_many_commits_beside_many_absent_ones`). The hashes have 64 bits, and a full table refuses the first request.
 - **Cost:** One more round trip to a majority for a version 0 `--unshallow`, and a new peer request. After a collection between its
   requests, retries in version 0 are refused for 10 minutes. The record is in memory: it is lost if the collection and a restart of every
   recording node that answers both fall between two requests of one command.

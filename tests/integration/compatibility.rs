@@ -40,7 +40,6 @@ fn compare_scenarios(scenarios: &[&str]) {
             let [actual, expected] = [0, 1].map(|index| {
                 let command =
                     format!("-c {version} {}", command.replace("OID", &old_oid).replace("URL", &urls[index]));
-                let command = command.replace("DEEPEN_TO_3", ["--deepen=1", "--depth=3"][index]);
                 clones[index].run_git(&command.split_whitespace().collect::<Vec<_>>());
                 let commits = clones[index].run_git(&["rev-list", "--all", "--parents"]);
                 (clones[index].list_refs(), commits, list_objects(&clones[index]))
@@ -66,8 +65,7 @@ fn deepens_like_stock_git() {
         "clone --shallow-since=@1700003480 URL .; fetch --shallow-since=@1700002820; fetch --unshallow",
         "clone --shallow-exclude=v50 URL .; fetch --deepen=2; fetch --shallow-exclude=refs/tags/v25",
         "clone --shallow-exclude=v25 --shallow-since=@1700002820 URL .; fetch --depth=2",
-        // Git 2.56 answers both options alike, whereas Git 2.47 counts from each shallow commit.
-        "clone --depth=2 --no-single-branch URL .; fetch DEEPEN_TO_3; fetch --unshallow",
+        "clone --depth=2 --no-single-branch URL .; fetch --deepen=1; fetch --unshallow",
         "clone --depth=1 --branch=v25 URL .; fetch origin main:other",
         "init; fetch --depth=1 URL OID:refs/heads/old; fetch --depth=3 URL main:new",
     ]);

@@ -112,6 +112,10 @@ impl<'a> Scenario<'a> {
         assert!(output.status.success(), "{}\n{output:?}", self.log);
     }
 
+    fn read_shallow_oids(&self) -> String {
+        std::fs::read_to_string(self.client.get_path().join("shallow")).unwrap_or_default()
+    }
+
     /// Git requests the changed refs that match `pattern`, or all of them if none has changed.
     fn list_wants(&self, pattern: &str, namespace: &str) -> Vec<String> {
         let (refs, client_refs) = (self.origin.list_refs(), self.client.list_refs());
@@ -121,10 +125,10 @@ impl<'a> Scenario<'a> {
         if changed.is_empty() { unchanged } else { changed }.into_iter().map(|(_, oid)| oid).collect()
     }
 
-    /// Returns the option that gives any version of Git's server the result of `--deepen=count` in version 2.56.
+    /// Returns the option that gives any version of Git's server the result of `--deepen=count` in version 2.56, which
+    /// can shorten a branch, and so is only a lower bound.
     fn translate_deepening(&self, wants: &[String], count: usize) -> String {
-        let shallow_oids =
-            std::fs::read_to_string(self.client.get_path().join("shallow")).unwrap_or_default();
+        let shallow_oids = self.read_shallow_oids();
         let (graph, mut oids, mut depth) = (read_graph(&self.origin, "--all"), BTreeSet::from_iter(wants), 1);
         while !oids.is_empty() {
             if oids.iter().any(|oid| shallow_oids.contains(*oid)) {
@@ -163,6 +167,7 @@ impl<'a> Scenario<'a> {
         let version = format!("protocol.version={}", [0, 2].choose(&mut self.random).unwrap());
         self.log += &format!("\nfetch {version} {option} {refspec}, stock_option={stock_option}");
 
+        let (old_refs, old_graph) = (self.client.list_refs(), read_graph(&self.client, "--all"));
         let expected = GitRepository::create_uninitialized();
         expect_success(Command::new("cp").arg("-rT").arg(self.client.get_path()).arg(expected.get_path()));
         let stock_url = format!("file://{}", self.origin.get_path().display());
@@ -178,9 +183,30 @@ impl<'a> Scenario<'a> {
         assert_eq!(output.status.success(), expected_output.status.success(), "{context}");
         assert_eq!(self.client.list_refs(), expected.list_refs(), "{context}");
         let [graph, expected_graph] = [&self.client, &expected].map(|clone| read_graph(clone, "--all"));
-        if option.starts_with("--shallow") {
-            // Stock Git also shortens the refs that were not fetched, without knowing which commits the client has.
-            assert!(expected_graph.keys().all(|oid| graph.contains_key(oid)), "{context}");
+        if option.starts_with("--deepen") {
+            let [commits, expected_commits] = [&self.client, &expected].map(|clone| {
+                wants.iter().flat_map(|oid| read_graph(clone, oid).into_keys()).collect::<BTreeSet<_>>()
+            });
+            assert!(commits.is_superset(&expected_commits), "{context}");
+            // In version 0, nothing reveals the commits of a ref that is not fetched.
+            let new_refs = self.client.list_refs();
+            let is_protected = |(name, oid): &(&String, &String)| {
+                new_refs[*name] == **oid && (version.ends_with('2') || wants.contains(oid))
+            };
+            let mut pending: Vec<_> = old_refs.iter().filter(is_protected).map(|(_, oid)| oid).collect();
+            let mut visited = BTreeSet::new();
+            while let Some(oid) = pending.pop() {
+                if visited.insert(oid) {
+                    assert!(graph[oid].len() >= old_graph[oid].len(), "{context}\nshortened at {oid}");
+                    pending.extend(&old_graph[oid]);
+                }
+            }
+        } else if option.starts_with("--shallow") {
+            // Stock Git also shortens the refs that were not fetched, without knowing which commits the client has. It
+            // also deepens them if the excluded ref can move between two requests.
+            let is_racy = version.ends_with('0') && option.starts_with("--shallow-exclude");
+            let is_kept = |oid: &String| graph.contains_key(oid) || !old_graph.contains_key(oid) && is_racy;
+            assert!(expected_graph.keys().all(is_kept), "{context}");
             for oid in wants.iter().filter(|_| output.status.success()) {
                 assert_eq!(read_graph(&self.client, oid), read_graph(&expected, oid), "{context}");
             }

@@ -97,6 +97,42 @@ fn refuses_the_pack_for_a_commit_that_was_collected_after_it_was_unshallowed() {
     assert_eq!(other_clone.count_commits("topic"), 2);
 }
 
+#[test]
+fn unshallows_many_commits_beside_many_absent_ones() {
+    let cluster = TestCluster::get_shared();
+    let (remote, mut pack) = (cluster.create_remote(), PackWriter::new(FORMAT));
+    let (tree, mut oids) = (add_tree(&mut pack, FileMode::FILE, []), Vec::new());
+    (0..2000).for_each(|_| oids.push(add_commit(&mut pack, tree, oids.last().map(String::as_str))));
+    let tip = oids.last().unwrap().clone();
+    remote.send_raw_push(EAST_1, "", &[(MAIN, None, Some(&tip))], &pack.finish_pack().unwrap());
+    oids.extend(
+        (0..2000u32)
+            .map(|index| hash_object(FORMAT, ObjectKind::Blob, &index.to_be_bytes()).unwrap().to_string()),
+    );
+    let shallow_lines: String = oids.iter().map(|oid| format!("0034shallow {oid}")).collect();
+    for ending in ["0000", "00000009done\n"] {
+        let request = format!("0031want {tip}{shallow_lines}0015deepen 2147483647{ending}");
+        let response = remote.send_git_request(EAST_1, "git-upload-pack", &[], request.as_bytes());
+        assert_contains(&response.unwrap().expect_status(200).text, &format!("unshallow {tip}"));
+    }
+}
+
+#[test]
+fn leaves_the_clone_intact_if_an_excluded_ref_advances_between_two_requests() {
+    let cluster = TestCluster::get_shared();
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let url = remote.get_url(EAST_1);
+    (0..6).for_each(|index| _ = local.commit_file("file", index.to_string()));
+    local.run_git(&["push", &url, "main", "main~4:refs/heads/release"]);
+    let clone = GitRepository::clone_remote(&["--depth=1", &url]);
+    let merge = local.run_git(&["commit-tree", "-m", "Merge", "-p", "main", "-p", "main~4", "main^{tree}"]);
+    local.run_git(&["push", &url, &format!("{merge}:{MAIN}")]);
+    fetch_through_two_nodes(&remote, &clone, "--shallow-exclude=release", || {
+        local.run_git(&["push", &url, "main~2:refs/heads/release"]);
+    });
+    clone.check_objects();
+}
+
 /// Stores the objects of `pack` on `node_name` alone, with a push that fails because `tree` is no commit.
 fn store_on_one_replica(remote: &Remote, node_name: &str, pack: PackWriter, tree: &str) {
     let report =

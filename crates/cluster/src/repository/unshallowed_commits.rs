@@ -4,7 +4,6 @@
 //! the client stops treating those as shallow. Its pack request is the same whatever was listed. If such a commit is
 //! absent by then, a pack without its parents would corrupt the clone. So a majority remembers each listed commit.
 
-use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,25 +25,35 @@ const RECORD_LIFETIME: Duration = Duration::from_secs(600);
 /// The wait for each further peer once a majority has answered. A restart erases the records of one node.
 const MINORITY_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// The expiry for each 16-bit hash of a repository and a commit. That bounds the memory without an eviction, and a
-/// collision causes only a refusal.
+/// A replica refuses further records, because an eviction could corrupt a clone.
+const MAX_RECORD_COUNT: usize = 1 << 20;
+
+/// The expiry for the hash of each repository and commit.
 #[derive(Default)]
-pub(crate) struct UnshallowedCommits(Mutex<HashMap<u16, Instant>>);
+pub(crate) struct UnshallowedCommits(Mutex<HashMap<u64, Instant>>);
 
 /// Records the `listed_hashes`, and returns whether any of the `absent_hashes` was recorded before.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ExchangeUnshallowed {
-    listed_hashes: Vec<u16>,
-    absent_hashes: Vec<u16>,
+    listed_hashes: Vec<u64>,
+    absent_hashes: Vec<u64>,
 }
 
 impl UnshallowedCommits {
-    fn exchange_hashes(&self, request: &ExchangeUnshallowed) -> bool {
-        let (mut expiries, now) = (self.0.lock(), Instant::now());
+    fn exchange_hashes(&self, request: &ExchangeUnshallowed) -> Result<bool> {
+        let (mut expiries, now, listed_count) = (self.0.lock(), Instant::now(), request.listed_hashes.len());
+        if expiries.len() + listed_count > expiries.capacity().min(MAX_RECORD_COUNT) {
+            expiries.retain(|_, expiry| now < *expiry);
+            if expiries.len() + listed_count > MAX_RECORD_COUNT {
+                return Err(Error::Overloaded(format!(
+                    "recent fetches have unshallowed {MAX_RECORD_COUNT} commits in protocol version 0"
+                )));
+            }
+        }
         let is_recorded =
             request.absent_hashes.iter().any(|hash| expiries.get(hash).is_some_and(|expiry| now < *expiry));
         expiries.extend(request.listed_hashes.iter().map(|hash| (*hash, now + RECORD_LIFETIME)));
-        is_recorded
+        Ok(is_recorded)
     }
 }
 
@@ -54,7 +63,7 @@ impl Rpc for ExchangeUnshallowed {
     type Response = bool;
 
     async fn execute(self, repositories: &Arc<Repositories>, _caller: NodeId) -> RpcResult<bool> {
-        Ok(repositories.unshallowed_commits.exchange_hashes(&self))
+        Ok(repositories.unshallowed_commits.exchange_hashes(&self)?)
     }
 }
 
@@ -84,7 +93,7 @@ impl Repository {
             absent_hashes: self.compute_hashes(absent_oids),
         };
         let (mut is_recorded, mut voter_count) =
-            (self.repositories.unshallowed_commits.exchange_hashes(&request), 1);
+            (self.repositories.unshallowed_commits.exchange_hashes(&request)?, 1);
         let mut responses = pin!(self.repositories.call_voters(self.handle.id.group, request));
         while let Some((_, is_peer_recorded)) = match voter_count >= QUORUM_SIZE {
             true => tokio::time::timeout(MINORITY_TIMEOUT, responses.next()).await.ok().flatten(),
@@ -98,13 +107,9 @@ impl Repository {
         Ok(is_recorded)
     }
 
-    fn compute_hashes(&self, oids: &[ObjectId]) -> Vec<u16> {
-        let repository_hash = crc32fast::hash(&encode_value(&self.handle.id));
-        let compute_hash = |oid: &ObjectId| {
-            let mut hasher = crc32fast::Hasher::new_with_initial(repository_hash);
-            hasher.update(oid.as_bytes());
-            hasher.finalize() as u16
-        };
-        oids.iter().map(compute_hash).collect::<BTreeSet<_>>().into_iter().collect()
+    fn compute_hashes(&self, oids: &[ObjectId]) -> Vec<u64> {
+        let repository_hash = u64::from(crc32fast::hash(&encode_value(&self.handle.id)));
+        let get_prefix = |oid: &ObjectId| oid.as_bytes().first_chunk().copied().map_or(0, u64::from_be_bytes);
+        oids.iter().map(|oid| get_prefix(oid) ^ repository_hash).collect()
     }
 }

@@ -156,7 +156,7 @@ fn check_links(
             }
             visit_replaced_trees(
                 &reader,
-                entries,
+                &overlay,
                 root_trees,
                 &mut queued_trees,
                 |_, (oid, kind), is_replaced| {
@@ -185,7 +185,7 @@ fn check_links(
         overlay.count_inflated_size(reader.get_entry(&oid)?.header.size)?;
         check_special_file(&reader, &oid, file)?;
     }
-    check_tree_depths(&reader, entries, tree_graph, root_trees, external_trees, limits.max_tree_depth)?;
+    check_tree_depths(&reader, &overlay, tree_graph, root_trees, external_trees, limits.max_tree_depth)?;
     prerequisites.sort_unstable();
     Ok(prerequisites)
 }
@@ -229,7 +229,7 @@ fn pair_root_trees(
 /// each commit of a long history would visit the changes of all earlier ones.
 fn visit_replaced_trees(
     reader: &ObjectReader<'_>,
-    entries: &EntryList,
+    overlay: &PackOverlay<'_>,
     root_trees: (ObjectId, ObjectId),
     queued_trees: &mut OidSet,
     mut visit_link: impl FnMut(ObjectId, (ObjectId, ObjectKind), bool) -> bool,
@@ -237,10 +237,12 @@ fn visit_replaced_trees(
     let format = reader.get_object_format();
     let mut continues = true;
     let mut queue_tree =
-        |(oid, _): &(ObjectId, _)| entries.find_entry(oid).is_some() && queued_trees.insert(*oid);
+        |(oid, _): &(ObjectId, _)| overlay.entries.find_entry(oid).is_some() && queued_trees.insert(*oid);
     let mut pending = Vec::from_iter(Some(root_trees).filter(&mut queue_tree));
     while let Some((new_oid, old_oid)) = pending.pop().filter(|_| continues) {
         let old_data = reader.load_data(&old_oid, ObjectKind::Tree)?;
+        // A cached tree is not read, but many new trees can replace it.
+        overlay.count_inflated_size(old_data.len() as u64)?;
         visit_links(format, ObjectKind::Tree, &old_data, |oid, kind| {
             continues = visit_link(old_oid, (oid, kind), false);
         })
@@ -260,12 +262,13 @@ fn visit_replaced_trees(
 /// reached at its real depth.
 fn check_tree_depths(
     reader: &ObjectReader<'_>,
-    entries: &EntryList,
+    overlay: &PackOverlay<'_>,
     graph: &mut TreeGraph,
     root_trees: &[ObjectId],
     external_trees: OidMap<ObjectId>,
     max_tree_depth: u32,
 ) -> Result<()> {
+    let entries = overlay.entries;
     let mut external_trees =
         Some(external_trees).filter(|_| entries.as_slice().len() <= MAX_PAIRED_OBJECT_COUNT);
     let mut add_stored_links = |graph: &mut TreeGraph| {
@@ -273,7 +276,7 @@ fn check_tree_depths(
         let pairs = pair_root_trees(reader, entries, external_trees)?;
         let mut queued_trees = OidSet::default();
         pairs.into_iter().take(MAX_PAIRED_ROOT_COUNT).try_for_each(|pair| {
-            visit_replaced_trees(reader, entries, pair, &mut queued_trees, |parent, (oid, kind), _| {
+            visit_replaced_trees(reader, overlay, pair, &mut queued_trees, |parent, (oid, kind), _| {
                 if kind == ObjectKind::Tree {
                     graph.add_stored_link(parent, oid);
                 }

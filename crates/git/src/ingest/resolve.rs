@@ -332,6 +332,8 @@ impl Resolver<'_> {
         }
         let data = object.content.read_all()?;
         let base_data = base.map(|base| base.content.read_all()).transpose()?.unwrap_or_default();
+        // The comparison reads the whole base, even if that is cached and the result is small.
+        self.count_inflated_size(base_data.len().saturating_sub(data.len()) as u64)?;
         let links =
             check_object(self.format, &oid, kind, &data, &base_data, self.limits.allows_unordered_trees)?;
         let mut table = self.table.lock();

@@ -94,7 +94,7 @@ impl FetchRequest {
     }
 
     /// Returns the shallow commits of the client if the request is `--unshallow`, which completes each that is stored.
-    /// Any other shallow list depends only on what the wants reach, and so is the same on every replica.
+    /// Any other version 0 list depends only on what the wants and the excluded refs reach.
     pub fn get_unshallowed_oids(&self) -> &[ObjectId] {
         if self.deepen.is_infinite() { &self.shallow_oids } else { &[] }
     }
@@ -163,8 +163,11 @@ impl FetchRequest {
     ) -> Result<FetchResponse> {
         let wants = self.look_up_all_wants(reader, refs)?;
         let haves = look_up_haves(reader, &self.haves)?;
-        let is_ready =
-            self.reports_readiness() && !wants.is_empty() && check_readiness(reader, &wants, &haves)?;
+        // A relative depth needs all haves, so that it shortens no branch.
+        let is_ready = self.reports_readiness()
+            && !(self.deepen.is_relative && self.deepen.depth.is_some())
+            && !wants.is_empty()
+            && check_readiness(reader, &wants, &haves)?;
         let has_pack = self.can_send_pack() && (self.is_done || is_ready);
 
         let mut client_shallow = Vec::new();
@@ -176,13 +179,15 @@ impl FetchRequest {
             if self.deepen.is_requested() {
                 let excluded_commits = self.resolve_excluded_commits(reader, refs)?;
                 // Each request of a version 0 fetch has other haves, and all must get the same list.
-                let final_haves = if self.version == ProtocolVersion::V0 { &[][..] } else { &haves };
+                let final_haves = (self.version == ProtocolVersion::V2)
+                    .then(|| peel_to_commits(reader, &haves))
+                    .transpose()?;
                 update = self.deepen.compute_update(
                     reader,
                     &peel_to_commits(reader, &wants)?,
                     &client_shallow,
                     &excluded_commits,
-                    &peel_to_commits(reader, final_haves)?,
+                    final_haves.as_deref(),
                 )?;
             }
         }

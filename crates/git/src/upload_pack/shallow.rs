@@ -11,7 +11,7 @@ const INFINITE_DEPTH: u32 = i32::MAX as u32;
 #[derive(Debug, Default)]
 pub(super) struct Deepen {
     pub(super) depth: Option<u32>,
-    /// `depth` is added to that of the client's shallow commit that is nearest to the wants.
+    /// `depth` counts from the client's shallow commits instead of the wants.
     pub(super) is_relative: bool,
     pub(super) min_time: Option<i64>,
     pub(super) excluded_names: Vec<String>,
@@ -34,29 +34,24 @@ impl Deepen {
         self.depth >= Some(INFINITE_DEPTH)
     }
 
-    /// `excluded_commits` are the values of `excluded_names`.
+    /// `excluded_commits` are the values of `excluded_names`. `haves` is `None` if the client gets the update and the
+    /// pack in separate requests, which must compute the same update.
     pub(super) fn compute_update(
         &self,
         reader: &ObjectReader<'_>,
         wants: &[ObjectId],
         client_shallow: &[ObjectId],
         excluded_commits: &[ObjectId],
-        haves: &[ObjectId],
+        haves: Option<&[ObjectId]>,
     ) -> Result<ShallowUpdate> {
         let mut graph = CommitGraph::new(reader, &[]);
         let client_shallow_set: OidSet = client_shallow.iter().copied().collect();
         let (boundary, interior) = match self.depth {
             Some(INFINITE_DEPTH..) => (Vec::new(), client_shallow_set.clone()),
-            Some(_) if self.is_relative && client_shallow.is_empty() => return Ok(ShallowUpdate::default()),
-            Some(depth) => {
-                let mut max_level = Some(depth).filter(|_| !self.is_relative);
-                find_boundary(&mut graph, wants, |graph, index, level| {
-                    if max_level.is_none() && client_shallow_set.contains(&graph.get_node(index).oid) {
-                        max_level = Some(level.saturating_add(depth));
-                    }
-                    max_level.is_some_and(|max_level| level >= max_level)
-                })?
+            Some(depth) if self.is_relative => {
+                extend_boundary(&mut graph, wants, haves.unwrap_or_default(), &client_shallow_set, depth)?
             }
+            Some(depth) => find_boundary(&mut graph, wants, |_, _, level| level >= depth)?,
             None => {
                 let min_time = Some(self.min_time.unwrap_or(i64::MIN));
                 let indexes = graph.select_commits(wants, excluded_commits, min_time, &mut || Ok(()))?;
@@ -70,7 +65,11 @@ impl Deepen {
                 };
                 // The other refs of the client can reach selected commits behind the boundary of the wants. Git's
                 // server also reports those that the client lacks, which a later fetch then fails to unshallow.
-                let mut starts = [wants, client_shallow, haves].concat();
+                let mut starts = [wants, haves.unwrap_or_default()].concat();
+                // An excluded ref can move between two requests, and Git checks only what the wants reach in the pack.
+                if haves.is_some() || self.excluded_names.is_empty() {
+                    starts.extend_from_slice(client_shallow);
+                }
                 starts.retain(|oid| selected.contains(oid));
                 find_boundary(&mut graph, &starts, is_boundary)?
             }
@@ -80,6 +79,31 @@ impl Deepen {
             unshallow: client_shallow.iter().copied().filter(|oid| interior.contains(oid)).collect(),
         })
     }
+}
+
+/// Like [`find_boundary`], for `depth` more commits behind each of `client_shallow` that the wants reach. The boundary
+/// has no commit whose parents the client is known to have or receives anyway, as that would shorten a branch.
+fn extend_boundary(
+    graph: &mut CommitGraph<'_>,
+    wants: &[ObjectId],
+    haves: &[ObjectId],
+    client_shallow: &OidSet,
+    depth: u32,
+) -> Result<(Vec<ObjectId>, OidSet)> {
+    // A commit that the wants do not reach may be stored on some replicas only.
+    let (mut unreached, mut starts) = (client_shallow.clone(), Vec::new());
+    find_boundary(graph, wants, |graph, index, _| {
+        starts.extend(unreached.take(&graph.get_node(index).oid));
+        unreached.is_empty()
+    })?;
+    let (mut boundary, interior) = find_boundary(graph, &starts, |_, _, level| level > depth)?;
+    if !boundary.is_empty() {
+        let is_shallow =
+            |graph: &CommitGraph<'_>, index, _| client_shallow.contains(&graph.get_node(index).oid);
+        let (_, complete_commits) = find_boundary(graph, &[wants, haves].concat(), is_shallow)?;
+        boundary.retain(|oid| !complete_commits.contains(oid));
+    }
+    Ok((boundary, interior))
 }
 
 /// Walks breadth first from `starts`, at level 1, and returns the commits where it stops and those it passes.

@@ -33,9 +33,7 @@ fn compare_scenarios(format: ObjectFormat, versions: &[u8], scenarios: &[&str]) 
                 let clone = &clones[index];
                 clone.run_git(&format!(
                     "-c protocol.version={version} {}",
-                    command
-                        .replace("URL", &urls[index])
-                        .replace("DEEPEN_TO_5", ["--deepen 2", "--depth 5"][index])
+                    command.replace("URL", &urls[index])
                 ));
                 let shallow = std::fs::read_to_string(clone.join_path(".git/shallow")).unwrap_or_default();
                 let objects = clone.list_objects();
@@ -77,8 +75,7 @@ fn matches_git_in_shallow_fetches() {
     let since = |commit_number: u64| FIRST_COMMIT_TIME + 100 * commit_number;
     let scenarios = [
         "clone -q --depth 1 URL .; fetch -q --depth 7; fetch -q --deepen 5; fetch -q --depth 2; fetch -q --unshallow",
-        // Git 2.56 answers both options alike, whereas Git 2.47 counts from each shallow commit.
-        "clone -q --depth 3 --no-single-branch URL .; fetch -q DEEPEN_TO_5",
+        "clone -q --depth 3 --no-single-branch URL .; fetch -q --deepen 2",
         "clone -q --depth 1 -b v24 URL .; fetch -q origin main:other",
         "clone -q --depth 1 -b v24 URL .; fetch -q --depth 1 origin main:other",
         "clone -q --depth 1000 URL .",

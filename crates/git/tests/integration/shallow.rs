@@ -1,5 +1,6 @@
 //! Shallow boundaries that depend on the earlier fetches of a client.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::server::Server;
@@ -41,13 +42,62 @@ fn deepens_only_from_shallow_commits_that_the_wants_reach() {
 }
 
 #[test]
+fn deepens_branches_of_different_depths_without_shortening_any() {
+    // The parent of `topic` is the root commit or the tip of `main`. Only haves reveal a branch that is not fetched.
+    let cases = [
+        (0, "main~29", "main topic", ["23", "4"]),
+        (2, "main~29", "main topic", ["23", "4"]),
+        (0, "main", "main topic", ["23", "24"]),
+        (2, "main", "main topic", ["23", "24"]),
+        (2, "main", "topic", ["23", "24"]),
+    ];
+    for (version, parent, branches, expected_counts) in cases {
+        let ((origin, server), clone) = (start_origin(), GitDirectory::new());
+        let commit_count = if parent == "main" { 1 } else { 10 };
+        add_commits(&origin, "topic", &format!("from {parent}"), 200, commit_count);
+        origin.run_git(&format!("push -q --mirror {}", server.url));
+        clone.run_git(&format!("clone -q --depth=20 {} .", server.url));
+        clone.run_git("fetch -q --depth=1 origin topic:topic");
+        clone.run_git(&format!("-c protocol.version={version} fetch -q --deepen=3 origin {branches}"));
+        let counts = ["main", "topic"].map(|name| clone.run_git(&format!("rev-list --count {name}")));
+        assert_eq!(counts, expected_counts, "version={version}, parent={parent}, branches={branches}");
+    }
+}
+
+/// The versions of stock Git disagree here.
+#[test]
+fn adds_exactly_the_requested_generations_behind_each_shallow_commit() {
+    let (origin, server) = (GitDirectory::generate_history(SHA1, 1, 64), Server::start_server(SHA1));
+    origin.run_git(&format!("push -q --mirror {}", server.url));
+    let collect_words = |text: String| -> BTreeSet<_> { text.split_whitespace().map(String::from).collect() };
+    for (version, depth, count) in [(0, 3, 2), (2, 3, 2), (0, 2, 1), (2, 2, 1)] {
+        let clone = GitDirectory::new();
+        clone.run_git(&format!("clone -q --depth={depth} --no-single-branch {} .", server.url));
+        let mut expected = collect_words(clone.run_git("rev-list --all"));
+        let mut generation = std::fs::read_to_string(clone.join_path(".git/shallow")).unwrap();
+        for _ in 0..count {
+            generation = origin.run_git(&format!("log --no-walk --format=%P {generation}"));
+            expected.extend(collect_words(generation.clone()));
+        }
+        clone.run_git(&format!("-c protocol.version={version} fetch -q --deepen={count}"));
+        assert_eq!(
+            collect_words(clone.run_git("rev-list --all")),
+            expected,
+            "version={version}, depth={depth}"
+        );
+        let reachable = collect_words(clone.run_git("rev-list --all --objects --no-object-names"));
+        assert!(clone.list_objects() == reachable, "version={version}, depth={depth}");
+    }
+}
+
+#[test]
 fn moves_the_boundary_behind_a_merge_that_becomes_shallow() {
     let since = format!("--shallow-since={}", FIRST_COMMIT_TIME + 120);
     let cases = [
         (0, 1, &since[..], "10"),
         (2, 1, &since, "10"),
         (2, 20, &since, "10"),
-        (0, 1, "--shallow-exclude=old", "29"),
+        (2, 1, "--shallow-exclude=old", "29"),
     ];
     for (version, depth, option, expected_count) in cases {
         let ((origin, server), clone) = (start_origin(), GitDirectory::new());

@@ -13,7 +13,7 @@ use refquorum_git::upload_pack::{
 use refquorum_git::{Error as GitError, Reservation, ShortagePolicy};
 use refquorum_transport::Body;
 use refquorum_transport::body::create_full_body;
-use refquorum_types::{RefName, RefTarget};
+use refquorum_types::{ObjectId, RefName, RefTarget};
 use smallvec::SmallVec;
 
 use super::haves::record_received_tip;
@@ -29,6 +29,8 @@ const RESULT_TYPE: HeaderValue = HeaderValue::from_static("application/x-git-upl
 const MAX_SELECTOR_COUNT: usize = 64;
 /// The key of a cached pack can cover every tag. With more tags, a blocking thread computes it.
 const MAX_INLINE_TAG_COUNT: usize = 512;
+/// Bounds the oids of one request to the peers.
+const MAX_UNSHALLOWED_CHUNK_LENGTH: usize = 1 << 16;
 
 pub(crate) async fn serve_upload_pack(call: &Call<'_>, repository: &ReadBatch) -> Result<Response> {
     match serve_command(call, repository).await {
@@ -87,10 +89,10 @@ async fn serve_fetch(call: &Call<'_>, repository: &Repository, request: FetchReq
     let selectors = build_selectors(repository, &request.get_ref_selection());
     let snapshot = repository.read_refs_for_fetch(selectors.into_iter().collect()).await?;
     let request = Arc::new(request);
-    let _shallow_pin = match request.get_unshallowed_oids() {
-        [] => None,
-        _ => Some(Box::pin(pin_unshallowed_commits(repository, &request)).await?),
-    };
+    let mut shallow_pins = Vec::new();
+    for oids in request.get_unshallowed_oids().chunks(MAX_UNSHALLOWED_CHUNK_LENGTH) {
+        shallow_pins.push(Box::pin(pin_unshallowed_commits(repository, &request, oids)).await?);
+    }
     let body = match generate_body(call, repository, request.clone(), snapshot).await {
         Err(Error::Cluster(ClusterError::Git(
             GitError::UnknownWant { .. } | GitError::MissingObject { .. },
@@ -106,8 +108,11 @@ async fn serve_fetch(call: &Call<'_>, repository: &Repository, request: FetchReq
 }
 
 /// Gets the commits that `--unshallow` completes. The wants need not reach them, so this replica may have missed them.
-async fn pin_unshallowed_commits(repository: &Repository, request: &FetchRequest) -> Result<Pin> {
-    let oids = request.get_unshallowed_oids();
+async fn pin_unshallowed_commits(
+    repository: &Repository,
+    request: &FetchRequest,
+    oids: &[ObjectId],
+) -> Result<Pin> {
     let pin = repository.pin_retained_objects(oids).await?;
     if request.is_shallow_list_request() {
         let absent_oids: HashSet<_> = pin.get_missing().iter().collect();
