@@ -179,7 +179,7 @@ impl Builder<'_> {
         Ok(oid)
     }
 
-    /// Returns the oid of the changed tree, or `None` if it is empty. With `is_deleted`, the old tree supplies only modes.
+    /// Returns the oid of the changed tree, or `None` if it is empty. With `is_deleted`, no entry of the old tree is kept.
     fn build_tree(
         &mut self,
         old_oid: Option<ObjectId>,
@@ -230,8 +230,8 @@ impl Builder<'_> {
         changes: &PathChanges<'_>,
         is_directory_deleted: bool,
     ) -> Result<Option<(FileMode, ObjectId)>> {
-        let mut entry = old_entry.filter(|_| !is_directory_deleted);
-        if changes.is_deleted && entry.take().is_none() {
+        let mut entry = old_entry.filter(|_| !is_directory_deleted && !changes.is_deleted);
+        if changes.is_deleted && old_entry.is_none() {
             return Err(reject_path(changes.path, "does not exist"));
         }
         if !changes.children.is_empty() {

@@ -20,7 +20,7 @@ pub struct Revocations {
     /// The latest expiry time of a pruned entry. Every token that expires no later counts as revoked.
     #[serde(with = "refquorum_types::added_field")]
     pruned_until: u64,
-    /// Set if the list revokes more than the committed one of its version, which a recovery has made lose entries.
+    /// Set if the list revokes more than the committed one of its version, after a recovery or an unknown outcome.
     #[serde(with = "refquorum_types::added_field")]
     pub has_uncommitted_entries: bool,
     unknown_fields: UnknownFields,
@@ -62,6 +62,11 @@ impl Revocations {
         Ok(Some(Self { version, expiry_times, pruned_until, ..Self::default() }))
     }
 
+    /// Returns a list that adds one token to the list of the node that adopts it.
+    pub fn from_token(id: u128, expires_at: u64) -> Self {
+        Self { expiry_times: [(id, expires_at)].into(), ..Self::default() }
+    }
+
     /// Returns the union under the version of this list, or `None` if `other` adds nothing.
     pub(crate) fn merge_list(&self, other: &Self) -> Option<Self> {
         let is_new = |(id, time): &(&u128, &u64)| {
@@ -80,11 +85,6 @@ impl Revocations {
             has_uncommitted_entries: true,
             unknown_fields: UnknownFields::default(),
         })
-    }
-
-    /// Returns whether a change at the Unix time `now` would prune an entry.
-    pub fn has_expired_entry(&self, now: u64) -> bool {
-        self.expiry_times.values().any(|time| is_prunable(*time, now))
     }
 
     /// `expires_at` is the Unix time at which the token expires.

@@ -22,7 +22,7 @@ use crate::node::Server;
 use crate::proxy::forward_route;
 use crate::read_batch::ReadBatch;
 use crate::response::{Response, TEXT_TYPE, build_error_response, build_ok_response};
-use crate::route::{API_PREFIX, AdminRoute, PublicRoute, RepositoryRoute, Route};
+use crate::route::{API_PREFIX, AdminRoute, PublicRoute, RepositoryRoute, Route, find_parameter};
 use crate::smart_http::{advertisement, fetch, get_protocol_version, push};
 
 pub(crate) const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-request-id");
@@ -130,7 +130,17 @@ async fn serve_route(
     if route.is_write() {
         call.check_token()?;
     }
+    if let (Origin::Client(connection), Route::Repository(_, RepositoryRoute::ReadRef { .. })) =
+        (origin, route)
+        && find_parameter(head.uri.query(), "wait_seconds").is_some()
+    {
+        connection.begin_long_poll();
+    }
     match serve_call(&call, route, name).await {
+        Err(error) if route == Route::Admin(AdminRoute::RevokeToken) && error.is_outcome_unknown() => {
+            Box::pin(tokens::keep_revocation(&call)).await;
+            Err(error)
+        }
         // A write that may have had an effect keeps its outcome.
         result if route.is_write() && !result.as_ref().is_err_and(Error::is_rejection) => result,
         // The barrier of the request has made the revocation list current. An error may reveal something too.
@@ -275,7 +285,7 @@ async fn serve_repository_route(
         RepositoryRoute::PushDiscovery => Box::pin(advertisement::advertise_push(call, repository)).await,
         RepositoryRoute::Describe => Box::pin(repositories::describe_repository(repository)).await,
         // Like the cluster status, this must show an operator why there is no majority.
-        RepositoryRoute::ListReplicas if call.claims.check_admin().is_ok() => {
+        RepositoryRoute::ListReplicas if call.claims.is_admin() => {
             return Box::pin(repositories::list_replicas(repository)).await;
         }
         RepositoryRoute::ListReplicas => Box::pin(repositories::list_replicas(repository)).await,

@@ -28,7 +28,7 @@ struct UnclonableRef {
         returning the result of the called replica's last audit"),
 ), responses((status = 200, description = "The refs", body = UnclonableRefList)))]
 pub(crate) async fn list_unclonable_refs(call: &Call<'_>, name: &str) -> Result<Response> {
-    let repository = call.open_repository(&parse_repository_name(name)?).await?;
+    let repository = call.open_called_replica(&parse_repository_name(name)?).await?;
     let findings = match call.parse_parameter("audit")?.unwrap_or_default() {
         true => repository.audit_refs().await?,
         false => repository.list_unclonable_refs()?,

@@ -1,7 +1,9 @@
 //! Reads commits, trees and files.
 
+use encoding_rs::{Encoding, UTF_8};
 use http::header::{CONTENT_LENGTH, ETAG, X_CONTENT_TYPE_OPTIONS};
 use http::{HeaderValue, StatusCode};
+use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use refquorum_cluster::{Pin, Repository, Selector};
 use refquorum_git::object::{Commit, FileMode, TreeIterator, parse_oid};
 use refquorum_git::{Error as GitError, ObjectKind, ObjectReader};
@@ -16,7 +18,7 @@ use crate::response::{JSON_TYPE, Response, build_ok_response, build_response};
 use crate::route::find_parameter;
 
 /// The memory of the fields and the JSON of a commit or tree, per byte of the object.
-const MEMORY_PER_DESCRIBED_BYTE: usize = 12;
+const MEMORY_PER_DESCRIBED_BYTE: usize = 16;
 
 /// Pins `oid`, or returns `None` if no replica retains it.
 pub(super) async fn pin_object(repository: &Repository, oid: ObjectId) -> Result<Option<Pin>> {
@@ -137,7 +139,7 @@ fn load_commit<T>(
     Ok(extract_fields(commit.map_err(|error| error.attach_object(&oid, actual))?))
 }
 
-/// In the text fields, U+FFFD replaces bytes that are not UTF-8.
+/// The text fields are decoded by `encoding`, or as UTF-8 if that is absent or unknown. U+FFFD replaces invalid bytes.
 #[derive(Serialize, ToSchema)]
 struct CommitDescription {
     oid: String,
@@ -147,6 +149,48 @@ struct CommitDescription {
     author: String,
     committer: String,
     message: String,
+    /// The commit's `encoding` header, if it has one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    encoding: Option<String>,
+    /// The stored bytes, percent-encoded. Present only if they are not the UTF-8 of `author`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    encoded_author: Option<String>,
+    /// The same for `committer`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    encoded_committer: Option<String>,
+    /// The same for `message`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    encoded_message: Option<String>,
+}
+
+/// Returns the text of `bytes`, and their percent-encoding if they are not the UTF-8 of that text.
+fn decode_text(bytes: &[u8], encoding: &'static Encoding) -> (String, Option<String>) {
+    let text = encoding.decode_without_bom_handling(bytes).0.into_owned();
+    let encoded_bytes =
+        (text.as_bytes() != bytes).then(|| percent_encode(bytes, NON_ALPHANUMERIC).to_string());
+    (text, encoded_bytes)
+}
+
+impl CommitDescription {
+    fn new(oid: ObjectId, commit: &Commit<'_>) -> Self {
+        // The headers of a commit are ASCII, so it cannot be in UTF-16.
+        let encoding =
+            commit.get_encoding().and_then(Encoding::for_label).map_or(UTF_8, Encoding::output_encoding);
+        let [(author, encoded_author), (committer, encoded_committer), (message, encoded_message)] =
+            [commit.author, commit.committer, commit.get_message()].map(|bytes| decode_text(bytes, encoding));
+        Self {
+            oid: oid.to_string(),
+            tree: commit.tree.to_string(),
+            parents: commit.parents.iter().map(ToString::to_string).collect(),
+            author,
+            committer,
+            message,
+            encoding: commit.get_encoding().map(|label| String::from_utf8_lossy(label).into()),
+            encoded_author,
+            encoded_committer,
+            encoded_message,
+        }
+    }
 }
 
 /// Read a commit. An annotated tag stands for its target.
@@ -161,14 +205,7 @@ pub(crate) async fn read_commit(
     let describe_commit = |reader: ObjectReader<'_>, oid| {
         let oid = reader.peel_object(&oid)?.1.peeled.unwrap_or(oid);
         charge_description(reader, &oid)?;
-        load_commit(reader, oid, |commit| CommitDescription {
-            oid: oid.to_string(),
-            tree: commit.tree.to_string(),
-            parents: commit.parents.iter().map(ToString::to_string).collect(),
-            author: String::from_utf8_lossy(commit.author).into(),
-            committer: String::from_utf8_lossy(commit.committer).into(),
-            message: String::from_utf8_lossy(commit.get_message()).into(),
-        })
+        load_commit(reader, oid, |commit| CommitDescription::new(oid, &commit))
     };
     describe_at_revision(call, repository, revision, describe_commit).await
 }
@@ -206,11 +243,10 @@ pub(crate) async fn read_tree(call: &Call<'_>, repository: &Repository, path: &s
         let mut entries = Vec::new();
         for entry in TreeIterator::new(reader.get_object_format(), &reader.read_object(&oid)?.data) {
             let entry = entry.map_err(|error| error.attach_object(&oid, ObjectKind::Tree))?;
-            let encode_name =
-                |_| percent_encoding::percent_encode(entry.name, percent_encoding::NON_ALPHANUMERIC);
+            let (name, encoded_name) = decode_text(entry.name, UTF_8);
             entries.push(TreeEntryDescription {
-                name: String::from_utf8_lossy(entry.name).into(),
-                encoded_name: str::from_utf8(entry.name).err().map(encode_name).map(|name| name.to_string()),
+                name,
+                encoded_name,
                 mode: format!("{:06o}", entry.mode.normalize_mode().unwrap_or(entry.mode).0),
                 r#type: get_entry_type(entry.mode),
                 oid: entry.oid.to_string(),
