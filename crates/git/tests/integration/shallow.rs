@@ -72,7 +72,9 @@ fn adds_exactly_the_requested_generations_behind_each_shallow_commit() {
     let collect_words = |text: String| -> BTreeSet<_> { text.split_whitespace().map(String::from).collect() };
     for (version, depth, count) in [(0, 3, 2), (2, 3, 2), (0, 2, 1), (2, 2, 1)] {
         let clone = GitDirectory::new();
-        clone.run_git(&format!("clone -q --depth={depth} --no-single-branch {} .", server.url));
+        // The fetch does not request the tags, and version 0 has no haves that would reveal them.
+        let tag_option = if version == 0 { "--no-tags" } else { "" };
+        clone.run_git(&format!("clone -q --depth={depth} --no-single-branch {tag_option} {} .", server.url));
         let mut expected = collect_words(clone.run_git("rev-list --all"));
         let mut generation = std::fs::read_to_string(clone.join_path(".git/shallow")).unwrap();
         for _ in 0..count {
