@@ -203,6 +203,10 @@ fn repairs_and_reports_what_the_first_release_accepted() {
         chain.call_api(node_name, "POST", "/gc", &json!({"retention_seconds": 0})).expect_status(200);
     }
 
+    // The nodes that started empty have copied the repository after their background audit.
+    for node_name in NODES {
+        assert_contains(&defects.send_get(node_name, "/unclonable-refs").expect_status(200).text, DEEP_REF);
+    }
     let verify_command = || cluster.create_admin_command("repo verify fixture/defects");
     let output = expect_failure(&mut verify_command());
     assert_contains(&expect_failure(verify_command().arg("--objects")), "max_tree_depth=2048");

@@ -5,8 +5,8 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use refquorum_client::create_agent;
@@ -17,6 +17,9 @@ use crate::harness::*;
 
 /// The time within which `docs/operations.md` says that a load balancer avoids a failed node.
 const DETECTION_TIME: Duration = Duration::from_secs(4);
+/// Exceeds the bytes that a connection carries to the server without the write under test.
+const MIN_WRITE_SIZE: usize = 50_000;
+const HAPROXY_TEMPLATE: &str = include_str!("../../deploy/haproxy.cfg");
 const NGINX_TEMPLATE: &str = include_str!("../../deploy/nginx.conf");
 
 fn wait_for_serving_status(cluster: &TestCluster, node_name: &str, expected_status: u16) {
@@ -174,20 +177,29 @@ fn check_load_balancer(template: &str, create_balancer_command: impl Fn(&Path) -
 }
 
 /// Returns the address of a relay to `target`. It closes a connection in place of each response for which
-/// `should_close` holds.
-fn start_relay(target: SocketAddr, should_close: Arc<dyn Fn() -> bool + Send + Sync>) -> SocketAddr {
+/// `should_close` holds, given the number of bytes that the client has sent on that connection.
+fn start_relay(target: SocketAddr, should_close: Arc<dyn Fn(usize) -> bool + Send + Sync>) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     std::thread::spawn(move || {
         for mut client in listener.incoming().flatten() {
             let Ok(mut server) = TcpStream::connect(target) else { continue };
             let (mut reader, mut writer) = (client.try_clone().unwrap(), server.try_clone().unwrap());
-            std::thread::spawn(move || std::io::copy(&mut reader, &mut writer));
+            let sent_size = Arc::new(AtomicUsize::new(0));
+            let size_counter = sent_size.clone();
+            std::thread::spawn(move || {
+                let mut buffer = [0; 16384];
+                while let Ok(length @ 1..) = reader.read(&mut buffer) {
+                    size_counter.fetch_add(length, SeqCst);
+                    writer.write_all(&buffer[..length])?;
+                }
+                std::io::Result::Ok(())
+            });
             let should_close = should_close.clone();
             std::thread::spawn(move || {
                 let mut buffer = [0; 16384];
                 while let Ok(length @ 1..) = server.read(&mut buffer)
-                    && !should_close()
+                    && !should_close(sent_size.load(SeqCst))
                     && client.write_all(&buffer[..length]).is_ok()
                 {}
                 client.shutdown(Shutdown::Both)
@@ -212,7 +224,7 @@ fn nginx_does_not_resend_a_deletion_whose_response_is_lost() {
             let result = agent.get(&direct_url).header("Authorization", &authorization).call();
             result.is_ok_and(|response| response.status() == 404)
         };
-        Arc::new(move || is_armed.load(SeqCst) && is_deleted() && is_armed.swap(false, SeqCst))
+        Arc::new(move |_| is_armed.load(SeqCst) && is_deleted() && is_armed.swap(false, SeqCst))
     };
     let map_address = |address| start_relay(address, should_close.clone());
     let balancer = start_balancer(&cluster, &remote, NGINX_TEMPLATE, create_nginx_command, map_address);
@@ -235,11 +247,13 @@ fn nginx_does_not_resend_a_deletion_whose_response_is_lost() {
 #[test]
 #[ignore = "needs haproxy; .ci/run runs it"]
 fn haproxy_passes_a_large_push_and_avoids_failed_nodes() {
-    check_load_balancer(include_str!("../../deploy/haproxy.cfg"), |config_file| {
-        let mut command = Command::new("haproxy");
-        command.args(["-db", "-f"]).arg(config_file);
-        command
-    });
+    check_load_balancer(HAPROXY_TEMPLATE, create_haproxy_command);
+}
+
+fn create_haproxy_command(config_file: &Path) -> Command {
+    let mut command = Command::new("haproxy");
+    command.args(["-db", "-f"]).arg(config_file);
+    command
 }
 
 #[test]
@@ -260,4 +274,79 @@ fn create_nginx_command(config_file: &Path) -> Command {
     let mut command = Command::new("nginx");
     command.args(["-e", "stderr", "-p"]).arg(config_file.parent().unwrap()).arg("-c").arg(main_file);
     command
+}
+
+/// Pushes to `address` through a relay that closes the connection after the commit, in place of the response.
+/// Git sends a probe before the larger push.
+fn check_lost_push_response(remote: &Remote, address: SocketAddr, ca_file: Option<&Path>) {
+    let local = GitRepository::create_empty();
+    if let Some(ca_file) = ca_file {
+        local.run_git(&["config", "http.sslCAInfo", ca_file.to_str().unwrap()]);
+    }
+    for size in [2 * MIN_WRITE_SIZE, 2 << 20] {
+        let (oid, name) = (local.commit_file("file", generate_random_bytes(size)), format!("refs/heads/{size}"));
+        let ref_url = format!("{}/api/v1/repos/{}/{name}", remote.cluster.get_node(FAR_1).url, remote.name);
+        let (agent, authorization) = (create_agent(None).unwrap(), format!("Bearer {}", remote.token));
+        let is_armed = AtomicBool::new(true);
+        let should_close = move |sent_size| {
+            let is_lost = sent_size > MIN_WRITE_SIZE && is_armed.swap(false, SeqCst);
+            if is_lost {
+                wait_until("the push has committed", || {
+                    let result = agent.get(&ref_url).header("Authorization", &authorization).call();
+                    result.is_ok_and(|response| response.status() == 200)
+                });
+            }
+            is_lost
+        };
+        let (scheme, relay) = (ca_file.map_or("http", |_| "https"), start_relay(address, Arc::new(should_close)));
+        let url = format!("{scheme}://git:{}@{relay}/{}.git", remote.token, remote.name);
+        let output = local.run_failing_git(&["push", &url, &format!("HEAD:{name}")]);
+        assert_contains(&output, "RPC failed");
+        assert!(!output.contains("rejected"), "size={size}: {output}");
+        assert_eq!(remote.read_ref(FAR_1, &name), Some(oid));
+    }
+}
+
+#[test]
+fn git_does_not_resend_a_push_whose_response_is_lost() {
+    let cluster = TestCluster::get_shared();
+    let address = cluster.get_node(EAST_1).url.trim_start_matches("http://").parse().unwrap();
+    check_lost_push_response(&cluster.create_remote(), address, None);
+}
+
+fn check_lost_balancer_response(template: &str, create_balancer_command: impl Fn(&Path) -> Command) {
+    let cluster = TestCluster::start_private(&[]);
+    let remote = cluster.create_remote();
+    let balancer = start_balancer(&cluster, &remote, template, create_balancer_command, |address| address);
+    check_lost_push_response(&remote, balancer.address, Some(&balancer.key_file));
+}
+
+#[test]
+#[ignore = "needs haproxy; .ci/run runs it"]
+fn git_does_not_resend_a_push_to_haproxy() {
+    check_lost_balancer_response(HAPROXY_TEMPLATE, create_haproxy_command);
+}
+
+#[test]
+#[ignore = "needs nginx; .ci/run runs it"]
+fn git_does_not_resend_a_push_to_nginx() {
+    check_lost_balancer_response(NGINX_TEMPLATE, create_nginx_command);
+}
+
+/// A closed connection in place of the 502 would make libcurl send the write again.
+#[test]
+#[ignore = "needs haproxy; .ci/run runs it"]
+fn haproxy_answers_502_to_a_write_whose_response_is_lost() {
+    let cluster = TestCluster::start_private(&[]);
+    let remote = cluster.create_remote();
+    let map_address = |address| start_relay(address, Arc::new(|sent_size| sent_size > MIN_WRITE_SIZE));
+    let balancer = start_balancer(&cluster, &remote, HAPROXY_TEMPLATE, create_haproxy_command, map_address);
+    let agent = create_agent(Some(&balancer.key_file)).unwrap();
+    let url = format!("https://{}/api/v1/repos/{}", balancer.address, remote.name);
+    let authorization = format!("Bearer {}", remote.token);
+    // A response that is read to its end leaves its connection in the agent's pool, unless it closes it.
+    agent.get(&url).header("Authorization", &authorization).call().unwrap().body_mut().read_to_vec().unwrap();
+    let body = format!("{{\"max_stored_size\": 1000000}}{}", " ".repeat(MIN_WRITE_SIZE));
+    let response = agent.patch(&url).header("Authorization", &authorization).send(body).unwrap();
+    assert_eq!(response.status(), 502);
 }

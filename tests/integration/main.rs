@@ -38,6 +38,7 @@ mod packed_clones;
 mod packing;
 mod proxy;
 mod push;
+mod push_answers;
 mod recovery;
 mod revocation;
 mod seat_copies;
