@@ -1,4 +1,4 @@
-//! Replicas that version 0.1.0 left with two values of one ref. `tests/fixtures/create-diverged` wrote their disks.
+//! Replicas that version 0.1.0 left with two values of one ref. The scripts in `tests/fixtures` wrote their disks.
 
 use std::fs;
 use std::path::Path;
@@ -31,18 +31,24 @@ fn assert_refused(remote: &Remote, oid: &str) {
     }
 }
 
-#[test]
-fn refuses_a_stored_divergence_until_an_operator_resolves_it() {
-    let directory = Path::new(FIXTURE_DIRECTORY);
-    let oids: Value = serde_json::from_slice(&fs::read(directory.join("diverged.json")).unwrap()).unwrap();
-    let [base_oid, kept_oid, other_oid] = ["base", WEST_1, WEST_2].map(|key| oids[key].as_str().unwrap());
-    let mut cluster = TestCluster::start_private(&[]);
+/// Returns a cluster with the disks of the fixture `name`, and the fixture's oids.
+fn start_fixture(name: &str, arguments: &[&str]) -> (TestCluster, Value) {
+    let path = Path::new(FIXTURE_DIRECTORY).join(name);
+    let oids = serde_json::from_slice(&fs::read(path.with_extension("json")).unwrap()).unwrap();
+    let mut cluster = TestCluster::start_private(arguments);
     assert!(cluster.process.stop_cluster().unwrap().success());
     fs::remove_dir_all(cluster.get_directory().join("nodes")).unwrap();
     let mut command = Command::new("tar");
     command.arg("--directory").arg(cluster.get_directory()).args(["--extract", "--gzip", "--file"]);
-    expect_success(command.arg(directory.join("diverged.tar.gz")));
+    expect_success(command.arg(path.with_extension("tar.gz")));
     cluster.reopen_cluster();
+    (cluster, oids)
+}
+
+#[test]
+fn refuses_a_stored_divergence_until_an_operator_resolves_it() {
+    let (cluster, oids) = start_fixture("diverged", &[]);
+    let [base_oid, kept_oid, other_oid] = ["base", WEST_1, WEST_2].map(|key| oids[key].as_str().unwrap());
 
     // No client has used the repository yet.
     wait_for_metric(&cluster, 1);
@@ -88,4 +94,39 @@ fn refuses_a_stored_divergence_until_an_operator_resolves_it() {
     clone.run_git(&["push", "origin", "main"]);
     remote.wait_until_converged(EAST_1);
     remote.assert_refs(&[(MAIN, &oid)]);
+}
+
+fn start_history_fixture() -> (TestCluster, Value) {
+    start_fixture("diverged-history", &["--set=retention=100years"])
+}
+
+/// Waits until all replicas refuse the repository or the catalog entry `name`, and returns the id of that divergence.
+fn wait_for_divergence(cluster: &TestCluster, name: &str) -> String {
+    let mut id = None;
+    wait_until(&format!("five replicas of {name} report a divergence"), || {
+        let listing = cluster.call_api(EAST_1, "GET", "cluster/divergences", &Value::Null).text;
+        let listing: Value = serde_json::from_str(&listing).unwrap();
+        let is_match = |item: &&Value| {
+            (item["repository"] == name || item["id"] == format!("name:{name}"))
+                && item["replicas"].as_array().unwrap().len() == NODES.len()
+        };
+        let item = listing["divergences"].as_array().into_iter().flatten().find(is_match);
+        id = item.map(|item| item["id"].as_str().unwrap().to_owned());
+        id.is_some()
+    });
+    id.unwrap()
+}
+
+#[test]
+fn lists_and_exports_the_other_repositories_during_a_divergence() {
+    let (cluster, _) = start_history_fixture();
+    for name in ["fixture/name", "fixture/atomic"] {
+        wait_for_divergence(&cluster, name);
+    }
+    let names = cluster.run_admin("repo list fixture");
+    assert_eq!(names, "fixture/atomic\nfixture/hidden\nfixture/intact\nfixture/name");
+    let directory = create_directory();
+    let line = format!("repo export {}", directory.path().display());
+    assert_contains(&expect_failure(&mut cluster.create_admin_command(&line)), "cluster divergence list");
+    assert!(directory.path().join("fixture/intact.bundle").exists());
 }

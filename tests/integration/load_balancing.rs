@@ -284,7 +284,8 @@ fn check_lost_push_response(remote: &Remote, address: SocketAddr, ca_file: Optio
         local.run_git(&["config", "http.sslCAInfo", ca_file.to_str().unwrap()]);
     }
     for size in [2 * MIN_WRITE_SIZE, 2 << 20] {
-        let (oid, name) = (local.commit_file("file", generate_random_bytes(size)), format!("refs/heads/{size}"));
+        let (oid, name) =
+            (local.commit_file("file", generate_random_bytes(size)), format!("refs/heads/{size}"));
         let ref_url = format!("{}/api/v1/repos/{}/{name}", remote.cluster.get_node(FAR_1).url, remote.name);
         let (agent, authorization) = (create_agent(None).unwrap(), format!("Bearer {}", remote.token));
         let is_armed = AtomicBool::new(true);
@@ -298,7 +299,8 @@ fn check_lost_push_response(remote: &Remote, address: SocketAddr, ca_file: Optio
             }
             is_lost
         };
-        let (scheme, relay) = (ca_file.map_or("http", |_| "https"), start_relay(address, Arc::new(should_close)));
+        let (scheme, relay) =
+            (ca_file.map_or("http", |_| "https"), start_relay(address, Arc::new(should_close)));
         let url = format!("{scheme}://git:{}@{relay}/{}.git", remote.token, remote.name);
         let output = local.run_failing_git(&["push", &url, &format!("HEAD:{name}")]);
         assert_contains(&output, "RPC failed");

@@ -14,7 +14,8 @@ fn pushes_with_a_base_oid_while_no_ref_is_advertised() {
         "repository": remote.name, "write": ["refs/heads/topic"], "ttl_seconds": 3600, "base_oid": base_oid,
     });
     let token = cluster.call_api(EAST_1, "POST", "tokens", &request).expect_json(201)["token"].take();
-    let scoped = Remote { cluster: &cluster, name: remote.name.clone(), token: token.as_str().unwrap().into() };
+    let scoped =
+        Remote { cluster: &cluster, name: remote.name.clone(), token: token.as_str().unwrap().into() };
     assert_contains(&scoped.read_push_advertisement(EAST_1), &format!("{base_oid} .have"));
     let oid = local.commit_file("file", "2");
     local.run_git(&["push", &scoped.get_url(EAST_1), "HEAD:refs/heads/topic"]);

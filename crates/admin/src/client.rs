@@ -223,7 +223,7 @@ impl Client {
         #[derive(Deserialize)]
         struct Page {
             repositories: Vec<String>,
-            ids: Vec<String>,
+            ids: Vec<Option<String>>,
             next_start_after: Option<String>,
         }
         let path = owner.map_or("repos".into(), |owner| format!("repos/{owner}"));
@@ -231,7 +231,7 @@ impl Client {
         loop {
             let page: Page = self.get_json(&format!("{path}?limit={PAGE_SIZE}{cursor}"))?;
             for (name, id) in page.repositories.iter().zip(page.ids) {
-                ids.insert(RepositoryName::parse_str(name)?, id);
+                ids.insert(RepositoryName::parse_str(name)?, id.unwrap_or_default());
             }
             let Some(start_after) = page.next_start_after else { return Ok(ids) };
             cursor = format!("&start_after={start_after}");

@@ -21,7 +21,7 @@ pub struct VerifyArguments {
     /// How long the replicas of one repository may take to agree
     #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = humantime::parse_duration)]
     timeout: Duration,
-    /// Check all reachable commits, trees and tags now, instead of reporting the result of the last audit
+    /// Check all reachable commits, trees and tags even if an earlier audit had no finding
     #[arg(long)]
     objects: bool,
     #[command(flatten)]
@@ -85,10 +85,7 @@ pub(crate) fn describe_unclonable_refs(
         reason: String,
     }
     let path = format!("repos/{name}/unclonable-refs?audit={audits}");
-    let list: RefList = match audits {
-        true => client.call_api_with_timeout(Method::GET, &path, &Value::Null, None)?,
-        false => client.get_json(&path)?,
-    };
+    let list: RefList = client.call_api_with_timeout(Method::GET, &path, &Value::Null, None)?;
     Ok(list.refs.iter().map(|UnclonableRef { name, reason }| format!("{name}: {reason}")).collect())
 }
 

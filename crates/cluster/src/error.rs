@@ -4,6 +4,7 @@ use std::io;
 use std::path::PathBuf;
 
 use refquorum_membership::MembershipError;
+use refquorum_replication::ReadError;
 use refquorum_types::{NodeId, QUORUM_SIZE, RepositoryName, SEAT_COUNT};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -57,6 +58,11 @@ impl From<MembershipError> for Error {
 }
 
 impl Error {
+    /// Returns whether a diverged replica has refused the request. A peer reports that cause as text.
+    pub(crate) fn is_divergence(&self) -> bool {
+        matches!(self, Self::NoQuorum(cause) if cause.contains(&ReadError::Diverged.to_string()))
+    }
+
     pub(crate) fn from_refused_update() -> Self {
         Self::NoQuorum(format!(
             "fewer than {QUORUM_SIZE} of {SEAT_COUNT} replicas accepted the update in time"

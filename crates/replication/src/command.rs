@@ -93,32 +93,57 @@ impl UpdateRequest {
 
     /// Returns the commands that fail against `registers`, by index. A failure may be reported to a
     /// client only if `registers` came from a read that covers the names and began after the request.
+    ///
+    /// No failure depends on another command that fails, so the remaining commands need another check.
     pub fn find_rejections(&self, registers: &Registers) -> Vec<(usize, Rejection)> {
+        let rejections = self.find_register_rejections(registers);
+        if rejections.is_empty() { self.find_conflicting_creations() } else { rejections }
+    }
+
+    /// Like [`Self::find_rejections`], without the conflicts among the commands. It suits a caller that may still
+    /// remove commands for other reasons.
+    pub fn find_register_rejections(&self, registers: &Registers) -> Vec<(usize, Rejection)> {
         if let Some(guard) = &self.guard
             && !is_same_value(registers.get_value(guard.name.as_str()), guard.expected.as_ref())
         {
             return (0..self.commands.len()).map(|index| (index, Rejection::GuardFailed)).collect();
         }
-        let new_values: NameMap<Option<&Value>> =
-            self.commands.iter().map(|command| (command.name.clone(), command.new.as_ref())).collect();
-        let check_command = |command: &Command| {
+        let check_value = |(index, command): (usize, &Command)| {
             let actual = registers.get_value(command.name.as_str());
-            if !is_same_value(actual, command.expected.as_ref()) {
-                return Some(Rejection::Stale { actual: actual.cloned() });
-            }
-            if is_object(actual) || !is_object(command.new.as_ref()) {
-                return None;
-            }
-            let remaining = registers
-                .iterate_overlapping(&command.name)
-                .filter(|(name, _)| new_values.get_key_value(name.as_str()).is_none())
-                .map(|(name, register)| (name, register.value.as_ref()));
-            let written = new_values.iterate_overlapping(&command.name).map(|(name, value)| (name, *value));
-            let (other, _) =
-                remaining.chain(written).find(|(name, value)| **name != command.name && is_object(*value))?;
-            Some(Rejection::NameConflict { other: other.clone() })
+            (!is_same_value(actual, command.expected.as_ref()))
+                .then(|| (index, Rejection::Stale { actual: actual.cloned() }))
         };
-        let results = self.commands.iter().map(check_command).enumerate();
-        results.filter_map(|(index, rejection)| Some((index, rejection?))).collect()
+        let stale: Vec<_> = self.commands.iter().enumerate().filter_map(check_value).collect();
+        if !stale.is_empty() {
+            return stale;
+        }
+        let removals = self.commands.iter().filter(|command| !is_object(command.new.as_ref()));
+        let removed_names: NameMap<()> = removals.map(|command| (command.name.clone(), ())).collect();
+        let check_creation = |(index, command): (usize, &Command)| {
+            let (other, _) = registers.iterate_overlapping(&command.name).find(|(name, register)| {
+                is_object(register.value.as_ref()) && removed_names.get_key_value(name.as_str()).is_none()
+            })?;
+            Some((index, Rejection::NameConflict { other: other.clone() }))
+        };
+        self.iterate_creations().filter_map(check_creation).collect()
+    }
+
+    fn iterate_creations(&self) -> impl Iterator<Item = (usize, &Command)> {
+        let commands = self.commands.iter().enumerate();
+        commands
+            .filter(|(_, command)| !is_object(command.expected.as_ref()) && is_object(command.new.as_ref()))
+    }
+
+    /// Returns the creations that conflict with an earlier one which is not rejected itself.
+    fn find_conflicting_creations(&self) -> Vec<(usize, Rejection)> {
+        let (mut created_names, mut rejections) = (NameMap::default(), Vec::new());
+        for (index, Command { name, .. }) in self.iterate_creations() {
+            let other = created_names.iterate_overlapping(name).next().map(|(other, ())| other.clone());
+            match other {
+                Some(other) => rejections.push((index, Rejection::NameConflict { other })),
+                None => created_names.insert_value(name.clone(), ()),
+            }
+        }
+        rejections
     }
 }

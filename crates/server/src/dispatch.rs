@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use http::header::{AUTHORIZATION, CONNECTION};
+use http::header::AUTHORIZATION;
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Request, StatusCode};
 use refquorum_cluster::Error as ClusterError;
@@ -20,7 +20,7 @@ use crate::metrics::RouteClass;
 use crate::node::Server;
 use crate::proxy::forward_route;
 use crate::read_batch::ReadBatch;
-use crate::response::{Response, TEXT_TYPE, build_error_response, build_ok_response};
+use crate::response::{Response, TEXT_TYPE, build_error_response, build_ok_response, disable_keep_alive};
 use crate::route::{API_PREFIX, AdminRoute, PublicRoute, RepositoryRoute, Route};
 use crate::smart_http::{advertisement, fetch, push};
 
@@ -52,6 +52,7 @@ pub(crate) async fn handle_request(
     if let Origin::Client(connection) = origin {
         connection.begin_request(route.as_ref().is_ok_and(|route| route.is_read()));
     }
+    let known_route = route.as_ref().ok().copied();
     let (class, result) = match route {
         Ok(route) => {
             (route.get_class(), serve_route(server, route, &head, &mut body, origin, request_id).await)
@@ -63,9 +64,12 @@ pub(crate) async fn handle_request(
         build_error_response(&error, head.uri.path().starts_with(API_PREFIX))
     });
     if !body.is_finished() && !Box::pin(body.discard_rest(DISCARD_TIMEOUT)).await {
-        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        disable_keep_alive(&mut response);
     }
     if let Origin::Client(connection) = origin {
+        if known_route.is_some_and(|route| push::precedes_push(route, response.status())) {
+            disable_keep_alive(&mut response);
+        }
         connection.finish_request();
         response.headers_mut().insert(REQUEST_ID_HEADER, request_id.to_header_value());
         server.metrics.record_request(class, response.status(), started_at.elapsed());

@@ -1,7 +1,9 @@
 //! Builds responses, and the two forms of an error.
 
 use bytes::Bytes;
-use http::header::{CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE, X_CONTENT_TYPE_OPTIONS};
+use http::header::{
+    CACHE_CONTROL, CONNECTION, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE, X_CONTENT_TYPE_OPTIONS,
+};
 use http::{HeaderMap, HeaderValue, StatusCode};
 use refquorum_transport::Body;
 use refquorum_transport::body::{create_empty_body, create_full_body};
@@ -38,6 +40,11 @@ pub(crate) fn build_response(status: StatusCode, content_type: HeaderValue, body
 
 pub(crate) fn build_ok_response(content_type: HeaderValue, content: impl Into<Bytes>) -> Response {
     build_response(StatusCode::OK, content_type, create_full_body(content))
+}
+
+/// Closes the client's connection after `response`.
+pub(crate) fn disable_keep_alive(response: &mut Response) {
+    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
 }
 
 pub(crate) fn build_empty_response() -> Response {

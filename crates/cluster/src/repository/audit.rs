@@ -1,6 +1,7 @@
 //! Finds the refs that stock Git cannot clone, and re-encodes the deltas that are too short or too deep.
 //!
-//! Version 0.1.0 accepted both, so a node audits each of its repositories once, in the background.
+//! Version 0.1.0 accepted both, so a node audits each of its repositories once, in the background. That
+//! misses the refs which the node copies later, so only an audit after a read barrier proves a repository clonable.
 
 use std::io;
 use std::sync::Arc;
@@ -16,11 +17,13 @@ use crate::context::{read_metadata, write_metadata};
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::BlockingPool;
 use crate::replica_host::{ReplicaHandle, read_stored_value};
-use crate::{Repositories, Repository, Result};
+use crate::{Error, Repositories, Repository, Result};
 
 const PROGRESS_KEY: &[u8] = b"audit_progress";
 /// Followed by a repository. The value is its list of [`UnclonableRef`].
 const FINDINGS_KEY_PREFIX: &[u8] = b"unclonable_refs/";
+/// Followed by a repository in which an audit after a read barrier had no finding. Later updates are validated.
+const CLONABLE_KEY_PREFIX: &[u8] = b"clonable/";
 const MAX_FINDING_COUNT: usize = 100;
 const PAGE_SIZE: usize = 256;
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -50,16 +53,27 @@ pub(crate) fn count_unclonable_repositories(storage: &Storage) -> usize {
 }
 
 impl Repository {
-    /// Returns the first 100 findings of this replica's last audit.
-    pub fn list_unclonable_refs(&self) -> Result<Vec<UnclonableRef>> {
-        let key = build_findings_key(&self.handle.id);
-        Ok(read_metadata(&self.repositories.context.storage, &key)?.unwrap_or_default())
+    fn build_clonable_key(&self) -> Vec<u8> {
+        [CLONABLE_KEY_PREFIX, &encode_value(&self.handle.id)].concat()
+    }
+
+    /// Returns the result of [`Self::audit_refs`], which is not repeated once it had no finding on this node.
+    pub async fn list_unclonable_refs(&self) -> Result<Vec<UnclonableRef>> {
+        match self.repositories.context.storage.get_metadata(&self.build_clonable_key())? {
+            Some(_) => Ok(Vec::new()),
+            None => self.audit_refs().await,
+        }
     }
 
     /// Reads every commit, tree and tag that the current refs reach, and returns the first 100 findings.
     pub async fn audit_refs(&self) -> Result<Vec<UnclonableRef>> {
         self.read_all_refs().await?;
-        self.repositories.audit_refs(self.handle.clone()).await
+        let findings = self.repositories.audit_refs(self.handle.clone()).await?;
+        // A node that has lost its seat meanwhile may have removed refs or objects.
+        self.repositories.replicas.open_voting_replica(&self.handle.id).await.map_err(|_| Error::Moved)?;
+        let (storage, value) = (&self.repositories.context.storage, findings.is_empty().then_some(&[1][..]));
+        storage.wait_until_indexed(storage.put_metadata(&self.build_clonable_key(), value)).await;
+        Ok(findings)
     }
 }
 
@@ -76,6 +90,9 @@ fn find_unclonable_refs(handle: &ReplicaHandle, reservation: &Reservation) -> Re
         let reason = match name.check_clonable() {
             Err(error) => Some(format!("invalid ref name: {}", error.reason)),
             Ok(()) if pin.is_complete() => auditor.find_defect(oid)?.map(String::from),
+            Ok(()) if handle.get_registers().get_register(name.as_str()) == Some(register) => {
+                Some(format!("the called replica lacks the object {oid}"))
+            }
             // The value has been replaced and collected.
             Ok(()) => None,
         };

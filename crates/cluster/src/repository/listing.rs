@@ -20,8 +20,8 @@ const CONCURRENT_CHECK_COUNT: usize = 256;
 pub struct RepositoryPage {
     /// Sorted. A page that is not the last may hold fewer names than requested, or none.
     pub names: Vec<RepositoryName>,
-    /// The repository of each of `names`.
-    pub ids: Vec<RepositoryId>,
+    /// The repository of each of `names`, or `None` if a divergence hides it.
+    pub ids: Vec<Option<RepositoryId>>,
     /// The `start_after` of the next page, or `None` after the last page.
     pub next_start_after: Option<RepositoryName>,
 }
@@ -65,7 +65,7 @@ impl Rpc for ListNames {
 
 impl Repositories {
     /// Lists the names that start with `prefix`, such as `owner/`. A repository that exists throughout the
-    /// call is listed, and one that does not exist at any time during the call is not.
+    /// call is listed, and one that does not exist at any time during the call is not. A diverged name is listed.
     pub async fn list_repositories(
         self: &Arc<Self>,
         prefix: &str,
@@ -102,7 +102,10 @@ impl Repositories {
         let candidates: Vec<RepositoryName> = candidates.into_iter().take(limit).collect();
         let next_start_after = candidates.last().filter(|_| candidates.len() == limit).cloned();
         let check_name = |name: RepositoryName| async move {
-            Ok::<_, Error>(self.find_repository_id(&name).await?.map(|id| (name, id)))
+            match self.find_repository_id(&name).await {
+                Err(error) if error.is_divergence() => Ok(Some((name, None))),
+                result => result.map(|id| id.map(|id| (name, Some(id)))),
+            }
         };
         let checked: Vec<_> =
             stream::iter(candidates).map(check_name).buffered(CONCURRENT_CHECK_COUNT).try_collect().await?;

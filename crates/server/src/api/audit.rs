@@ -24,14 +24,14 @@ struct UnclonableRef {
 
 /// List the refs whose names or objects a push could no longer create. Needs an admin token.
 #[utoipa::path(get, path = "/repos/{owner}/{name}/unclonable-refs", params(
-    ("audit" = Option<bool>, Query, description = "Read all reachable commits, trees and tags now, instead of \
-        returning the result of the called replica's last audit"),
+    ("audit" = Option<bool>, Query, description = "Read all reachable commits, trees and tags even if \
+        the called replica has already found the repository clonable"),
 ), responses((status = 200, description = "The refs", body = UnclonableRefList)))]
 pub(crate) async fn list_unclonable_refs(call: &Call<'_>, name: &str) -> Result<Response> {
     let repository = call.open_repository(&parse_repository_name(name)?).await?;
     let findings = match call.parse_parameter("audit")?.unwrap_or_default() {
         true => repository.audit_refs().await?,
-        false => repository.list_unclonable_refs()?,
+        false => repository.list_unclonable_refs().await?,
     };
     let convert_finding = |refquorum_cluster::UnclonableRef { name, oid, reason }| UnclonableRef {
         name: name.to_string(),

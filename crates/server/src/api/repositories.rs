@@ -195,8 +195,8 @@ pub(crate) async fn rename_repository(call: &Call<'_>, name: &str) -> Result<Res
 struct RepositoryList {
     /// Sorted `OWNER/NAME` strings. A page that is not the last can be short or empty.
     repositories: Vec<String>,
-    /// The `id` of each of `repositories`.
-    ids: Vec<String>,
+    /// The `id` of each of `repositories`, or null for one whose replicas have diverged.
+    ids: Vec<Option<String>>,
     /// The `start_after` of the next page, or null after the last page.
     next_start_after: Option<String>,
 }
@@ -230,7 +230,7 @@ async fn list_page(call: &Call<'_>, prefix: &str) -> Result<Response> {
     let page = call.server.cluster.repositories.list_repositories(prefix, start_after, limit).await?;
     let list = RepositoryList {
         repositories: page.names.iter().map(ToString::to_string).collect(),
-        ids: page.ids.iter().map(format_repository_id).collect(),
+        ids: page.ids.iter().map(|id| id.as_ref().map(format_repository_id)).collect(),
         next_start_after: page.next_start_after.map(|name| name.to_string()),
     };
     Ok(build_json_response(StatusCode::OK, &list))

@@ -3,11 +3,11 @@
 use http::HeaderValue;
 use refquorum_cluster::{Repository, Selector};
 use refquorum_git::pkt_line::encode_flush;
-use refquorum_git::receive_pack::encode_advertisement_start;
+use refquorum_git::receive_pack::{encode_advertisement_start, encode_have_line};
 use refquorum_git::upload_pack::{ProtocolVersion, encode_v0_advertisement_start, encode_v2_advertisement};
 use refquorum_types::RefTarget;
 
-use super::haves::{append_base_line, append_history_lines};
+use super::haves::{append_history_lines, has_base_commit};
 use super::{FetchRefs, get_protocol_version};
 use crate::call::Call;
 use crate::error::Result;
@@ -77,14 +77,19 @@ pub(crate) async fn advertise_push(call: &Call<'_>, repository: &Repository) -> 
             }
         }
     }
+    let base_oid = match call.claims.base_oid {
+        Some(base_oid) if has_base_commit(repository, base_oid).await? => Some(base_oid),
+        _ => None,
+    };
+    // Git accepts no `.have` line after the placeholder of an empty advertisement.
     if !has_refs {
-        encode_advertisement_start(&mut writer.buffer, format, None);
+        encode_advertisement_start(&mut writer.buffer, format, base_oid.as_ref().map(|oid| (".have", oid)));
     }
     if let Some(tip) = snapshot.get_ref(default_branch.as_str()) {
         append_history_lines(&mut writer.buffer, call, repository, tip.oid, has_writable_ref).await?;
     }
-    if let Some(base_oid) = call.claims.base_oid {
-        append_base_line(&mut writer.buffer, repository, base_oid).await?;
+    if let Some(base_oid) = base_oid.filter(|_| has_refs) {
+        writer.buffer.extend(encode_have_line(&base_oid));
     }
     encode_flush(&mut writer.buffer);
     Ok(writer.finish_response(PUSH_TYPE))

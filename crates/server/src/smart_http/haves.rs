@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use refquorum_cluster::{ReceivedTip, Repository};
 use refquorum_git::ObjectKind;
 use refquorum_git::object::Commit;
-use refquorum_git::receive_pack::{HaveList, PackedHaveList, encode_have_line};
+use refquorum_git::receive_pack::{HaveList, PackedHaveList};
 use refquorum_git::upload_pack::FetchRequest;
 use refquorum_types::ObjectId;
 
@@ -28,25 +28,18 @@ fn get_cache(repository: &Repository) -> &HaveCache {
     &repository.get_cache::<RepositoryCache>().haves
 }
 
-/// Appends the line of a token's `base_oid`, if that is a commit of the repository.
-pub(super) async fn append_base_line(
-    output: &mut Vec<u8>,
-    repository: &Repository,
-    base_oid: ObjectId,
-) -> Result<()> {
+/// Returns whether a token's `base_oid` is a commit of the repository.
+pub(super) async fn has_base_commit(repository: &Repository, base_oid: ObjectId) -> Result<bool> {
     let mut header = repository.get_reader().find_header(&base_oid)?;
     if header.is_none() {
-        // Without the line, the push is only larger.
+        // Without its `.have` line, the push is only larger.
         let oids = [base_oid];
         drop(
             tokio::time::timeout(BASE_FETCH_TIMEOUT, Box::pin(repository.pin_retained_objects(&oids))).await,
         );
         header = repository.get_reader().find_header(&base_oid)?;
     }
-    if header.is_some_and(|header| header.kind == ObjectKind::Commit) {
-        output.extend(encode_have_line(&base_oid));
-    }
-    Ok(())
+    Ok(header.is_some_and(|header| header.kind == ObjectKind::Commit))
 }
 
 /// Appends the lines for the history of `tip`, the value of the default branch.

@@ -1,8 +1,8 @@
 //! `POST git-receive-pack`.
 //!
-//! The node that the client called receives the whole body and flushes the response headers. Only then does
-//! it commit the push or pass it to a peer, because libcurl sends a POST again if its connection closes
-//! before the first byte of the response.
+//! libcurl sends a POST again if a reused connection closes before the first byte of the response. So each response
+//! that precedes a push closes its connection. For a client whose proxy keeps the connection open, the called node
+//! also flushes the response headers before it commits the push or passes it to a peer, which covers its own crash.
 
 use std::collections::HashSet;
 use std::convert::Infallible;
@@ -29,13 +29,23 @@ use crate::dispatch::MAX_ATTEMPT_COUNT;
 use crate::error::{Error, Result};
 use crate::metrics::PushOutcome;
 use crate::proxy::forward_call;
-use crate::response::{Response, build_ok_response, build_response};
+use crate::response::{Response, build_ok_response, build_response, disable_keep_alive};
+use crate::route::{RepositoryRoute, Route};
 
 const RESULT_TYPE: HeaderValue = HeaderValue::from_static("application/x-git-receive-pack-result");
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// `Ok`, or the `ng` reason.
 type CommandResult = Result<(), String>;
+
+/// Returns whether Git follows a response with the POST of a push. So it does after its probe, which has no command.
+pub(crate) fn precedes_push(route: Route<'_>, status: StatusCode) -> bool {
+    match route {
+        Route::Repository(_, RepositoryRoute::PushDiscovery) => status.is_success(),
+        Route::Push(_) => status == StatusCode::UNAUTHORIZED,
+        _ => false,
+    }
+}
 
 pub(crate) async fn serve_push(
     call: &Call<'_>,
@@ -69,7 +79,9 @@ pub(crate) async fn serve_push(
     };
     body.end_command_section();
     if section.request.commands.is_empty() {
-        return Ok(build_ok_response(RESULT_TYPE, ""));
+        let mut response = build_ok_response(RESULT_TYPE, "");
+        disable_keep_alive(&mut response);
+        return Ok(response);
     }
     let upload = match call
         .check_token()

@@ -316,7 +316,7 @@ impl<'a> Push<'a> {
             let registers = self.repository.handle.get_registers();
             let root_result = self.repository.check_root(&registers);
             let request = self.build_request(&registers);
-            let rejections = self.run_sized_task(move || request.find_rejections(&registers)).await;
+            let rejections = self.run_sized_task(move || request.find_register_rejections(&registers)).await;
             if rejections.is_empty() && root_result.is_ok() {
                 return Ok(true);
             } else if !self.has_barrier {

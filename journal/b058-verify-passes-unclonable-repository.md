@@ -1,0 +1,10 @@
+# B58: `repo verify` passed an unclonable repository
+
+- **Finder:** an independent tester (a model).
+- **Symptom:** `consistent` through a rebuilt or added node, and through a replica that lacked the objects of its refs. `repo export` used the same result.
+- **Cause:** no stored finding counted as a clean audit, although the node's only audit had run on its empty disk. An absent tip counted as a replaced value.
+- **Fix:** a node answers without an audit only if it has recorded one that followed a read barrier and had no finding. An absent tip is a finding if
+  its register is unchanged.
+- **Cost:** the first `verify` or `export` of a repository through each replica reads its commits and trees, needs a majority, and stores one metadata key.
+  `refquorum_unclonable_repositories` of a rebuilt node counts a repository only after that audit.
+- **Test:** `clonability::repairs_and_reports_what_the_first_release_accepted`.
