@@ -130,3 +130,41 @@ fn lists_and_exports_the_other_repositories_during_a_divergence() {
     assert_contains(&expect_failure(&mut cluster.create_admin_command(&line)), "cluster divergence list");
     assert!(directory.path().join("fixture/intact.bundle").exists());
 }
+
+/// Version 0.1.0 has already copied the other refs of the discarded push to the kept node.
+#[test]
+fn resolution_reverts_all_refs_of_a_discarded_atomic_push() {
+    let (cluster, oids) = start_history_fixture();
+    let [base_oid, tag_oid, kept_oid] = ["base", "tag", "second"].map(|key| oids[key].as_str().unwrap());
+    let id = wait_for_divergence(&cluster, "fixture/atomic");
+    cluster.wait_until_settled(WEST_2);
+    let output = cluster.run_admin(&format!("cluster divergence resolve {id} --keep {WEST_2}"));
+    let remote = cluster.open_remote("fixture/atomic");
+    remote.wait_until_converged(WEST_2);
+    remote.assert_refs(&[(MAIN, kept_oid), ("refs/heads/release", base_oid), ("refs/tags/v", tag_oid)]);
+    assert_contains(&output, "reverted refs/heads/release");
+    let listing = GitRepository::create_empty().run_git(&["ls-remote", &remote.get_url(WEST_1)]);
+    assert_contains(&listing, &format!("{base_oid}\trefs/tags/v^{{}}"));
+}
+
+#[test]
+fn finds_a_divergence_that_a_later_version_has_replaced() {
+    let (cluster, oids) = start_history_fixture();
+    let [base_oid, tag_oid, first_oid, third_oid] =
+        ["base", "tag", "first", "third"].map(|key| oids[key].as_str().unwrap());
+    let id = wait_for_divergence(&cluster, "fixture/hidden");
+    let remote = cluster.open_remote("fixture/hidden");
+    assert_refused(&remote, base_oid);
+    assert!(NODES.iter().any(|node_name| cluster.read_log(node_name).contains(first_oid)));
+    cluster.wait_until_settled(WEST_2);
+    cluster.run_admin(&format!("cluster divergence resolve {id} --keep {WEST_2}"));
+    remote.wait_until_converged(WEST_2);
+    let unchanged = [("refs/heads/release", base_oid), ("refs/tags/v", tag_oid)];
+    remote.assert_refs(&[&unchanged[..], &[(MAIN, third_oid)]].concat());
+    remote.update_refs(WEST_1, &[("refs/heads/first", None, Some(first_oid))]).expect_status(200);
+    for node_name in NODES {
+        wait_until("the comparison ends", || cluster.read_log(node_name).contains("compared the histories"));
+    }
+    let intact_refs = [&unchanged[..], &[(MAIN, base_oid), ("refs/heads/first", first_oid)]].concat();
+    cluster.open_remote("fixture/intact").assert_refs(&intact_refs);
+}

@@ -11,6 +11,8 @@ use crate::objects::build_object_set;
 use crate::{Delivery, OperationId, Outcome, Simulation, Violation};
 
 const DIVERGED_NAME: &str = "refs/d";
+/// The discarded transaction creates it together with [`DIVERGED_NAME`].
+const COMPANION_NAME: &str = "refs/f";
 /// Nodes 3 and 4 hold the other value.
 const KEPT_NODE: usize = 3;
 const STEP_DURATION: Duration = Duration::from_secs(3);
@@ -81,6 +83,10 @@ impl Simulation {
             self.stop_node(node);
             let mut image = self.nodes[node].machine.borrow().disk.durable.clone();
             image.cursors = Default::default();
+            let is_lagging = node == 2 && matches!(trigger, Trigger::LaggingRead);
+            if node >= KEPT_NODE || is_lagging {
+                image.registers.remove(COMPANION_NAME).expect("every node has COMPANION_NAME");
+            }
             if node >= KEPT_NODE {
                 let mut stored = image.registers.remove("refs/a").expect("every node has refs/a");
                 stored.register.transaction.proposer += 1;
@@ -89,7 +95,7 @@ impl Simulation {
                 stored.register.transaction.proposer += 1;
                 stored.register.value = Some(value.clone());
                 image.objects |= build_object_set(value.get_oid());
-            } else if node == 2 && matches!(trigger, Trigger::LaggingRead) {
+            } else if is_lagging {
                 let stored = image.registers.remove(DIVERGED_NAME).expect("every node has DIVERGED_NAME");
                 image.objects &= !build_object_set(stored.register.get_oid());
             }
@@ -101,9 +107,9 @@ impl Simulation {
     }
 
     fn run_divergence(&mut self, trigger: Trigger) -> Result<(), Violation> {
-        for name in [DIVERGED_NAME, "refs/a"] {
-            self.require_push(0, name, COMMITTED)?;
-        }
+        let id = self.start_push(0, &[DIVERGED_NAME, COMPANION_NAME]);
+        self.require_outcome(id, COMMITTED)?;
+        self.require_push(0, "refs/a", COMMITTED)?;
         self.advance_time(STEP_DURATION)?;
         // The coordinator loses its record of the commit, so this acknowledged update remains as votes only.
         self.set_message_filter(|envelope| match envelope.message {
@@ -167,6 +173,7 @@ impl Simulation {
             self.require_value(node, "refs/e", self.get_chosen_value("refs/e").as_ref())?;
             self.require_value(node, "refs/a/b", self.get_chosen_value("refs/a").as_ref())?;
             self.require_value(node, "refs/a", None)?;
+            self.require_value(node, COMPANION_NAME, None)?;
         }
         self.require_push(0, "refs/e", COMMITTED)
     }
