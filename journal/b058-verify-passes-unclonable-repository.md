@@ -7,4 +7,4 @@
   its register is unchanged.
 - **Cost:** the first `verify` or `export` of a repository through each replica reads its commits and trees, needs a majority, and stores one metadata key.
   `refquorum_unclonable_repositories` of a rebuilt node counts a repository only after that audit.
-- **Test:** `clonability::repairs_and_reports_what_the_first_release_accepted`.
+- **Tests:** `clonability::repairs_and_reports_what_the_first_release_accepted`, `audit::tests::reports_a_ref_whose_object_is_absent`.

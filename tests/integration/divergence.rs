@@ -168,3 +168,26 @@ fn finds_a_divergence_that_a_later_version_has_replaced() {
     let intact_refs = [&unchanged[..], &[(MAIN, base_oid), ("refs/heads/first", first_oid)]].concat();
     cluster.open_remote("fixture/intact").assert_refs(&intact_refs);
 }
+
+/// Each side has created a repository under the name, and each of them is valid by itself.
+#[test]
+fn serves_no_repository_under_a_diverged_name_and_one_after_the_resolution() {
+    let (cluster, _) = start_history_fixture();
+    let id = wait_for_divergence(&cluster, "fixture/name");
+    cluster.wait_until_settled(WEST_2);
+    let remote = cluster.open_remote("fixture/name");
+    for node_name in NODES {
+        assert_contains(&remote.send_get(node_name, "").expect_status(503).text, "cluster divergence list");
+    }
+    cluster.run_admin(&format!("cluster divergence resolve {id} --keep {WEST_2}"));
+    let read_id = |node_name| {
+        let mut response = None;
+        wait_until("the node answers", || {
+            response = remote.try_get(node_name, "");
+            response.is_some()
+        });
+        response.unwrap().expect_json(200)["id"].take()
+    };
+    let ids = NODES.map(read_id);
+    assert!(ids.iter().all(|id| *id == ids[0]), "ids={ids:?}");
+}

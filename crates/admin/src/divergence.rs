@@ -51,7 +51,14 @@ pub(crate) fn run_divergence_command(
         DivergenceCommand::Resolve { id, keep, skip_unreachable } => {
             let request = json!({"id": id, "keep": keep, "skip_unreachable": skip_unreachable});
             let response: Value = client.call_api(Method::POST, "cluster/divergences/resolve", &request)?;
-            output.print_result(&response, format_args!("resolved {id} with the values of {keep}"))
+            let mut lines = vec![format!("resolved {id} with the values of {keep}")];
+            for (key, label) in [("reverted_refs", "reverted"), ("unreverted_refs", "no history to revert")] {
+                let names = Vec::<String>::deserialize(&response[key])?;
+                lines.extend(
+                    names.iter().map(|name| format!("{label} {name}, part of a discarded atomic update")),
+                );
+            }
+            output.print_result(&response, lines.join("\n"))
         }
     }
 }

@@ -19,6 +19,7 @@ use tempfile::NamedTempFile;
 use tokio::time::Instant;
 
 use crate::disk_stall::LogProgress;
+use crate::divergence::DivergedNames;
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::{BlockingPool, Environment, Executor, PeerNetwork, TaskHandle};
 use crate::membership::Membership;
@@ -61,6 +62,7 @@ pub struct NodeContext {
     pub(crate) membership: Membership,
     pub(crate) peer_connectivity: PeerConnectivity,
     pub(crate) log_progress: LogProgress,
+    pub(crate) diverged_names: DivergedNames,
     pub(crate) ballot_clock: BallotClock,
     pub(crate) counters: Counters,
     pub(crate) started_at: Instant,
@@ -90,6 +92,7 @@ impl NodeContext {
         Ok(Arc::new(Self {
             ballot_clock: BallotClock::new(environment.generate_random(), ballot_ceiling),
             memory_budget: MemoryBudget::new(config.limits.memory_budget),
+            diverged_names: DivergedNames::load_stored(&storage)?,
             config,
             node_id,
             environment,

@@ -1,5 +1,9 @@
 //! Lists the repositories whose replicas have diverged, and resolves one for an operator.
 
+mod history_comparison;
+mod names;
+mod previous_values;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
@@ -11,8 +15,10 @@ use refquorum_types::{NodeId, QUORUM_SIZE, RefName, RepositoryId, RepositoryKey}
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 
+pub(crate) use self::names::DivergedNames;
 use crate::replica_host::{ReadOptions, ReplicaHandle, ReplicaHost, list_diverged_repositories};
 use crate::repository::catalog::find_stored_name;
+use crate::repository::history::has_history;
 use crate::rpc::{Router, Rpc, RpcResult, Service};
 use crate::{Error, NodeContext, Result};
 
@@ -39,6 +45,14 @@ pub struct DivergedReplica {
     pub value: Option<String>,
 }
 
+/// The refs that a discarded atomic update wrote together with a diverged one.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct ResolutionReport {
+    pub reverted_refs: Vec<RefName>,
+    /// These keep the value of that update, because no replica retains the previous one.
+    pub unreverted_refs: Vec<RefName>,
+}
+
 pub struct Divergences {
     replicas: Arc<ReplicaHost>,
 }
@@ -52,6 +66,8 @@ impl Service for Divergences {
         router.add_rpc::<ListDivergences>(self);
         router.add_rpc::<ExportDiverged>(self);
         router.add_rpc::<ResolveDivergence>(self);
+        router.add_rpc::<history_comparison::CompareChanges>(self);
+        router.add_rpc::<previous_values::ReadChanges>(self);
     }
 }
 
@@ -130,7 +146,7 @@ impl Rpc for ResolveDivergence {
     const PATH: &'static str = "/resolve-divergence";
     const TIMEOUT: Duration = Duration::from_hours(2);
     type Service = Divergences;
-    type Response = Result<(), String>;
+    type Response = Result<ResolutionReport, String>;
 
     async fn execute(self, service: &Arc<Divergences>, _caller: NodeId) -> RpcResult<Self::Response> {
         let context = service.get_context();
@@ -161,14 +177,19 @@ impl Rpc for ResolveDivergence {
                 service.call_node(source, ExportDiverged(repository.clone(), divergence.clone())).await?,
             );
         }
-        service.store_resolution(&handle, &sources, copies.into()).await?;
-        service.wait_for_majority(&handle).await.map(Ok)
+        let report = service.store_resolution(&handle, &sources, copies.into()).await?;
+        service.wait_for_majority(&handle).await?;
+        Ok(Ok(report))
     }
 }
 
 impl Divergences {
     pub(crate) fn new(replicas: Arc<ReplicaHost>) -> Self {
         Self { replicas }
+    }
+
+    pub(crate) fn start_tasks(self: &Arc<Self>) {
+        self.get_context().spawn_task(self.clone().run_history_comparison());
     }
 
     /// Lists the divergences that the responsive nodes know of.
@@ -201,7 +222,7 @@ impl Divergences {
         id: String,
         kept_node_name: &str,
         skips_unreachable: bool,
-    ) -> Result<()> {
+    ) -> Result<ResolutionReport> {
         let node = NodeId::from_name(kept_node_name);
         if self.get_context().require_map()?.get_node(node).is_none() {
             return Err(Error::InvalidRequest(format!("the cluster has no node {kept_node_name:?}")));
@@ -214,23 +235,38 @@ impl Divergences {
     }
 
     async fn store_resolution(
-        &self,
+        self: &Arc<Self>,
         handle: &Arc<ReplicaHandle>,
         sources: &[NodeId],
         copies: Arc<[SeatCopy]>,
-    ) -> RpcResult<()> {
-        let (mut sources, mut pins) = (sources.iter(), Vec::new());
+    ) -> RpcResult<ResolutionReport> {
+        let (weight, own_copies) = (copies.iter().map(|copy| copy.registers.len()).sum(), copies.clone());
+        let mut writes = self
+            .replicas
+            .call_replica(handle, weight, move |replica| replica.list_discarded_writes(&own_copies))
+            .await;
+        writes.retain(|write| has_history(&write.name));
+        let (previous_values, mut pins) = self.find_previous_values(handle, sources, &writes).await?;
+        let mut report = ResolutionReport::default();
+        for write in writes {
+            match write.own_value.is_some() || previous_values.contains_key(&write.name) {
+                true => report.reverted_refs.push(write.name),
+                false => report.unreverted_refs.push(write.name),
+            }
+        }
+        let mut sources = sources.iter();
         let try_resolution = || {
-            let (weight, copies) = (copies.iter().map(|copy| copy.registers.len()).sum(), copies.clone());
-            self.replicas.call_replica(handle, weight, move |replica| replica.resolve_divergence(&copies))
+            let (copies, values) = (copies.clone(), previous_values.clone());
+            self.replicas
+                .call_replica(handle, weight, move |replica| replica.resolve_divergence(&copies, &values))
         };
         while let Err(wants) = try_resolution().await {
             let source = sources.next().ok_or("cannot fetch the objects of the other replicas")?;
-            pins.push(self.replicas.fetch_objects(handle, *source, wants, Vec::new(), false).await);
+            pins.extend(self.replicas.fetch_objects(handle, *source, wants, Vec::new(), false).await);
         }
         let storage = &self.get_context().storage;
         storage.wait_until_indexed(storage.get_last_position()).await;
-        Ok(())
+        Ok(report)
     }
 
     /// A replica answers a barrier only after it has merged the resolution.

@@ -23,7 +23,7 @@ mod rpc;
 mod test_node;
 
 pub use context::NodeContext;
-pub use divergence::{DivergedReplica, DivergenceDescription, Divergences};
+pub use divergence::{DivergedReplica, DivergenceDescription, Divergences, ResolutionReport};
 pub use environment::BackgroundRuntime;
 pub use error::{Error, Result, StartError};
 pub use membership::*;

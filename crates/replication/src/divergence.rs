@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::name_index::iterate_covering_names;
 use crate::transaction::Status;
 use crate::{
-    Host, Message, Record, Register, Registers, Replica, SeatCopy, Transaction, TransactionId, Write,
+    Host, Message, Record, Register, Registers, Replica, SeatCopy, Transaction, TransactionId, Value, Vote,
+    Write,
 };
 
 /// The era of a version is the part above this many bits.
@@ -22,7 +23,17 @@ const ERA_SHIFT: u32 = 40;
 pub struct Divergence {
     pub name: RefName,
     pub version: u64,
+    /// Both are zero if the proof is from a history, which has no transaction ids.
     pub transactions: [TransactionId; 2],
+}
+
+/// A register that has not diverged, but whose last transaction a resolution discards for another of its names.
+#[derive(Clone, Debug)]
+pub struct DiscardedWrite {
+    pub name: RefName,
+    pub version: u64,
+    /// The resolving replica's value, or `None` if it has merged the discarded write.
+    pub own_value: Option<Option<Value>>,
 }
 
 impl Divergence {
@@ -79,6 +90,15 @@ pub(crate) fn collect_divergences(registers: &Registers, copies: &[SeatCopy]) ->
     divergences
 }
 
+/// An acknowledged update may exist as votes only.
+fn apply_ready_votes(merged: &mut Registers, votes: &[Vote]) {
+    for vote in votes {
+        if vote.transaction.get_status(merged) == Status::Ready {
+            merged.merge_registers(vote.transaction.compute_changes(merged));
+        }
+    }
+}
+
 impl<H: Host> Replica<H> {
     pub fn get_divergence(&self) -> Option<&Divergence> {
         self.divergence.as_ref()
@@ -90,12 +110,18 @@ impl<H: Host> Replica<H> {
     }
 
     /// Ends a divergence. `copies` are from at least two other voters, each taken after
-    /// [`Self::report_divergence`]. The names that have diverged keep this replica's values, and all others get
-    /// the newest. The error is that of [`Self::import_seat_copies`].
-    pub fn resolve_divergence(&mut self, copies: &[SeatCopy]) -> Result<(), Vec<ObjectId>> {
+    /// [`Self::report_divergence`]. The names that have diverged keep this replica's values. So do those of
+    /// [`Self::list_discarded_writes`], unless `previous_values` has one. All others get the newest. The error is
+    /// that of [`Self::import_seat_copies`].
+    pub fn resolve_divergence(
+        &mut self,
+        copies: &[SeatCopy],
+        previous_values: &BTreeMap<RefName, Option<Value>>,
+    ) -> Result<(), Vec<ObjectId>> {
         self.run_step(|replica| {
             let Some(divergence) = replica.divergence.clone() else { return Ok(()) };
-            let mut registers = replica.compute_resolution(&divergence, copies).collect_registers();
+            let mut registers =
+                replica.compute_resolution(&divergence, copies, previous_values).collect_registers();
             replica.committed.registers.retain_newer(&mut registers);
             let oids: Vec<_> = registers.iter().filter_map(|(_, register)| register.get_oid()).collect();
             if !replica.host.touch_objects(&oids) {
@@ -106,7 +132,47 @@ impl<H: Host> Replica<H> {
         })
     }
 
-    fn compute_resolution(&mut self, divergence: &Divergence, copies: &[SeatCopy]) -> Registers {
+    /// Returns the writes that [`Self::resolve_divergence`] must revert, so that no transaction remains in part.
+    pub fn list_discarded_writes(&self, copies: &[SeatCopy]) -> Vec<DiscardedWrite> {
+        let Some(divergence) = &self.divergence else { return Vec::new() };
+        let (own, (mut merged, votes)) = (&self.committed.registers, self.combine_seat_copies(copies));
+        if divergence.is_resolved_in(&merged) {
+            return Vec::new();
+        }
+        apply_ready_votes(&mut merged, &votes);
+        let divergences = collect_divergences(own, copies);
+        let min_versions: BTreeMap<_, _> = divergences
+            .iter()
+            .chain([divergence])
+            .map(|Divergence { name, version, .. }| (name, own.get_version(name.as_str()).max(*version)))
+            .collect();
+        let is_discarded = |(name, register): &(&RefName, &Register)| {
+            min_versions.get(name).is_some_and(|min_version| register.version >= *min_version)
+                && own.get_register(name.as_str()).is_none_or(|own| own.transaction != register.transaction)
+        };
+        let copied = copies.iter().flat_map(|copy| &copy.registers).map(|(name, register)| (name, register));
+        let discarded = copied.chain(merged.iterate_prefix("")).filter(is_discarded);
+        let ids: BTreeSet<_> = discarded.map(|(_, register)| register.transaction).collect();
+        let describe_write = |(name, register): (&RefName, &Register)| {
+            let is_merged = own.get_register(name.as_str()).is_some_and(|own| ids.contains(&own.transaction));
+            let own_value = (!is_merged).then(|| own.get_value(name.as_str()).cloned());
+            DiscardedWrite { name: name.clone(), version: register.version, own_value }
+        };
+        merged
+            .iterate_prefix("")
+            .filter(|(name, register)| {
+                ids.contains(&register.transaction) && !min_versions.contains_key(name)
+            })
+            .map(describe_write)
+            .collect()
+    }
+
+    fn compute_resolution(
+        &mut self,
+        divergence: &Divergence,
+        copies: &[SeatCopy],
+        previous_values: &BTreeMap<RefName, Option<Value>>,
+    ) -> Registers {
         let (mut merged, votes) = self.combine_seat_copies(copies);
         if divergence.is_resolved_in(&merged) {
             return merged;
@@ -115,12 +181,7 @@ impl<H: Host> Replica<H> {
         let versions = merged.iterate_prefix("").map(|(_, register)| register.version);
         let max_version =
             versions.chain(all_votes.map(|vote| vote.transaction.version)).fold(divergence.version, u64::max);
-        // An acknowledged update may exist as votes only.
-        for vote in votes {
-            if vote.transaction.get_status(&merged) == Status::Ready {
-                merged.merge_registers(vote.transaction.compute_changes(&merged));
-            }
-        }
+        apply_ready_votes(&mut merged, &votes);
 
         let own = &self.committed.registers;
         let names = merged.iterate_prefix("").map(|(name, _)| name).chain([&divergence.name]);
@@ -132,6 +193,9 @@ impl<H: Host> Replica<H> {
             .collect();
         for Divergence { name, .. } in collect_divergences(own, copies).iter().chain([divergence]) {
             values.insert(name.clone(), own.get_value(name.as_str()).cloned());
+        }
+        for DiscardedWrite { name, own_value, .. } in self.list_discarded_writes(copies) {
+            values.extend(previous_values.get(&name).cloned().or(own_value).map(|value| (name, value)));
         }
         // Of two refs that break the directory/file rule, this replica's remains, or else the directory name.
         let has_ref = |registers: &Registers, name: &str| {

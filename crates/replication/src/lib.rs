@@ -40,7 +40,7 @@ mod weight;
 
 pub use ballot::{Ballot, BallotClock, Priority};
 pub use command::{Authorization, Command, Guard, Rejection, UpdateOutcome, UpdateRequest};
-pub use divergence::Divergence;
+pub use divergence::{DiscardedWrite, Divergence};
 pub use host::{Cursor, FetchKind, FetchRequest, Host, Record, StoredState, Timestamp};
 pub use message::{Message, Vote};
 pub use reader::{ReadError, Selector};

@@ -159,7 +159,9 @@ impl Simulation {
         self.start_node(KEPT_NODE);
         self.set_message_filter(|_| Delivery::Deliver);
         let copies = [1, 2].map(|node| self.call_replica(node, |replica| replica.export_seat_copy()));
-        while let Err(oids) = self.call_replica(KEPT_NODE, |replica| replica.resolve_divergence(&copies)) {
+        while let Err(oids) =
+            self.call_replica(KEPT_NODE, |replica| replica.resolve_divergence(&copies, &Default::default()))
+        {
             let objects = self.graph.compute_closure(build_object_set(oids));
             self.nodes[KEPT_NODE].pin_objects(PinOwner::Join, objects);
         }

@@ -119,6 +119,7 @@ impl Cluster {
         cluster.transfer.start_tasks();
         cluster.anti_entropy.start_tasks();
         cluster.repositories.start_tasks();
+        cluster.divergences.start_tasks();
         Ok(cluster)
     }
 

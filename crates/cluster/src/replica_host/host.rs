@@ -151,6 +151,7 @@ impl Host for NodeHost {
         for record in &records {
             if let Record::Divergence(Some(divergence)) = record {
                 tracing::error!(repository = ?self.repository, ?divergence, "{}", ReadError::Diverged);
+                self.context.diverged_names.record_divergence(&self.repository);
                 index_divergence(&self.context.storage, &self.repository);
                 self.notify_all_watchers();
             }

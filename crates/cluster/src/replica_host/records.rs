@@ -150,11 +150,14 @@ pub(super) fn index_divergence(storage: &Storage, repository: &RepositoryId) {
     storage.put_metadata(&[DIVERGENCE_KEY_PREFIX, &id].concat(), Some(&id));
 }
 
+pub(crate) fn list_ever_diverged_repositories(storage: &Storage) -> io::Result<Vec<RepositoryId>> {
+    storage.scan_metadata(DIVERGENCE_KEY_PREFIX)?.iter().map(|(_, id)| decode_value(id)).collect()
+}
+
 /// Lists the repositories whose stored state has a divergence.
 pub(crate) fn list_diverged_repositories(storage: &Storage) -> io::Result<Vec<RepositoryId>> {
     let mut repositories = Vec::new();
-    for (_, id) in storage.scan_metadata(DIVERGENCE_KEY_PREFIX)? {
-        let repository = decode_value(&id)?;
+    for repository in list_ever_diverged_repositories(storage)? {
         if storage.get_state(&repository, &build_key(DIVERGENCE_TAG, &[]))?.is_some() {
             repositories.push(repository);
         }

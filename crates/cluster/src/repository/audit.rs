@@ -190,3 +190,32 @@ async fn run_paced_step(repository: &RepositoryId, step: impl Future<Output = Re
     }
     tokio::time::sleep(started_at.elapsed().min(MAX_PAUSE)).await;
 }
+
+#[cfg(test)]
+mod tests {
+    use refquorum_replication::{Register, Sequence, StoredRegister, TransactionId, Value};
+    use refquorum_storage::StateBatch;
+    use refquorum_types::{GroupId, ObjectFormat, RefTarget};
+
+    use super::*;
+    use crate::test_node::TestNode;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn reports_a_ref_whose_object_is_absent() {
+        let node = TestNode::start_node().await;
+        let key = RepositoryKey::Git { object_format: ObjectFormat::Sha1, serial: Default::default() };
+        let (repository, oid) = (RepositoryId { group: GroupId(0), key }, ObjectId::from([1; 20]));
+        let register = Register {
+            version: 1,
+            value: Some(Value::Object(RefTarget { oid, peeled: None })),
+            transaction: TransactionId { proposer: 0, counter: 1 },
+        };
+        let (storage, mut batch) = (&node.cluster.context.storage, StateBatch::new());
+        let stored = StoredRegister { register, sequence: Sequence::default() };
+        batch.put_key(b"srrefs/heads/main", &encode_value(&stored));
+        storage.wait_until_indexed(storage.append_batch(&repository, batch)).await;
+        let handle = node.cluster.replicas.open_replica(&repository).await.unwrap();
+        let findings = node.cluster.repositories.audit_refs(handle).await.unwrap();
+        assert_eq!(findings.iter().map(|finding| finding.oid).collect::<Vec<_>>(), [oid]);
+    }
+}

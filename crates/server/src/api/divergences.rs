@@ -1,6 +1,7 @@
 //! Lists and resolves diverged replicas. `docs/operations.md` describes the procedure.
 
 use http::StatusCode;
+use refquorum_cluster::ResolutionReport;
 use serde::Deserialize;
 use serde_json::json;
 use utoipa::ToSchema;
@@ -32,10 +33,13 @@ pub(crate) async fn list_divergences(call: &Call<'_>) -> Result<Response> {
 
 /// End a divergence with the values of one replica. Needs an admin token.
 #[utoipa::path(post, path = "/cluster/divergences/resolve", request_body = ResolutionRequest, responses(
-    (status = 200, description = "A majority serves the repository again", body = Object),
+    (status = 200, description = "A majority serves the repository again. `reverted_refs` and `unreverted_refs` are \
+        the other refs of the discarded atomic updates", body = Object),
 ))]
 pub(crate) async fn resolve_divergence(call: &Call<'_>) -> Result<Response> {
     let ResolutionRequest { id, keep, skip_unreachable } = call.parse_json().await?;
-    call.server.cluster.divergences.resolve_divergence(id.clone(), &keep, skip_unreachable).await?;
-    Ok(build_json_response(StatusCode::OK, &json!({"id": id})))
+    let ResolutionReport { reverted_refs, unreverted_refs } =
+        call.server.cluster.divergences.resolve_divergence(id.clone(), &keep, skip_unreachable).await?;
+    let response = json!({"id": id, "reverted_refs": reverted_refs, "unreverted_refs": unreverted_refs});
+    Ok(build_json_response(StatusCode::OK, &response))
 }

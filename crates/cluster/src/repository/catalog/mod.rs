@@ -106,7 +106,7 @@ impl Repositories {
                     .for_each(|entry| self.names.0.insert(name.clone(), (recovery_epoch, entry.clone())));
             }
         }
-        if let Some(entry) = known_entry {
+        if let Some(entry) = known_entry.filter(|_| !self.context.diverged_names.contains_name(name)) {
             match self.open_entry(entry, hop_count).await {
                 Ok(repository) if repository.has_valid_root() => return Ok(repository),
                 // Only the other replicas could tell that the entry is outdated.

@@ -59,7 +59,7 @@ pub(crate) fn decode_entry(key: &[u8], value: &[u8]) -> io::Result<HistoryEntry>
 }
 
 /// Returns up to `limit` indexed entries of `name` below `end_version`, newest first.
-pub(super) fn scan_entries(
+pub(crate) fn scan_entries(
     storage: &Storage,
     repository: &RepositoryId,
     name: &RefName,

@@ -1,0 +1,163 @@
+//! Finds the divergences that later versions have replaced: each node compares the history entries of version 0.1.0
+//! with its peers once. Such an entry has the exact value of a ref at one version, unless it is a deletion.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use refquorum_replication::{Divergence, TransactionId};
+use refquorum_storage::Storage;
+use refquorum_types::{NodeId, ObjectId, RefName, RepositoryId, SEAT_COUNT};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::Divergences;
+use crate::context::{read_metadata, write_metadata};
+use crate::repository::history::entries::{HISTORY_PREFIX, build_key_prefix, decode_entry};
+use crate::rpc::{Rpc, RpcResult, Service};
+
+const COMPLETION_KEY: &[u8] = b"has_compared_histories";
+const PAGE_SIZE: usize = 1024;
+/// Each round is followed by a pause of its own duration, and of at least this.
+const MIN_PAUSE: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+struct Change {
+    name: RefName,
+    version: u64,
+    oid: ObjectId,
+}
+
+fn decode_change(key: &[u8], value: &[u8]) -> io::Result<Option<Change>> {
+    let entry = decode_entry(key, value)?;
+    let Some(oid) = entry.next_oid.flatten() else { return Ok(None) };
+    let name = key[HISTORY_PREFIX.len()..].split(|byte| *byte == 0).next().unwrap_or_default();
+    let name = RefName::from_trusted(str::from_utf8(name).map_err(io::Error::other)?);
+    Ok(Some(Change { name, version: entry.version + 1, oid }))
+}
+
+/// Returns the next changes after the key `cursor`, and advances it. Only the end has an empty result.
+fn scan_changes(
+    storage: &Storage,
+    repository: &RepositoryId,
+    cursor: &mut Option<Vec<u8>>,
+) -> io::Result<Vec<Change>> {
+    loop {
+        let mut page = storage.scan_state(repository, HISTORY_PREFIX, cursor.as_deref(), PAGE_SIZE)?;
+        let changes = page.iter().filter_map(|(key, value)| decode_change(key, value).transpose());
+        let changes: Vec<_> = changes.collect::<io::Result<_>>()?;
+        let Some((last_key, _)) = page.pop() else { return Ok(changes) };
+        *cursor = Some(last_key);
+        if !changes.is_empty() {
+            return Ok(changes);
+        }
+    }
+}
+
+/// Makes the receiver report a divergence if its history has another value for one of the versions.
+#[derive(Serialize, Deserialize)]
+pub(super) struct CompareChanges(RepositoryId, Vec<Change>);
+
+impl Rpc for CompareChanges {
+    const PATH: &'static str = "/compare-changes";
+    type Service = Divergences;
+    type Response = ();
+
+    async fn execute(self, service: &Arc<Divergences>, _caller: NodeId) -> RpcResult<()> {
+        let (storage, repository) = (service.get_context().storage.clone(), self.0.clone());
+        let find_divergence = move || -> io::Result<_> {
+            let mut divergence = None;
+            for Change { name, version, oid } in self.1 {
+                let key = [&build_key_prefix(&name)[..], &(!version).to_be_bytes()].concat();
+                let Some(value) = storage.get_state(&repository, &key)? else { continue };
+                if let Some(own) = decode_change(&key, &value)?.filter(|own| own.oid != oid) {
+                    tracing::error!(?repository, %name, version, %own.oid, %oid, "a ref had two values at one version");
+                    let transactions = [TransactionId { proposer: 0, counter: 0 }; 2];
+                    divergence.get_or_insert(Divergence { name, version, transactions });
+                }
+            }
+            Ok(divergence)
+        };
+        let Some(divergence) = service.get_context().run_blocking(find_divergence).await? else {
+            return Ok(());
+        };
+        let handle = service.replicas.open_voting_replica(&self.0).await?;
+        service.replicas.call_replica(&handle, 0, |replica| replica.report_divergence(divergence)).await;
+        let storage = &service.get_context().storage;
+        storage.wait_until_indexed(storage.get_last_position()).await;
+        Ok(())
+    }
+}
+
+impl Divergences {
+    pub(super) async fn run_history_comparison(self: Arc<Self>) {
+        if let Err(error) = self.compare_histories().await {
+            tracing::warn!(%error, "cannot list the histories to compare; the next start repeats that");
+        }
+    }
+
+    async fn compare_histories(self: &Arc<Self>) -> io::Result<()> {
+        let context = self.get_context();
+        if read_metadata(&context.storage, COMPLETION_KEY)? == Some(true) {
+            return Ok(());
+        }
+        // Each repository has the peers that have compared its changes.
+        let mut pending: Vec<_> =
+            self.list_changed_repositories().await?.into_iter().map(|id| (id, Vec::new())).collect();
+        let repository_count = pending.len();
+        while !pending.is_empty() {
+            let started_at = Instant::now();
+            for (repository, compared_peers) in &mut pending {
+                for peer in context.list_responsive_replicas(repository.group) {
+                    if !compared_peers.contains(&peer) && self.send_changes(repository, peer).await.is_ok() {
+                        compared_peers.push(peer);
+                    }
+                }
+            }
+            pending.retain(|(_, compared_peers)| compared_peers.len() < SEAT_COUNT - 1);
+            if !pending.is_empty() {
+                tokio::time::sleep(started_at.elapsed().max(MIN_PAUSE)).await;
+            }
+        }
+        write_metadata(&context.storage, COMPLETION_KEY, &true).await;
+        if repository_count > 0 {
+            tracing::info!(repository_count, "compared the histories of version 0.1.0");
+        }
+        Ok(())
+    }
+
+    async fn list_changed_repositories(&self) -> io::Result<Vec<RepositoryId>> {
+        let (context, mut repositories, mut start_after) = (self.get_context(), Vec::new(), None);
+        loop {
+            let page = context.storage.list_all_repositories(start_after.as_ref(), PAGE_SIZE)?;
+            let Some(last) = page.last() else { return Ok(repositories) };
+            start_after = Some(last.clone());
+            let storage = context.storage.clone();
+            let select_changed = move || -> io::Result<_> {
+                let (pacer, mut changed) = (storage.create_pacer(), Vec::new());
+                for repository in page {
+                    pacer.pace_task();
+                    if !scan_changes(&storage, &repository, &mut None)?.is_empty() {
+                        changed.push(repository);
+                    }
+                }
+                Ok(changed)
+            };
+            repositories.extend(context.run_blocking(select_changed).await?);
+        }
+    }
+
+    async fn send_changes(self: &Arc<Self>, repository: &RepositoryId, peer: NodeId) -> RpcResult<()> {
+        let (context, mut cursor) = (self.get_context(), None);
+        loop {
+            let (storage, id) = (context.storage.clone(), repository.clone());
+            let scan_page = move || scan_changes(&storage, &id, &mut cursor).map(|changes| (changes, cursor));
+            let (changes, next_cursor) = context.run_blocking(scan_page).await?;
+            if changes.is_empty() {
+                return Ok(());
+            }
+            self.call_node(peer, CompareChanges(repository.clone(), changes)).await?;
+            cursor = next_cursor;
+        }
+    }
+}

@@ -1,0 +1,13 @@
+# B34: a later version hid a divergence
+
+- **Finder:** an independent tester (a model).
+- **Symptom:** one majority of version 0.1.0 acknowledged A, another B and then C. After the upgrade all nodes answered C, and nothing was reported.
+- **Cause:** replicas compare only current registers of equal version.
+- **Fix:** each node compares its history entries of version 0.1.0 with its four peers once, in the background. Two oids for one version stop the
+  repository as any divergence does, and both are logged. A check before each merge would miss what 0.1.0 or format 3 has already merged.
+- **Still open:** the repository answers C until the comparison reaches it. The history after the resolution lists one value for that version, so it can
+  show a change from A to C.
+- **No fix:** an entry of 0.1.0 has no transaction id, has a guessed version for a deletion, and looks the same for an applied update as for a catch-up
+  over several. A pair with a deletion or with different versions therefore leaves entries that a correct run also leaves, and an expired pair leaves none.
+- **Cost:** one scan of each node's history. A repository with such a pair is refused until an operator resolves it.
+- **Test:** `divergence::finds_a_divergence_that_a_later_version_has_replaced`.
