@@ -244,6 +244,16 @@ impl MembershipDriver {
             for (key, value) in entries {
                 let entry = decode_entry(&key, &value)?;
                 let local = storage.get_state(&repository, &key)?.map(|value| decode_entry(&key, &value));
+                // The local entry is the proof of a divergence, which the comparison of the histories needs.
+                if let Some(Ok(local)) = &local
+                    && local
+                        .next_oid
+                        .flatten()
+                        .zip(entry.next_oid.flatten())
+                        .is_some_and(|(own, other)| own != other)
+                {
+                    continue;
+                }
                 if !horizon.is_purged(entry.time)
                     && local.transpose()?.is_none_or(|local| entry.time < local.time)
                 {
