@@ -15,9 +15,9 @@ use refquorum_storage::Storage;
 use refquorum_types::NodeId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tempfile::NamedTempFile;
 use tokio::time::Instant;
 
+use crate::cluster_clock::ClusterClock;
 use crate::disk_stall::LogProgress;
 use crate::divergence::DivergedNames;
 use crate::encoding::{decode_value, encode_value};
@@ -64,6 +64,7 @@ pub struct NodeContext {
     pub(crate) log_progress: LogProgress,
     pub(crate) diverged_names: DivergedNames,
     pub(crate) ballot_clock: BallotClock,
+    pub(crate) cluster_clock: ClusterClock,
     pub(crate) counters: Counters,
     pub(crate) started_at: Instant,
     generation: u64,
@@ -100,6 +101,7 @@ impl NodeContext {
             transport,
             membership,
             peer_connectivity: PeerConnectivity::default(),
+            cluster_clock: ClusterClock::default(),
             log_progress: LogProgress::default(),
             counters: Counters::default(),
             started_at: Instant::now(),
@@ -155,7 +157,7 @@ impl NodeContext {
     }
 
     /// Creates a file for a pack that is larger than [`MAX_INLINE_PACK_SIZE`](crate::MAX_INLINE_PACK_SIZE).
-    pub fn create_spool_file(&self) -> io::Result<NamedTempFile> {
+    pub fn create_spool_file(&self) -> io::Result<refquorum_git::SpoolFile> {
         self.storage.create_spool_file()
     }
 

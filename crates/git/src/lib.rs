@@ -23,6 +23,7 @@ mod reachability;
 mod reader;
 pub mod receive_pack;
 mod space_check;
+mod spool_file;
 pub mod upload_pack;
 mod zlib;
 
@@ -39,13 +40,14 @@ pub use generate::{
     list_history, read_peer_pack, write_pack, write_peer_pack, write_scanned_peer_pack,
 };
 pub use ingest::{IncompletePack, Limits, index_pack, try_index_pack};
-pub use memory::{MemoryBudget, Reservation, ShortagePolicy};
+pub use memory::{MemoryBudget, Reservation, ShortagePolicy, compute_max_deltified_size};
 pub use memory_source::MemorySource;
 pub use object::{Object, hash_object};
 pub use pack::PackWriter;
 pub use reachability::{MarkSet, ReachableSet};
 pub use reader::{MAX_BUFFERED_OBJECT_SIZE, ObjectReader};
 pub use space_check::SpaceCheck;
+pub use spool_file::{SpoolContent, SpoolFile};
 
 type OidMap<V> = foldhash::HashMap<refquorum_types::ObjectId, V>;
 type OidSet = foldhash::HashSet<refquorum_types::ObjectId>;

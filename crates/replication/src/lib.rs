@@ -32,6 +32,7 @@ mod references;
 mod registers;
 mod replaced_values;
 mod replica;
+mod reversion;
 mod seat_copy;
 mod settings;
 mod size_limit;
@@ -45,7 +46,7 @@ pub use host::{Cursor, FetchKind, FetchRequest, Host, Record, StoredState, Times
 pub use message::{Message, Vote};
 pub use reader::{ReadError, Selector};
 pub use registers::{Register, Registers, Sequence, StoredRegister, Value};
-pub use replaced_values::ReplacedValue;
+pub use replaced_values::{ReplacedValue, ReplacementCause};
 pub use replica::Replica;
 pub use seat_copy::SeatCopy;
 pub use settings::Settings;

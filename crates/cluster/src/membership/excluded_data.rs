@@ -138,7 +138,7 @@ fn write_bundle(
     object_format: ObjectFormat,
     refs: &BundleRefs,
 ) -> Result<NamedTempFile, GitError> {
-    let file = storage.create_spool_file()?;
+    let file = storage.create_spool_file()?.into_named_file()?;
     let mut output = BufWriter::new(ReserveCheckingWriter { storage, file: file.as_file() });
     writeln!(output, "# v3 git bundle\n@object-format={}", object_format.as_str())?;
     refs.iter().try_for_each(|(name, oid)| writeln!(output, "{oid} {name}"))?;

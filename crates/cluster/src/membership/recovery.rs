@@ -4,14 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use refquorum_membership::{ClusterInventory, Inventory, RecoveredGroup};
+use refquorum_membership::{ClusterInventory, Inventory, RecoveredGroup, RecoveryPlan};
+use refquorum_placement::ClusterMap;
 use refquorum_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::MembershipDriver;
 use super::administration::find_node;
-use crate::Result;
+use super::{MembershipDriver, UnreadableRef};
 use crate::rpc::{Rpc, RpcResult, Service};
+use crate::{Error, Result};
 
 #[derive(Debug, Serialize)]
 pub struct RecoveryReport {
@@ -19,6 +20,7 @@ pub struct RecoveryReport {
     pub map_version: Option<u64>,
     /// The groups with fewer than three intact replicas.
     pub groups: Vec<RecoveredGroup>,
+    pub unreadable_refs: Vec<UnreadableRef>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,6 +49,23 @@ impl MembershipDriver {
         Inventory::new(state, self.build_registration(state))
     }
 
+    async fn plan_recovery(
+        self: &Arc<Self>,
+        lost_node_names: &[String],
+        generation: Option<u64>,
+    ) -> Result<(Arc<ClusterMap>, RecoveryPlan)> {
+        let (context, map) = (&self.context, self.context.require_map()?);
+        let lost_nodes = lost_node_names.iter().map(|name| find_node(&map, name)).collect::<Result<_>>()?;
+        let view = context.membership.view.load_full();
+        let nodes = map.nodes.iter().map(|node| node.id).filter(|node| view.is_reachable(&**context, *node));
+        let build_request = || ListOccupancies { generation };
+        let requests =
+            nodes.map(async |node| Some((node, self.call_node(node, build_request()).await.ok()?)));
+        let inventories = join_all(requests).await.into_iter().flatten().collect();
+        let plan = ClusterInventory { map: map.clone(), inventories, lost_nodes }.plan_recovery()?;
+        Ok((map, plan))
+    }
+
     /// Describes the groups with fewer than three intact replicas, and restarts them if `accepts_data_loss`.
     /// `lost_node_names` are unreachable nodes whose data is discarded. This needs no majority of voters.
     pub async fn recover_groups(
@@ -54,19 +73,19 @@ impl MembershipDriver {
         lost_node_names: &[String],
         accepts_data_loss: bool,
     ) -> Result<RecoveryReport> {
-        let (context, map) = (&self.context, self.context.require_map()?);
-        let lost_nodes = lost_node_names.iter().map(|name| find_node(&map, name)).collect::<Result<_>>()?;
-        let view = context.membership.view.load_full();
-        let nodes = map.nodes.iter().map(|node| node.id).filter(|node| view.is_reachable(&**context, *node));
-        let generation = context.environment.generate_random();
-        let build_request = || ListOccupancies { generation: accepts_data_loss.then_some(generation) };
-        let requests =
-            nodes.map(async |node| Some((node, self.call_node(node, build_request()).await.ok()?)));
-        let inventories = join_all(requests).await.into_iter().flatten().collect();
-        let plan = ClusterInventory { map: map.clone(), inventories, lost_nodes }.plan_recovery()?;
-        let groups = plan.describe_groups();
+        let (context, generation) = (&self.context, self.context.environment.generate_random());
+        let (mut map, mut plan) =
+            self.plan_recovery(lost_node_names, accepts_data_loss.then_some(generation)).await?;
+        let unreadable_refs = (self.check_recovery_sources(&plan, accepts_data_loss).await)
+            .map_err(|error| Error::NoQuorum(format!("cannot verify the objects of a source: {error}")))?;
+        if unreadable_refs.is_some() {
+            // The check can take long enough for a source to restart.
+            (map, plan) =
+                self.plan_recovery(lost_node_names, accepts_data_loss.then_some(generation)).await?;
+        }
+        let (groups, unreadable_refs) = (plan.describe_groups(), unreadable_refs.unwrap_or_default());
         if !accepts_data_loss || groups.is_empty() {
-            return Ok(RecoveryReport { map_version: None, groups });
+            return Ok(RecoveryReport { map_version: None, groups, unreadable_refs });
         }
         let map_version = if plan.bypasses_register() {
             let map = Arc::new(plan.edit_map(&map, generation)?);
@@ -83,6 +102,6 @@ impl MembershipDriver {
             map_version,
             "recovering groups; acknowledged updates may be lost"
         );
-        Ok(RecoveryReport { map_version: Some(map_version), groups })
+        Ok(RecoveryReport { map_version: Some(map_version), groups, unreadable_refs })
     }
 }

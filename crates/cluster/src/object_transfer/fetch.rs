@@ -131,6 +131,7 @@ impl ObjectTransfer {
         haves: Vec<ObjectId>,
         is_push: bool,
     ) -> Option<Pin> {
+        let _permit = target.gate.acquire_permit().ok()?;
         let fetch = async {
             let initial_pin = self.pin_objects(target, wants.clone()).await?;
             let (own_fetch, receiver) = watch::channel(());
@@ -160,7 +161,9 @@ impl ObjectTransfer {
             for mut other in other_fetches {
                 other.changed().await.ok();
             }
-            RpcResult::Ok(self.pin_objects(target, wants).await?)
+            let pin = self.pin_objects(target, wants.clone()).await?;
+            self.trace_damage(target, wants).await?;
+            RpcResult::Ok(pin)
         };
         let report_error = |error: &_| {
             self.context.counters.failed_fetches.inc();

@@ -3,12 +3,16 @@
 
 mod collector;
 mod damage;
+mod damaged_objects;
 mod erasure;
 mod fixture;
+mod io_errors;
 mod model;
 mod objects;
 mod packs;
+mod pin_races;
 mod recovery;
 mod space;
 mod state;
 mod sync_failures;
+mod system_calls;
