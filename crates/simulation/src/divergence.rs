@@ -11,8 +11,8 @@ use crate::objects::build_object_set;
 use crate::{Delivery, OperationId, Outcome, Simulation, Violation};
 
 const DIVERGED_NAME: &str = "refs/d";
-/// The discarded transaction creates it together with [`DIVERGED_NAME`].
-const COMPANION_NAME: &str = "refs/f";
+/// With `is_atomic`, the discarded transaction creates it together with [`DIVERGED_NAME`].
+const COMPANION_NAME: &str = "refs/a/c";
 /// Nodes 3 and 4 hold the other value.
 const KEPT_NODE: usize = 3;
 const STEP_DURATION: Duration = Duration::from_secs(3);
@@ -31,11 +31,14 @@ enum Trigger {
 }
 
 pub(crate) fn run_divergences(simulation: &mut Simulation) -> Result<(), Violation> {
-    for trigger in [Trigger::Read, Trigger::Update, Trigger::LaggingRead, Trigger::SeatCopy] {
+    let triggers = [Trigger::Read, Trigger::Update, Trigger::LaggingRead, Trigger::SeatCopy];
+    for (trigger, is_atomic) in
+        triggers.map(|trigger| (trigger, false)).into_iter().chain([(Trigger::Read, true)])
+    {
         let simulation = &mut Simulation::new(simulation.scenario.clone(), 0, simulation.is_traced);
-        simulation
-            .run_divergence(trigger)
-            .map_err(|violation| Violation(format!("{violation} after {trigger:?}")))?;
+        simulation.run_divergence(trigger, is_atomic).map_err(|violation| {
+            Violation(format!("{violation} after {trigger:?}, is_atomic={is_atomic}"))
+        })?;
     }
     Ok(())
 }
@@ -76,26 +79,27 @@ impl Simulation {
         self.crash_node(node);
     }
 
-    /// Rewrites the disks, and returns the value of [`KEPT_NODE`]. That side also has `refs/a/b`, and the other `refs/a`.
-    fn plant_divergence(&mut self, trigger: Trigger) -> Value {
+    /// Rewrites the disks, and returns the value of [`KEPT_NODE`]. That side lacks [`COMPANION_NAME`], or else has
+    /// `refs/a/b` in place of `refs/a`.
+    fn plant_divergence(&mut self, trigger: Trigger, is_atomic: bool) -> Value {
         let value = self.create_value(None);
         for node in 0..SEAT_COUNT {
             self.stop_node(node);
             let mut image = self.nodes[node].machine.borrow().disk.durable.clone();
             image.cursors = Default::default();
-            let is_lagging = node == 2 && matches!(trigger, Trigger::LaggingRead);
-            if node >= KEPT_NODE || is_lagging {
-                image.registers.remove(COMPANION_NAME).expect("every node has COMPANION_NAME");
-            }
             if node >= KEPT_NODE {
-                let mut stored = image.registers.remove("refs/a").expect("every node has refs/a");
-                stored.register.transaction.proposer += 1;
-                image.registers.insert(RefName::from_trusted("refs/a/b"), stored);
+                if is_atomic {
+                    image.registers.remove(COMPANION_NAME).expect("every node has COMPANION_NAME");
+                } else {
+                    let mut stored = image.registers.remove("refs/a").expect("every node has refs/a");
+                    stored.register.transaction.proposer += 1;
+                    image.registers.insert(RefName::from_trusted("refs/a/b"), stored);
+                }
                 let stored = image.registers.get_mut(DIVERGED_NAME).expect("every node has DIVERGED_NAME");
                 stored.register.transaction.proposer += 1;
                 stored.register.value = Some(value.clone());
                 image.objects |= build_object_set(value.get_oid());
-            } else if is_lagging {
+            } else if node == 2 && matches!(trigger, Trigger::LaggingRead) {
                 let stored = image.registers.remove(DIVERGED_NAME).expect("every node has DIVERGED_NAME");
                 image.objects &= !build_object_set(stored.register.get_oid());
             }
@@ -106,10 +110,15 @@ impl Simulation {
         value
     }
 
-    fn run_divergence(&mut self, trigger: Trigger) -> Result<(), Violation> {
-        let id = self.start_push(0, &[DIVERGED_NAME, COMPANION_NAME]);
-        self.require_outcome(id, COMMITTED)?;
-        self.require_push(0, "refs/a", COMMITTED)?;
+    fn run_divergence(&mut self, trigger: Trigger, is_atomic: bool) -> Result<(), Violation> {
+        if is_atomic {
+            let id = self.start_push(0, &[DIVERGED_NAME, COMPANION_NAME]);
+            self.require_outcome(id, COMMITTED)?;
+        } else {
+            for name in [DIVERGED_NAME, "refs/a"] {
+                self.require_push(0, name, COMMITTED)?;
+            }
+        }
         self.advance_time(STEP_DURATION)?;
         // The coordinator loses its record of the commit, so this acknowledged update remains as votes only.
         self.set_message_filter(|envelope| match envelope.message {
@@ -120,7 +129,7 @@ impl Simulation {
         self.crash_node(0);
         self.set_message_filter(|_| Delivery::Deliver);
         self.checker.is_model_void = true;
-        let value = self.plant_divergence(trigger);
+        let value = self.plant_divergence(trigger, is_atomic);
 
         match trigger {
             Trigger::Read => self.require_read(KEPT_NODE, DIVERGED)?,
