@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use refquorum_replication::{Transaction, UpdateOutcome};
+use refquorum_replication::{Transaction, UpdateOutcome, Value};
 use refquorum_transport::BoxFuture;
-use refquorum_types::{NodeId, RepositoryId};
+use refquorum_types::{NodeId, ObjectId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
+use super::history::has_history;
 use crate::replica_host::ReplicaHost;
 use crate::rpc::{Router, Rpc, RpcResult, Service};
 use crate::{Error, NodeContext, Result};
@@ -30,6 +31,14 @@ pub struct ProxiedWrite {
 pub(crate) struct Claim {
     pub repository: RepositoryId,
     pub transaction: Arc<Transaction>,
+}
+
+impl Claim {
+    /// Returns the written refs with their new values, without the internal registers.
+    pub fn list_ref_writes(&self) -> Vec<(RefName, Option<ObjectId>)> {
+        let writes = self.transaction.writes.iter().filter(|write| has_history(&write.name));
+        writes.map(|write| (write.name.clone(), write.value.as_ref().and_then(Value::get_oid))).collect()
+    }
 }
 
 struct AttemptState {

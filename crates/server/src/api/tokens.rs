@@ -93,7 +93,21 @@ struct RevocationRequest {
     (status = 204, description = "Durable on a majority of every group. No node serves the token"),
 ))]
 pub(crate) async fn revoke_token(call: &Call<'_>) -> Result<Response> {
-    let (id, expires_at) = match call.parse_json().await? {
+    let (id, expires_at) = parse_revocation(call).await?;
+    call.server.cluster.membership.revoke_token(id, expires_at).await?;
+    Ok(build_empty_response())
+}
+
+/// Makes a revocation with an unknown outcome take effect, even if the node that was to propose it has stopped.
+pub(crate) async fn keep_revocation(call: &Call<'_>) {
+    if let Ok((id, expires_at)) = parse_revocation(call).await {
+        call.server.cluster.membership.keep_revocation(id, expires_at).await;
+    }
+}
+
+/// Returns the id and the expiry time of the token to revoke.
+async fn parse_revocation(call: &Call<'_>) -> Result<(u128, u64)> {
+    Ok(match call.parse_json().await? {
         RevocationRequest { token: Some(token), id: None, expires_at: None } => {
             let claims = call.server.tokens.decode_token(token.trim());
             let claims = claims.ok_or_else(|| Error::from_invalid("token is not signed by a current key"))?;
@@ -105,7 +119,5 @@ pub(crate) async fn revoke_token(call: &Call<'_>) -> Result<Response> {
             (id, expires_at.unwrap_or(u64::MAX))
         }
         _ => return Err(Error::from_invalid("expected either token, or id with an optional expires_at")),
-    };
-    call.server.cluster.membership.revoke_token(id, expires_at).await?;
-    Ok(build_empty_response())
+    })
 }
