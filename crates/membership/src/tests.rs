@@ -98,7 +98,8 @@ impl Cluster {
 
     fn register_node(&mut self, name: &str) {
         self.broadcast_map(self.get_map());
-        let registration = self.states[name].build_registration(describe_node(name), true).unwrap();
+        let is_member = self.get_map().get_node(NodeId::from_name(name)).is_some();
+        let registration = self.states[name].build_registration(describe_node(name), is_member).unwrap();
         self.broadcast_map(registration.edit_map(&self.get_map()).unwrap().unwrap());
     }
 
@@ -342,6 +343,27 @@ fn recovery_survives_a_reboot_and_excludes_another_image_of_its_source() {
     cluster.register_node("a");
     assert!(cluster.states["a"].has_obsolete_data(SYSTEM_GROUP));
     assert_eq!(cluster.merge_seat("a", None), None);
+}
+
+#[test]
+fn repeats_an_unfinished_recovery_of_the_first_release_from_all_its_sources() {
+    let mut cluster = Cluster::create_cluster();
+    FOUNDERS[2..].iter().for_each(|name| cluster.start_node(name, State::default()));
+    let sources = [(SYSTEM_GROUP, BTreeMap::new())].into();
+    let mut map = cluster.get_map().recover_groups(&sources, 100, 0).unwrap();
+    map.recoveries.values_mut().for_each(|recovery| recovery.sources = None);
+    // That release relabelled a source when it began to merge.
+    let occupancy = cluster.get_state("a").occupancies.get_mut(&SYSTEM_GROUP).unwrap();
+    (occupancy.phase, occupancy.since_epoch) = (Phase::Incomplete, map.groups[0].epoch);
+    cluster.broadcast_map(map);
+    cluster.recover_group();
+    for name in ["a", "b"] {
+        assert_eq!(
+            cluster.states[name].occupancies[&SYSTEM_GROUP].phase,
+            Phase::RecoverySource,
+            "name={name}"
+        );
+    }
 }
 
 /// Returns a cluster that was recovered from `backup` of "a" alone. Its random ids follow `last_random_id`.

@@ -1,9 +1,6 @@
 //! Recoveries, and what must survive them.
 
-use futures_util::future::join;
-
 use super::*;
-use crate::executor::pause_process;
 
 impl Simulation {
     /// Restores `names` from their only images, and recovers their groups without the nodes that are cut off.
@@ -72,13 +69,14 @@ fn source_that_reboots_during_the_recovery_keeps_its_data() {
         let oid = simulation.leave_last_push_on_east_1().await?;
         simulation.start_nodes(&["east-1"]);
         sleep(REACTION_TIME).await;
-        // The inventory of far-1 delays the new map until east-1 is down.
-        pause_process(simulation.get_machine("far-1").get_process().unwrap(), Duration::from_millis(600));
-        let reboot_source = async {
-            sleep(Duration::from_millis(400)).await;
-            simulation.get_machine("east-1").cut_power();
-        };
-        join(simulation.run_recovery("west-2", &[]), reboot_source).await;
+        // The source answers the command, but reboots before it receives the new map.
+        let source = simulation.get_machine("east-1");
+        *simulation.network.blocked_requests.lock() =
+            ["/offer-state", "/fetch-state"].map(|path| (source.node, path)).into();
+        simulation.run_recovery("west-2", &[]).await;
+        assert!(describe_cluster(source).await.unwrap().lineage.is_empty());
+        source.cut_power();
+        simulation.network.blocked_requests.lock().clear();
         simulation.settle_cluster().await?;
         simulation.assert_branch(REPOSITORY, Some(&oid)).await
     });
@@ -173,5 +171,29 @@ fn repository_gets_another_name_if_a_recovery_restores_the_previous_owner() {
         let names = listing.await.unwrap().names;
         assert_eq!(names.len(), 1, "names={names:?}");
         simulation.assert_branch(names[0].as_str(), Some(&renamed_oid)).await
+    });
+}
+
+#[test]
+fn marks_of_the_peers_reveal_three_images_from_before_a_reboot() {
+    run_sequence(&[], 2, async |simulation| {
+        let (restored_names, other_names) = FOUNDER_NAMES.split_at(3);
+        simulation.push_commit("east-1", REPOSITORY, false).await?;
+        simulation.apply_to_machines(restored_names, Machine::create_image);
+        for name in restored_names {
+            simulation.get_machine(name).cut_power();
+            simulation.settle_cluster().await?;
+        }
+        sleep(REACTION_TIME).await;
+        simulation.apply_to_machines(other_names, Machine::kill_process);
+        simulation.push_commit("east-1", REPOSITORY, false).await?;
+        simulation
+            .apply_to_machines(restored_names, |machine| machine.restore_random_image(Scope::WholeMachine));
+        simulation.start_nodes(&FOUNDER_NAMES);
+        sleep(REACTION_TIME).await;
+        let response = simulation.send_call(simulation.get_machine("far-1"), build_listing(REPOSITORY)).await;
+        assert!(matches!(response, Response::Refused(_)), "{response:?}");
+        simulation.record_losses(&simulation.machines, true);
+        Ok(())
     });
 }
