@@ -46,6 +46,7 @@ mod packed_clones;
 mod packing;
 mod proxy;
 mod push;
+mod push_answers;
 mod recovery;
 mod request_resources;
 mod revocation;

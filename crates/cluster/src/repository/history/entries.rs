@@ -53,6 +53,11 @@ impl HistoryEntry {
         Self { version, oid, time, next_oid: None, transaction_time, new_oid }
     }
 
+    /// Returns whether two entries of one version prove a divergence. A copy must not replace that proof.
+    pub fn contradicts_entry(&self, other: &Self) -> bool {
+        self.next_oid.flatten().zip(other.next_oid.flatten()).is_some_and(|(own, other)| own != other)
+    }
+
     pub fn get_change_time(&self) -> SystemTime {
         self.transaction_time.unwrap_or(self.time)
     }
@@ -110,7 +115,7 @@ pub(crate) fn decode_entry(key: &[u8], value: &[u8]) -> io::Result<HistoryEntry>
 }
 
 /// Returns up to `limit` indexed entries of `name` below `end_version`, newest first.
-pub(super) fn scan_entries(
+pub(crate) fn scan_entries(
     storage: &Storage,
     repository: &RepositoryId,
     name: &RefName,
