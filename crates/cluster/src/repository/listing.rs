@@ -24,8 +24,8 @@ const CONCURRENT_CHECK_COUNT: usize = 256;
 pub struct RepositoryPage {
     /// Sorted. A page that is not the last may hold fewer names than requested, or none.
     pub names: Vec<RepositoryName>,
-    /// The repository of each of `names`.
-    pub ids: Vec<RepositoryId>,
+    /// The repository of each of `names`, or `None` if a divergence hides it.
+    pub ids: Vec<Option<RepositoryId>>,
     /// The `start_after` of the next page, or `None` after the last page.
     pub next_start_after: Option<RepositoryName>,
 }
@@ -69,7 +69,8 @@ impl Rpc for ListNames {
 
 impl Repositories {
     /// Lists the names that start with `prefix`, such as `owner/`. A repository that has names in the range of the
-    /// page throughout the call is listed once, and a name that is unused throughout the call is not.
+    /// page throughout the call is listed once, and a name that is unused throughout the call is not. A diverged
+    /// name is listed.
     pub async fn list_repositories(
         self: &Arc<Self>,
         prefix: &str,
@@ -79,8 +80,12 @@ impl Repositories {
         let request = ListNames { prefix: prefix.into(), start_after, limit };
         let mut previous = Observations::new();
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let observe_name =
-                |name| async move { self.observe_name(&name).await.map(|observation| (name, observation)) };
+            let observe_name = |name| async move {
+                match self.observe_name(&name).await {
+                    Err(error) if error.is_divergence() => Ok((name, None)),
+                    result => result.map(|observation| (name, Some(observation))),
+                }
+            };
             let candidates = stream::iter(self.list_candidates(&request).await?);
             let current = candidates.map(observe_name).buffered(CONCURRENT_CHECK_COUNT).try_collect().await?;
             if let Some(page) = build_page(&request, &previous, &current) {
@@ -123,7 +128,8 @@ impl Repositories {
     }
 }
 
-type Observations = BTreeMap<RepositoryName, NameObservation>;
+/// `None` stands for a diverged name.
+type Observations = BTreeMap<RepositoryName, Option<NameObservation>>;
 
 /// Combines two consecutive rounds, or returns `None` if they may have missed a repository.
 fn build_page(
@@ -131,8 +137,10 @@ fn build_page(
     previous: &Observations,
     current: &Observations,
 ) -> Option<RepositoryPage> {
-    let get_previous_version = |name| previous.get(name).map_or(0, |observation| observation.entry_version);
-    if current.iter().any(|(name, observation)| observation.entry_version > get_previous_version(name) + 1) {
+    let get_version = |observations: &Observations, name: &RepositoryName| {
+        observations.get(name).and_then(Option::as_ref).map_or(0, |observation| observation.entry_version)
+    };
+    if current.keys().any(|name| get_version(current, name) > get_version(previous, name) + 1) {
         return None;
     }
     let last_name = current.keys().next_back().filter(|_| current.len() == request.limit);
@@ -141,15 +149,21 @@ fn build_page(
             && Some(name) > request.start_after.as_ref()
             && last_name.is_none_or(|last_name| name <= last_name)
     };
-    let repositories =
-        previous.values().chain(current.values()).filter_map(|observation| observation.repository.as_ref());
+    let repositories = previous
+        .values()
+        .chain(current.values())
+        .flatten()
+        .filter_map(|observation| observation.repository.as_ref());
     let names_by_id: BTreeMap<_, _> =
         repositories.filter(|(name, _)| is_in_page(name)).map(|(name, id)| (id, name)).collect();
-    let ids_by_name: BTreeMap<_, _> =
-        names_by_id.iter().map(|(id, name)| ((*name).clone(), (*id).clone())).collect();
+    let mut ids_by_name: BTreeMap<_, _> =
+        names_by_id.iter().map(|(id, name)| ((*name).clone(), Some((*id).clone()))).collect();
     // Two repositories had one name in turn.
     if ids_by_name.len() < names_by_id.len() {
         return None;
+    }
+    for (name, _) in current.iter().filter(|(_, observation)| observation.is_none()) {
+        ids_by_name.entry(name.clone()).or_default();
     }
     let is_truncated = ids_by_name.len() > request.limit;
     let (names, ids): (Vec<_>, _) = ids_by_name.into_iter().take(request.limit).unzip();

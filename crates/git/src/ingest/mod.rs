@@ -5,6 +5,7 @@
 //! 3. `connectivity` checks the links that leave the pack and the total `tree_depth`, and chooses the prerequisites.
 
 mod connectivity;
+mod content_stack;
 mod entry_name;
 mod fsck;
 mod gitmodules;

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
+use bytes::Bytes;
 use gix_zlib::Compression;
 use gix_zlib::stream::deflate;
 use parking_lot::Mutex;
@@ -12,6 +13,7 @@ use refquorum_types::{ObjectFormat, ObjectId};
 use smallvec::SmallVec;
 
 use super::Limits;
+use super::content_stack::ContentStack;
 use super::fsck::check_object;
 use super::scan::{ScannedDelta, ScannedPack, check_object_size};
 use super::table::{MAX_IMPLIED_OBJECT_COUNT, PackTable};
@@ -31,8 +33,6 @@ use crate::{
 /// A pack of at most this many objects is an ordinary push: its objects are cached and its chains kept short.
 const MAX_SMALL_PACK_OBJECT_COUNT: usize = 256;
 const MIN_PARALLEL_OBJECT_COUNT: usize = 10_000;
-/// Memory per thread for bases that wait for more deltas. Further bases wait in files.
-const MAX_WAITING_BASE_SIZE: usize = 16 << 20;
 const MIN_EXPANSION_LIMIT: u64 = 1 << 30;
 
 struct Base {
@@ -231,14 +231,15 @@ impl Resolver<'_> {
     }
 
     fn resolve_descendants(&self, root: Base) -> Result<()> {
-        let mut waiting_bases = Vec::new();
-        let mut waiting_size = 0;
+        let (mut waiting_bases, mut waiting_contents) = (Vec::new(), ContentStack::default());
         let mut base = root;
         loop {
             let Some(delta_index) = base.delta_indexes.pop() else {
-                let Some(waiting_base): Option<Base> = waiting_bases.pop() else { return Ok(()) };
-                waiting_size -= waiting_base.content.get_memory_size();
-                base = waiting_base;
+                let Some((waiting_base, content)) = waiting_bases.pop().zip(waiting_contents.pop_content())
+                else {
+                    return Ok(());
+                };
+                base = Base { content, ..waiting_base };
                 continue;
             };
             let object = self.resolve_delta(&base, &self.scanned.deltas[delta_index as usize])?;
@@ -246,13 +247,9 @@ impl Resolver<'_> {
                 continue;
             }
             if !base.delta_indexes.is_empty() {
-                if let Content::Memory(data) = &base.content
-                    && waiting_size + data.len() > MAX_WAITING_BASE_SIZE
-                {
-                    base.content = self.spool_content(|output| Ok(output.write_all(data)?))?;
-                }
-                waiting_size += base.content.get_memory_size();
-                waiting_bases.push(base);
+                waiting_contents.push_content(base.content, self.limits)?;
+                waiting_bases.push(Base { content: Content::Memory(Bytes::new()), ..base });
+                let waiting_size = waiting_contents.get_memory_size();
                 self.reader
                     .charge_bytes(self.peak_waiting_size.record_size(self.thread_count * waiting_size))?;
             }
@@ -335,6 +332,8 @@ impl Resolver<'_> {
         }
         let data = object.content.read_all()?;
         let base_data = base.map(|base| base.content.read_all()).transpose()?.unwrap_or_default();
+        // The comparison reads the whole base, even if that is cached and the result is small.
+        self.count_inflated_size(base_data.len().saturating_sub(data.len()) as u64)?;
         let links =
             check_object(self.format, &oid, kind, &data, &base_data, self.limits.allows_unordered_trees)?;
         let mut table = self.table.lock();

@@ -122,6 +122,11 @@ pub(super) const MUTATIONS: &[Mutation] = &[
         substitutions: &[["replication/divergence", "== Status::Ready {", "== Status::Ahead {"]],
     },
     Mutation {
+        name: "resolution-keeps-discarded-write",
+        expectation: UnsafeInScript("divergence"),
+        substitutions: &[["replication/divergence", ".or(own_value)", ".or(own_value.filter(|_| false))"]],
+    },
+    Mutation {
         name: "resolved-divergence-is-recorded",
         expectation: UnsafeInScript("divergence"),
         substitutions: &[[
