@@ -8,9 +8,9 @@ use std::time::Duration;
 use rustix::fs::Advice;
 
 use crate::OpenError;
+use crate::background::Signal;
 use crate::directory::Directory;
 use crate::error::is_device_error;
-use crate::scheduler::sleep_thread;
 
 const ATTEMPT_COUNT: u32 = 8;
 
@@ -25,14 +25,14 @@ fn read_uncached(path: &Path) -> io::Result<()> {
 
 impl Directory {
     /// Returns whether each read of `path` during `duration` fails, while the disk delivers the format marker between
-    /// them. Fails if it does not.
-    pub fn has_bad_sector(&self, path: &Path, duration: Duration) -> io::Result<bool> {
+    /// them. Fails if it does not, or once `stop_signal` is stopped.
+    pub fn has_bad_sector(&self, path: &Path, duration: Duration, stop_signal: &Signal) -> io::Result<bool> {
         for _ in 0..ATTEMPT_COUNT {
             match read_uncached(path) {
                 Err(error) if is_device_error(&error) => read_uncached(&self.get_format_path())?,
                 result => return result.map(|()| false),
             }
-            sleep_thread(duration / ATTEMPT_COUNT);
+            stop_signal.pause_task(duration / ATTEMPT_COUNT)?;
         }
         Ok(true)
     }
@@ -42,7 +42,7 @@ impl Directory {
         for directory in [&self.log, &self.index, &self.index.join("tables")] {
             for entry in fs::read_dir(directory)? {
                 let path = entry?.path();
-                if path.is_file() && self.has_bad_sector(&path, duration)? {
+                if path.is_file() && self.has_bad_sector(&path, duration, &Signal::default())? {
                     return Err(OpenError::Corrupt(format!(
                         "{} has been unreadable for {duration:?}",
                         path.display()

@@ -173,6 +173,7 @@ impl Engine {
         self.index_compaction_signal.stop_task();
         self.index.writeback.signal.stop_task();
         self.scrub_signal.stop_task();
+        self.health.stop_signal.stop_task();
         self.data_files.compaction_signal.stop_task();
     }
 }

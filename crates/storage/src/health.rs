@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use crate::background::Signal;
 use crate::directory::Directory;
 use crate::{Corruption, CorruptionCallback, FatalErrorCallback, StorageOptions};
 
@@ -14,6 +15,7 @@ pub struct Health {
     on_fatal_error: FatalErrorCallback,
     on_corruption: CorruptionCallback,
     bad_sector_timeout: Duration,
+    pub stop_signal: Signal,
     has_failed: AtomicBool,
     is_index_damaged: AtomicBool,
     pub corruption_count: AtomicU64,
@@ -26,6 +28,7 @@ impl Health {
             on_fatal_error: options.on_fatal_error.clone(),
             on_corruption: options.on_corruption.clone(),
             bad_sector_timeout: options.bad_sector_timeout,
+            stop_signal: Signal::default(),
             has_failed: AtomicBool::new(false),
             is_index_damaged: AtomicBool::new(false),
             corruption_count: AtomicU64::new(0),
@@ -50,13 +53,14 @@ impl Health {
     /// Reports the index as damaged if the table at `path` has a bad sector. Blocks. The next open checks that again,
     /// and keeps the data if the table has become readable.
     pub fn inspect_unreadable_table(&self, path: &Path) {
-        if self.directory.has_bad_sector(path, self.bad_sector_timeout).unwrap_or(false)
+        // The marker comes first, because a shutdown interrupts the check.
+        let detail = format!("{} is unreadable", path.display());
+        if let Err(error) = self.directory.mark_unreadable(&detail) {
+            tracing::error!(%error, "cannot mark the data directory as unreadable");
+        }
+        if self.directory.has_bad_sector(path, self.bad_sector_timeout, &self.stop_signal).unwrap_or(false)
             && !self.is_index_damaged.swap(true, Ordering::SeqCst)
         {
-            let detail = format!("{} is unreadable", path.display());
-            if let Err(error) = self.directory.mark_unreadable(&detail) {
-                tracing::error!(%error, "cannot mark the data directory as unreadable");
-            }
             self.report_corruption(Corruption::Index { detail });
         }
     }
