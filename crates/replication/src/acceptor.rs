@@ -22,6 +22,9 @@ impl<H: Host> Replica<H> {
         self.host.get_ballot_clock().observe_round(ballot.round);
         if !self.promises.allows_prepare(names, ballot, priority, self.now) {
             self.promises.contest_reservations(names, self.now);
+            let host = &self.host;
+            let is_absent = |node| node != host.get_node_id() && host.get_round_trip(node).is_none();
+            self.promises.end_abandoned_protections(names, is_absent);
             return self.send_refusal(coordinator, ballot, None);
         }
         let votes = self.pending.collect_overlapping_votes(names);
@@ -30,6 +33,9 @@ impl<H: Host> Replica<H> {
         }
         for name in names {
             self.promises.raise_promise(name, ballot, priority, self.now + protection, self.now);
+            if priority == Priority::Exclusive {
+                self.promises.set_coordinator(name, coordinator);
+            }
         }
         let overlapping = names.iter().flat_map(|name| self.committed.registers.iterate_overlapping(name));
         let versions =

@@ -129,7 +129,7 @@ impl<H: Host> Replica<H> {
     }
 
     /// Returns whether this replica lacks so many updates that it probably lacks the objects that a push needs.
-    fn is_far_behind(&self) -> bool {
+    pub fn is_far_behind(&self) -> bool {
         self.get_max_missing_count() > self.settings.max_missing_count
     }
 
@@ -137,10 +137,10 @@ impl<H: Host> Replica<H> {
         self.catch_up.peers.iter().map(|peer| peer.missing_registers.count_registers()).max().unwrap_or(0)
     }
 
-    /// Returns the peers that should serve requests instead of this replica, or none unless it is far behind.
+    /// Returns the peers that have updates which this replica lacks, and that can serve requests instead of it.
     /// It omits a peer that has missed most of the same updates, such as one at the same site.
     pub fn list_ahead_peers(&self) -> Vec<NodeId> {
-        let min_count = if self.is_far_behind() { self.get_max_missing_count() / 2 } else { usize::MAX };
+        let min_count = self.get_max_missing_count() / 2;
         let is_ahead =
             |seat: &usize| self.catch_up.peers[*seat].missing_registers.count_registers() > min_count;
         self.iterate_peer_seats().filter(is_ahead).map(|seat| self.group.seats[seat].node).collect()

@@ -61,6 +61,7 @@ impl<H: Host> Replica<H> {
                 self.pending.remove_transaction(transaction.id);
             }
         }
+        self.has_rejected_growth &= self.needs_purge();
         self.purge_tombstones();
     }
 
@@ -91,8 +92,12 @@ impl<H: Host> Replica<H> {
         let tombstone_count = self.committed.statistics.tombstone_count;
         let live_count = self.committed.registers.count_registers() - tombstone_count;
         let is_nearly_full = self.committed.statistics.size > self.settings.max_registers_size / 8 * 7;
-        tombstone_count
-            > self.settings.min_purge_count.max(if is_nearly_full { live_count / 16 } else { live_count })
+        let max_count = match is_nearly_full {
+            true if self.has_rejected_growth => 0,
+            true => live_count / 16,
+            false => live_count,
+        };
+        tombstone_count > self.settings.min_purge_count.max(max_count)
     }
 
     /// Returns whether `directory` is small and mostly tombstones, so that its purge is short.

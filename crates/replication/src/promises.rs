@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use refquorum_types::RefName;
+use refquorum_types::{NodeId, RefName};
 
 use crate::name_index::NameMap;
 use crate::{Ballot, Priority, Timestamp};
@@ -18,6 +18,8 @@ struct NamePromise {
     protected_until: Timestamp,
     /// The length of a reservation's protection, which starts only when another Prepare contests it.
     contested_protection: Option<Duration>,
+    /// The node that an exclusive promise protects.
+    coordinator: Option<NodeId>,
     updated_at: Timestamp,
 }
 
@@ -84,8 +86,14 @@ impl Promises {
         protected_until: Timestamp,
         now: Timestamp,
     ) {
-        let mut new =
-            NamePromise { ballot, priority, protected_until, contested_protection: None, updated_at: now };
+        let mut new = NamePromise {
+            ballot,
+            priority,
+            protected_until,
+            contested_protection: None,
+            coordinator: None,
+            updated_at: now,
+        };
         if priority == Priority::Reserved {
             let protection = protected_until.saturating_sub(now);
             (new.protected_until, new.contested_protection) =
@@ -101,6 +109,26 @@ impl Promises {
             }
             Some(promise) => *promise = new,
             None => self.by_name.insert_value(name.clone(), new),
+        }
+    }
+
+    /// Follows the exclusive promise of `name` to `coordinator`.
+    pub fn set_coordinator(&mut self, name: &RefName, coordinator: NodeId) {
+        self.by_name
+            .get_value_mut(name)
+            .into_iter()
+            .for_each(|promise| promise.coordinator = Some(coordinator));
+    }
+
+    /// Ends the protection of the exclusive promises that overlap `names`, if their coordinator `is_absent`.
+    /// It lasts for a time in proportion to the repository.
+    pub fn end_abandoned_protections(&mut self, names: &[RefName], is_absent: impl Fn(NodeId) -> bool) {
+        let overlapping = names.iter().flat_map(|name| self.by_name.iterate_overlapping(name));
+        let abandoned = overlapping.filter(|(_, promise)| promise.coordinator.is_some_and(&is_absent));
+        for name in abandoned.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
+            if let Some(promise) = self.by_name.get_value_mut(&name) {
+                promise.protected_until = Timestamp::ZERO;
+            }
         }
     }
 

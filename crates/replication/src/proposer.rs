@@ -27,7 +27,10 @@ impl<H: Host> Replica<H> {
         assert!(!request.commands.is_empty(), "an update has at least one command");
         let growth = match self.check_size_limit(&request) {
             Ok(growth) => growth,
-            Err(rejections) => return self.host.complete_update(token, UpdateOutcome::Rejected(rejections)),
+            Err(rejections) => {
+                self.run_step(|replica| replica.has_rejected_growth = true);
+                return self.host.complete_update(token, UpdateOutcome::Rejected(rejections));
+            }
         };
         self.run_step(|replica| {
             let names = compute_minimal_cover(request.commands.iter().map(|command| command.name.clone()));

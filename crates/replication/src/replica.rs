@@ -54,6 +54,8 @@ pub struct Replica<H: Host> {
     pub(crate) reads: Reads<H::ReadToken>,
     pub(crate) catch_up: CatchUp,
     pub(crate) maintenance_at: Option<Timestamp>,
+    /// Set if the size limit has rejected an update since the last maintenance that found no purge necessary.
+    pub(crate) has_rejected_growth: bool,
     /// At least the sequence of every register and vote.
     pub(crate) latest_sequence: Sequence,
 
@@ -95,6 +97,7 @@ impl<H: Host> Replica<H> {
             reads: Reads::default(),
             catch_up: CatchUp::new(stored.cursors, latest_sequence),
             maintenance_at: None,
+            has_rejected_growth: false,
             latest_sequence,
             local_messages: VecDeque::new(),
             woken_transactions: BTreeSet::new(),

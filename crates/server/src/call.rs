@@ -4,10 +4,11 @@ use std::borrow::Cow;
 use std::fmt::Display;
 use std::str::FromStr;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use http::HeaderValue;
 use http::request::Parts;
+use http::{HeaderName, HeaderValue};
 use percent_encoding::percent_decode_str;
 use refquorum_cluster::Repository;
 use refquorum_types::RepositoryName;
@@ -18,6 +19,9 @@ use crate::error::{Error, Result};
 use crate::node::Server;
 use crate::route::find_parameter;
 use crate::token::{Claims, redact_tokens};
+
+/// The milliseconds for which a proxied long poll has already waited.
+pub(crate) const WAITED_TIME_HEADER: HeaderName = HeaderName::from_static("refquorum-waited-milliseconds");
 
 #[derive(Clone, Copy)]
 pub(crate) enum Origin<'a> {
@@ -57,6 +61,7 @@ pub(crate) struct Call<'a> {
     pub hop_count: u8,
     /// False on a node that a peer has called, and once the commands of a push have arrived.
     pub checks_expiry: bool,
+    pub received_at: Instant,
     /// The decompressed body. It is empty for a push, which reads its body itself.
     pub body: Bytes,
 }
@@ -101,6 +106,13 @@ impl Call<'_> {
             Ok(()) => Ok(repository),
             Err(error) => confirm_answer(&repository, Err(error)).await,
         }
+    }
+
+    /// Returns the time since the first node received the request.
+    pub fn get_waited_time(&self) -> Duration {
+        let header = self.head.headers.get(WAITED_TIME_HEADER).filter(|_| self.hop_count > 0);
+        let milliseconds = header.and_then(|value| value.to_str().ok()?.parse().ok());
+        Duration::from_millis(milliseconds.unwrap_or(0)) + self.received_at.elapsed()
     }
 
     pub fn parse_parameter<T: FromStr<Err: Display>>(&self, name: &str) -> Result<Option<T>> {

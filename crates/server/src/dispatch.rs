@@ -105,8 +105,16 @@ async fn serve_route(
     if let Origin::Client(connection) = origin {
         connection.classify_request(is_hot);
     }
-    let mut call =
-        Call { server, head, claims: &claims, request_id, hop_count, checks_expiry, body: Bytes::new() };
+    let mut call = Call {
+        server,
+        head,
+        claims: &claims,
+        request_id,
+        hop_count,
+        checks_expiry,
+        received_at: Instant::now(),
+        body: Bytes::new(),
+    };
     if let (Route::Push(_), Some(name)) = (route, &name) {
         return Box::pin(push::serve_push(&call, name, body, origin)).await;
     }
@@ -145,6 +153,12 @@ async fn serve_call(call: &Call<'_>, route: Route<'_>, name: Option<RepositoryNa
         if route != AdminRoute::DescribeCluster
             && let Err(ClusterError::Elsewhere(relays)) =
                 call.server.cluster.context.check_system_connectivity(call.hop_count)
+        {
+            return Box::pin(forward_route(call, &relays, Route::Admin(route))).await;
+        }
+        if route.uses_catalog()
+            && let Err(ClusterError::Elsewhere(relays)) =
+                call.server.cluster.context.check_catalog_connectivity(call.hop_count)
         {
             return Box::pin(forward_route(call, &relays, Route::Admin(route))).await;
         }

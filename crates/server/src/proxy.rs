@@ -1,9 +1,10 @@
 //! Passes a request to a node that can answer it, and serves the requests that peers pass to this node.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use http::header::{ACCEPT_ENCODING, AUTHORIZATION, CONNECTION, DATE, TRANSFER_ENCODING};
-use http::{HeaderName, HeaderValue, Method, Request, Uri};
+use http::{HeaderName, HeaderValue, Method, Request, StatusCode, Uri};
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use refquorum_cluster::{
@@ -15,8 +16,8 @@ use refquorum_transport::{Body, BoxFuture, ShortRequest};
 use refquorum_types::NodeId;
 use tokio::sync::oneshot;
 
-use crate::api::refs::build_transaction_response;
-use crate::call::{Call, Origin};
+use crate::api::refs::{MAX_WAIT_SECONDS, build_transaction_response};
+use crate::call::{Call, Origin, WAITED_TIME_HEADER};
 use crate::connection::{ExecutorKind, get_executor_kind};
 use crate::dispatch::{REQUEST_ID_HEADER, handle_request};
 use crate::error::Result;
@@ -96,11 +97,44 @@ fn is_ref_read(call: &Call<'_>, route: Route<'_>) -> bool {
     }
 }
 
+/// A shutdown of this node ends the wait, as it does on a replica.
+async fn forward_long_poll(call: &Call<'_>, nodes: &[NodeId]) -> Result<Response> {
+    let _permit = LONG_POLL_LIMIT.take_permit()?;
+    if let Some(mut guard) = call.server.shutdown.create_guard() {
+        tokio::select! {
+            result = poll_replicas(call, nodes, Duration::ZERO) => return result,
+            () = guard.wait_for_shutdown() => {}
+        }
+    }
+    poll_replicas(call, nodes, Duration::from_secs(MAX_WAIT_SECONDS)).await
+}
+
+/// Continues the wait, less `skipped_time`, on the next node after a refusal by a replica that has lost its majority.
+async fn poll_replicas(call: &Call<'_>, mut nodes: &[NodeId], skipped_time: Duration) -> Result<Response> {
+    loop {
+        let mut attempt_count = 0;
+        let create_request = || {
+            attempt_count += 1;
+            let mut request = Request::new(create_full_body(call.body.clone()));
+            let milliseconds = (call.get_waited_time() + skipped_time).as_millis() as u64;
+            request.headers_mut().insert(WAITED_TIME_HEADER, milliseconds.into());
+            Ok(request)
+        };
+        let Forwarded::Response(response) = forward_call(call, nodes, false, create_request).await? else {
+            unreachable!("only a write commits")
+        };
+        nodes = &nodes[attempt_count..];
+        if response.status() != StatusCode::SERVICE_UNAVAILABLE || nodes.is_empty() {
+            return Ok(response);
+        }
+    }
+}
+
 /// Proxies any request other than a push.
 pub(crate) async fn forward_route(call: &Call<'_>, nodes: &[NodeId], route: Route<'_>) -> Result<Response> {
-    let is_long_poll =
-        matches!(route, Route::Repository(_, RepositoryRoute::ReadRef { .. })) && !is_ref_read(call, route);
-    let _permit = is_long_poll.then(|| LONG_POLL_LIMIT.take_permit()).transpose()?;
+    if matches!(route, Route::Repository(_, RepositoryRoute::ReadRef { .. })) && !is_ref_read(call, route) {
+        return forward_long_poll(call, nodes).await;
+    }
     let create_request = || {
         let mut request = Request::new(create_full_body(call.body.clone()));
         if is_ref_read(call, route) {

@@ -55,6 +55,22 @@ pub(crate) enum AdminRoute<'a> {
     DeleteDedication(&'a str),
 }
 
+impl AdminRoute<'_> {
+    /// Returns whether the route reads or writes the registers of repository names, and has the same effect on any node.
+    pub fn uses_catalog(self) -> bool {
+        matches!(
+            self,
+            Self::ListAllRepositories
+                | Self::ListRepositories { .. }
+                | Self::CreateRepository(_)
+                | Self::DeleteRepository(_)
+                | Self::UndeleteRepository(_)
+                | Self::UpdateRepository(_)
+                | Self::RenameRepository(_)
+        )
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RepositoryRoute<'a> {
     FetchDiscovery,

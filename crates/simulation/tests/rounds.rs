@@ -409,3 +409,27 @@ fn omits_a_large_transaction_from_the_barrier_replies_to_its_acceptors() {
     measure_operation(simulation, id, COMMITTED);
     assert_eq!(receiver.try_iter().filter(|weight| *weight > 2048).count(), SEAT_COUNT - 1);
 }
+
+#[test]
+fn names_the_peers_that_are_ahead_by_one_update() {
+    let simulation = &mut start_cluster(0, 0);
+    [2, 3].into_iter().for_each(|node| simulation.crash_node(node));
+    measure_push(simulation, 0, "refs/d");
+    [2, 3].into_iter().for_each(|node| simulation.start_node(node));
+    simulation.start_read(2, Selector::Prefix("refs/".into()), false);
+    simulation.advance_time(NEAR_ROUND_TRIP + NEAR_ROUND_TRIP / 2).unwrap();
+    assert_eq!(simulation.list_ahead_peers(2), [NodeId(0), NodeId(1)]);
+}
+
+#[test]
+fn ends_the_exclusive_protection_of_a_stopped_coordinator() {
+    let (mut scenario, timeout_per_register) = (Scenario::build_realistic(), Duration::from_secs(60));
+    scenario.settings = Settings { timeout_per_register, ..Settings::default() }.into();
+    let simulation = &mut Simulation::new(scenario, 0, false);
+    measure_push(simulation, 0, "refs/a/c");
+    simulation.start_rename(FAR_NODE, false);
+    simulation.advance_time(FAR_ROUND_TRIP * 3 / 4).unwrap();
+    simulation.crash_node(FAR_NODE);
+    let latency = measure_push(simulation, 1, "refs/d");
+    assert!(latency < Duration::from_secs(5), "latency={latency:?}");
+}

@@ -76,7 +76,7 @@ impl NodeContext {
         nodes
     }
 
-    pub(super) fn reaches_majority(&self, group: GroupId) -> bool {
+    pub(crate) fn reaches_majority(&self, group: GroupId) -> bool {
         self.list_coordinators(group).count() >= QUORUM_SIZE
     }
 

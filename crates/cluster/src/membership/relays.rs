@@ -1,11 +1,12 @@
 //! In a partial partition, a node without a majority proxies its requests to a relay: a peer that has one.
 //! Heartbeats tell which peer does. An outdated report costs only a refusal.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use refquorum_types::{GroupId, NodeId, QUORUM_SIZE, RepositoryId};
+use refquorum_types::{Group, GroupId, NodeId, QUORUM_SIZE, RepositoryId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, NodeContext, Result};
@@ -27,6 +28,10 @@ pub(crate) struct Connectivity {
 impl Connectivity {
     fn is_impaired(&self) -> bool {
         self.lacks_majority || self.has_stalled_disk
+    }
+
+    fn reaches_majority(&self, group: &Group) -> bool {
+        group.seats.iter().filter(|seat| self.reaches_node(seat.node)).count() >= QUORUM_SIZE
     }
 
     fn reaches_node(&self, node: NodeId) -> bool {
@@ -96,16 +101,41 @@ impl NodeContext {
         self.check_connectivity(RepositoryId::SYSTEM.group, hop_count)
     }
 
+    /// Like `check_connectivity`, for a catalog operation, which can involve the groups of two names and of several
+    /// repositories. A relay must reach a majority of every group that this node does, and of another.
+    pub fn check_catalog_connectivity(&self, hop_count: u8) -> Result<()> {
+        let reports = self.peer_connectivity.0.load();
+        if hop_count > 0 || reports.values().all(Connectivity::is_impaired) {
+            return Ok(());
+        }
+        let (map, own_report) = (self.require_map()?, self.build_connectivity());
+        let count_groups = |report: &Connectivity| {
+            map.groups.iter().try_fold(0, |count, group| match report.reaches_majority(group) {
+                true => Some(count + 1),
+                false => (!own_report.reaches_majority(group)).then_some(count),
+            })
+        };
+        let own_count = count_groups(&own_report);
+        let candidates =
+            reports.iter().filter(|(_, report)| !report.is_impaired()).filter_map(|(node, report)| {
+                let count = Some(count_groups(report)).filter(|count| *count > own_count)?;
+                Some((Reverse(count), self.transport.get_round_trip(*node)?, *node))
+            });
+        let mut relays: Vec<_> = candidates.collect();
+        relays.sort_unstable();
+        let relays: Vec<_> = relays.into_iter().map(|(.., node)| node).collect();
+        if relays.is_empty() { Ok(()) } else { Err(Error::Elsewhere(relays)) }
+    }
+
     /// Returns the responsive peers that reach a majority of `group`, nearest first, or none if this node does.
     fn list_relays(&self, group: GroupId) -> Vec<NodeId> {
         let reports = self.peer_connectivity.0.load();
         if reports.values().all(Connectivity::is_impaired) || self.reaches_majority(group) {
             return Vec::new();
         }
-        let seats = self.membership.view.load().get_group(group).map(|group| group.seats);
+        let group = self.membership.view.load().get_group(group).copied();
         let candidates = reports.iter().filter(|(_, report)| {
-            let reached_seats = seats.iter().flatten().filter(|seat| report.reaches_node(seat.node));
-            !report.is_impaired() && reached_seats.count() >= QUORUM_SIZE
+            !report.is_impaired() && group.is_some_and(|group| report.reaches_majority(&group))
         });
         let mut relays: Vec<_> =
             candidates.filter_map(|(node, _)| Some((self.transport.get_round_trip(*node)?, *node))).collect();

@@ -106,6 +106,7 @@ pub(super) struct ReplicaView {
     pub digest: u128,
     pub divergence: Option<Divergence>,
     pub ahead_peers: Vec<NodeId>,
+    pub is_far_behind: bool,
 }
 
 impl ReplicaView {
@@ -116,6 +117,7 @@ impl ReplicaView {
             digest: replica.get_digest(),
             divergence: replica.get_divergence().cloned(),
             ahead_peers: replica.list_ahead_peers(),
+            is_far_behind: replica.is_far_behind(),
         }
     }
 }
@@ -390,7 +392,12 @@ impl ReplicaHost {
         action: impl FnOnce(&mut Replica<NodeHost>) -> T,
     ) -> (T, Output) {
         let summarize_view = |replica: &Replica<_>| {
-            (replica.get_digest(), replica.list_ahead_peers(), replica.get_divergence().cloned())
+            (
+                replica.get_digest(),
+                replica.list_ahead_peers(),
+                replica.is_far_behind(),
+                replica.get_divergence().cloned(),
+            )
         };
         let previous_summary = summarize_view(&replica);
         let result = action(&mut replica);

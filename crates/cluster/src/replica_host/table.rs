@@ -80,6 +80,11 @@ impl ReplicaHandle {
         self.view.read().ahead_peers.clone()
     }
 
+    /// See [`Replica::is_far_behind`].
+    pub fn is_far_behind(&self) -> bool {
+        self.view.read().is_far_behind
+    }
+
     pub fn get_divergence(&self) -> Option<Divergence> {
         self.view.read().divergence.clone()
     }

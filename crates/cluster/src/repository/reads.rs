@@ -28,6 +28,7 @@ pub(crate) struct RootCheck {
     has_started: AtomicBool,
     has_passed: AtomicBool,
 }
+const CONNECTIVITY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The local replica of a repository, opened for one request. Cloning it is cheap.
 #[derive(Clone)]
@@ -102,7 +103,7 @@ impl Repository {
     pub fn check_current(&self) -> Result<()> {
         let is_leaving =
             self.hop_count == 0 && self.repositories.context.membership.is_leaving_seat(self.handle.id.group);
-        if is_leaving || (!self.waits_while_lagging() && !self.handle.list_ahead_peers().is_empty()) {
+        if is_leaving || (!self.waits_while_lagging() && self.handle.is_far_behind()) {
             let nodes = self.list_proxy_targets();
             if !nodes.is_empty() {
                 return Err(Error::Elsewhere(nodes));
@@ -111,7 +112,7 @@ impl Repository {
         Ok(())
     }
 
-    /// Returns the responsive replicas, nearest first, except that those known to be far ahead precede the others.
+    /// Returns the responsive replicas, nearest first, except that those known to be ahead precede the others.
     fn list_proxy_targets(&self) -> Vec<NodeId> {
         let ahead_peers = self.handle.list_ahead_peers();
         let mut nodes = self.repositories.context.list_responsive_replicas(self.handle.id.group);
@@ -236,6 +237,19 @@ impl Repository {
             .await
     }
 
+    /// Waits until this node misses changes that another node can see. For a proxied request, that is the sender, to
+    /// which the next read returns a refusal. Otherwise it is a relay, which [`Error::Elsewhere`] names.
+    async fn wait_for_isolation(&self) -> Result<()> {
+        let (context, group) = (&self.repositories.context, self.handle.id.group);
+        loop {
+            tokio::time::sleep(CONNECTIVITY_POLL_INTERVAL).await;
+            context.check_connectivity(group, self.hop_count)?;
+            if self.hop_count > 0 && !context.reaches_majority(group) {
+                return Ok(());
+            }
+        }
+    }
+
     /// Waits until the ref differs from `known_oid` or `timeout` has passed, and returns its current value.
     pub async fn wait_for_change(
         &self,
@@ -260,7 +274,11 @@ impl Repository {
             if Arc::ptr_eq(&signal, &self.watch_register(name).await)
                 && self.get_local_refs().get_ref(name.as_str()) == target
             {
-                tokio::time::timeout_at(deadline, change).await.ok();
+                tokio::select! {
+                    biased;
+                    _ = tokio::time::timeout_at(deadline, change) => {}
+                    result = self.wait_for_isolation() => result?,
+                }
             }
             // Local registers hold only committed values. One that is newer than the result of the read
             // was therefore current at some time during this call.

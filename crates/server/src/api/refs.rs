@@ -16,7 +16,7 @@ use crate::listing::{LineFormat, ListingWriter, encode_json_ref};
 use crate::read_batch::ReadBatch;
 use crate::response::{JSON_TYPE, Response, build_json_response, build_ok_response};
 
-const MAX_WAIT_SECONDS: u64 = 300;
+pub(crate) const MAX_WAIT_SECONDS: u64 = 300;
 const DEFAULT_HISTORY_LENGTH: usize = 50;
 const MAX_HISTORY_LENGTH: usize = 250;
 
@@ -75,9 +75,10 @@ async fn wait_for_ref(
     }
     let known_oid = call.parse_parameter::<String>("known_oid")?;
     let known_oid = parse_oid_field(repository.get_object_format(), "known_oid", known_oid.as_deref())?;
+    let timeout = Duration::from_secs(wait_seconds).saturating_sub(call.get_waited_time());
     if let Some(mut guard) = call.server.shutdown.create_guard() {
         tokio::select! {
-            target = repository.wait_for_change(name, known_oid, Duration::from_secs(wait_seconds)) => {
+            target = repository.wait_for_change(name, known_oid, timeout) => {
                 return Ok(target?);
             }
             () = guard.wait_for_shutdown() => {}

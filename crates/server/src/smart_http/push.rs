@@ -94,7 +94,7 @@ pub(crate) async fn serve_push(
 
     let sends_keepalives = section.request.capabilities.side_band;
     let (server, head, claims) = (call.server.clone(), call.head.clone(), call.claims.clone());
-    let (name, request_id) = (name.clone(), call.request_id);
+    let (name, request_id, received_at) = (name.clone(), call.request_id, call.received_at);
     let report = async move {
         let call = Call {
             server: &server,
@@ -103,6 +103,7 @@ pub(crate) async fn serve_push(
             request_id,
             hop_count: 0,
             checks_expiry: false,
+            received_at,
             body: Bytes::new(),
         };
         complete_push(&call, &name, &section, upload).await
