@@ -4,8 +4,9 @@ Found by an independent tester (a model).
 
 - **Symptom.** After a pause or an outage, a replica kept a purged value, and listed a change from A to C for the updates A to B to C.
 - **Cause.** An entry had the time at which its replica applied or merged the update, and a listing joined whichever entries remained.
-- **Fix.** The transaction carries its coordinator's cluster time, and purges compare that. A missed value gets no entry, unless a divergence resolution replaced it. An applied entry stores its new value; any other is listed only within `retention`.
+- **Fix.** Each Accept carries its coordinator's cluster time, and purges compare that. A missed value gets no entry, unless a divergence resolution replaced it. An applied entry stores its new value; any other is listed only within `retention`.
 - **Failed attempt.** With background measurements only, a push in the first 200 ms of a node had no time. It now measures first.
+- **Regression.** The time was first a field of the transaction. A reviewer (a model) showed that a purge then dropped an update that was built before it and committed after it. Acceptors now refuse an Accept from before their horizon, which costs such an update a further attempt; see `keeps_an_update_that_was_built_before_a_purge` in `crates/cluster`.
 - **Limit.** A misdated entry of format 3 cannot be recognized, because writes of a directory leave gaps in the versions too. It expires, or a retention of 0 purges it.
-- **Cost.** Added fields in transactions and entries (disk format 4).
+- **Cost.** Added fields in votes and entries (disk format 4).
 - **Test.** `history_purges::purge_covers_updates_that_replicas_apply_late`, `history_omits_a_change_across_expired_entries`; `joins_no_entries_across_a_gap`.

@@ -94,6 +94,16 @@ pub trait Host {
         Duration::ZERO
     }
 
+    /// Returns the time since the Unix epoch for a new Accept. It dates the values that the transaction replaces.
+    fn get_accept_time(&self) -> Option<Duration> {
+        None
+    }
+
+    /// Returns the time before which an Accept is refused, so that its coordinator sends a newer one.
+    fn get_min_accept_time(&self) -> Duration {
+        Duration::ZERO
+    }
+
     fn get_ballot_clock(&self) -> &BallotClock;
 
     /// Returns a sequence greater than any that this node has allocated for any repository.

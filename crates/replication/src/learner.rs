@@ -99,7 +99,11 @@ impl<H: Host> Replica<H> {
                 if let Some(accept) = accept {
                     self.answer_accept(
                         accept,
-                        Vote { ballot: accept.ballot, transaction: transaction.clone() },
+                        Vote {
+                            ballot: accept.ballot,
+                            transaction: transaction.clone(),
+                            unix_time: accept.unix_time,
+                        },
                     );
                 }
                 if is_committed {

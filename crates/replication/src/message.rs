@@ -13,6 +13,9 @@ use crate::{Ballot, Divergence, Priority, Register, Sequence, Transaction, Trans
 pub struct Vote {
     pub ballot: Ballot,
     pub transaction: Arc<Transaction>,
+    /// The result of [`Host::get_accept_time`](crate::Host::get_accept_time) for its latest Accept.
+    #[serde(with = "refquorum_types::added_field")]
+    pub unix_time: Option<Duration>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
+use std::time::Duration;
 
 use refquorum_types::{NodeId, RefName, SEAT_COUNT};
 
@@ -16,6 +17,7 @@ pub(crate) struct OpenAccept {
     pub ballot: Ballot,
     pub coordinator: NodeId,
     pub broadcast: bool,
+    pub unix_time: Option<Duration>,
 }
 
 #[derive(Debug)]
@@ -25,6 +27,8 @@ pub(crate) struct Pending {
     /// Its part of [`PendingTable::peer_growth`].
     peer_growth: usize,
     pub first_seen_at: Timestamp,
+    /// That of its latest Accept.
+    pub unix_time: Option<Duration>,
     /// This replica's vote, and the sequence at which it first voted for the transaction.
     vote: Option<(Ballot, Sequence)>,
     pub open_accept: Option<OpenAccept>,
@@ -40,7 +44,11 @@ pub(crate) struct Pending {
 
 impl Pending {
     pub fn get_vote(&self) -> Option<Vote> {
-        self.vote.map(|(ballot, _)| Vote { ballot, transaction: self.transaction.clone() })
+        self.vote.map(|(ballot, _)| Vote {
+            ballot,
+            transaction: self.transaction.clone(),
+            unix_time: self.unix_time,
+        })
     }
 
     pub fn get_vote_sequence(&self) -> Option<Sequence> {
@@ -83,6 +91,7 @@ impl PendingTable {
                 weight,
                 peer_growth,
                 first_seen_at: now,
+                unix_time: None,
                 vote: None,
                 open_accept: None,
                 reported_sequences: [None; SEAT_COUNT],
@@ -108,6 +117,7 @@ impl PendingTable {
         let pending = self.get_or_insert(&vote.transaction, now);
         let sequence = pending.get_vote_sequence().unwrap_or(sequence);
         pending.vote = Some((vote.ballot, sequence));
+        pending.unix_time = pending.unix_time.max(vote.unix_time);
         self.ids_by_vote_sequence.insert(sequence, vote.transaction.id);
     }
 

@@ -16,7 +16,7 @@ pub struct ReplacedValue {
     pub cause: ReplacementCause,
 }
 
-/// How a replica knows of a replacement. Each `unix_time` is that of the [`Transaction`](crate::Transaction).
+/// How a replica knows of a replacement. Each `unix_time` is that of a [`Vote`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReplacementCause {
     Applied {
@@ -38,12 +38,12 @@ impl<H: Host> Replica<H> {
     /// Returns the current values of what the local votes that overlap `names` write.
     pub fn list_voted_values(&self, names: &[RefName]) -> Vec<ReplacedValue> {
         let (registers, mut values) = (&self.committed.registers, Vec::new());
-        for Vote { transaction, .. } in self.pending.collect_overlapping_votes(names) {
+        for Vote { transaction, unix_time, .. } in self.pending.collect_overlapping_votes(names) {
             values.extend(transaction.iterate_names().map(|name| ReplacedValue {
                 name: name.clone(),
                 version: registers.get_version(name.as_str()),
                 oid: registers.get_register(name.as_str()).and_then(|register| register.get_oid()),
-                cause: ReplacementCause::Voted { unix_time: transaction.unix_time },
+                cause: ReplacementCause::Voted { unix_time },
             }));
         }
         values
@@ -58,15 +58,19 @@ impl<H: Host> Replica<H> {
         applied_id: Option<TransactionId>,
         voted_values: Option<Vec<ReplacedValue>>,
     ) {
-        let unix_time = applied_id.and_then(|id| self.pending.by_id[&id].transaction.unix_time);
+        // A replica can learn of a commit without an Accept, which has its time.
+        let accepted = applied_id.map(|id| &self.pending.by_id[&id]);
+        let accepted =
+            accepted.filter(|pending| pending.unix_time.is_some() || pending.get_vote_sequence().is_some());
+        let accept_time = accepted.map(|pending| pending.unix_time);
         for index in start_index..self.records.len() {
             let Record::Register { name, old, new } = &self.records[index] else { continue };
             let [oid, new_oid] = [old, new].map(|stored| stored.as_ref()?.register.get_oid());
             if oid != new_oid && (oid.is_some() || applied_id.is_some()) {
                 let new_version = self.committed.registers.get_version(name.as_str());
                 let version = old.as_ref().map_or(new_version - 1, |old| old.register.version);
-                let cause = match applied_id {
-                    Some(_) => ReplacementCause::Applied { unix_time, new_oid },
+                let cause = match accept_time {
+                    Some(unix_time) => ReplacementCause::Applied { unix_time, new_oid },
                     None if new_version >> ERA_SHIFT > version >> ERA_SHIFT => ReplacementCause::Resolved,
                     None => ReplacementCause::Missed,
                 };

@@ -1,7 +1,6 @@
 //! Transactions, and their relation to a snapshot of registers.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use refquorum_types::{ObjectId, RefName};
 use serde::{Deserialize, Serialize};
@@ -37,9 +36,6 @@ pub struct Transaction {
     pub read_set: Vec<(RefName, u64)>,
     /// Drops the live descendants of the written names as well.
     pub removes_descendants: bool,
-    /// When the coordinator built the transaction, since the Unix epoch. It only dates the replaced values.
-    #[serde(with = "refquorum_types::added_field")]
-    pub unix_time: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,7 +69,7 @@ impl Transaction {
         read_set.sort_unstable();
         read_set.dedup();
         let version = read_set.iter().map(|(_, version)| *version).max().unwrap_or(0) + 1;
-        Self { id, version, writes, read_set, removes_descendants, unix_time: None }
+        Self { id, version, writes, read_set, removes_descendants }
     }
 
     pub fn iterate_names(&self) -> impl Iterator<Item = &RefName> {

@@ -102,7 +102,7 @@ impl NodeContext {
             (Some(node) == leaving_node, if is_local { Duration::ZERO } else { round_trip }, hash)
         });
         let mut nodes: Vec<_> = voters.into_iter().map(|(_, node)| node).collect();
-        self.peer_connectivity.sort_nodes(&mut nodes);
+        self.peer_connectivity.sort_nodes(&mut nodes, view.get_group(group));
         nodes
     }
 

@@ -39,15 +39,20 @@ impl Connectivity {
     }
 }
 
-/// The reports that affect routing: those of impaired peers, and of peers that reach a node which this one does not.
+/// The reports that affect routing: those of impaired peers, of peers that reach a node which this one does not, and
+/// of peers that may lack the majority of a group although this node has it.
 #[derive(Default)]
 pub(crate) struct PeerConnectivity(ArcSwap<BTreeMap<NodeId, Connectivity>>);
 
 impl PeerConnectivity {
-    /// Moves the peers that lack a majority or have a stalled disk to the end of `nodes`.
-    pub fn sort_nodes(&self, nodes: &mut [NodeId]) {
+    /// Moves the peers that lack a majority, of most groups or of `group`, or have a stalled disk to the end of `nodes`.
+    pub fn sort_nodes(&self, nodes: &mut [NodeId], group: Option<&Group>) {
         let reports = self.0.load();
-        nodes.sort_by_key(|node| reports.get(node).is_some_and(Connectivity::is_impaired));
+        nodes.sort_by_key(|node| {
+            reports.get(node).is_some_and(|report| {
+                report.is_impaired() || group.is_some_and(|group| !report.reaches_majority(group))
+            })
+        });
     }
 
     pub async fn wait_for_stalled_disk(&self, node: NodeId) {
@@ -72,7 +77,9 @@ impl NodeContext {
 
     pub(crate) fn record_connectivity(&self, peer: NodeId, report: Connectivity) {
         let is_relevant = report.is_impaired()
-            || self.list_unresponsive_peers().into_iter().any(|node| report.reaches_node(node));
+            || self.list_unresponsive_peers().into_iter().any(|node| report.reaches_node(node))
+            || (report.unresponsive_nodes.len() >= QUORUM_SIZE
+                && report.unresponsive_nodes.iter().any(|node| self.is_node_responsive(*node)));
         let (report, reports) = (is_relevant.then_some(report), &self.peer_connectivity.0);
         if reports.load().get(&peer) != report.as_ref() {
             reports.rcu(|reports| {

@@ -2,12 +2,12 @@
 //! orders the records, and collects all other effects so that they run after the lock is released.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use foldhash::HashMap;
 use refquorum_replication::{
-    BallotClock, FetchRequest, Host, Message, ReadError, Record, Registers, Sequence, Timestamp,
+    BallotClock, FetchRequest, Host, Message, ReadError, Record, Registers, Sequence, StoredState, Timestamp,
     UpdateOutcome,
 };
 use refquorum_storage::ObjectStore;
@@ -22,7 +22,7 @@ use crate::context::{BALLOT_CEILING_KEY, NodeContext};
 use crate::encoding::encode_value;
 use crate::object_transfer::TransferTarget;
 use crate::repository::erasure::update_insertion_gate;
-use crate::repository::history::record_history;
+use crate::repository::history::{HORIZON_NAME, Horizon, record_history};
 
 pub(super) type ReadSender = oneshot::Sender<Result<Registers, ReadError>>;
 
@@ -43,6 +43,8 @@ pub(crate) struct NodeHost {
     /// The result of `get_group`, with the membership revision for which it holds.
     cached_group: Option<(u64, Option<Group>)>,
     transfer: Arc<TransferTarget>,
+    /// The newest one that the replica has applied or voted for.
+    history_horizon: Horizon,
     watchers: HashMap<RefName, Arc<Notify>>,
     pub(super) recent_pins: RecentPins,
     pub(super) effects: Vec<Effect>,
@@ -58,7 +60,10 @@ impl NodeHost {
         objects: Arc<ObjectStore>,
         send_queues: Arc<SendQueues>,
         transfer: Arc<TransferTarget>,
+        state: &StoredState,
     ) -> Self {
+        let stored = state.registers.iter().find(|(name, _)| name.as_str() == HORIZON_NAME);
+        let horizon = Horizon::from_value(stored.and_then(|(_, stored)| stored.register.value.as_ref()));
         Self {
             context,
             repository,
@@ -66,6 +71,7 @@ impl NodeHost {
             send_queues,
             cached_group: None,
             transfer,
+            history_horizon: state.votes.iter().map(Horizon::from_vote).fold(horizon, Horizon::merge_horizon),
             watchers: HashMap::default(),
             recent_pins: RecentPins::default(),
             effects: Vec::new(),
@@ -132,6 +138,17 @@ impl Host for NodeHost {
         self.context.transport.get_write_delay()
     }
 
+    /// The time follows the horizon even if the clocks go back.
+    fn get_accept_time(&self) -> Option<Duration> {
+        let time = self.context.estimate_cluster_time().duration_since(SystemTime::UNIX_EPOCH);
+        Some(time.unwrap_or_default().max(self.get_min_accept_time()))
+    }
+
+    /// A majority has voted for the horizon, so no update that commits after a purge is dated before it.
+    fn get_min_accept_time(&self) -> Duration {
+        self.history_horizon.get_unix_time()
+    }
+
     fn get_ballot_clock(&self) -> &BallotClock {
         &self.context.ballot_clock
     }
@@ -153,6 +170,12 @@ impl Host for NodeHost {
         for record in &records {
             if let Record::Register { name, new: Some(new), .. } = record {
                 update_insertion_gate(&self.transfer.gate, name, &new.register);
+                if name.as_str() == HORIZON_NAME {
+                    let horizon = Horizon::from_value(new.register.value.as_ref());
+                    self.history_horizon = self.history_horizon.merge_horizon(horizon);
+                }
+            } else if let Record::Vote { vote: Some(vote), .. } = record {
+                self.history_horizon = self.history_horizon.merge_horizon(Horizon::from_vote(vote));
             } else if let Record::Divergence(Some(divergence)) = record {
                 tracing::error!(repository = ?self.repository, ?divergence, "{}", ReadError::Diverged);
                 index_divergence(&self.context.storage, &self.repository);

@@ -178,6 +178,7 @@ impl ReplicaHost {
             handle.objects.clone(),
             handle.send_queues.clone(),
             handle.transfer.clone(),
+            &state,
         );
         handle.replica.get_or_init(|| {
             for (name, stored) in &state.registers {

@@ -25,7 +25,7 @@ pub(crate) struct HistoryEntry {
     /// Only in an entry of version 0.1.0: the value at `version + 1`. After a catch-up, the `oid` of such an
     /// entry is that of an unknown earlier version.
     pub next_oid: Option<Option<ObjectId>>,
-    /// The time of the transaction, which is equal on all replicas. Disk formats 2 and 3 lack it.
+    /// The time of the transaction's Accept, which is equal on all replicas. Disk formats 2 and 3 lack it.
     pub transaction_time: Option<SystemTime>,
     /// The value that replaced `oid`, if the replica has applied the transaction.
     pub new_oid: Option<Option<ObjectId>>,

@@ -5,13 +5,15 @@ pub(crate) mod entries;
 mod listing;
 mod objects;
 mod purge;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{Stream, StreamExt};
-use refquorum_replication::{Record, Registers, ReplacedValue, ReplacementCause};
+use refquorum_replication::{Record, ReplacedValue, ReplacementCause};
 use refquorum_storage::StateBatch;
 use refquorum_types::{GroupId, NodeId, RefName};
 
@@ -30,12 +32,6 @@ const RESPONSIVENESS_INTERVAL: Duration = Duration::from_millis(100);
 /// Internal registers have no history.
 pub(crate) fn has_history(name: &RefName) -> bool {
     name.as_str().strip_prefix("refs/").is_some_and(|rest| !rest.starts_with('.'))
-}
-
-/// Returns the `unix_time` of a transaction on `registers`. Without one, each replica dates its own entries.
-pub(crate) fn get_transaction_time(context: &NodeContext, registers: &Registers) -> Option<Duration> {
-    let time = Horizon::from_registers(registers).clamp_time(context.get_cluster_time()?);
-    time.duration_since(SystemTime::UNIX_EPOCH).ok()
 }
 
 /// Adds the entries for the `records` of one step to their `batch`.

@@ -5,7 +5,7 @@ use std::io;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use refquorum_replication::{Command, Registers, Selector, UpdateOutcome, UpdateRequest, Value};
+use refquorum_replication::{Command, Registers, Selector, UpdateOutcome, UpdateRequest, Value, Vote};
 use refquorum_storage::Storage;
 use refquorum_types::{RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
@@ -75,7 +75,7 @@ impl Horizon {
     fn advance_times(self, now: SystemTime, retention: Duration) -> Self {
         let time = now.checked_sub(retention).map_or(0, convert_to_nanoseconds);
         let (local_time, cluster_time) = match retention.is_zero() {
-            // This includes the entries that a wrong clock or `clamp_time` has dated after `now`.
+            // This includes the entries that a wrong clock or an earlier horizon has dated after `now`.
             true => (u64::MAX, time.max(self.cluster_time.saturating_add(1))),
             false => (time, time),
         };
@@ -89,9 +89,16 @@ impl Horizon {
         }
     }
 
-    /// Returns the time of a transaction that starts at `now`. It follows the horizon even if the clocks go back.
-    pub fn clamp_time(self, now: SystemTime) -> SystemTime {
-        now.max(SystemTime::UNIX_EPOCH + Duration::from_nanos(self.cluster_time))
+    /// Returns the earliest time, since the Unix epoch, of an update whose entry is not purged.
+    pub fn get_unix_time(self) -> Duration {
+        Duration::from_nanos(self.cluster_time)
+    }
+
+    /// Returns the horizon that a vote may commit.
+    pub fn from_vote(vote: &Vote) -> Self {
+        // The register is the only write of its transactions.
+        let write = vote.transaction.writes.first().filter(|write| write.name.as_str() == HORIZON_NAME);
+        Self::from_value(write.and_then(|write| write.value.as_ref()))
     }
 }
 
@@ -164,7 +171,7 @@ mod tests {
     fn keeps_a_new_entry_while_the_clocks_are_behind() {
         let horizon = Horizon::default().advance_times(build_time(2), Duration::ZERO);
         assert!(horizon.is_purged(&build_entry(build_time(1))));
-        let entry = build_entry(horizon.clamp_time(build_time(1)));
+        let entry = build_entry(SystemTime::UNIX_EPOCH + horizon.get_unix_time());
         assert!(!horizon.is_purged(&entry));
         assert!(horizon.advance_times(build_time(1), Duration::ZERO).is_purged(&entry));
     }
@@ -174,7 +181,7 @@ mod tests {
         let data = Bytes::copy_from_slice(&convert_to_nanoseconds(build_time(900)).to_be_bytes());
         let horizon = Horizon::from_data(Some(&data));
         let old_entry = HistoryEntry { transaction_time: None, ..build_entry(build_time(900)) };
-        let new_entry = build_entry(horizon.clamp_time(build_time(1)));
+        let new_entry = build_entry(build_time(1).max(SystemTime::UNIX_EPOCH + horizon.get_unix_time()));
         assert!(!horizon.is_purged(&old_entry) && !horizon.is_purged(&new_entry));
         assert!(horizon.advance_times(build_time(3), Duration::from_secs(1)).is_purged(&new_entry));
         assert!(horizon.advance_times(build_time(3), Duration::ZERO).is_purged(&old_entry));

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use foldhash::HashSet;
 use refquorum_git::{ObjectKind, PackData};
 use refquorum_replication::{
-    Command, Guard, Priority, ReadError, Registers, Rejection, Selector, Transaction, TransactionId,
-    UpdateOutcome, UpdateRequest, Value, estimate_size,
+    Command, Guard, Priority, ReadError, Registers, Rejection, Selector, TransactionId, UpdateOutcome,
+    UpdateRequest, Value, estimate_size,
 };
 use refquorum_storage::Pin;
 use refquorum_types::{MAX_REF_NAME_DEPTH, ObjectId, RefName, RefTarget, iterate_ancestors};
@@ -28,7 +28,7 @@ use crate::object_transfer::pushed_pack::PushedPack;
 use crate::replica_host::{Event, ReadOptions};
 use crate::repository::catalog::ROOT_NAME;
 use crate::repository::claims::Claim;
-use crate::repository::history::{SearchScope, get_transaction_time};
+use crate::repository::history::SearchScope;
 use crate::{Error, MutableSettings, Repository, Result};
 
 /// Bounds the names of one request that are directories of another of its names. Every replica visits all
@@ -431,10 +431,7 @@ impl<'a> Push<'a> {
             let proposer = context.ballot_clock.get_proposer();
             let id = TransactionId { proposer, counter: context.allocate_sequence().counter };
             request.commands.extend(permit.build_release_command());
-            let unix_time = get_transaction_time(context, &registers);
-            let build_transaction = move || {
-                (Arc::new(Transaction { unix_time, ..request.build_transaction(id, &registers) }), request)
-            };
+            let build_transaction = move || (Arc::new(request.build_transaction(id, &registers)), request);
             let (transaction, mut request) = self.run_sized_task(build_transaction).await;
             request.fixed_transaction = Some(transaction.clone());
             let claim = Claim { repository: handle.id.clone(), transaction };

@@ -1,0 +1,60 @@
+//! Orders a purge with a transaction whose Accept is delayed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use refquorum_git::{ObjectKind, PackData, PackWriter, hash_object};
+use refquorum_replication::{Ballot, Command, Host, Message, TransactionId, UpdateRequest, Vote};
+use refquorum_types::{ObjectFormat, RefName, RepositoryName};
+
+use crate::replica_host::Event;
+use crate::test_node::TestNode;
+use crate::{RefUpdate, RepositorySettings};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn keeps_an_update_that_was_built_before_a_purge() {
+    let (nodes, repository_name) =
+        (TestNode::start_cluster().await, RepositoryName::parse_str("a/b").unwrap());
+    let (name, object_format) = (RefName::from_trusted("refs/tags/a"), ObjectFormat::Sha1);
+    let settings =
+        RepositorySettings { default_branch: RefName::from_trusted("refs/heads/main"), object_format };
+    nodes[0].cluster.repositories.create_repository(&repository_name, settings).await.unwrap();
+    let mut replicas = Vec::new();
+    for node in &nodes {
+        replicas.push(node.cluster.repositories.open_repository(&repository_name, 0).await.unwrap());
+    }
+    let (repository, mut writer) = (&replicas[0], PackWriter::new(object_format));
+    writer.add_object(ObjectKind::Blob, b"");
+    let oid = hash_object(object_format, ObjectKind::Blob, b"").ok();
+    let creation = RefUpdate { name: name.clone(), old_oid: None, new_oid: oid };
+    let pack = PackData::Memory(writer.finish_pack().unwrap().into());
+    assert_eq!(repository.update_refs(&[creation], true, Some(pack)).await.unwrap(), [Ok(())]);
+
+    let (context, registers) = (&repository.repositories.context, repository.handle.get_registers());
+    let expected = registers.get_value(name.as_str()).cloned();
+    let commands = vec![Command { name: name.clone(), expected, new: None }];
+    let id = TransactionId { proposer: 1, counter: 1 };
+    let deletion = UpdateRequest { commands, ..UpdateRequest::default() }.build_transaction(id, &registers);
+    let unix_time = repository.handle.lock_replica().get_host_mut().get_accept_time();
+    repository.collect_garbage(Some(Duration::ZERO)).await.unwrap();
+    for replica in &replicas {
+        replica.read_all_refs().await.unwrap();
+    }
+
+    // The delayed Accept arrives, and its coordinator then makes another attempt.
+    let epoch = context.membership.get_voting_group(repository.get_id().group).unwrap().epoch;
+    let ballot = Ballot { epoch, round: context.ballot_clock.get_round() + 1, proposer: id.proposer };
+    let vote = Vote { ballot, transaction: Arc::new(deletion), unix_time };
+    for replica in &replicas {
+        let message = Message::Accept { vote: vote.clone(), broadcast: true };
+        let event = Event::Message { sender: context.node_id, epoch, message, objects: None };
+        replica.repositories.replicas.submit_events(&replica.handle, [event]);
+    }
+    let deletion = RefUpdate { name: name.clone(), old_oid: oid, new_oid: None };
+    repository.update_refs(&[deletion], true, None).await.unwrap();
+    for replica in &replicas {
+        let changes = replica.list_history(&name, None, 10).await.unwrap().changes;
+        let actual: Vec<_> = changes.iter().map(|change| (change.old_oid, change.new_oid)).collect();
+        assert_eq!(actual, [(oid, None)]);
+    }
+}
