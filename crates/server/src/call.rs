@@ -93,13 +93,22 @@ impl Call<'_> {
         self.check_token().map(|()| repository)
     }
 
+    /// Like [`Self::open_repository`], but a replica that is behind does not pass the request to another one.
+    pub async fn open_called_replica(&self, name: &RepositoryName) -> Result<Repository> {
+        let repository = self.open_cached_repository(name).await?;
+        repository.confirm_local_root().await?;
+        self.check_token().map(|()| repository)
+    }
+
     /// Opens the local replica that this node last knew under `name`, if the token is for it. Reads and updates
     /// confirm the name themselves. Pass the result of the request to [`confirm_answer`].
     pub async fn open_cached_repository(&self, name: &RepositoryName) -> Result<Repository> {
         let mut repository = self.server.cluster.repositories.open_repository(name, self.hop_count).await?;
         if self.head.method == http::Method::POST {
             repository.set_token_check(self.build_token_check());
-            repository.set_write_prefixes(self.claims.get_write_scope().iterate_prefixes());
+            if !self.claims.is_admin() {
+                repository.set_write_prefixes(self.claims.get_write_scope().iterate_prefixes());
+            }
         }
         repository.set_proxied_write(self.head.extensions.get().copied());
         match self.claims.check_key(&repository.get_token_key()) {

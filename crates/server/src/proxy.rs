@@ -16,6 +16,7 @@ use refquorum_transport::{Body, BoxFuture, ShortRequest};
 use refquorum_types::NodeId;
 use tokio::sync::oneshot;
 
+use crate::api::commits::describe_settled_commit;
 use crate::api::refs::{MAX_WAIT_SECONDS, build_transaction_response};
 use crate::call::{Call, Origin, WAITED_TIME_HEADER};
 use crate::connection::{ExecutorKind, get_executor_kind};
@@ -149,10 +150,10 @@ pub(crate) async fn forward_route(call: &Call<'_>, nodes: &[NodeId], route: Rout
         (Forwarded::Committed(names), Route::Repository(_, RepositoryRoute::UpdateRefs)) => {
             Ok(build_transaction_response(names.len()))
         }
-        (Forwarded::Committed(_), _) => {
-            Err(ClusterError::OutcomeUnknown("the replica stopped before it returned the new commit".into())
-                .into())
-        }
+        (Forwarded::Committed(writes), _) => match writes[..] {
+            [(_, Some(oid))] => Box::pin(describe_settled_commit(call, nodes, oid)).await,
+            _ => Err(ClusterError::OutcomeUnknown("the replica stopped before it answered".into()).into()),
+        },
     }
 }
 

@@ -189,7 +189,6 @@ impl Service for MembershipDriver {
         router.add_rpc::<excluded_data::CompareRefs>(self);
         router.add_rpc::<founding::PromiseFounding>(self);
         router.add_rpc::<history_copy::ExportHistory>(self);
-        router.add_rpc::<revocation::ReadUnixTime>(self);
         router.add_rpc::<recovery::ListOccupancies>(self);
         router.add_rpc::<registration::RegisterNode>(self);
         router.add_rpc::<restart::AcceptRestart>(self);

@@ -35,6 +35,7 @@ pub(crate) struct ConnectionState {
     last_write_milliseconds: AtomicU64,
     has_received_request: AtomicBool,
     is_handling_request: AtomicBool,
+    is_long_poll: AtomicBool,
     consecutive_read_count: AtomicU32,
     /// The further hot requests after which the connection is hot.
     remaining_hot_count: AtomicU32,
@@ -52,6 +53,7 @@ impl ConnectionState {
             last_write_milliseconds: AtomicU64::new(0),
             has_received_request: AtomicBool::new(false),
             is_handling_request: AtomicBool::new(false),
+            is_long_poll: AtomicBool::new(false),
             consecutive_read_count: AtomicU32::new(0),
             remaining_hot_count: AtomicU32::new(1),
             is_closing: AtomicBool::new(false),
@@ -67,8 +69,14 @@ impl ConnectionState {
         self.consecutive_read_count.store(read_count, Relaxed);
     }
 
+    /// Makes the end of the client's output abort the current request, whose body must have been read.
+    pub fn begin_long_poll(&self) {
+        self.is_long_poll.store(true, Relaxed);
+    }
+
     /// Call it when the response headers are ready.
     pub fn finish_request(&self) {
+        self.is_long_poll.store(false, Relaxed);
         self.is_handling_request.store(false, Relaxed);
     }
 

@@ -23,7 +23,20 @@ pub(super) struct Resolution {
     pub root: ObservedRoot,
 }
 
+/// What a listing learns from one name.
+pub(crate) struct NameObservation {
+    pub entry_version: u64,
+    /// The live repository to which the entry leads, with the name that it has now.
+    pub repository: Option<(RepositoryName, RepositoryId)>,
+}
+
 impl Resolution {
+    /// Returns the name of the repository if it is live and the entry or the root has that name.
+    fn find_current_name(&self) -> Option<&RepositoryName> {
+        let record = self.root.value.get_record().filter(|record| record.state == RepositoryState::Live);
+        self.is_valid().then_some(&self.entry.name).or(record.map(|record| &record.entry.name))
+    }
+
     pub fn is_valid(&self) -> bool {
         self.root.value.validates_entry(&self.entry)
     }
@@ -70,11 +83,25 @@ impl Repositories {
     }
 
     pub(super) async fn resolve_name(&self, name: &RepositoryName) -> Result<Option<Resolution>> {
+        Ok(self.resolve_versioned_name(name).await?.0)
+    }
+
+    /// Also returns the version of the entry's register.
+    async fn resolve_versioned_name(&self, name: &RepositoryName) -> Result<(Option<Resolution>, u64)> {
         let request = ReadRegister { repository: self.get_catalog_id(name)?, name: ENTRY_NAME.clone() };
-        let Some(entry_bytes) = self.replicas.read_register(request).await? else { return Ok(None) };
+        let (entry_bytes, version) = self.replicas.read_versioned_register(request).await?;
+        let Some(entry_bytes) = entry_bytes else { return Ok((None, version)) };
         let entry: CatalogEntry = decode_for_update(&entry_bytes)?;
         let root = self.read_root(&entry.repository).await?;
-        Ok(Some(Resolution { entry, entry_bytes, root }))
+        Ok((Some(Resolution { entry, entry_bytes, root }), version))
+    }
+
+    pub(crate) async fn observe_name(&self, name: &RepositoryName) -> Result<NameObservation> {
+        let (resolution, entry_version) = self.resolve_versioned_name(name).await?;
+        let repository = resolution.and_then(|resolution| {
+            Some((resolution.find_current_name()?.clone(), resolution.entry.repository))
+        });
+        Ok(NameObservation { entry_version, repository })
     }
 
     pub(super) async fn resolve_valid_name(&self, name: &RepositoryName) -> Result<Resolution> {
