@@ -48,11 +48,11 @@ impl PeerConnectivity {
     /// Moves the peers that lack a majority, of most groups or of `group`, or have a stalled disk to the end of `nodes`.
     pub fn sort_nodes(&self, nodes: &mut [NodeId], group: Option<&Group>) {
         let reports = self.0.load();
-        nodes.sort_by_key(|node| {
-            reports.get(node).is_some_and(|report| {
-                report.is_impaired() || group.is_some_and(|group| !report.reaches_majority(group))
-            })
-        });
+        let rank_report = |report: &Connectivity| {
+            let lacks_group = group.is_some_and(|group| !report.reaches_majority(group));
+            (report.has_stalled_disk || lacks_group, report.lacks_majority)
+        };
+        nodes.sort_by_key(|node| reports.get(node).map(rank_report).unwrap_or_default());
     }
 
     pub async fn wait_for_stalled_disk(&self, node: NodeId) {
