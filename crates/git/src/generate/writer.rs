@@ -246,8 +246,18 @@ impl EntryWriter<'_, '_> {
         {
             return self.write_entry(index, &entry, Some(base));
         }
-        let entry =
-            if header.delta.is_some() { load_whole_entry(&self.reader, &object.oid)? } else { stored };
+        let entry = match header.delta {
+            None => stored,
+            // A large delta may have been stored whole since its header was cached, so that it can be streamed.
+            Some(_)
+                if header.size > self.reader.get_max_deltified_size()
+                    && let header @ EntryHeader { delta: None, .. } =
+                        self.reader.get_entry(&object.oid)?.header =>
+            {
+                Arc::new(LoadedEntry { header, stream: None })
+            }
+            Some(_) => load_whole_entry(&self.reader, &object.oid)?,
+        };
         self.write_entry(index, &entry, None)
     }
 

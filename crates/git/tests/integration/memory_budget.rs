@@ -84,3 +84,22 @@ fn keeps_the_waiting_delta_bases_in_one_file() {
         assert!((1..=4).contains(&max_file_count), "size={size}, max_file_count={max_file_count}");
     }
 }
+
+#[test]
+fn streams_a_blob_whose_oversized_delta_was_stored_whole_after_a_failed_pack() {
+    let (repository, base, content) = (Repository::new(SHA1), vec![0; 3 << 20], vec![0; (3 << 20) + 1]);
+    let mut writer = PackWriter::new(SHA1);
+    let base_oid = repository.source.insert_object(ObjectKind::Blob, &base).unwrap();
+    writer.add_ref_delta(&base_oid, &delta::create_delta(&base, &content));
+    let oid = repository.store_pack(writer.finish_pack().unwrap()).unwrap().entries[0].oid;
+    let generate_pack = || {
+        let reservation = MemoryBudget::new(BUDGET_SIZE).create_reservation(ShortagePolicy::Fail);
+        let (reader, mut pack) = (repository.get_reader().with_reservation(&reservation), Vec::new());
+        // With a have, the pack comes from the cached entries and not from a scan.
+        write_pack(&reader, &[oid], &[base_oid], &PackOptions::default(), &mut pack).map(|()| pack)
+    };
+    assert!(matches!(generate_pack(), Err(Error::LimitExceeded { name: "memory_budget", .. })));
+    repository.source.remove_object(&oid);
+    repository.source.insert_object(ObjectKind::Blob, &content).unwrap();
+    assert_eq!(repository.validate_pack(generate_pack().unwrap()).unwrap().manifest.entries[0].oid, oid);
+}
