@@ -13,7 +13,7 @@ mod token;
 mod error {
     use std::fmt::Display;
 
-    pub type Result<T> = std::result::Result<T, Error>;
+    pub type Result<T, E = Error> = std::result::Result<T, E>;
     pub struct Error;
 
     impl Error {

@@ -6,8 +6,18 @@ pub use refquorum_types::encoding::{decode_prefix, decode_value, encode_into, en
 use refquorum_types::{LogPosition, ObjectId, RepositoryId};
 use serde::{Deserialize, Serialize};
 
-use crate::objects::Damage;
 use crate::packs::Manifest;
+
+/// The order of the variants is the stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Damage {
+    /// An entry that reads of this object use.
+    Object(ObjectId),
+    /// The pack in this data file.
+    Pack(u64),
+    /// The pack index or the locator in this data file.
+    PackIndex(u64),
+}
 
 /// The lengths of the header and of the data, as two little-endian `u32` values.
 const PREFIX_BYTES: usize = 8;

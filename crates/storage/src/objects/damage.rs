@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use parking_lot::RwLock;
 use refquorum_git::{EntrySource, StoredEntry};
 use refquorum_types::{ObjectId, RepositoryId};
-use serde::{Deserialize, Serialize};
 
 use super::{ObjectStore, OidSet};
 use crate::engine::Engine;
@@ -15,19 +14,9 @@ use crate::index::Index;
 use crate::index::keys::{Key, Table, decode_repository};
 use crate::pacing::Urgency;
 use crate::packs::PackingQueue;
+pub use crate::record::Damage;
 use crate::record::{Header, decode_value};
 use crate::{Corruption, Storage};
-
-/// The order of the variants is the stored format.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Damage {
-    /// An entry that reads of this object use.
-    Object(ObjectId),
-    /// The pack in this data file.
-    Pack(u64),
-    /// The pack index or the locator in this data file.
-    PackIndex(u64),
-}
 
 /// Mirrors [`Table::Damage`], including the records that are not indexed yet.
 pub struct DamageTable {
