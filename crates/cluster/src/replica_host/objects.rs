@@ -31,6 +31,9 @@ impl Rpc for PullObjects {
     async fn execute(self, replicas: &Arc<ReplicaHost>, caller: NodeId) -> RpcResult<bool> {
         let Self { repository, wants, haves } = self;
         let (task_replicas, handle) = (replicas.clone(), replicas.open_voting_replica(&repository).await?);
+        if replicas.transfer.pin_objects(&handle.transfer, wants.clone()).await?.is_complete() {
+            return Ok(true);
+        }
         // When the caller has enough copies it disconnects. That leaves a fetch that has not begun to the catch-up,
         // whereas the task continues.
         let permit = replicas.transfer.wait_for_fetch_permit(caller).await;
@@ -44,7 +47,7 @@ impl Rpc for PullObjects {
 }
 
 impl ReplicaHost {
-    /// Copies the objects of a large push to a majority before its transaction starts, so that the
+    /// Copies the objects that no attachment carries to a majority before its transaction starts, so that the
     /// transaction is undecided, and blocks readers, for a round trip only.
     pub(crate) async fn replicate_objects(
         self: &Arc<Self>,
@@ -60,7 +63,7 @@ impl ReplicaHost {
         while copy_count < QUORUM_SIZE {
             let Some(result) = pulls.next().await else {
                 return Err(Error::NoQuorum(format!(
-                    "{copy_count} of the required {QUORUM_SIZE} replicas stored the pack"
+                    "{copy_count} of the required {QUORUM_SIZE} replicas stored the objects"
                 )));
             };
             copy_count += usize::from(matches!(result, Ok(true)));

@@ -25,7 +25,7 @@ pub use self::objects::MAX_INLINE_PACK_SIZE;
 use crate::admission::Turn;
 use crate::environment::BlockingPool;
 use crate::object_transfer::pushed_pack::PushedPack;
-use crate::replica_host::{Event, ReadOptions};
+use crate::replica_host::{Event, ReadOptions, list_common_tips};
 use crate::repository::catalog::ROOT_NAME;
 use crate::repository::claims::Claim;
 use crate::repository::history::{SearchScope, get_transaction_time};
@@ -378,17 +378,32 @@ impl<'a> Push<'a> {
             _ => Some(Bytes::new()),
         };
         self.resolve_new_values(scope).await?;
-        if attachment.is_none() && !self.commands.is_empty() {
-            let (wants, mut haves) =
-                (self.list_oids(|command| &command.new), self.list_oids(|command| &command.expected));
-            haves.extend(self.pushed_pack.iter().flat_map(|pack| &pack.prerequisites));
-            repository.repositories.replicas.replicate_objects(&repository.handle, wants, haves).await?;
+        // Objects that came with an earlier request may be on this replica only.
+        if attachment.as_ref().is_none_or(Bytes::is_empty) {
+            Box::pin(self.replicate_new_values()).await?;
         }
         self.commit_commands(attachment.unwrap_or_default()).await?;
         if let Some(share) = share.filter(|_| !self.commands.is_empty()) {
             share.record_commit(Instant::now());
         }
         Ok(())
+    }
+
+    /// Copies to a majority those of the new values that are not evidently committed already.
+    async fn replicate_new_values(&self) -> Result<()> {
+        let Repository { repositories, handle, .. } = self.repository;
+        let (mut wants, mut haves) =
+            (self.list_oids(|command| &command.new), self.list_oids(|command| &command.expected));
+        let mut known_oids: HashSet<_> = haves.iter().copied().chain(list_common_tips(handle)).collect();
+        // The replicas request a pushed pack by all of its new values.
+        if self.pushed_pack.is_none() {
+            wants.retain(|oid| known_oids.insert(*oid));
+        }
+        if wants.is_empty() {
+            return Ok(());
+        }
+        haves.extend(self.pushed_pack.iter().flat_map(|pack| &pack.prerequisites));
+        repositories.replicas.replicate_objects(handle, wants, haves).await
     }
 
     fn list_oids(&self, get_value: fn(&Command) -> &Option<Value>) -> Vec<ObjectId> {

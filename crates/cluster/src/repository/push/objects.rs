@@ -268,3 +268,59 @@ impl Push<'_> {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use refquorum_git::object::Signature;
+    use refquorum_git::{CommitRequest, build_commit};
+    use refquorum_types::{ObjectFormat, RefName, RepositoryName};
+
+    use super::*;
+    use crate::test_node::TestNode;
+    use crate::{RefUpdate, RepositorySettings};
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn proposes_a_stored_commit_only_once_a_majority_has_it() {
+        let nodes = TestNode::start_cluster().await;
+        let (repositories, name) =
+            (&nodes[0].cluster.repositories, RepositoryName::parse_str("a/b").unwrap());
+        let branch = RefName::from_trusted("refs/heads/main");
+        let settings =
+            RepositorySettings { default_branch: branch.clone(), object_format: ObjectFormat::Sha1 };
+        repositories.create_repository(&name, settings).await.unwrap();
+        let repository = repositories.open_repository(&name, 0).await.unwrap();
+        let author =
+            Signature { name: "a".into(), email: "a".into(), unix_seconds: 0, utc_offset_minutes: 0 };
+        let request = CommitRequest {
+            parent: None,
+            changes: Vec::new(),
+            committer: author.clone(),
+            author,
+            message: "a".into(),
+        };
+        let commit = build_commit(&repository.get_reader(), &request).unwrap();
+        let reservation = repositories.context.memory_budget.create_reservation(ShortagePolicy::Fail);
+        let _stored_pack =
+            repository.store_pack(PackData::Memory(commit.pack), u64::MAX, &[], &reservation).unwrap();
+
+        // The peers cannot fetch from the coordinator while the test holds their permits.
+        let mut permits = Vec::new();
+        for node in &nodes[1..] {
+            let transfer = &node.cluster.repositories.transfer;
+            let take_permit = || {
+                tokio::task::unconstrained(transfer.wait_for_fetch_permit(repositories.context.node_id))
+                    .now_or_never()
+            };
+            permits.extend(std::iter::from_fn(take_permit));
+        }
+        let updates = [RefUpdate { name: branch, old_oid: None, new_oid: Some(commit.oid) }];
+        let mut update = std::pin::pin!(repository.update_refs(&updates, true, None));
+        tokio::time::timeout(Duration::from_secs(1), &mut update)
+            .await
+            .expect_err("the update waits for the copies");
+        repository.read_all_refs().await.unwrap();
+        drop(permits);
+        assert_eq!(update.await.unwrap(), [Ok(())]);
+    }
+}
