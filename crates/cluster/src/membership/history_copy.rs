@@ -130,7 +130,7 @@ fn get_horizon((handle, copies): Snapshots<'_>) -> Horizon {
 /// Returns the entries that the source of `copy` will write for its votes once it has caught up.
 fn list_voted_entries(copy: &SeatCopy, local: &Registers, copies: &[SeatCopy], time: SystemTime) -> Entries {
     let writes = copy.votes.iter().flat_map(|vote| {
-        let cause = ReplacementCause::Voted { unix_time: vote.transaction.unix_time };
+        let cause = ReplacementCause::Voted { unix_time: vote.unix_time };
         vote.transaction.iterate_names().map(move |name| (name, cause))
     });
     let entries = writes.filter(|(name, _)| has_history(name)).filter_map(|(name, cause)| {
@@ -250,9 +250,10 @@ impl MembershipDriver {
             for (key, value) in entries {
                 let entry = decode_entry(&key, &value)?;
                 let local = storage.get_state(&repository, &key)?.map(|value| decode_entry(&key, &value));
-                if !horizon.is_purged(&entry)
-                    && local.transpose()?.is_none_or(|local| entry.get_priority() > local.get_priority())
-                {
+                let is_preferred = |local: HistoryEntry| {
+                    entry.get_priority() > local.get_priority() && !entry.contradicts_entry(&local)
+                };
+                if !horizon.is_purged(&entry) && local.transpose()?.is_none_or(is_preferred) {
                     new_entries.push((key, value, entry));
                 }
             }

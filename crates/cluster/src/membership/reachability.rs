@@ -76,7 +76,7 @@ impl NodeContext {
         nodes
     }
 
-    pub(super) fn reaches_majority(&self, group: GroupId) -> bool {
+    pub(crate) fn reaches_majority(&self, group: GroupId) -> bool {
         self.list_coordinators(group).count() >= QUORUM_SIZE
     }
 
@@ -102,7 +102,7 @@ impl NodeContext {
             (Some(node) == leaving_node, if is_local { Duration::ZERO } else { round_trip }, hash)
         });
         let mut nodes: Vec<_> = voters.into_iter().map(|(_, node)| node).collect();
-        self.peer_connectivity.sort_nodes(&mut nodes);
+        self.peer_connectivity.sort_nodes(&mut nodes, view.get_group(group));
         nodes
     }
 

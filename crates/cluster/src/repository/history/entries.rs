@@ -25,7 +25,7 @@ pub(crate) struct HistoryEntry {
     /// Only in an entry of version 0.1.0: the value at `version + 1`. After a catch-up, the `oid` of such an
     /// entry is that of an unknown earlier version.
     pub next_oid: Option<Option<ObjectId>>,
-    /// The time of the transaction, which is equal on all replicas. Disk formats 2 and 3 lack it.
+    /// The time of the transaction's Accept, which is equal on all replicas. Disk formats 2 and 3 lack it.
     pub transaction_time: Option<SystemTime>,
     /// The value that replaced `oid`, if the replica has applied the transaction.
     pub new_oid: Option<Option<ObjectId>>,
@@ -51,6 +51,11 @@ impl HistoryEntry {
         };
         let transaction_time = Some(unix_time.map_or(time, |elapsed| SystemTime::UNIX_EPOCH + elapsed));
         Self { version, oid, time, next_oid: None, transaction_time, new_oid }
+    }
+
+    /// Returns whether two entries of one version prove a divergence. A copy must not replace that proof.
+    pub fn contradicts_entry(&self, other: &Self) -> bool {
+        self.next_oid.flatten().zip(other.next_oid.flatten()).is_some_and(|(own, other)| own != other)
     }
 
     pub fn get_change_time(&self) -> SystemTime {
@@ -110,7 +115,7 @@ pub(crate) fn decode_entry(key: &[u8], value: &[u8]) -> io::Result<HistoryEntry>
 }
 
 /// Returns up to `limit` indexed entries of `name` below `end_version`, newest first.
-pub(super) fn scan_entries(
+pub(crate) fn scan_entries(
     storage: &Storage,
     repository: &RepositoryId,
     name: &RefName,
