@@ -111,9 +111,17 @@ impl<H: Host> Replica<H> {
         register_count < max_count && tombstone_count > self.settings.min_purge_count.max(register_count / 2)
     }
 
-    /// Updates wait for a purge, so a replica whose majority is far away leaves it to the others for longer.
+    /// Updates wait for a purge, so a replica whose majority is far away leaves it to a peer with a near
+    /// majority for longer, if there is one.
     fn get_purge_odds(&self) -> u64 {
-        if self.has_near_majority() { SEAT_COUNT as u64 } else { 16 * SEAT_COUNT as u64 }
+        let has_faster_peer = || {
+            self.list_responsive_peers().iter().any(|(_, seat)| self.catch_up.peers[*seat].has_near_majority)
+        };
+        if !self.has_near_majority() && has_faster_peer() {
+            16 * SEAT_COUNT as u64
+        } else {
+            SEAT_COUNT as u64
+        }
     }
 
     /// Follows the deletion of `deleted_names`. Waiting for the maintenance, or for the tombstones to outnumber all
