@@ -2,7 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use refquorum_types::RepositoryName;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -27,7 +27,7 @@ pub enum TokenCommand {
         #[arg(long, value_name = "OID")]
         base_oid: Option<String>,
     },
-    /// Revoke the token on standard input, or the token with the given id
+    /// Revoke the tokens on standard input, one per line, or the token with the given id
     Revoke {
         /// The id that `token issue` printed
         #[arg(long)]
@@ -59,16 +59,32 @@ pub(crate) fn run_token_command(client: &Client, output: Output, command: TokenC
             }
             output.print_result(&issued, &issued.token)
         }
-        TokenCommand::Revoke { id } => {
-            let request = match id {
-                Some(id) => json!({"id": id}),
-                None => {
-                    let line = std::io::stdin().lines().next();
-                    json!({"token": line.context("expected --id, or a token on standard input")??.trim()})
-                }
-            };
-            client.call_api::<Value>(Method::POST, "tokens/revoke", &request)?;
+        TokenCommand::Revoke { id: Some(id) } => {
+            client.call_api::<Value>(Method::POST, "tokens/revoke", &json!({"id": id}))?;
             output.print_result(&json!({"is_revoked": true}), "revoked the token")
         }
+        TokenCommand::Revoke { id: None } => revoke_input_tokens(client, output),
     }
+}
+
+/// A failure does not keep the later tokens from being revoked.
+fn revoke_input_tokens(client: &Client, output: Output) -> Result<()> {
+    let input = std::io::read_to_string(std::io::stdin())?;
+    let lines = input.trim_start_matches('\u{feff}').lines().map(str::trim);
+    let tokens: Vec<(usize, &str)> = (1..).zip(lines).filter(|(_, token)| !token.is_empty()).collect();
+    ensure!(!tokens.is_empty(), "expected --id, or a token on standard input");
+    let revoke_token = |(line_number, token): &(usize, &str)| {
+        let result = client.call_api::<Value>(Method::POST, "tokens/revoke", &json!({"token": token}));
+        result.err().map(|error| format!("line {line_number}: {error:#}"))
+    };
+    let failures: Vec<_> = tokens.iter().filter_map(revoke_token).collect();
+    ensure!(
+        failures.is_empty(),
+        "{} of {} revocations failed: {}",
+        failures.len(),
+        tokens.len(),
+        failures.join("; ")
+    );
+    let subject = if tokens.len() == 1 { "the token".into() } else { format!("{} tokens", tokens.len()) };
+    output.print_result(&json!({"is_revoked": true}), format_args!("revoked {subject}"))
 }

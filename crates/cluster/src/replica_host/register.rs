@@ -26,7 +26,8 @@ pub(crate) struct ReadRegister {
 impl Rpc for ReadRegister {
     const PATH: &'static str = "/read-register";
     type Service = ReplicaHost;
-    type Response = Result<Option<Bytes>, String>;
+    /// The value and its version.
+    type Response = Result<(Option<Bytes>, u64), String>;
 
     async fn execute(self, replicas: &Arc<ReplicaHost>, _caller: NodeId) -> RpcResult<Self::Response> {
         let handle = replicas.open_voting_replica(&self.repository).await?;
@@ -37,7 +38,8 @@ impl Rpc for ReadRegister {
             return Err(ReadError::NotVoter.into());
         }
         let get_data = |registers: refquorum_replication::Registers| {
-            registers.get_value(self.name.as_str())?.get_data().cloned()
+            let name = self.name.as_str();
+            (registers.get_value(name).and_then(Value::get_data).cloned(), registers.get_version(name))
         };
         Ok(result.map(get_data).map_err(|error| error.to_string()))
     }
@@ -106,6 +108,14 @@ const NO_REPLICA_MESSAGE: &str = "no voting replica is reachable";
 
 impl ReplicaHost {
     pub(crate) async fn read_register(self: &Arc<Self>, request: ReadRegister) -> Result<Option<Bytes>> {
+        Ok(self.read_versioned_register(request).await?.0)
+    }
+
+    /// Also returns the version, which every write raises, including a deletion.
+    pub(crate) async fn read_versioned_register(
+        self: &Arc<Self>,
+        request: ReadRegister,
+    ) -> Result<(Option<Bytes>, u64)> {
         self.call_coordinator(request.repository.group, request).await
     }
 

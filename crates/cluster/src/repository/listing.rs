@@ -1,7 +1,10 @@
 //! Lists the repositories of an owner.
 //! No node knows all names, so a majority of each group contributes candidates.
+//!
+//! A repository that is renamed meanwhile is found through the entry of its old name, which leads to its root. If that
+//! entry may have been replaced before it was read, the listing is repeated until it has seen every value of each entry.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures_util::stream::FuturesUnordered;
@@ -10,6 +13,7 @@ use refquorum_types::{Epoch, GroupId, NodeId, QUORUM_SIZE, RepositoryId, Reposit
 use serde::{Deserialize, Serialize};
 
 use super::Repositories;
+use super::catalog::{MAX_ATTEMPT_COUNT, NameObservation};
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::{Error, Result};
 
@@ -64,16 +68,32 @@ impl Rpc for ListNames {
 }
 
 impl Repositories {
-    /// Lists the names that start with `prefix`, such as `owner/`. A repository that exists throughout the
-    /// call is listed, and one that does not exist at any time during the call is not.
+    /// Lists the names that start with `prefix`, such as `owner/`. A repository that has names in the range of the
+    /// page throughout the call is listed once, and a name that is unused throughout the call is not.
     pub async fn list_repositories(
         self: &Arc<Self>,
         prefix: &str,
         start_after: Option<RepositoryName>,
         limit: usize,
     ) -> Result<RepositoryPage> {
-        let map = self.context.require_map()?;
         let request = ListNames { prefix: prefix.into(), start_after, limit };
+        let mut previous = Observations::new();
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let observe_name =
+                |name| async move { self.observe_name(&name).await.map(|observation| (name, observation)) };
+            let candidates = stream::iter(self.list_candidates(&request).await?);
+            let current = candidates.map(observe_name).buffered(CONCURRENT_CHECK_COUNT).try_collect().await?;
+            if let Some(page) = build_page(&request, &previous, &current) {
+                return Ok(page);
+            }
+            previous = current;
+        }
+        Err(Error::Overloaded("concurrent requests keep changing the listed names".into()))
+    }
+
+    /// Returns the first names that had an entry at the start of the call or earlier, and possibly others.
+    async fn list_candidates(self: &Arc<Self>, request: &ListNames) -> Result<Vec<RepositoryName>> {
+        let map = self.context.require_map()?;
         let nodes =
             map.nodes.iter().map(|node| node.id).filter(|node| self.context.is_node_responsive(*node));
         let start_call = |node| {
@@ -99,14 +119,40 @@ impl Repositories {
                 candidates.extend(names);
             }
         }
-        let candidates: Vec<RepositoryName> = candidates.into_iter().take(limit).collect();
-        let next_start_after = candidates.last().filter(|_| candidates.len() == limit).cloned();
-        let check_name = |name: RepositoryName| async move {
-            Ok::<_, Error>(self.find_repository_id(&name).await?.map(|id| (name, id)))
-        };
-        let checked: Vec<_> =
-            stream::iter(candidates).map(check_name).buffered(CONCURRENT_CHECK_COUNT).try_collect().await?;
-        let (names, ids) = checked.into_iter().flatten().unzip();
-        Ok(RepositoryPage { names, ids, next_start_after })
+        Ok(candidates.into_iter().take(request.limit).collect())
     }
+}
+
+type Observations = BTreeMap<RepositoryName, NameObservation>;
+
+/// Combines two consecutive rounds, or returns `None` if they may have missed a repository.
+fn build_page(
+    request: &ListNames,
+    previous: &Observations,
+    current: &Observations,
+) -> Option<RepositoryPage> {
+    let get_previous_version = |name| previous.get(name).map_or(0, |observation| observation.entry_version);
+    if current.iter().any(|(name, observation)| observation.entry_version > get_previous_version(name) + 1) {
+        return None;
+    }
+    let last_name = current.keys().next_back().filter(|_| current.len() == request.limit);
+    let is_in_page = |name: &RepositoryName| {
+        name.as_str().starts_with(&request.prefix)
+            && Some(name) > request.start_after.as_ref()
+            && last_name.is_none_or(|last_name| name <= last_name)
+    };
+    let repositories =
+        previous.values().chain(current.values()).filter_map(|observation| observation.repository.as_ref());
+    let names_by_id: BTreeMap<_, _> =
+        repositories.filter(|(name, _)| is_in_page(name)).map(|(name, id)| (id, name)).collect();
+    let ids_by_name: BTreeMap<_, _> =
+        names_by_id.iter().map(|(id, name)| ((*name).clone(), (*id).clone())).collect();
+    // Two repositories had one name in turn.
+    if ids_by_name.len() < names_by_id.len() {
+        return None;
+    }
+    let is_truncated = ids_by_name.len() > request.limit;
+    let (names, ids): (Vec<_>, _) = ids_by_name.into_iter().take(request.limit).unzip();
+    let next_start_after = if is_truncated { names.last() } else { last_name }.cloned();
+    Some(RepositoryPage { names, ids, next_start_after })
 }

@@ -41,6 +41,7 @@ pub struct Repository {
     pub(crate) root_check: Arc<RootCheck>,
     /// See [`Self::set_write_prefixes`].
     pub(crate) limited_prefixes: smallvec::SmallVec<[Arc<str>; 1]>,
+    pub(crate) namespace_prefixes: smallvec::SmallVec<[Arc<str>; 1]>,
     /// Set by [`Self::confirm_all_refs`].
     pub(crate) has_full_barrier: bool,
     /// Set for an administrator's import. See [`refquorum_git::Limits::allows_unordered_trees`].
@@ -136,8 +137,17 @@ impl Repository {
     /// Returns once a read that began after the opening has shown that the name, which may have come from a cache,
     /// leads to this repository. That read has also made the revocation list current.
     pub async fn confirm_root(&self) -> Result<()> {
+        self.confirm_root_with(self.get_read_options()).await
+    }
+
+    /// Like [`Self::confirm_root`], for a request about this replica, which waits for it if it is behind.
+    pub async fn confirm_local_root(&self) -> Result<()> {
+        self.confirm_root_with(ReadOptions::WAITING).await
+    }
+
+    async fn confirm_root_with(&self, options: ReadOptions) -> Result<()> {
         if !self.root_check.has_passed.load(Ordering::Acquire) {
-            Box::pin(self.read_refs([])).await?;
+            Box::pin(self.run_read(SmallVec::new(), &[], options)).await?;
         }
         Ok(())
     }
