@@ -155,6 +155,7 @@ impl Host for NodeHost {
                 update_insertion_gate(&self.transfer.gate, name, &new.register);
             } else if let Record::Divergence(Some(divergence)) = record {
                 tracing::error!(repository = ?self.repository, ?divergence, "{}", ReadError::Diverged);
+                self.context.diverged_names.record_divergence(&self.repository);
                 index_divergence(&self.context.storage, &self.repository);
                 self.notify_all_watchers();
             }
