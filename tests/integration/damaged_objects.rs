@@ -122,3 +122,34 @@ fn recovery_reverts_only_the_refs_that_no_source_can_read() {
     });
     GitRepository::clone_remote(&["--mirror", &remote.get_url(FAR_1)]).check_objects();
 }
+
+#[test]
+fn node_with_a_damaged_excluded_object_saves_its_other_refs_and_rejoins() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let (remote, content) = (cluster.create_remote(), generate_random_bytes(2000));
+    remote.wait_until_converged(EAST_1);
+    cluster.kill_nodes(&[WEST_2, FAR_1]);
+    let oids = [(SIDE, &content[..]), (MAIN, b"intact")].map(|(ref_name, content)| {
+        let (oid, _, pack) = build_commit(content, None);
+        wait_until("the push is acknowledged", || {
+            remote.try_raw_push(EAST_1, "", &[(ref_name, None, Some(&oid))], &pack).ok();
+            remote.try_get(EAST_1, "/refs").is_some_and(|response| response.text.contains(&oid))
+        });
+        oid
+    });
+    stop_and_damage_node(&cluster, &[&content]);
+    cluster.erase_nodes(&[EAST_2, WEST_1]);
+    [FAR_1, WEST_2, EAST_2, WEST_1].iter().for_each(|node_name| cluster.start_node(node_name).unwrap());
+    wait_until("the group is recovered", || {
+        let output =
+            cluster.create_admin_command("cluster recover --lost east-1 --accept-data-loss").output();
+        output.unwrap().status.success()
+    });
+    remote.wait_for_refs(WEST_1);
+
+    cluster.restart_nodes(&[EAST_1]);
+    let find_entry = |path: &std::path::Path| path.read_dir().unwrap().next().unwrap().unwrap().path();
+    let path = find_entry(&find_entry(&cluster.get_node(EAST_1).data_directory.join("excluded")));
+    let heads = GitRepository::create_empty().run_git(&["bundle", "list-heads", path.to_str().unwrap()]);
+    assert_eq!(oids.map(|oid| heads.contains(&oid)), [false, true], "{heads}");
+}

@@ -12,7 +12,7 @@ use refquorum_git::{
 };
 use refquorum_placement::ClusterMap;
 use refquorum_replication::SeatCopy;
-use refquorum_storage::{SpaceUse, Storage};
+use refquorum_storage::{ObjectStore, SpaceUse, Storage};
 use refquorum_types::{GroupId, NodeId, ObjectFormat, ObjectId, RepositoryId, RepositoryKey};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
@@ -26,8 +26,6 @@ use crate::rpc::{Rpc, RpcResult, Service};
 const DIRECTORY_NAME: &str = "excluded";
 const PAGE_LENGTH: usize = 512;
 const CACHE_SIZE: u64 = 16 << 20;
-/// The check of one ref for damaged objects omits what this many intact refs reach.
-const MAX_HAVE_COUNT: usize = 64;
 
 type BundleRefs = Vec<(String, ObjectId)>;
 
@@ -109,25 +107,14 @@ impl Write for ReserveCheckingWriter<'_> {
     }
 }
 
-fn is_damage(error: &GitError) -> bool {
-    matches!(
-        error,
-        GitError::CorruptEntry { .. } | GitError::MissingObject { .. } | GitError::UnknownWant { .. }
-    )
-}
-
-/// Removes the refs that reach a damaged or absent object. No peer is known to have that object.
-fn retain_readable_refs(reader: &ObjectReader<'_>, refs: BundleRefs) -> Result<BundleRefs, GitError> {
-    let mut readable_refs = BundleRefs::new();
-    for (name, oid) in refs {
-        let haves: Vec<_> = readable_refs.iter().rev().take(MAX_HAVE_COUNT).map(|(_, oid)| *oid).collect();
-        match write_pack(reader, &[oid], &haves, &PackOptions::THIN, &mut io::sink()) {
-            Ok(()) => readable_refs.push((name, oid)),
-            Err(error) if is_damage(&error) => {
-                tracing::error!(name, %oid, %error, "cannot save an excluded ref")
-            }
-            Err(error) => return Err(error),
-        }
+/// Returns those of `refs` that reach no damaged or absent object. No peer is known to have such an object.
+fn list_readable_refs(objects: &ObjectStore, refs: &BundleRefs) -> io::Result<BundleRefs> {
+    let oids: Vec<_> = refs.iter().map(|(_, oid)| *oid).collect();
+    let unreadable_oids = BTreeSet::from_iter(objects.list_unreadable_roots(&oids)?);
+    let (unreadable_refs, readable_refs): (Vec<_>, _) =
+        refs.iter().cloned().partition(|(_, oid)| unreadable_oids.contains(oid));
+    for (name, oid) in unreadable_refs {
+        tracing::error!(name, %oid, "cannot save an excluded ref, because it reaches a damaged object");
     }
     Ok(readable_refs)
 }
@@ -230,11 +217,20 @@ impl MembershipDriver {
             let write_refs =
                 |refs: &BundleRefs| write_bundle(storage, &reader, repository.get_object_format(), refs);
             let file = match write_refs(&refs) {
-                Err(error) if is_damage(&error) => match retain_readable_refs(&reader, refs)? {
-                    readable_refs if readable_refs.is_empty() => return Ok(()),
-                    readable_refs => write_refs(&readable_refs)?,
-                },
-                result => result?,
+                Ok(file) => file,
+                Err(error) => {
+                    // This rebuilds a damaged pack index, which otherwise only a voter does.
+                    if storage.list_due_packings().contains(repository)
+                        && let Err(error) = objects.run_due_packing(None)
+                    {
+                        tracing::warn!(?repository, %error, "cannot pack excluded objects");
+                    }
+                    match list_readable_refs(&objects, &refs)? {
+                        readable_refs if readable_refs.len() == refs.len() => return Err(error.into()),
+                        readable_refs if readable_refs.is_empty() => return Ok(()),
+                        readable_refs => write_refs(&readable_refs)?,
+                    }
+                }
             };
             fs::create_dir_all(&directory)?;
             file.persist(&path)?;

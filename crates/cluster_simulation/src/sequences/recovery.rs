@@ -197,3 +197,28 @@ fn marks_of_the_peers_reveal_three_images_from_before_a_reboot() {
         Ok(())
     });
 }
+
+#[test]
+fn recovery_keeps_the_order_of_the_repositories_that_were_deleted_under_one_name() {
+    run_sequence(&SECOND_NODE_SET, 2, async |simulation| {
+        let name = simulation.find_free_name("stack", 1).await?;
+        let mut repositories = Vec::new();
+        for index in 0..5 {
+            let old_name = simulation.create_repository_in_group(&format!("deleted-{index}"), 0).await;
+            repositories.push((simulation.push_commit("east-1", &old_name, true).await?, old_name));
+        }
+        let node_names = simulation.create_images_of_group_1().await;
+        for (_, old_name) in &repositories {
+            simulation.rename_repository(old_name, &name).await?;
+            simulation.send_request("east-1", &name, Request::DeleteRepository).await?;
+        }
+        simulation.recover_from_images(&node_names, &[]).await;
+        simulation.repair_cluster().await?;
+        for (oid, old_name) in repositories.iter().rev() {
+            simulation.send_request("east-1", &name, Request::UndeleteRepository).await?;
+            simulation.assert_branch(&name, Some(oid)).await?;
+            simulation.rename_repository(&name, old_name).await?;
+        }
+        Ok(())
+    });
+}

@@ -111,15 +111,7 @@ impl Repositories {
         scope: PurgeScope,
     ) -> Result<Option<Vec<(ObservedRoot, RootRecord)>>> {
         let Some(resolution) = self.resolve_name(name).await? else { return Ok(Some(Vec::new())) };
-        let (mut stack, mut next) = (Vec::new(), resolution.get_last_deleted().cloned());
-        // The recovery of one group from an old copy can close a cycle.
-        let mut visited = BTreeSet::new();
-        while let Some((root, record)) = self.read_deleted(name, next.as_ref()).await?
-            && visited.insert(root.repository.clone())
-        {
-            next = record.entry.predecessor.clone();
-            stack.push((root, record));
-        }
+        let mut stack = self.read_deleted_chain(name, resolution.get_last_deleted().cloned()).await?;
         if !self.is_resolution_current(&resolution).await? {
             return Ok(None);
         }
@@ -128,6 +120,23 @@ impl Repositories {
             stack.insert(0, (resolution.root, record));
         }
         Ok(Some(stack))
+    }
+
+    /// Returns `next` and its predecessors, as far as they are deleted under `name`.
+    pub(super) async fn read_deleted_chain(
+        &self,
+        name: &RepositoryName,
+        mut next: Option<RepositoryId>,
+    ) -> Result<Vec<(ObservedRoot, RootRecord)>> {
+        // The recovery of one group from an old copy can close a cycle.
+        let (mut chain, mut visited) = (Vec::new(), BTreeSet::new());
+        while let Some((root, record)) = self.read_deleted(name, next.as_ref()).await?
+            && visited.insert(root.repository.clone())
+        {
+            next = record.entry.predecessor.clone();
+            chain.push((root, record));
+        }
+        Ok(chain)
     }
 
     /// Returns false if the repository has left `scope` or was renamed since `root` and `record` were read.

@@ -154,20 +154,15 @@ impl Repositories {
         if self.is_reachable_by_name(&record).await? {
             return Ok(());
         }
-        let (name, free_name) = self.select_name(&record).await?;
+        let Some((name, free_name)) = self.select_name(&record).await? else { return Ok(()) };
         // Namings never repeat. If this one is still current, it was so while its name did not lead to it.
         if let (Some(current), root) = read_record().await?
             && current.state == record.state
             && current.entry.is_equivalent(&record.entry)
         {
-            let last_deleted = free_name.last_deleted.filter(|id| id != repository);
             let entry = CatalogEntry {
                 rename_nonce: Some(self.context.environment.generate_random()),
-                predecessor: last_deleted.or(record
-                    .entry
-                    .predecessor
-                    .clone()
-                    .filter(|_| name == record.entry.name)),
+                predecessor: free_name.last_deleted,
                 name: name.clone(),
                 ..current.entry.clone()
             };
@@ -195,20 +190,31 @@ impl Repositories {
             .any(|(root, _)| root.repository == *repository))
     }
 
-    /// Returns the name of `record`, unless that would displace another repository, live or deleted.
-    async fn select_name(&self, record: &RootRecord) -> Result<(RepositoryName, FreeName)> {
-        match self.prepare_entry_replacement(&record.entry.name).await {
-            Ok(free_name)
-                if record.state == RepositoryState::Live
-                    || [&None, &record.entry.predecessor].contains(&&free_name.last_deleted) =>
-            {
-                Ok((record.entry.name.clone(), free_name))
+    /// Returns the name of `record`, unless that would displace another repository, live or deleted. `last_deleted` is
+    /// the predecessor under that name. Returns `None` if a concurrent repair has made the repository reachable.
+    async fn select_name(&self, record: &RootRecord) -> Result<Option<(RepositoryName, FreeName)>> {
+        let CatalogEntry { name, predecessor, .. } = &record.entry;
+        match self.prepare_entry_replacement(name).await {
+            Ok(mut free_name) => {
+                let top = self.read_deleted(name, free_name.last_deleted.as_ref()).await?;
+                let own_chain = self.read_deleted_chain(name, predecessor.clone()).await?;
+                let contains_stack = top.is_none_or(|(top, _)| {
+                    own_chain.iter().any(|(root, _)| root.repository == top.repository)
+                });
+                if contains_stack {
+                    free_name.last_deleted = predecessor.clone();
+                }
+                if contains_stack || record.state == RepositoryState::Live {
+                    return Ok(Some((name.clone(), free_name)));
+                }
             }
-            Ok(_) | Err(Error::RepositoryExists(_)) => {
-                let name = build_substitute_name(&record.entry);
-                Ok((name.clone(), self.prepare_entry_replacement(&name).await?))
-            }
-            Err(error) => Err(error),
+            Err(Error::RepositoryExists(_)) => {}
+            Err(error) => return Err(error),
         }
+        if self.is_reachable_by_name(record).await? {
+            return Ok(None);
+        }
+        let name = build_substitute_name(&record.entry);
+        Ok(Some((name.clone(), self.prepare_entry_replacement(&name).await?)))
     }
 }
