@@ -14,6 +14,8 @@ const MAX_MEMORY_APPENDIX_SIZE: usize = 4 << 20;
 pub(crate) enum Content {
     Memory(Bytes),
     File(SpoolContent),
+    /// A range of the file of a stack of contents.
+    Section(SpoolContent, Range<u64>),
 }
 
 impl Content {
@@ -38,17 +40,17 @@ impl Content {
         match self {
             Self::Memory(bytes) => bytes.len() as u64,
             Self::File(content) => content.get_size(),
+            Self::Section(_, section) => section.end - section.start,
         }
-    }
-
-    pub(crate) fn get_memory_size(&self) -> usize {
-        if let Self::Memory(bytes) = self { bytes.len() } else { 0 }
     }
 
     pub(crate) fn read_range(&self, range: Range<u64>) -> io::Result<Bytes> {
         match self {
             Self::Memory(bytes) => Ok(bytes.slice(range.start as usize..range.end as usize)),
             Self::File(content) => content.read_range(range),
+            Self::Section(content, section) => {
+                content.read_range(section.start + range.start..section.start + range.end)
+            }
         }
     }
 
@@ -60,6 +62,9 @@ impl Content {
         match self {
             Self::Memory(bytes) => Box::new(&bytes[range.start as usize..range.end as usize]),
             Self::File(content) => Box::new(content.open_range(range)),
+            Self::Section(content, section) => {
+                Box::new(content.open_range(section.start + range.start..section.start + range.end))
+            }
         }
     }
 
@@ -126,7 +131,7 @@ pub(crate) fn append_to_pack(data: PackData, appendix: Appendix, limits: &Limits
         (PackData::Memory(bytes), Content::Memory(appendix)) => {
             return Ok(PackData::Memory([&bytes[..], appendix].concat().into()));
         }
-        (PackData::Memory(bytes), Content::File(_)) => {
+        (PackData::Memory(bytes), _) => {
             let mut file = SpoolFile::create_named(&limits.temporary_directory)?;
             file.write_all(&bytes)?;
             file

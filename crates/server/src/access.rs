@@ -77,6 +77,7 @@ impl Call<'_> {
             | AdminRoute::CreateDedication(_)
             | AdminRoute::ListDivergences
             | AdminRoute::ResolveDivergence
+            | AdminRoute::DeleteGroupDedication(_)
             | AdminRoute::DeleteDedication(_) => None,
         };
         let (id, expires_at) = (self.claims.get_id(), self.claims.get_expiry_time());

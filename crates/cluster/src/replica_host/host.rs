@@ -178,6 +178,7 @@ impl Host for NodeHost {
                 self.history_horizon = self.history_horizon.merge_horizon(Horizon::from_vote(vote));
             } else if let Record::Divergence(Some(divergence)) = record {
                 tracing::error!(repository = ?self.repository, ?divergence, "{}", ReadError::Diverged);
+                self.context.diverged_names.record_divergence(&self.repository);
                 index_divergence(&self.context.storage, &self.repository);
                 self.notify_all_watchers();
             }

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::{ReplicaHandle, ReplicaHost};
+use crate::Result;
 use crate::rpc::{Rpc, RpcResult, Service};
-use crate::{Error, Result};
 
 /// Asks the receiver to fetch from the caller. The response tells whether it has all `wants` afterwards.
 #[derive(Clone, Serialize, Deserialize)]
@@ -59,7 +59,7 @@ impl ReplicaHost {
         let (started_at, mut copy_count) = (Instant::now(), 1);
         while copy_count < QUORUM_SIZE {
             let Some(result) = pulls.next().await else {
-                return Err(Error::NoQuorum(format!(
+                return Err(self.context.build_no_quorum_error(format!(
                     "{copy_count} of the required {QUORUM_SIZE} replicas stored the pack"
                 )));
             };
