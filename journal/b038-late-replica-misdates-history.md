@@ -7,6 +7,8 @@ Found by an independent tester (a model).
 - **Fix.** Each Accept carries its coordinator's cluster time, and purges compare that. A missed value gets no entry, unless a divergence resolution replaced it. An applied entry stores its new value; any other is listed only within `retention`.
 - **Failed attempt.** With background measurements only, a push in the first 200 ms of a node had no time. It now measures first.
 - **Regression.** The time was first a field of the transaction. A reviewer (a model) showed that a purge then dropped an update that was built before it and committed after it. Acceptors now refuse an Accept from before their horizon, which costs such an update a further attempt; see `keeps_an_update_that_was_built_before_a_purge` in `crates/cluster`.
+- **Regression.** Times alone also failed for a retention of 0: a failed vote of a cut-off replica was dated after the purge, and so was an update through a node with a wrong clock and a stalled measurement. That retention now purges by a count; see `purges_a_change_that_is_dated_after_the_purge`.
+- **Limit.** With a retention above 0, such a vote or measurement still keeps a value for longer, by the duration of the push or the stall.
 - **Limit.** A misdated entry of format 3 cannot be recognized, because writes of a directory leave gaps in the versions too. It expires, or a retention of 0 purges it.
 - **Cost.** Added fields in votes and entries (disk format 4).
 - **Test.** `history_purges::purge_covers_updates_that_replicas_apply_late`, `history_omits_a_change_across_expired_entries`; `joins_no_entries_across_a_gap`.

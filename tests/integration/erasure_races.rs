@@ -90,6 +90,18 @@ fn restored_disk_neither_serves_nor_keeps_an_erased_secret() {
 }
 
 #[test]
+fn restored_disk_erases_a_purged_repository() {
+    let cluster = TestCluster::start_private(&[]);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let secret = push_secret(&remote, &local);
+    let backup = Backup::new(&remote, EAST_2);
+    remote.wait_until_converged(EAST_1);
+    remote.call_api(EAST_1, "DELETE", "?purge=true", &Value::Null).expect_status(204);
+    backup.restore_node(&cluster);
+    wait_until("the restored disk is erased", || secret.find_files(&cluster, EAST_2).is_empty());
+}
+
+#[test]
 fn delayed_accept_does_not_store_an_erased_secret() {
     let cluster = TestCluster::start_private(&[]);
     let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());

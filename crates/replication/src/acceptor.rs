@@ -48,16 +48,16 @@ impl<H: Host> Replica<H> {
     /// Queues the Accept. [`Self::advance_transaction`] answers it once the transaction is ready and its
     /// objects are present.
     pub(crate) fn handle_accept(&mut self, seat: usize, vote: Vote, broadcast: bool) {
-        let Vote { ballot, transaction, unix_time } = vote;
+        let Vote { ballot, transaction, accept_time } = vote;
         self.host.get_ballot_clock().observe_round(ballot.round);
         self.catch_up.peers[seat].has_near_majority = !broadcast;
         let is_chosen = self.is_chosen(transaction.id, ballot);
         let pending = self.pending.get_or_insert(&transaction, self.now);
         pending.is_committed |= is_chosen;
-        pending.unix_time = pending.unix_time.max(unix_time);
+        pending.accept_time = pending.accept_time.max(accept_time);
         if pending.open_accept.is_none_or(|other| other.ballot <= ballot) {
             pending.open_accept =
-                Some(OpenAccept { ballot, coordinator: self.group.seats[seat].node, broadcast, unix_time });
+                Some(OpenAccept { ballot, coordinator: self.group.seats[seat].node, broadcast, accept_time });
         }
         self.woken_transactions.insert(transaction.id);
     }
@@ -68,7 +68,7 @@ impl<H: Host> Replica<H> {
         if !self.promises.allows_ballot(vote.transaction.iterate_names(), ballot) {
             return self.send_refusal(accept.coordinator, ballot, Some(id));
         }
-        if accept.unix_time.is_some_and(|time| time < self.host.get_min_accept_time()) {
+        if accept.accept_time.is_some_and(|time| !self.host.allows_accept_time(time)) {
             return self.send_refusal(accept.coordinator, ballot, Some(id));
         }
         for name in vote.transaction.iterate_names() {

@@ -182,8 +182,8 @@ impl<H: Host> Replica<H> {
             _ => Bytes::new(),
         };
         let broadcast = !self.has_near_majority();
-        let unix_time = self.host.get_accept_time();
-        let message = Message::Accept { vote: Vote { ballot, transaction, unix_time }, broadcast };
+        let accept_time = self.host.get_accept_time();
+        let message = Message::Accept { vote: Vote { ballot, transaction, accept_time }, broadcast };
         self.send_with_attachment(&self.list_nodes(), message, attachment);
     }
 }

@@ -8,8 +8,8 @@ use refquorum_types::{Epoch, Group, LogPosition, NodeId, ObjectId, RefName, SEAT
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BallotClock, Divergence, Message, ReadError, Registers, ReplacedValue, Sequence, StoredRegister,
-    TransactionId, UpdateOutcome, Vote,
+    AcceptTime, BallotClock, Divergence, Message, ReadError, Registers, ReplacedValue, Sequence,
+    StoredRegister, TransactionId, UpdateOutcome, Vote,
 };
 
 /// Time since an arbitrary origin.
@@ -94,14 +94,14 @@ pub trait Host {
         Duration::ZERO
     }
 
-    /// Returns the time since the Unix epoch for a new Accept. It dates the values that the transaction replaces.
-    fn get_accept_time(&self) -> Option<Duration> {
+    /// Returns the time of a new Accept.
+    fn get_accept_time(&self) -> Option<AcceptTime> {
         None
     }
 
-    /// Returns the time before which an Accept is refused, so that its coordinator sends a newer one.
-    fn get_min_accept_time(&self) -> Duration {
-        Duration::ZERO
+    /// Returns false for an Accept that must be refused, so that its coordinator sends a newer one.
+    fn allows_accept_time(&self, _time: AcceptTime) -> bool {
+        true
     }
 
     fn get_ballot_clock(&self) -> &BallotClock;

@@ -102,7 +102,7 @@ impl<H: Host> Replica<H> {
                         Vote {
                             ballot: accept.ballot,
                             transaction: transaction.clone(),
-                            unix_time: accept.unix_time,
+                            accept_time: accept.accept_time,
                         },
                     );
                 }

@@ -43,7 +43,7 @@ pub use ballot::{Ballot, BallotClock, Priority};
 pub use command::{Authorization, Command, Guard, Rejection, UpdateOutcome, UpdateRequest};
 pub use divergence::{DiscardedWrite, Divergence};
 pub use host::{Cursor, FetchKind, FetchRequest, Host, Record, StoredState, Timestamp};
-pub use message::{Message, Vote};
+pub use message::{AcceptTime, Message, Vote};
 pub use reader::{ReadError, Selector};
 pub use registers::{Register, Registers, Sequence, StoredRegister, Value};
 pub use replaced_values::{ReplacedValue, ReplacementCause};

@@ -8,6 +8,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Ballot, Divergence, Priority, Register, Sequence, Transaction, TransactionId};
 
+/// Dates the values that a transaction replaces. Only the host interprets it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AcceptTime {
+    /// The purges of the whole history that the coordinator knew of.
+    pub purge_count: u64,
+    pub unix_time: Duration,
+}
+
 /// A transaction that an acceptor has accepted and not yet seen superseded.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vote {
@@ -15,7 +23,7 @@ pub struct Vote {
     pub transaction: Arc<Transaction>,
     /// The result of [`Host::get_accept_time`](crate::Host::get_accept_time) for its latest Accept.
     #[serde(with = "refquorum_types::added_field")]
-    pub unix_time: Option<Duration>,
+    pub accept_time: Option<AcceptTime>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

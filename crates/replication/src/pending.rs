@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
-use std::time::Duration;
 
 use refquorum_types::{NodeId, RefName, SEAT_COUNT};
 
 use crate::name_index::NameIndex;
 use crate::weight::select_large_weight;
-use crate::{Ballot, Sequence, Timestamp, Transaction, TransactionId, Vote};
+use crate::{AcceptTime, Ballot, Sequence, Timestamp, Transaction, TransactionId, Vote};
 
 /// An Accept that has been neither voted for nor refused.
 #[derive(Clone, Copy, Debug)]
@@ -17,7 +16,7 @@ pub(crate) struct OpenAccept {
     pub ballot: Ballot,
     pub coordinator: NodeId,
     pub broadcast: bool,
-    pub unix_time: Option<Duration>,
+    pub accept_time: Option<AcceptTime>,
 }
 
 #[derive(Debug)]
@@ -28,7 +27,7 @@ pub(crate) struct Pending {
     peer_growth: usize,
     pub first_seen_at: Timestamp,
     /// That of its latest Accept.
-    pub unix_time: Option<Duration>,
+    pub accept_time: Option<AcceptTime>,
     /// This replica's vote, and the sequence at which it first voted for the transaction.
     vote: Option<(Ballot, Sequence)>,
     pub open_accept: Option<OpenAccept>,
@@ -47,7 +46,7 @@ impl Pending {
         self.vote.map(|(ballot, _)| Vote {
             ballot,
             transaction: self.transaction.clone(),
-            unix_time: self.unix_time,
+            accept_time: self.accept_time,
         })
     }
 
@@ -91,7 +90,7 @@ impl PendingTable {
                 weight,
                 peer_growth,
                 first_seen_at: now,
-                unix_time: None,
+                accept_time: None,
                 vote: None,
                 open_accept: None,
                 reported_sequences: [None; SEAT_COUNT],
@@ -117,7 +116,7 @@ impl PendingTable {
         let pending = self.get_or_insert(&vote.transaction, now);
         let sequence = pending.get_vote_sequence().unwrap_or(sequence);
         pending.vote = Some((vote.ballot, sequence));
-        pending.unix_time = pending.unix_time.max(vote.unix_time);
+        pending.accept_time = pending.accept_time.max(vote.accept_time);
         self.ids_by_vote_sequence.insert(sequence, vote.transaction.id);
     }
 

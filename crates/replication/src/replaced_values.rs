@@ -1,11 +1,9 @@
 //! Reports the values that changes of the registers replace, from which the host keeps a history.
 
-use std::time::Duration;
-
 use refquorum_types::{ObjectId, RefName};
 
 use crate::divergence::ERA_SHIFT;
-use crate::{Host, Record, Replica, TransactionId, Vote};
+use crate::{AcceptTime, Host, Record, Replica, TransactionId, Vote};
 
 /// The value that a name had at `version`, and that a later version has replaced.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,16 +14,16 @@ pub struct ReplacedValue {
     pub cause: ReplacementCause,
 }
 
-/// How a replica knows of a replacement. Each `unix_time` is that of a [`Vote`].
+/// How a replica knows of a replacement. Each `accept_time` is that of a [`Vote`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReplacementCause {
     Applied {
-        unix_time: Option<Duration>,
+        accept_time: Option<AcceptTime>,
         new_oid: Option<ObjectId>,
     },
     /// The replica has voted for a write of the name, which may have failed, and merges a later version.
     Voted {
-        unix_time: Option<Duration>,
+        accept_time: Option<AcceptTime>,
     },
     /// The resolution of a divergence may have discarded the value without a transaction.
     Resolved,
@@ -38,12 +36,12 @@ impl<H: Host> Replica<H> {
     /// Returns the current values of what the local votes that overlap `names` write.
     pub fn list_voted_values(&self, names: &[RefName]) -> Vec<ReplacedValue> {
         let (registers, mut values) = (&self.committed.registers, Vec::new());
-        for Vote { transaction, unix_time, .. } in self.pending.collect_overlapping_votes(names) {
+        for Vote { transaction, accept_time, .. } in self.pending.collect_overlapping_votes(names) {
             values.extend(transaction.iterate_names().map(|name| ReplacedValue {
                 name: name.clone(),
                 version: registers.get_version(name.as_str()),
                 oid: registers.get_register(name.as_str()).and_then(|register| register.get_oid()),
-                cause: ReplacementCause::Voted { unix_time },
+                cause: ReplacementCause::Voted { accept_time },
             }));
         }
         values
@@ -61,8 +59,8 @@ impl<H: Host> Replica<H> {
         // A replica can learn of a commit without an Accept, which has its time.
         let accepted = applied_id.map(|id| &self.pending.by_id[&id]);
         let accepted =
-            accepted.filter(|pending| pending.unix_time.is_some() || pending.get_vote_sequence().is_some());
-        let accept_time = accepted.map(|pending| pending.unix_time);
+            accepted.filter(|pending| pending.accept_time.is_some() || pending.get_vote_sequence().is_some());
+        let accept_time = accepted.map(|pending| pending.accept_time);
         for index in start_index..self.records.len() {
             let Record::Register { name, old, new } = &self.records[index] else { continue };
             let [oid, new_oid] = [old, new].map(|stored| stored.as_ref()?.register.get_oid());
@@ -70,7 +68,7 @@ impl<H: Host> Replica<H> {
                 let new_version = self.committed.registers.get_version(name.as_str());
                 let version = old.as_ref().map_or(new_version - 1, |old| old.register.version);
                 let cause = match accept_time {
-                    Some(unix_time) => ReplacementCause::Applied { unix_time, new_oid },
+                    Some(accept_time) => ReplacementCause::Applied { accept_time, new_oid },
                     None if new_version >> ERA_SHIFT > version >> ERA_SHIFT => ReplacementCause::Resolved,
                     None => ReplacementCause::Missed,
                 };

@@ -130,7 +130,7 @@ fn get_horizon((handle, copies): Snapshots<'_>) -> Horizon {
 /// Returns the entries that the source of `copy` will write for its votes once it has caught up.
 fn list_voted_entries(copy: &SeatCopy, local: &Registers, copies: &[SeatCopy], time: SystemTime) -> Entries {
     let writes = copy.votes.iter().flat_map(|vote| {
-        let cause = ReplacementCause::Voted { unix_time: vote.unix_time };
+        let cause = ReplacementCause::Voted { accept_time: vote.accept_time };
         vote.transaction.iterate_names().map(move |name| (name, cause))
     });
     let entries = writes.filter(|(name, _)| has_history(name)).filter_map(|(name, cause)| {

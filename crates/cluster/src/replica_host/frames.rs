@@ -1,6 +1,7 @@
 //! Delivers the protocol messages of peers to their replicas.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -31,6 +32,9 @@ pub(crate) struct Envelope {
     /// That of the sender's replica.
     #[serde(with = "refquorum_types::added_field")]
     pub erasure_count: u64,
+    /// That of the sender's replica. A coordinator whose Accept is refused for its count learns the new one here.
+    #[serde(with = "refquorum_types::added_field")]
+    pub purge_count: u64,
 }
 
 impl ReplicaHost {
@@ -40,8 +44,17 @@ impl ReplicaHost {
             .then(|| membership.get_run_position());
         let (repository, revocation_version) = (handle.id.clone(), membership.get_revocation_version());
         let erasure_count = handle.transfer.gate.get_erasure_count();
-        encode_value(&Envelope { repository, epoch, message, position, revocation_version, erasure_count })
-            .into()
+        let purge_count = handle.purge_count.load(Ordering::Relaxed);
+        encode_value(&Envelope {
+            repository,
+            epoch,
+            message,
+            position,
+            revocation_version,
+            erasure_count,
+            purge_count,
+        })
+        .into()
     }
 
     pub(crate) fn receive_frame(
@@ -100,6 +113,7 @@ impl ReplicaHost {
         envelope: Envelope,
         attachment: Bytes,
     ) {
+        handle.purge_count.fetch_max(envelope.purge_count, Ordering::Relaxed);
         let Envelope { epoch, message, revocation_version, erasure_count, .. } = envelope;
         self.observe_revocation_version(sender, revocation_version);
         let objects = if attachment.is_empty() {

@@ -2,13 +2,14 @@
 //! orders the records, and collects all other effects so that they run after the lock is released.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use foldhash::HashMap;
 use refquorum_replication::{
-    BallotClock, FetchRequest, Host, Message, ReadError, Record, Registers, Sequence, StoredState, Timestamp,
-    UpdateOutcome,
+    AcceptTime, BallotClock, FetchRequest, Host, Message, ReadError, Record, Registers, Sequence,
+    StoredState, Timestamp, UpdateOutcome,
 };
 use refquorum_storage::ObjectStore;
 use refquorum_types::{Epoch, Group, LogPosition, NodeId, ObjectId, RefName, RepositoryId, SEAT_COUNT};
@@ -45,6 +46,7 @@ pub(crate) struct NodeHost {
     transfer: Arc<TransferTarget>,
     /// The newest one that the replica has applied or voted for.
     history_horizon: Horizon,
+    purge_count: Arc<AtomicU64>,
     watchers: HashMap<RefName, Arc<Notify>>,
     pub(super) recent_pins: RecentPins,
     pub(super) effects: Vec<Effect>,
@@ -60,11 +62,14 @@ impl NodeHost {
         objects: Arc<ObjectStore>,
         send_queues: Arc<SendQueues>,
         transfer: Arc<TransferTarget>,
+        purge_count: Arc<AtomicU64>,
         state: &StoredState,
     ) -> Self {
         let stored = state.registers.iter().find(|(name, _)| name.as_str() == HORIZON_NAME);
         let horizon = Horizon::from_value(stored.and_then(|(_, stored)| stored.register.value.as_ref()));
+        purge_count.fetch_max(horizon.purge_count, Ordering::Relaxed);
         Self {
+            purge_count,
             context,
             repository,
             objects,
@@ -139,14 +144,16 @@ impl Host for NodeHost {
     }
 
     /// The time follows the horizon even if the clocks go back.
-    fn get_accept_time(&self) -> Option<Duration> {
+    fn get_accept_time(&self) -> Option<AcceptTime> {
         let time = self.context.estimate_cluster_time().duration_since(SystemTime::UNIX_EPOCH);
-        Some(time.unwrap_or_default().max(self.get_min_accept_time()))
+        let unix_time = time.unwrap_or_default().max(self.history_horizon.get_unix_time());
+        Some(AcceptTime { purge_count: self.purge_count.load(Ordering::Relaxed), unix_time })
     }
 
-    /// A majority has voted for the horizon, so no update that commits after a purge is dated before it.
-    fn get_min_accept_time(&self) -> Duration {
-        self.history_horizon.get_unix_time()
+    /// A majority knows of each acknowledged purge, so no update that commits after one is dated before it.
+    fn allows_accept_time(&self, time: AcceptTime) -> bool {
+        time.purge_count >= self.purge_count.load(Ordering::Relaxed)
+            && time.unix_time >= self.history_horizon.get_unix_time()
     }
 
     fn get_ballot_clock(&self) -> &BallotClock {
@@ -173,6 +180,7 @@ impl Host for NodeHost {
                 if name.as_str() == HORIZON_NAME {
                     let horizon = Horizon::from_value(new.register.value.as_ref());
                     self.history_horizon = self.history_horizon.merge_horizon(horizon);
+                    self.purge_count.fetch_max(horizon.purge_count, Ordering::Relaxed);
                 }
             } else if let Record::Vote { vote: Some(vote), .. } = record {
                 self.history_horizon = self.history_horizon.merge_horizon(Horizon::from_vote(vote));
@@ -191,7 +199,7 @@ impl Host for NodeHost {
             }
         }
         let mut batch = encode_records(&records, digest, &self.context);
-        record_history(&mut batch, &records, &self.context);
+        record_history(&mut batch, &records, self.purge_count.load(Ordering::Relaxed), &self.context);
         self.context.storage.append_batch(&self.repository, batch)
     }
 

@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::hash::BuildHasher;
 use std::io;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -46,6 +46,8 @@ pub(crate) struct ReplicaHandle {
     /// Known once a client has opened the repository on this node.
     pub default_branch: OnceLock<RefName>,
     pub caller_cache: OnceLock<Box<dyn Any + Send + Sync>>,
+    /// The highest committed `Horizon::purge_count` that the replica has applied, or that a peer has reported.
+    pub purge_count: Arc<AtomicU64>,
     /// Held while the replica completes an erasure.
     pub erasure_lock: tokio::sync::Mutex<()>,
     pub(crate) confirmation: Arc<Confirmation>,
@@ -152,6 +154,7 @@ impl ReplicaHost {
                 transfer: self.transfer.create_target(repository),
                 default_branch: OnceLock::new(),
                 caller_cache: OnceLock::new(),
+                purge_count: Arc::default(),
                 erasure_lock: tokio::sync::Mutex::new(()),
                 confirmation: self.revocations.get_confirmation(repository.group),
                 queue: SpinningMutex::default(),
@@ -178,6 +181,7 @@ impl ReplicaHost {
             handle.objects.clone(),
             handle.send_queues.clone(),
             handle.transfer.clone(),
+            handle.purge_count.clone(),
             &state,
         );
         handle.replica.get_or_init(|| {

@@ -155,6 +155,11 @@ impl Repositories {
     }
 
     async fn erase_purged(self: &Arc<Self>, name: &RepositoryName, purged: Vec<RepositoryId>) -> Result<()> {
+        for repository in &purged {
+            self.count_erasure(repository).await.map_err(|error| {
+                Error::OutcomeUnknown(format!("{name} is purged, but not erased: {error}; repeat the purge"))
+            })?;
+        }
         self.collector.erase_garbage(purged.clone(), None).await.map_err(|failures| {
             Error::OutcomeUnknown(format!(
                 "{name} is purged, but {failures}; repeat the purge, with deleted_only if the name is in use again"

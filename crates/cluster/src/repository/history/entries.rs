@@ -29,6 +29,8 @@ pub(crate) struct HistoryEntry {
     pub transaction_time: Option<SystemTime>,
     /// The value that replaced `oid`, if the replica has applied the transaction.
     pub new_oid: Option<Option<ObjectId>>,
+    /// The purges of the whole history that preceded the transaction.
+    pub purge_count: u64,
 }
 
 /// The value of a key with [`KEY_SUFFIX`].
@@ -40,17 +42,21 @@ struct StoredEntry {
     transaction_time: Option<SystemTime>,
     #[serde(with = "refquorum_types::added_field")]
     new_oid: Option<Option<ObjectId>>,
+    #[serde(with = "refquorum_types::added_field")]
+    purge_count: u64,
 }
 
 impl HistoryEntry {
     pub fn new(version: u64, oid: Option<ObjectId>, cause: ReplacementCause, time: SystemTime) -> Self {
-        let (unix_time, new_oid) = match cause {
-            ReplacementCause::Applied { unix_time, new_oid } => (unix_time, Some(new_oid)),
-            ReplacementCause::Voted { unix_time } => (unix_time, None),
+        let (accept_time, new_oid) = match cause {
+            ReplacementCause::Applied { accept_time, new_oid } => (accept_time, Some(new_oid)),
+            ReplacementCause::Voted { accept_time } => (accept_time, None),
             ReplacementCause::Resolved | ReplacementCause::Missed => (None, None),
         };
-        let transaction_time = Some(unix_time.map_or(time, |elapsed| SystemTime::UNIX_EPOCH + elapsed));
-        Self { version, oid, time, next_oid: None, transaction_time, new_oid }
+        let transaction_time =
+            Some(accept_time.map_or(time, |accept| SystemTime::UNIX_EPOCH + accept.unix_time));
+        let purge_count = accept_time.unwrap_or_default().purge_count;
+        Self { version, oid, time, next_oid: None, transaction_time, new_oid, purge_count }
     }
 
     /// Returns whether two entries of one version prove a divergence. A copy must not replace that proof.
@@ -70,7 +76,7 @@ impl HistoryEntry {
     /// Of the entries of one version, that with the highest priority counts. A failed vote can precede the
     /// replacement by any time, and a replica can learn of it at any later time.
     pub fn get_priority(&self) -> impl Ord + use<> {
-        (self.new_oid.is_some(), self.transaction_time, Reverse(self.time))
+        (self.new_oid.is_some(), self.purge_count, self.transaction_time, Reverse(self.time))
     }
 }
 
@@ -94,8 +100,8 @@ pub(crate) fn build_end_key(key: &[u8]) -> Vec<u8> {
 }
 
 pub(crate) fn encode_entry(entry: &HistoryEntry) -> Vec<u8> {
-    let HistoryEntry { oid, time, transaction_time, new_oid, .. } = *entry;
-    encode_value(&StoredEntry { oid, time, transaction_time, new_oid })
+    let HistoryEntry { oid, time, transaction_time, new_oid, purge_count, .. } = *entry;
+    encode_value(&StoredEntry { oid, time, transaction_time, new_oid, purge_count })
 }
 
 pub(crate) fn decode_entry(key: &[u8], value: &[u8]) -> io::Result<HistoryEntry> {
@@ -107,10 +113,18 @@ pub(crate) fn decode_entry(key: &[u8], value: &[u8]) -> io::Result<HistoryEntry>
     let version = (!u64::from_be_bytes(*inverted_version)).saturating_sub(1);
     Ok(if suffix.is_empty() {
         let (oid, next_oid, time) = decode_value(value)?;
-        HistoryEntry { version, oid, time, next_oid: Some(next_oid), transaction_time: None, new_oid: None }
+        HistoryEntry {
+            version,
+            oid,
+            time,
+            next_oid: Some(next_oid),
+            transaction_time: None,
+            new_oid: None,
+            purge_count: 0,
+        }
     } else {
-        let StoredEntry { oid, time, transaction_time, new_oid } = decode_value(value)?;
-        HistoryEntry { version, oid, time, next_oid: None, transaction_time, new_oid }
+        let StoredEntry { oid, time, transaction_time, new_oid, purge_count } = decode_value(value)?;
+        HistoryEntry { version, oid, time, next_oid: None, transaction_time, new_oid, purge_count }
     })
 }
 

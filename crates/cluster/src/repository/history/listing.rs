@@ -233,7 +233,7 @@ impl Repository {
 
 #[cfg(test)]
 mod tests {
-    use refquorum_replication::ReplacementCause;
+    use refquorum_replication::{AcceptTime, ReplacementCause};
 
     use super::super::entries::{build_key, decode_entry};
     use super::*;
@@ -258,11 +258,11 @@ mod tests {
     #[test]
     fn joins_no_entries_across_a_gap() {
         let build_oid = |version: u64| Some(ObjectId::from([version as u8; 20]));
-        let (unix_time, retention) = (Some(Duration::ZERO), Duration::from_secs(1));
+        let (accept_time, retention) = (Some(AcceptTime::default()), Duration::from_secs(1));
         let now = SystemTime::UNIX_EPOCH + retention;
         // Lagging replicas have only now written these two entries, and all others have expired.
-        let voted = HistoryEntry::new(3, build_oid(3), ReplacementCause::Voted { unix_time }, now);
-        let cause = ReplacementCause::Applied { unix_time, new_oid: build_oid(2) };
+        let voted = HistoryEntry::new(3, build_oid(3), ReplacementCause::Voted { accept_time }, now);
+        let cause = ReplacementCause::Applied { accept_time, new_oid: build_oid(2) };
         let mut entries = vec![voted, HistoryEntry::new(1, build_oid(1), cause, now)];
         entries.retain(|entry| is_listed(entry, Horizon::default(), now, retention));
         let expected =

@@ -34,8 +34,13 @@ pub(crate) fn has_history(name: &RefName) -> bool {
     name.as_str().strip_prefix("refs/").is_some_and(|rest| !rest.starts_with('.'))
 }
 
-/// Adds the entries for the `records` of one step to their `batch`.
-pub(crate) fn record_history(batch: &mut StateBatch, records: &[Record], context: &NodeContext) {
+/// Adds the entries for the `records` of one step to their `batch`. `purge_count` is that of the replica.
+pub(crate) fn record_history(
+    batch: &mut StateBatch,
+    records: &[Record],
+    purge_count: u64,
+    context: &NodeContext,
+) {
     let (retention, mut has_new_horizon) = (context.config.retention, false);
     for record in records {
         match record {
@@ -46,14 +51,16 @@ pub(crate) fn record_history(batch: &mut StateBatch, records: &[Record], context
             Record::Replaced(ReplacedValue { name, version, oid, cause }) if has_history(name) => {
                 let needs_entry = match cause {
                     ReplacementCause::Missed => false,
-                    // An undated value that is merged together with a purge may be one that the purge has removed.
-                    ReplacementCause::Resolved | ReplacementCause::Voted { unix_time: None } => {
-                        !has_new_horizon
-                    }
+                    // A value that is merged together with a purge may be one that the purge has removed.
+                    ReplacementCause::Resolved => !has_new_horizon,
                     ReplacementCause::Applied { .. } | ReplacementCause::Voted { .. } => true,
                 };
                 if needs_entry && !retention.is_zero() {
-                    let entry = HistoryEntry::new(*version, *oid, *cause, context.estimate_cluster_time());
+                    let mut entry =
+                        HistoryEntry::new(*version, *oid, *cause, context.estimate_cluster_time());
+                    if *cause == ReplacementCause::Resolved {
+                        entry.purge_count = purge_count;
+                    }
                     batch.put_key(&build_key(name, *version), &encode_entry(&entry));
                 }
                 if oid.is_some() {

@@ -2,6 +2,7 @@
 //! erasures, because a lagging replica, a restored disk or the destination of a move can still have the data.
 
 use std::io;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -12,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 
 use super::entries::HistoryEntry;
-use crate::replica_host::register::ReadRegister;
+use crate::replica_host::register::{ReadRegister, SwapRegister};
 use crate::replica_host::{ReadOptions, read_stored_value};
-use crate::{Error, Repository, Result};
+use crate::{Error, Repositories, Repository, Result};
 
 /// The register's value has the fields of a [`Horizon`] as big-endian numbers. Disk format 3 has only the first.
 pub(crate) const HORIZON_NAME: &str = "history-horizon";
@@ -30,6 +31,8 @@ pub(crate) struct Horizon {
     /// For all other entries.
     cluster_time: u64,
     pub erasure_count: u64,
+    /// The purges with a retention of 0. Each removes the entries with a lower count, whatever any clock shows.
+    pub purge_count: u64,
 }
 
 fn convert_to_nanoseconds(time: SystemTime) -> u64 {
@@ -41,12 +44,17 @@ impl Horizon {
     fn from_data(data: Option<&Bytes>) -> Self {
         let (fields, _) = data.map_or(&[][..], |data| data).as_chunks();
         let get_field = |index| fields.get(index).copied().map_or(0, u64::from_be_bytes);
-        Self { local_time: get_field(0), cluster_time: get_field(1), erasure_count: get_field(2) }
+        Self {
+            local_time: get_field(0),
+            cluster_time: get_field(1),
+            erasure_count: get_field(2),
+            purge_count: get_field(3),
+        }
     }
 
-    fn encode_value(self) -> Value {
-        let fields = [self.local_time, self.cluster_time, self.erasure_count];
-        Value::Data(fields.map(u64::to_be_bytes).concat().into())
+    fn encode_data(self) -> Bytes {
+        let fields = [self.local_time, self.cluster_time, self.erasure_count, self.purge_count];
+        fields.map(u64::to_be_bytes).concat().into()
     }
 
     pub fn from_value(value: Option<&Value>) -> Self {
@@ -68,23 +76,26 @@ impl Horizon {
             local_time: self.local_time.max(other.local_time),
             cluster_time: self.cluster_time.max(other.cluster_time),
             erasure_count: self.erasure_count.max(other.erasure_count),
+            purge_count: self.purge_count.max(other.purge_count),
         }
     }
 
     /// Returns the horizon after a purge with `retention` at the cluster time `now`.
     fn advance_times(self, now: SystemTime, retention: Duration) -> Self {
         let time = now.checked_sub(retention).map_or(0, convert_to_nanoseconds);
-        let (local_time, cluster_time) = match retention.is_zero() {
-            // This includes the entries that a wrong clock or an earlier horizon has dated after `now`.
-            true => (u64::MAX, time.max(self.cluster_time.saturating_add(1))),
-            false => (time, time),
-        };
-        self.merge_horizon(Self { local_time, cluster_time, ..self })
+        self.merge_horizon(Self { local_time: time, cluster_time: time, ..self })
+    }
+
+    /// Returns the horizon after a purge with a retention of 0.
+    fn advance_purge_count(self) -> Self {
+        Self { local_time: u64::MAX, purge_count: self.purge_count + 1, ..self }
     }
 
     pub fn is_purged(self, entry: &HistoryEntry) -> bool {
         match entry.transaction_time {
-            Some(time) => convert_to_nanoseconds(time) < self.cluster_time,
+            Some(time) => {
+                entry.purge_count < self.purge_count || convert_to_nanoseconds(time) < self.cluster_time
+            }
             None => convert_to_nanoseconds(entry.time) < self.local_time,
         }
     }
@@ -99,6 +110,21 @@ impl Horizon {
         // The register is the only write of its transactions.
         let write = vote.transaction.writes.first().filter(|write| write.name.as_str() == HORIZON_NAME);
         Self::from_value(write.and_then(|write| write.value.as_ref()))
+    }
+}
+
+impl Repositories {
+    /// Counts an erasure of a purged repository, so that a restored disk repeats it. Any node can call this.
+    pub(crate) async fn count_erasure(&self, repository: &RepositoryId) -> Result<()> {
+        let (repository, name) = (repository.clone(), RefName::from_trusted(HORIZON_NAME));
+        let read = ReadRegister { repository: repository.clone(), name: name.clone() };
+        let expected = self.replicas.read_register(read).await?;
+        let mut horizon = Horizon::from_data(expected.as_ref());
+        horizon.erasure_count += 1;
+        let new = Some(horizon.encode_data());
+        let swap = SwapRegister { repository, name, expected, new, removes_descendants: false };
+        // Only a concurrent purge fails the swap, and that raises the count too.
+        self.replicas.swap_register(swap).await.map(drop)
     }
 }
 
@@ -117,13 +143,36 @@ impl Repository {
         let snapshot =
             self.run_read(smallvec![Selector::Prefix("".into())], &[], ReadOptions::WAITING).await?;
         let mut min_horizon = Horizon::from_registers(&snapshot.0);
-        if let Some(retention) = retention.filter(|retention| *retention < context.config.retention) {
+        let retention = retention.filter(|retention| *retention < context.config.retention);
+        if retention == Some(Duration::ZERO) {
+            // After a recovery, the replicas can remember a higher count than the register has.
+            min_horizon.purge_count =
+                min_horizon.purge_count.max(self.handle.purge_count.load(Ordering::Relaxed));
+            min_horizon = min_horizon.advance_purge_count();
+        } else if let Some(retention) = retention {
             context.measure_clocks().await;
             let now = context.get_cluster_time().ok_or_else(|| {
                 context.build_no_quorum_error("fewer than three nodes have reported their clocks")
             })?;
             min_horizon = min_horizon.advance_times(now, retention);
         }
+        self.raise_horizon(min_horizon, is_erasure).await?;
+        if retention == Some(Duration::ZERO) {
+            // The barrier carries the purge count to a majority, which then refuses the Accepts with a lower one.
+            let read = replicas.read_registers(
+                &self.handle,
+                smallvec![Selector::Prefix(HORIZON_NAME.into())],
+                ReadOptions::WAITING,
+                Vec::new(),
+            );
+            read.await
+                .map_err(|error| Error::OutcomeUnknown(format!("the history is purged, but {error}")))?;
+        }
+        Ok(())
+    }
+
+    async fn raise_horizon(&self, min_horizon: Horizon, is_erasure: bool) -> Result<()> {
+        let replicas = &self.repositories.replicas;
         for _ in 0..MAX_ATTEMPT_COUNT {
             let expected = self.handle.get_registers().get_value(HORIZON_NAME).cloned();
             let old_horizon = Horizon::from_value(expected.as_ref());
@@ -132,7 +181,7 @@ impl Repository {
             if horizon == old_horizon {
                 return Ok(());
             }
-            let (name, new) = (RefName::from_trusted(HORIZON_NAME), Some(horizon.encode_value()));
+            let (name, new) = (RefName::from_trusted(HORIZON_NAME), Some(Value::Data(horizon.encode_data())));
             let commands = vec![Command { name, expected, new }];
             let request = UpdateRequest { commands, ignores_size_limit: true, ..UpdateRequest::default() };
             match replicas.update_registers(&self.handle, request).await {
@@ -164,16 +213,15 @@ mod tests {
             next_oid: None,
             transaction_time: Some(time),
             new_oid: None,
+            purge_count: 0,
         }
     }
 
     #[test]
-    fn keeps_a_new_entry_while_the_clocks_are_behind() {
-        let horizon = Horizon::default().advance_times(build_time(2), Duration::ZERO);
-        assert!(horizon.is_purged(&build_entry(build_time(1))));
-        let entry = build_entry(SystemTime::UNIX_EPOCH + horizon.get_unix_time());
-        assert!(!horizon.is_purged(&entry));
-        assert!(horizon.advance_times(build_time(1), Duration::ZERO).is_purged(&entry));
+    fn purges_the_whole_history_by_count_instead_of_time() {
+        let horizon = Horizon::default().advance_purge_count();
+        assert!(horizon.is_purged(&build_entry(build_time(u32::MAX.into()))));
+        assert!(!horizon.is_purged(&HistoryEntry { purge_count: 1, ..build_entry(build_time(0)) }));
     }
 
     #[test]
@@ -184,6 +232,6 @@ mod tests {
         let new_entry = build_entry(build_time(1).max(SystemTime::UNIX_EPOCH + horizon.get_unix_time()));
         assert!(!horizon.is_purged(&old_entry) && !horizon.is_purged(&new_entry));
         assert!(horizon.advance_times(build_time(3), Duration::from_secs(1)).is_purged(&new_entry));
-        assert!(horizon.advance_times(build_time(3), Duration::ZERO).is_purged(&old_entry));
+        assert!(horizon.advance_purge_count().is_purged(&old_entry));
     }
 }

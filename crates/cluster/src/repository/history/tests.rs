@@ -1,18 +1,18 @@
-//! Orders a purge with a transaction whose Accept is delayed.
+//! Orders a purge with a transaction whose Accept is delayed or misdated.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use refquorum_git::{ObjectKind, PackData, PackWriter, hash_object};
 use refquorum_replication::{Ballot, Command, Host, Message, TransactionId, UpdateRequest, Vote};
-use refquorum_types::{ObjectFormat, RefName, RepositoryName};
+use refquorum_types::{ObjectFormat, ObjectId, RefName, RepositoryName};
 
 use crate::replica_host::Event;
-use crate::test_node::TestNode;
-use crate::{RefUpdate, RepositorySettings};
+use crate::test_node::{TestNode, wait_until};
+use crate::{RefUpdate, Repository, RepositorySettings};
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn keeps_an_update_that_was_built_before_a_purge() {
+/// Returns the nodes, their replicas of a new repository, and the name and the oid of its one tag.
+async fn create_tag() -> (Vec<TestNode>, Vec<Repository>, RefName, Option<ObjectId>) {
     let (nodes, repository_name) =
         (TestNode::start_cluster().await, RepositoryName::parse_str("a/b").unwrap());
     let (name, object_format) = (RefName::from_trusted("refs/tags/a"), ObjectFormat::Sha1);
@@ -29,32 +29,63 @@ async fn keeps_an_update_that_was_built_before_a_purge() {
     let creation = RefUpdate { name: name.clone(), old_oid: None, new_oid: oid };
     let pack = PackData::Memory(writer.finish_pack().unwrap().into());
     assert_eq!(repository.update_refs(&[creation], true, Some(pack)).await.unwrap(), [Ok(())]);
+    (nodes, replicas, name, oid)
+}
 
+/// Returns the Accept of a deletion of `name` that `repository` would send now.
+fn build_deletion(repository: &Repository, name: &RefName) -> Vote {
     let (context, registers) = (&repository.repositories.context, repository.handle.get_registers());
     let expected = registers.get_value(name.as_str()).cloned();
     let commands = vec![Command { name: name.clone(), expected, new: None }];
     let id = TransactionId { proposer: 1, counter: 1 };
     let deletion = UpdateRequest { commands, ..UpdateRequest::default() }.build_transaction(id, &registers);
-    let unix_time = repository.handle.lock_replica().get_host_mut().get_accept_time();
-    repository.collect_garbage(Some(Duration::ZERO)).await.unwrap();
-    for replica in &replicas {
-        replica.read_all_refs().await.unwrap();
-    }
-
-    // The delayed Accept arrives, and its coordinator then makes another attempt.
     let epoch = context.membership.get_voting_group(repository.get_id().group).unwrap().epoch;
     let ballot = Ballot { epoch, round: context.ballot_clock.get_round() + 1, proposer: id.proposer };
-    let vote = Vote { ballot, transaction: Arc::new(deletion), unix_time };
-    for replica in &replicas {
+    let accept_time = repository.handle.lock_replica().get_host_mut().get_accept_time();
+    Vote { ballot, transaction: Arc::new(deletion), accept_time }
+}
+
+/// Delivers the Accept of `vote` from the first of `replicas` to all.
+fn deliver_accept(replicas: &[Repository], vote: &Vote) {
+    let (sender, epoch) = (replicas[0].repositories.context.node_id, vote.ballot.epoch);
+    for replica in replicas {
         let message = Message::Accept { vote: vote.clone(), broadcast: true };
-        let event = Event::Message { sender: context.node_id, epoch, message, objects: None };
+        let event = Event::Message { sender, epoch, message, objects: None };
         replica.repositories.replicas.submit_events(&replica.handle, [event]);
     }
-    let deletion = RefUpdate { name: name.clone(), old_oid: oid, new_oid: None };
-    repository.update_refs(&[deletion], true, None).await.unwrap();
-    for replica in &replicas {
-        let changes = replica.list_history(&name, None, 10).await.unwrap().changes;
+}
+
+async fn assert_history(
+    replicas: &[Repository],
+    name: &RefName,
+    expected: &[(Option<ObjectId>, Option<ObjectId>)],
+) {
+    for replica in replicas {
+        let changes = replica.list_history(name, None, 10).await.unwrap().changes;
         let actual: Vec<_> = changes.iter().map(|change| (change.old_oid, change.new_oid)).collect();
-        assert_eq!(actual, [(oid, None)]);
+        assert_eq!(actual, expected);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn keeps_an_update_that_was_built_before_a_purge() {
+    let (_nodes, replicas, name, oid) = create_tag().await;
+    let vote = build_deletion(&replicas[0], &name);
+    replicas[0].collect_garbage(Some(Duration::ZERO)).await.unwrap();
+    // The delayed Accept arrives, and its coordinator then makes another attempt.
+    deliver_accept(&replicas, &vote);
+    let deletion = RefUpdate { name: name.clone(), old_oid: oid, new_oid: None };
+    replicas[0].update_refs(&[deletion], true, None).await.unwrap();
+    assert_history(&replicas, &name, &[(oid, None)]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn purges_a_change_that_is_dated_after_the_purge() {
+    let (_nodes, replicas, name, _) = create_tag().await;
+    let mut vote = build_deletion(&replicas[0], &name);
+    vote.accept_time.as_mut().unwrap().unix_time += Duration::from_hours(1);
+    deliver_accept(&replicas, &vote);
+    wait_until("the tag is deleted", || replicas[0].get_local_refs().get_ref(name.as_str()).is_none()).await;
+    replicas[0].collect_garbage(Some(Duration::ZERO)).await.unwrap();
+    assert_history(&replicas, &name, &[]).await;
 }
