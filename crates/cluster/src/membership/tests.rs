@@ -175,11 +175,11 @@ async fn reversion_discards_the_votes_that_have_read_the_reverted_version() {
             writes: vec![Write { name: name.clone(), value: None }],
             read_set: vec![(name.clone(), 1)],
             removes_descendants: false,
-            unix_time: None,
         };
         votes.push(Vote {
             ballot: Ballot { epoch: Epoch::default(), round: 1, proposer: 1 },
             transaction: transaction.into(),
+            unix_time: None,
         });
     }
     let handle = node.cluster.replicas.open_replica(&REPOSITORY).await.unwrap();

@@ -112,8 +112,15 @@ impl Fixture {
             let copy_file = |path: &PathBuf| {
                 let target = copy.options.data_directory.join(path.strip_prefix(root).unwrap());
                 fs::create_dir_all(target.parent().unwrap()).unwrap();
-                fs::copy(path, target).is_ok()
+                match fs::copy(path, target) {
+                    Err(error) if error.kind() == std::io::ErrorKind::NotFound => false,
+                    result => result.map(|_| true).unwrap(),
+                }
             };
+            list_files(root)
+                .iter()
+                .filter(|path| path.ends_with("partial"))
+                .for_each(|path| _ = copy_file(path));
             paths.iter().all(copy_file) && paths == list_paths()
         });
         result.unwrap()
