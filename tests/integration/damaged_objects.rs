@@ -138,7 +138,6 @@ fn recovery_reverts_only_the_refs_that_no_source_can_read() {
 }
 
 #[test]
-<<<<<<< HEAD
 fn metrics_show_damage_at_a_start_and_the_duration_of_response_bodies() {
     let cluster = TestCluster::start_private(&["--set=group_count=1"]);
     cluster.kill_nodes(&[EAST_1]);
@@ -179,7 +178,9 @@ fn node_rebuilds_a_pack_index_that_its_merge_after_a_reboot_needs() {
     cluster.reboot_node(EAST_1).unwrap();
     remote.wait_until_converged(WEST_1);
     assert!(!cluster.read_log(EAST_1).contains("moving it aside"));
-=======
+}
+
+#[test]
 fn node_with_a_damaged_excluded_object_saves_its_other_refs_and_rejoins() {
     let cluster = TestCluster::start_private(&["--set=group_count=1"]);
     let (remote, content) = (cluster.create_remote(), generate_random_bytes(2000));
@@ -208,5 +209,4 @@ fn node_with_a_damaged_excluded_object_saves_its_other_refs_and_rejoins() {
     let path = find_entry(&find_entry(&cluster.get_node(EAST_1).data_directory.join("excluded")));
     let heads = GitRepository::create_empty().run_git(&["bundle", "list-heads", path.to_str().unwrap()]);
     assert_eq!(oids.map(|oid| heads.contains(&oid)), [false, true], "{heads}");
->>>>>>> main
 }

@@ -179,7 +179,7 @@ async fn reversion_discards_the_votes_that_have_read_the_reverted_version() {
         votes.push(Vote {
             ballot: Ballot { epoch: Epoch::default(), round: 1, proposer: 1 },
             transaction: transaction.into(),
-            unix_time: None,
+            accept_time: None,
         });
     }
     let handle = node.cluster.replicas.open_replica(&REPOSITORY).await.unwrap();
