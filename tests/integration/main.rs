@@ -51,6 +51,7 @@ mod push_answers;
 mod recovery;
 mod request_resources;
 mod revocation;
+mod rolling_restart;
 mod seat_copies;
 mod slow_peers;
 mod smart_http;

@@ -178,8 +178,13 @@ pub async fn run_node(config: NodeConfig) -> Result<(), NodeError> {
         () = wait_for_stop_signal() => {}
     }
     tracing::info!("shutting down");
+    // The requests of clients may need calls from peers.
+    let drain_all_requests = async {
+        server.shutdown.drain_requests(&server.connections).await;
+        server.cluster.drain_peer_requests().await;
+    };
     tokio::select! {
-        () = server.shutdown.drain_requests(&server.connections) => {}
+        () = drain_all_requests => {}
         () = wait_for_stop_signal() => {}
         () = tokio::time::sleep(SHUTDOWN_TIMEOUT) => {
             tracing::warn!("requests are still in progress after {SHUTDOWN_TIMEOUT:?}");

@@ -7,6 +7,7 @@
 pub mod body;
 mod client;
 mod connector;
+mod drain;
 mod error;
 mod frame;
 mod handler;

@@ -21,6 +21,7 @@ use tokio_rustls::server::TlsStream;
 
 use crate::body::box_body;
 use crate::connector::Connection;
+use crate::drain::{DRAIN_PATH, serve_drain_request};
 use crate::frame::{Decoder, Echo, Message, Record};
 use crate::session::FrameConnection;
 use crate::shared::Shared;
@@ -123,6 +124,14 @@ impl Server {
         permit: OwnedSemaphorePermit,
     ) {
         let Preamble { kind, source: node } = preamble;
+        let drain_guard = match kind {
+            ConnectionKind::Frames => None,
+            ConnectionKind::Http => {
+                let Some(guard) = self.shared.drain.register_connection() else { return };
+                // A node that is not in the peer list cannot be asked to close its connections.
+                self.shared.get_link(node).and(Some(guard))
+            }
+        };
         let service = async {
             let socket = TcpStream::from_std(socket)?;
             io::Result::Ok(match kind {
@@ -145,6 +154,7 @@ impl Server {
             }
             Err(error) => log_rejection(address, error),
         }
+        drop(drain_guard);
     }
 
     /// Performs the TLS handshake and verifies `node` against the client certificate.
@@ -173,7 +183,11 @@ impl Server {
         connection: Connection<TlsStream<BufReader<TcpStream>>>,
     ) -> BoxFuture<'_, io::Result<()>> {
         let service = service_fn(move |request: http::Request<Incoming>| {
-            self.handler.handle_request(node, request.map(box_body)).map(Ok::<_, Infallible>)
+            let response = match request.uri().path() {
+                DRAIN_PATH => std::future::ready(serve_drain_request(&self.shared, node)).boxed(),
+                _ => self.handler.handle_request(node, request.map(box_body)),
+            };
+            response.map(Ok::<_, Infallible>)
         });
         let mut builder = http1::Builder::new();
         builder.header_read_timeout(None).auto_date_header(false);

@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::Instant;
 
+use crate::drain::Drain;
 use crate::frame::{Frame, FrameKind};
 use crate::link::Link;
 use crate::outbox::Admission;
@@ -34,6 +35,7 @@ pub(crate) struct Shared {
     /// Whether every peer is to get a heartbeat before its turn.
     pub has_heartbeat_request: AtomicBool,
     pub counters: Arc<Counters>,
+    pub drain: Drain,
     pub tasks: TaskSet,
     pub frame_tasks: TaskSet,
 }

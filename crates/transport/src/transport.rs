@@ -72,6 +72,7 @@ impl Transport {
             tls: watch::Sender::new(Arc::new(tls)),
             links: Default::default(),
             pacer: Default::default(),
+            drain: Default::default(),
             has_heartbeat_request: Default::default(),
             counters: Default::default(),
             tasks: TaskSet::new(Handle::current()),
@@ -223,6 +224,12 @@ impl Transport {
 
     pub fn get_statistics(&self) -> Statistics {
         self.shared.counters.get_statistics(self.shared.pacer.get_cycle())
+    }
+
+    /// Refuses new HTTP connections, and waits until the peers have received their responses and closed the others.
+    /// Frames continue.
+    pub async fn drain_connections(&self) {
+        crate::drain::drain_connections(&self.shared).await;
     }
 
     /// Closes the port and all connections, and releases the handler.

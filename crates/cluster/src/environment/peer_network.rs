@@ -29,6 +29,10 @@ pub trait PeerNetwork: Send + Sync {
     fn reload_credentials(&self, credentials: &Credentials) -> Result<(), TransportError>;
     fn get_local_address(&self) -> SocketAddr;
     fn get_statistics(&self) -> Statistics;
+    /// A network without connections has nothing to wait for.
+    fn drain_connections(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
     fn shutdown(&self) -> BoxFuture<'_, ()>;
 }
 
@@ -83,6 +87,10 @@ impl PeerNetwork for Transport {
 
     fn get_statistics(&self) -> Statistics {
         self.get_statistics()
+    }
+
+    fn drain_connections(&self) -> BoxFuture<'_, ()> {
+        Box::pin(self.drain_connections())
     }
 
     fn shutdown(&self) -> BoxFuture<'_, ()> {

@@ -126,6 +126,11 @@ impl Cluster {
         Ok(cluster)
     }
 
+    /// Refuses new requests of peers, and waits until those in progress have their responses.
+    pub async fn drain_peer_requests(&self) {
+        self.context.transport.drain_connections().await;
+    }
+
     /// Closes the peer connections and checkpoints the storage. The process exits afterwards.
     pub async fn stop_node(&self) {
         self.context.transport.shutdown().await;
