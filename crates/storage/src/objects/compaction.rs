@@ -165,16 +165,35 @@ fn compact_file(
     data_files.delete_file(file)
 }
 
-/// Frees the whole blocks of the sealed `file` that hold no live entry, if the file system can. A reader of a deleted
-/// entry then fails its CRC.
-fn deallocate_dead_ranges(engine: &Arc<Engine>, file: u64, pacer: &Pacer) -> io::Result<()> {
-    let mut live_ranges = Vec::new();
+/// Returns the sorted start and end offsets of the live entries of `file`. Fails if they do not add up to its live bytes,
+/// so that a caller may destroy the rest.
+pub(super) fn list_live_ranges(
+    engine: &Arc<Engine>,
+    file: u64,
+    pacer: &Pacer,
+) -> io::Result<Vec<(u64, u64)>> {
+    let mut ranges = Vec::new();
     visit_live_entries(engine, file, pacer, |_, entries| {
-        live_ranges
+        ranges
             .extend(entries.iter().map(|entry| (entry.offset, entry.offset + entry.header.compressed_size)));
         Ok(())
     })?;
-    live_ranges.sort_unstable();
+    ranges.sort_unstable();
+    ranges.dedup();
+    let live_bytes: u64 = ranges.iter().map(|(start, end)| end - start).sum();
+    engine.block_until_all_indexed()?;
+    match engine.data_files.get_usage(file).map(|usage| usage.live_bytes) {
+        Some(expected) if expected > live_bytes => Err(io::Error::other(format!(
+            "data file {file} has live_bytes={expected}, but its extents lead to {live_bytes}"
+        ))),
+        _ => Ok(ranges),
+    }
+}
+
+/// Frees the whole blocks of the sealed `file` that hold no live entry, if the file system can. A reader of a deleted
+/// entry then fails its CRC.
+fn deallocate_dead_ranges(engine: &Arc<Engine>, file: u64, pacer: &Pacer) -> io::Result<()> {
+    let live_ranges = list_live_ranges(engine, file, pacer)?;
     let descriptor = engine.data_files.open_existing_for_writing(file)?;
     let (metadata, mut dead_start) = (descriptor.metadata()?, 0u64);
     for (live_start, live_end) in live_ranges.into_iter().chain([(metadata.len(), metadata.len())]) {

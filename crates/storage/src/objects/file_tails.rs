@@ -9,9 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use foldhash::HashSet;
-
-use super::compaction::{visit_extents, visit_live_entries};
+use super::compaction::{list_live_ranges, visit_extents};
 use crate::engine::Engine;
 use crate::pacing::Pacer;
 
@@ -74,19 +72,7 @@ fn find_truncated_length(engine: &Arc<Engine>, file: u64, pacer: &Pacer) -> io::
         }
     }
 
-    let (mut offsets, mut live_bytes, mut end_offset) = (HashSet::default(), 0, 0);
-    visit_live_entries(engine, file, pacer, |_, entries| {
-        for entry in entries.iter().filter(|entry| offsets.insert(entry.offset)) {
-            live_bytes += entry.header.compressed_size;
-            end_offset = end_offset.max(entry.offset + entry.header.compressed_size);
-        }
-        Ok(())
-    })?;
-    engine.block_until_all_indexed()?;
-    match data_files.get_usage(file).map(|usage| usage.live_bytes) {
-        Some(expected) if expected > live_bytes => Err(io::Error::other(format!(
-            "data file {file} has live_bytes={expected}, but its extents lead to {live_bytes}"
-        ))),
-        usage => Ok(usage.and(Some(end_offset)).filter(|offset| !is_last_offset(*offset))),
-    }
+    let end_offset =
+        list_live_ranges(engine, file, pacer)?.into_iter().map(|(_, end)| end).max().unwrap_or(0);
+    Ok(data_files.get_usage(file).and(Some(end_offset)).filter(|offset| !is_last_offset(*offset)))
 }
