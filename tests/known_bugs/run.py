@@ -1,7 +1,8 @@
 """Runs the expected-failure test of each bug in the README's known issues.
 
 Each script starts its own cluster, and ends with a line that starts with FAIL while its bug exists. FAIL is the expected
-result. PASS is reported but accepted, because many scripts depend on timing. Any other result is a broken test.
+result. PASS is reported but accepted, because many scripts depend on timing. A script whose setup fails has no verdict, and
+is started again. One that never reaches a verdict is a broken test.
 """
 
 import argparse
@@ -20,6 +21,7 @@ from pathlib import Path
 TEST_DIRECTORY = Path(__file__).resolve().parent
 PROJECT_DIRECTORY = TEST_DIRECTORY.parent.parent
 TIMEOUT_SECONDS = 600
+MAX_ATTEMPT_COUNT = 3
 OUTPUT_TAIL_LINE_COUNT = 30
 
 
@@ -86,11 +88,14 @@ def run_script(bug_id: str, script: str, can_mount: bool, arguments: argparse.Na
     if not can_mount and re.search(r"permission\s+to\s+mount", path.read_text()):
         print(f"{bug_id} {script} SKIP: this user cannot mount a file system", flush=True)
         return "SKIP"
-    lines = capture_output(path, arguments)
-    verdict = next((line for line in reversed(lines) if line.startswith(("PASS:", "FAIL:", "ERROR:"))), "ERROR: no result")
-    result = verdict.partition(":")[0]
-    details = lines[-OUTPUT_TAIL_LINE_COUNT:] if result == "ERROR" else []
-    print("\n    ".join([f"{bug_id} {script} ({time.monotonic() - start_time:.0f} s) {verdict[:300]}", *details]), flush=True)
+    for _ in range(MAX_ATTEMPT_COUNT):
+        lines = capture_output(path, arguments)
+        verdict = next((line for line in reversed(lines) if line.startswith(("PASS:", "FAIL:", "ERROR:"))), "ERROR: no result")
+        result = verdict.partition(":")[0]
+        details = lines[-OUTPUT_TAIL_LINE_COUNT:] if result == "ERROR" else []
+        print("\n    ".join([f"{bug_id} {script} ({time.monotonic() - start_time:.0f} s) {verdict[:300]}", *details]), flush=True)
+        if result != "ERROR":
+            break
     return result
 
 

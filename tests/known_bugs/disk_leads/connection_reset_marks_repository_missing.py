@@ -56,8 +56,9 @@ def run_proxy(listener: socket.socket, address: tuple[str, int]) -> None:
         except OSError:
             client.close()
             continue
+        for connection in (client, server):
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         for source, destination in [(client, server), (server, client)]:
-            source.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             threading.Thread(target=forward_bytes, args=(source, destination), daemon=True).start()
 
 
