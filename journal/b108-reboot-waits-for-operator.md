@@ -1,6 +1,7 @@
 # B108: after reboots, intact replicas wait for an operator
 
-Open, because no safe fix exists without state outside the machine.
+Open, because no safe fix exists without state outside the restored image. A second tester checked the argument, and noted that a record of a clean shutdown
+in a `mark_file` that no backup includes could cover orderly reboots, but no power loss. That was not built.
 
 - **Finder:** an independent tester (a model).
 - **Symptom:** with two nodes down and a third rebooted, or with one down and four rebooted, the group refuses requests until the absent nodes return or are declared lost.

@@ -16,7 +16,7 @@ use ureq::http::request::Builder;
 use ureq::http::{Method, Request};
 use ureq::{Agent, AsSendBody};
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_RESPONSE_SIZE: u64 = 1 << 30;
 /// Retries after every URL has failed once. The delay before each is twice that before the previous one.
 const DELAYED_RETRY_COUNT: usize = 5;
@@ -198,12 +198,28 @@ impl Client {
         body: &Value,
         timeout: Option<Duration>,
     ) -> Result<T> {
+        self.call_with_timeouts(method, path, body, || timeout)
+    }
+
+    /// For a read that may take long: leaves a paused node after `first_timeout`, and doubles that for each repetition.
+    pub fn get_slow_json<T: DeserializeOwned>(&self, path: &str, first_timeout: Duration) -> Result<T> {
+        let mut timeouts = std::iter::successors(Some(first_timeout), |timeout| timeout.checked_mul(2));
+        self.call_with_timeouts(Method::GET, path, &Value::Null, || timeouts.next())
+    }
+
+    fn call_with_timeouts<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: &Value,
+        mut get_timeout: impl FnMut() -> Option<Duration>,
+    ) -> Result<T> {
         let is_retryable = |error: &RequestError| {
             error.is_refusal() || (method == Method::GET && matches!(error, RequestError::Transport { .. }))
         };
         self.run_with_failover(
             |error| error.downcast_ref().is_some_and(is_retryable),
-            |url| self.send_request(url, &method, path, body, timeout),
+            |url| self.send_request(url, &method, path, body, get_timeout()),
         )
     }
 
@@ -260,7 +276,7 @@ impl Client {
 
 #[cfg(test)]
 mod tests {
-    use std::io;
+    use std::io::{self, BufRead, BufReader, Write};
     use std::net::TcpListener;
 
     use ureq::SendBody;
@@ -289,5 +305,23 @@ mod tests {
         assert!(!is_refusal(&url), "the headers were sent on an established connection");
         drop(listener);
         assert!(is_refusal(&url));
+    }
+
+    #[test]
+    fn slow_read_leaves_a_paused_node_and_outlasts_its_first_timeout() {
+        let [paused_listener, slow_listener] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let urls = [&paused_listener, &slow_listener]
+            .map(|listener| format!("http://{}", listener.local_addr().unwrap()));
+        let first_timeout = Duration::from_millis(200);
+        std::thread::spawn(move || {
+            for mut stream in slow_listener.incoming().map(Result::unwrap) {
+                BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+                std::thread::sleep(first_timeout * 3 / 2);
+                drop(stream.write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\n7"));
+            }
+        });
+        let client =
+            Client::new(refquorum_client::create_agent(None).unwrap(), urls.into(), "token".into(), None);
+        assert_eq!(client.get_slow_json::<u8>("", first_timeout).unwrap(), 7);
     }
 }

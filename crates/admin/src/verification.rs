@@ -9,7 +9,7 @@ use serde_json::Value;
 use ureq::http::Method;
 
 use crate::bulk::{Outcome, Parallelism, Selection};
-use crate::client::Client;
+use crate::client::{Client, REQUEST_TIMEOUT};
 use crate::output::Output;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -85,7 +85,11 @@ pub(crate) fn describe_unclonable_refs(
         reason: String,
     }
     let path = format!("repos/{name}/unclonable-refs?audit={audits}");
-    let list: RefList = client.call_api_with_timeout(Method::GET, &path, &Value::Null, None)?;
+    let list: RefList = match audits {
+        true => client.call_api_with_timeout(Method::GET, &path, &Value::Null, None)?,
+        // A node audits a repository that it has not audited before.
+        false => client.get_slow_json(&path, REQUEST_TIMEOUT)?,
+    };
     Ok(list.refs.iter().map(|UnclonableRef { name, reason }| format!("{name}: {reason}")).collect())
 }
 
