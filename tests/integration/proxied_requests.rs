@@ -63,6 +63,33 @@ fn long_poll_leaves_replicas_that_lose_their_majority() {
 }
 
 #[test]
+fn long_poll_returns_from_a_relay_that_stops() {
+    let cluster = TestCluster::start_private(&[]);
+    let remote = cluster.create_remote();
+    let local = GitRepository::create_empty();
+    let oid = local.commit_file("file", "1");
+    local.run_git(&["push", &remote.get_url(WEST_1), "main"]);
+    let expected = local.commit_file("file", "2");
+    let is_read_forwarded = || {
+        let old_count = count_forwarded_requests(&cluster, FAR_1);
+        let status = remote.send_get(FAR_1, &format!("/{MAIN}")).status;
+        (status == 200).then(|| count_forwarded_requests(&cluster, FAR_1) != old_count)
+    };
+    cluster.set_partition(Partition::new(&[FAR_1], &[EAST_1])).unwrap();
+    wait_until("far-1 uses its relay", || is_read_forwarded() == Some(true));
+    let response = poll_main(&remote, FAR_1, &oid, LONG_WAIT_SECONDS, || {
+        cluster.heal_partition().unwrap();
+        wait_until("far-1 reaches all nodes", || {
+            let status = cluster.call_api(FAR_1, "GET", "cluster", &Value::Null).expect_json(200);
+            status["nodes"].as_array().unwrap().iter().all(|node| node["is_ready"] == true)
+        });
+        cluster.kill_nodes(&[EAST_1]);
+        local.run_git(&["push", &remote.get_url(WEST_1), "main"]);
+    });
+    assert_eq!(response.expect_json(200)["oid"], expected);
+}
+
+#[test]
 fn long_poll_keeps_its_deadline_after_a_failover() {
     const WAIT_TIME: Duration = Duration::from_secs(16);
     let cluster = start_cluster();

@@ -67,7 +67,6 @@ def capture_output(path: Path, arguments: argparse.Namespace) -> list[str]:
             **os.environ,
             "PYTHONPATH": str(TEST_DIRECTORY),
             "PYTHONDONTWRITEBYTECODE": "1",
-            "REFQUORUM_TEST_DEPLOY_DIRECTORY": str(PROJECT_DIRECTORY / "deploy"),
             "REFQUORUM_TEST_OLD_BINARY": str(arguments.old_binary.resolve()),
             "TMPDIR": directory,
         }
@@ -87,6 +86,9 @@ def run_script(bug_id: str, script: str, can_mount: bool, arguments: argparse.Na
     path, start_time = TEST_DIRECTORY / f"{script}.py", time.monotonic()
     if not can_mount and re.search(r"permission\s+to\s+mount", path.read_text()):
         print(f"{bug_id} {script} SKIP: this user cannot mount a file system", flush=True)
+        return "SKIP"
+    if not arguments.old_binary.exists() and "REFQUORUM_TEST_OLD_BINARY" in path.read_text():
+        print(f"{bug_id} {script} SKIP: {arguments.old_binary} does not exist", flush=True)
         return "SKIP"
     for _ in range(MAX_ATTEMPT_COUNT):
         lines = capture_output(path, arguments)

@@ -19,7 +19,7 @@ use crate::call::{Call, Origin, RequestId, confirm_answer, parse_repository_name
 use crate::error::{Error, Result};
 use crate::metrics::RouteClass;
 use crate::node::Server;
-use crate::proxy::forward_route;
+use crate::proxy::{forward_route, is_long_poll};
 use crate::read_batch::ReadBatch;
 use crate::response::{Response, TEXT_TYPE, build_error_response, build_ok_response, disable_keep_alive};
 use crate::route::{API_PREFIX, AdminRoute, PublicRoute, RepositoryRoute, Route, find_parameter};
@@ -193,7 +193,16 @@ async fn serve_call(call: &Call<'_>, route: Route<'_>, name: Option<RepositoryNa
         match result {
             Err(Error::Cluster(ClusterError::Moved)) => {}
             Err(Error::Cluster(ClusterError::Elsewhere(nodes))) => {
-                return Box::pin(forward_route(call, &nodes, route)).await;
+                let result = Box::pin(forward_route(call, &nodes, route)).await;
+                let is_refused = match &result {
+                    Ok(response) => response.status() == StatusCode::SERVICE_UNAVAILABLE,
+                    Err(error) => matches!(error, Error::Cluster(ClusterError::NoQuorum(_))),
+                };
+                // `nodes` is from the start of a wait, so other nodes or this one may be able to continue it.
+                let is_outdated = call.hop_count == 0 && is_long_poll(call, route);
+                if !(is_refused && is_outdated) || attempt_index + 1 == MAX_ATTEMPT_COUNT {
+                    return result;
+                }
             }
             result => return result,
         }

@@ -98,6 +98,10 @@ fn is_ref_read(call: &Call<'_>, route: Route<'_>) -> bool {
     }
 }
 
+pub(crate) fn is_long_poll(call: &Call<'_>, route: Route<'_>) -> bool {
+    matches!(route, Route::Repository(_, RepositoryRoute::ReadRef { .. })) && !is_ref_read(call, route)
+}
+
 /// A shutdown of this node ends the wait, as it does on a replica.
 async fn forward_long_poll(call: &Call<'_>, nodes: &[NodeId]) -> Result<Response> {
     let _permit = LONG_POLL_LIMIT.take_permit()?;
@@ -133,7 +137,7 @@ async fn poll_replicas(call: &Call<'_>, mut nodes: &[NodeId], skipped_time: Dura
 
 /// Proxies any request other than a push.
 pub(crate) async fn forward_route(call: &Call<'_>, nodes: &[NodeId], route: Route<'_>) -> Result<Response> {
-    if matches!(route, Route::Repository(_, RepositoryRoute::ReadRef { .. })) && !is_ref_read(call, route) {
+    if is_long_poll(call, route) {
         return forward_long_poll(call, nodes).await;
     }
     let create_request = || {
