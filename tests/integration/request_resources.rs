@@ -83,3 +83,25 @@ fn rewrites_a_large_directory_without_modes() {
         expected_tree.to_string()
     );
 }
+
+#[test]
+fn advertises_many_refs_for_a_push_beside_as_many_downloads_as_fit() {
+    let cluster = TestCluster::start_private(&["--set=limits.memory_budget=64MiB"]);
+    let (remote, mut pack) = (cluster.create_remote(), PackWriter::new(FORMAT));
+    let blob = add_object(&mut pack, ObjectKind::Blob, &generate_random_bytes(20 << 20));
+    let tree = add_tree(&mut pack, FileMode::FILE, [blob]);
+    let (oid, _) = pack::push_tree(&remote, pack, tree, None);
+    let names: Vec<_> = (0..6000).map(|index| format!("refs/heads/{index:0200}")).collect();
+    let updates: Vec<_> = names.iter().map(|name| (name.as_str(), None, Some(oid.as_str()))).collect();
+    remote.update_refs(EAST_1, &updates).expect_status(200);
+    let start_download = || {
+        let (mut socket, mut status_line) = (cluster.connect_socket(EAST_1), [0; 12]);
+        let headers = format!("Host: test\r\nAuthorization: Bearer {}", remote.token);
+        write!(socket, "GET /api/v1/repos/{}/files/000000 HTTP/1.1\r\n{headers}\r\n\r\n", remote.name)
+            .unwrap();
+        std::io::Read::read_exact(&mut socket, &mut status_line).unwrap();
+        status_line.ends_with(b"200").then_some(socket)
+    };
+    let _downloads: Vec<_> = std::iter::from_fn(start_download).take(100).collect();
+    assert_contains(&remote.read_push_advertisement(EAST_1), names.last().unwrap());
+}

@@ -98,6 +98,27 @@ fn refuses_the_pack_for_a_commit_that_was_collected_after_it_was_unshallowed() {
 }
 
 #[test]
+fn deepens_a_branch_that_is_deleted_between_two_requests() {
+    let cluster = TestCluster::get_shared();
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let url = remote.get_url(EAST_1);
+    local.commit_file("file", "base");
+    local.run_git(&["checkout", "-b", "topic"]);
+    (0..4).for_each(|index| _ = local.commit_file("file", index.to_string()));
+    local.run_git(&["push", &url, "main", "topic"]);
+    let clone = GitRepository::clone_remote(&["--depth=1", "--no-single-branch", &url]);
+    local.run_git(&["checkout", "main"]);
+    local.commit_file("file", "changed");
+    local.run_git(&["push", &url, "main"]);
+    let output = fetch_through_two_nodes(&remote, &clone, "--deepen=2", || {
+        _ = local.run_git(&["push", &url, ":topic"])
+    });
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(clone.count_commits("origin/topic"), 3);
+    clone.check_objects();
+}
+
+#[test]
 fn unshallows_many_commits_beside_many_absent_ones() {
     let cluster = TestCluster::get_shared();
     let (remote, mut pack) = (cluster.create_remote(), PackWriter::new(FORMAT));

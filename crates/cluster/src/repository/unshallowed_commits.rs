@@ -1,4 +1,4 @@
-//! Detects the loss of a commit between the requests of one `git fetch --unshallow` in protocol version 0.
+//! Detects the loss of a commit between the requests of one `git fetch --unshallow` or `--deepen` in protocol version 0.
 //!
 //! The first response lists the client's shallow commits that the repository has, even if no ref reaches them, and
 //! the client stops treating those as shallow. Its pack request is the same whatever was listed. If such a commit is

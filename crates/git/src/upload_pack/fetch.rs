@@ -4,12 +4,12 @@ use refquorum_types::{ObjectId, RefTarget};
 
 use super::negotiation::is_ready;
 use super::refs::{ALL_REFS_PREFIX, HEAD};
-use super::shallow::{Deepen, ShallowUpdate};
+use super::shallow::{Deepen, ShallowUpdate, select_reachable};
 use super::{FetchResponse, ProtocolVersion, RefSelection, RefSnapshot};
 use crate::advertisement::append_oid;
 use crate::generate::{PackSpecification, TypedOid, look_up_haves, look_up_wants, peel_to_commits};
 use crate::pkt_line::{encode_delimiter, encode_flush, encode_line, encode_packet};
-use crate::{Error, ObjectKind, ObjectReader, OidMap, OidSet, PackOptions, Result};
+use crate::{BYTES_PER_OID, Error, ObjectKind, ObjectReader, OidMap, OidSet, PackOptions, Result};
 
 const TAGS_PREFIX: &str = "refs/tags/";
 /// With more wants, one pass over the branches costs less than looking up each want in the store.
@@ -68,7 +68,7 @@ impl FetchRequest {
 
     pub fn get_ref_selection(&self) -> RefSelection {
         let (head_names, names): (Vec<_>, _) = self.list_ref_names().partition(|name| name == HEAD);
-        let prefix = if self.wants.len() > MAX_LOOKED_UP_WANT_COUNT {
+        let prefix = if self.wants.len() > MAX_LOOKED_UP_WANT_COUNT || self.selects_shallow_by_refs() {
             Some(ALL_REFS_PREFIX)
         } else {
             (self.includes_tags && self.can_send_pack()).then_some(TAGS_PREFIX)
@@ -93,10 +93,34 @@ impl FetchRequest {
         !self.has_negotiation
     }
 
-    /// Returns the shallow commits of the client if the request is `--unshallow`, which completes each that is stored.
-    /// Any other version 0 list depends only on what the wants and the excluded refs reach.
+    /// Returns the shallow commits of the client if the pack must extend each that is stored, even if no ref reaches it.
     pub fn get_unshallowed_oids(&self) -> &[ObjectId] {
-        if self.deepen.is_infinite() { &self.shallow_oids } else { &[] }
+        let has_separate_pack = self.version == ProtocolVersion::V0 && self.deepen.extends_boundary();
+        if self.deepen.is_infinite() || has_separate_pack { &self.shallow_oids } else { &[] }
+    }
+
+    /// `--deepen` extends the shallow commits that a ref reaches, because Git omits the unchanged refs from its wants.
+    /// A version 0 pack extends all of them, so that it covers the earlier list even if a ref has moved since.
+    fn selects_shallow_by_refs(&self) -> bool {
+        self.deepen.extends_boundary()
+            && !self.shallow_oids.is_empty()
+            && (self.version == ProtocolVersion::V2 || self.is_shallow_list_request())
+    }
+
+    fn list_extended_commits(
+        &self,
+        reader: &ObjectReader<'_>,
+        refs: &dyn RefSnapshot,
+        wants: &[ObjectId],
+        client_shallow: &[ObjectId],
+    ) -> Result<Vec<ObjectId>> {
+        if !self.selects_shallow_by_refs() {
+            return Ok(client_shallow.into());
+        }
+        let mut oids = wants.to_vec();
+        refs.visit_refs(ALL_REFS_PREFIX, &mut |_, target| oids.push(target.peeled.unwrap_or(target.oid)));
+        reader.charge_bytes(2 * BYTES_PER_OID * oids.len())?;
+        select_reachable(reader, client_shallow, &peel_to_commits(reader, &look_up_haves(reader, &oids)?)?)
     }
 
     /// Returns the oids to pin until the response ends. Some may not be stored, which is not an error here.
@@ -165,7 +189,7 @@ impl FetchRequest {
         let haves = look_up_haves(reader, &self.haves)?;
         // A relative depth needs all haves, so that it shortens no branch.
         let is_ready = self.reports_readiness()
-            && !(self.deepen.is_relative && self.deepen.depth.is_some())
+            && !self.deepen.extends_boundary()
             && !wants.is_empty()
             && check_readiness(reader, &wants, &haves)?;
         let has_pack = self.can_send_pack() && (self.is_done || is_ready);
@@ -182,10 +206,12 @@ impl FetchRequest {
                 let final_haves = (self.version == ProtocolVersion::V2)
                     .then(|| peel_to_commits(reader, &haves))
                     .transpose()?;
+                let want_commits = peel_to_commits(reader, &wants)?;
                 update = self.deepen.compute_update(
                     reader,
-                    &peel_to_commits(reader, &wants)?,
+                    &want_commits,
                     &client_shallow,
+                    &self.list_extended_commits(reader, refs, &want_commits, &client_shallow)?,
                     &excluded_commits,
                     final_haves.as_deref(),
                 )?;

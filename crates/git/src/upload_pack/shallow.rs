@@ -34,13 +34,18 @@ impl Deepen {
         self.depth >= Some(INFINITE_DEPTH)
     }
 
-    /// `excluded_commits` are the values of `excluded_names`. `haves` is `None` if the client gets the update and the
+    pub(super) fn extends_boundary(&self) -> bool {
+        self.is_relative && self.depth.is_some() && !self.is_infinite()
+    }
+
+    /// A relative depth counts from `extended_commits`. `excluded_commits` are the values of `excluded_names`. `haves` is `None` if the client gets the update and the
     /// pack in separate requests, which must compute the same update.
     pub(super) fn compute_update(
         &self,
         reader: &ObjectReader<'_>,
         wants: &[ObjectId],
         client_shallow: &[ObjectId],
+        extended_commits: &[ObjectId],
         excluded_commits: &[ObjectId],
         haves: Option<&[ObjectId]>,
     ) -> Result<ShallowUpdate> {
@@ -49,7 +54,8 @@ impl Deepen {
         let (boundary, interior) = match self.depth {
             Some(INFINITE_DEPTH..) => (Vec::new(), client_shallow_set.clone()),
             Some(depth) if self.is_relative => {
-                extend_boundary(&mut graph, wants, haves.unwrap_or_default(), &client_shallow_set, depth)?
+                let tips = [wants, haves.unwrap_or_default()].concat();
+                extend_boundary(&mut graph, extended_commits, &tips, &client_shallow_set, depth)?
             }
             Some(depth) => find_boundary(&mut graph, wants, |_, _, level| level >= depth)?,
             None => {
@@ -81,26 +87,34 @@ impl Deepen {
     }
 }
 
-/// Like [`find_boundary`], for `depth` more commits behind each of `client_shallow` that the wants reach. The boundary
-/// has no commit whose parents the client is known to have or receives anyway, as that would shorten a branch.
+/// Returns those of `commits` that `tips` reach.
+pub(super) fn select_reachable(
+    reader: &ObjectReader<'_>,
+    commits: &[ObjectId],
+    tips: &[ObjectId],
+) -> Result<Vec<ObjectId>> {
+    let (mut unreached, mut reached) = (OidSet::from_iter(commits.iter().copied()), Vec::new());
+    find_boundary(&mut CommitGraph::new(reader, &[]), tips, |graph, index, _| {
+        reached.extend(unreached.take(&graph.get_node(index).oid));
+        unreached.is_empty()
+    })?;
+    Ok(reached)
+}
+
+/// Like [`find_boundary`], for `depth` more commits behind each of `starts`. The boundary has no commit whose parents
+/// the client has or receives for `tips`, as that would shorten a branch.
 fn extend_boundary(
     graph: &mut CommitGraph<'_>,
-    wants: &[ObjectId],
-    haves: &[ObjectId],
+    starts: &[ObjectId],
+    tips: &[ObjectId],
     client_shallow: &OidSet,
     depth: u32,
 ) -> Result<(Vec<ObjectId>, OidSet)> {
-    // A commit that the wants do not reach may be stored on some replicas only.
-    let (mut unreached, mut starts) = (client_shallow.clone(), Vec::new());
-    find_boundary(graph, wants, |graph, index, _| {
-        starts.extend(unreached.take(&graph.get_node(index).oid));
-        unreached.is_empty()
-    })?;
-    let (mut boundary, interior) = find_boundary(graph, &starts, |_, _, level| level > depth)?;
+    let (mut boundary, interior) = find_boundary(graph, starts, |_, _, level| level > depth)?;
     if !boundary.is_empty() {
         let is_shallow =
             |graph: &CommitGraph<'_>, index, _| client_shallow.contains(&graph.get_node(index).oid);
-        let (_, complete_commits) = find_boundary(graph, &[wants, haves].concat(), is_shallow)?;
+        let (_, complete_commits) = find_boundary(graph, tips, is_shallow)?;
         boundary.retain(|oid| !complete_commits.contains(oid));
     }
     Ok((boundary, interior))

@@ -64,6 +64,18 @@ fn deepens_branches_of_different_depths_without_shortening_any() {
     }
 }
 
+#[test]
+fn deepens_an_unchanged_branch_beside_a_changed_one() {
+    for version in [0, 2] {
+        let ((origin, server), clone) = (start_origin(), GitDirectory::new());
+        clone.run_git(&format!("clone -q --depth=1 --no-single-branch {} .", server.url));
+        add_commits(&origin, "old", "from old^0", 200, 1);
+        origin.run_git(&format!("push -q --mirror {}", server.url));
+        clone.run_git(&format!("-c protocol.version={version} fetch -q --deepen=5"));
+        assert_eq!(clone.run_git("rev-list --count origin/main"), "6", "version={version}");
+    }
+}
+
 /// The versions of stock Git disagree here.
 #[test]
 fn adds_exactly_the_requested_generations_behind_each_shallow_commit() {

@@ -111,6 +111,12 @@ impl<'a> ListingWriter<'a> {
         }
     }
 
+    /// Like [`Self::new`], for the advertisement of a push. The limit on the memory of reads does not apply to it.
+    pub fn new_for_push(call: &'a Call<'a>, repository: &'a Repository, snapshot: &'a RefSnapshot) -> Self {
+        let reservation = call.server.budgets.request_memory.create_reservation(ShortagePolicy::Fail);
+        Self { reservation, ..Self::new(call, repository, snapshot, LineFormat::Plain) }
+    }
+
     fn get_encoding(&self) -> Encoding {
         if accepts_gzip(&self.call.head.headers) { Encoding::Gzip } else { Encoding::Identity }
     }

@@ -60,7 +60,7 @@ pub(crate) async fn advertise_push(call: &Call<'_>, repository: &Repository) -> 
     let snapshot = &repository.read_refs_for_push(selectors, &write_scope.list_ballot_scopes()).await?;
 
     let format = repository.get_object_format();
-    let mut writer = ListingWriter::new(call, repository, snapshot, LineFormat::Plain);
+    let mut writer = ListingWriter::new_for_push(call, repository, snapshot);
     let (mut has_refs, mut has_writable_ref) = (false, false);
     let mut encode_ref = |output: &mut Vec<u8>, name: &str, target: &RefTarget| {
         has_writable_ref |= write_scope.has_match(name);

@@ -107,7 +107,7 @@ async fn serve_fetch(call: &Call<'_>, repository: &Repository, request: FetchReq
     Ok(build_response(StatusCode::OK, RESULT_TYPE, body?))
 }
 
-/// Gets the commits that `--unshallow` completes. The wants need not reach them, so this replica may have missed them.
+/// Gets the commits that `--unshallow` or `--deepen` extends. The wants need not reach them, so this replica may have missed them.
 async fn pin_unshallowed_commits(
     repository: &Repository,
     request: &FetchRequest,
