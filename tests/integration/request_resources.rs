@@ -86,7 +86,8 @@ fn rewrites_a_large_directory_without_modes() {
 
 #[test]
 fn advertises_many_refs_for_a_push_beside_as_many_downloads_as_fit() {
-    let cluster = TestCluster::start_private(&["--set=limits.memory_budget=64MiB"]);
+    // With a smaller budget, a download is a large task from its start, and waits before it reaches the limit.
+    let cluster = TestCluster::start_private(&["--set=limits.memory_budget=320MiB"]);
     let (remote, mut pack) = (cluster.create_remote(), PackWriter::new(FORMAT));
     let blob = add_object(&mut pack, ObjectKind::Blob, &generate_random_bytes(20 << 20));
     let tree = add_tree(&mut pack, FileMode::FILE, [blob]);
@@ -102,6 +103,10 @@ fn advertises_many_refs_for_a_push_beside_as_many_downloads_as_fit() {
         std::io::Read::read_exact(&mut socket, &mut status_line).unwrap();
         status_line.ends_with(b"200").then_some(socket)
     };
-    let _downloads: Vec<_> = std::iter::from_fn(start_download).take(100).collect();
-    assert_contains(&remote.read_push_advertisement(EAST_1), names.last().unwrap());
+    let _downloads: Vec<_> = std::iter::from_fn(start_download).take(200).collect();
+    // Compressed, the advertisement would be too small for the limit on large reads.
+    let headers = [("Accept-Encoding", "identity")];
+    let response =
+        remote.send_git_request(EAST_1, "info/refs?service=git-receive-pack", &headers, &[]).unwrap();
+    assert!(response.expect_status(200).text.contains(names.last().unwrap()));
 }
