@@ -38,6 +38,7 @@ mod load_balancing;
 mod logs;
 mod membership;
 mod membership_commands;
+mod metrics;
 mod moving_refs;
 mod node_process;
 mod other_clients;
