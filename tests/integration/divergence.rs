@@ -138,7 +138,8 @@ fn resolution_reverts_all_refs_of_a_discarded_atomic_push() {
     let [base_oid, tag_oid, kept_oid] = ["base", "tag", "second"].map(|key| oids[key].as_str().unwrap());
     let id = wait_for_divergence(&cluster, "fixture/atomic");
     cluster.wait_until_settled(WEST_2);
-    let output = cluster.run_admin(&format!("cluster divergence resolve {id} --keep {WEST_2}"));
+    let output =
+        cluster.run_admin(&format!("cluster divergence resolve {id} --keep {WEST_2} --related-refs revert"));
     let remote = cluster.open_remote("fixture/atomic");
     remote.wait_until_converged(WEST_2);
     remote.assert_refs(&[(MAIN, kept_oid), ("refs/heads/release", base_oid), ("refs/tags/v", tag_oid)]);
@@ -190,4 +191,20 @@ fn serves_no_repository_under_a_diverged_name_and_one_after_the_resolution() {
     };
     let ids = NODES.map(read_id);
     assert!(ids.iter().all(|id| *id == ids[0]), "ids={ids:?}");
+}
+
+/// A push without `--atomic` leaves the same registers as an atomic one.
+#[test]
+fn resolution_changes_no_other_ref_of_a_discarded_push_without_a_choice() {
+    let (cluster, oids) = start_history_fixture();
+    let [first_oid, kept_oid] = ["first", "second"].map(|key| oids[key].as_str().unwrap());
+    let id = wait_for_divergence(&cluster, "fixture/atomic");
+    cluster.wait_until_settled(WEST_2);
+    let line = format!("cluster divergence resolve {id} --keep {WEST_2}");
+    assert_contains(&expect_failure(&mut cluster.create_admin_command(&line)), "refs/heads/release");
+    let remote = cluster.open_remote("fixture/atomic");
+    assert_refused(&remote, first_oid);
+    cluster.run_admin(&format!("{line} --related-refs keep"));
+    remote.wait_until_converged(WEST_2);
+    remote.assert_refs(&[(MAIN, kept_oid), ("refs/heads/release", first_oid), ("refs/tags/v", first_oid)]);
 }

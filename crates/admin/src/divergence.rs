@@ -23,6 +23,9 @@ pub enum DivergenceCommand {
         /// Proceed with three or four replicas, and discard the updates that only the others have
         #[arg(long)]
         skip_unreachable: bool,
+        /// Keep or revert the other refs of a discarded push. Without it, the command names any and changes nothing
+        #[arg(long, value_name = "ACTION", value_parser = ["keep", "revert"])]
+        related_refs: Option<String>,
     },
 }
 
@@ -48,15 +51,13 @@ pub(crate) fn run_divergence_command(
 ) -> Result<()> {
     match command {
         DivergenceCommand::List => print_divergences(output, &client.get_json("cluster/divergences")?),
-        DivergenceCommand::Resolve { id, keep, skip_unreachable } => {
-            let request = json!({"id": id, "keep": keep, "skip_unreachable": skip_unreachable});
+        DivergenceCommand::Resolve { id, keep, skip_unreachable, related_refs } => {
+            let request = json!({"id": id, "keep": keep, "skip_unreachable": skip_unreachable, "related_refs": related_refs});
             let response: Value = client.call_api(Method::POST, "cluster/divergences/resolve", &request)?;
             let mut lines = vec![format!("resolved {id} with the values of {keep}")];
             for (key, label) in [("reverted_refs", "reverted"), ("unreverted_refs", "no history to revert")] {
                 let names = Vec::<String>::deserialize(&response[key])?;
-                lines.extend(
-                    names.iter().map(|name| format!("{label} {name}, part of a discarded atomic update")),
-                );
+                lines.extend(names.iter().map(|name| format!("{label} {name}, part of a discarded push")));
             }
             output.print_result(&response, lines.join("\n"))
         }

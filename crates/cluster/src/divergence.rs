@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use refquorum_replication::{Divergence, SeatCopy, Selector, Value};
+use refquorum_replication::{DiscardedWrite, Divergence, SeatCopy, Selector, Value};
 use refquorum_types::{NodeId, QUORUM_SIZE, RefName, RepositoryId, RepositoryKey};
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
@@ -45,7 +45,16 @@ pub struct DivergedReplica {
     pub value: Option<String>,
 }
 
-/// The refs that a discarded atomic update wrote together with a diverged one.
+/// What a resolution does with the refs that a discarded transaction wrote together with a diverged one. No register
+/// shows whether its client asked for atomicity, so only the operator can choose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RelatedRefsAction {
+    Keep,
+    Revert,
+}
+
+/// The result of [`RelatedRefsAction::Revert`].
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct ResolutionReport {
     pub reverted_refs: Vec<RefName>,
@@ -140,6 +149,7 @@ impl Rpc for ExportDiverged {
 struct ResolveDivergence {
     id: String,
     skips_unreachable: bool,
+    related_refs: Option<RelatedRefsAction>,
 }
 
 impl Rpc for ResolveDivergence {
@@ -177,7 +187,21 @@ impl Rpc for ResolveDivergence {
                 service.call_node(source, ExportDiverged(repository.clone(), divergence.clone())).await?,
             );
         }
-        let report = service.store_resolution(&handle, &sources, copies.into()).await?;
+        let copies: Arc<[SeatCopy]> = copies.into();
+        let mut writes = service.list_discarded_writes(&handle, copies.clone()).await;
+        let related_names: Vec<_> =
+            writes.iter().filter(|write| has_history(&write.name)).map(|write| write.name.as_str()).collect();
+        match self.related_refs {
+            None if !related_names.is_empty() => {
+                return Ok(Err(format!(
+                    "a discarded push also wrote {related_names:?}; pass --related-refs revert if it was atomic, \
+                     or else --related-refs keep"
+                )));
+            }
+            Some(RelatedRefsAction::Keep) => writes.retain(|write| !has_history(&write.name)),
+            _ => {}
+        }
+        let report = service.store_resolution(&handle, &sources, copies, writes).await?;
         service.wait_for_majority(&handle).await?;
         Ok(Ok(report))
     }
@@ -222,16 +246,28 @@ impl Divergences {
         id: String,
         kept_node_name: &str,
         skips_unreachable: bool,
+        related_refs: Option<RelatedRefsAction>,
     ) -> Result<ResolutionReport> {
         let node = NodeId::from_name(kept_node_name);
         if self.get_context().require_map()?.get_node(node).is_none() {
             return Err(Error::InvalidRequest(format!("the cluster has no node {kept_node_name:?}")));
         }
-        match self.call_node(node, ResolveDivergence { id, skips_unreachable }).await {
+        match self.call_node(node, ResolveDivergence { id, skips_unreachable, related_refs }).await {
             Ok(result) => result.map_err(Error::InvalidRequest),
             Err(error) if error.may_have_been_sent() => Err(Error::OutcomeUnknown(error.to_string())),
             Err(error) => Err(Error::NoQuorum(error.to_string())),
         }
+    }
+
+    async fn list_discarded_writes(
+        &self,
+        handle: &Arc<ReplicaHandle>,
+        copies: Arc<[SeatCopy]>,
+    ) -> Vec<DiscardedWrite> {
+        let weight = copies.iter().map(|copy| copy.registers.len()).sum();
+        self.replicas
+            .call_replica(handle, weight, move |replica| replica.list_discarded_writes(&copies))
+            .await
     }
 
     async fn store_resolution(
@@ -239,19 +275,20 @@ impl Divergences {
         handle: &Arc<ReplicaHandle>,
         sources: &[NodeId],
         copies: Arc<[SeatCopy]>,
+        reverted_writes: Vec<DiscardedWrite>,
     ) -> RpcResult<ResolutionReport> {
-        let (weight, own_copies) = (copies.iter().map(|copy| copy.registers.len()).sum(), copies.clone());
-        let mut writes = self
-            .replicas
-            .call_replica(handle, weight, move |replica| replica.list_discarded_writes(&own_copies))
-            .await;
-        writes.retain(|write| has_history(&write.name));
-        let (previous_values, mut pins) = self.find_previous_values(handle, sources, &writes).await?;
-        let mut report = ResolutionReport::default();
-        for write in writes {
-            match write.own_value.is_some() || previous_values.contains_key(&write.name) {
-                true => report.reverted_refs.push(write.name),
-                false => report.unreverted_refs.push(write.name),
+        let (mut previous_values, mut pins) =
+            self.find_previous_values(handle, sources, &reverted_writes).await?;
+        let (mut report, weight) =
+            (ResolutionReport::default(), copies.iter().map(|copy| copy.registers.len()).sum());
+        for DiscardedWrite { name, own_value, .. } in reverted_writes {
+            if let Some(value) = own_value {
+                previous_values.entry(name.clone()).or_insert(value);
+            }
+            match (has_history(&name), previous_values.contains_key(&name)) {
+                (true, true) => report.reverted_refs.push(name),
+                (true, false) => report.unreverted_refs.push(name),
+                (false, _) => {}
             }
         }
         let mut sources = sources.iter();

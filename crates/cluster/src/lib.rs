@@ -24,7 +24,9 @@ mod rpc;
 mod test_node;
 
 pub use context::NodeContext;
-pub use divergence::{DivergedReplica, DivergenceDescription, Divergences, ResolutionReport};
+pub use divergence::{
+    DivergedReplica, DivergenceDescription, Divergences, RelatedRefsAction, ResolutionReport,
+};
 pub use environment::BackgroundRuntime;
 pub use error::{Error, Result, StartError};
 pub use membership::*;

@@ -110,8 +110,8 @@ impl<H: Host> Replica<H> {
     }
 
     /// Ends a divergence. `copies` are from at least two other voters, each taken after
-    /// [`Self::report_divergence`]. The names that have diverged keep this replica's values. So do those of
-    /// [`Self::list_discarded_writes`], unless `previous_values` has one. All others get the newest. The error is
+    /// [`Self::report_divergence`]. The names that have diverged keep this replica's values, those in
+    /// `previous_values` get these, and all others get the newest. The error is
     /// that of [`Self::import_seat_copies`].
     pub fn resolve_divergence(
         &mut self,
@@ -132,7 +132,7 @@ impl<H: Host> Replica<H> {
         })
     }
 
-    /// Returns the writes that [`Self::resolve_divergence`] must revert, so that no transaction remains in part.
+    /// Returns the other writes of the transactions that a resolution discards, if they are the last of a diverged name.
     pub fn list_discarded_writes(&self, copies: &[SeatCopy]) -> Vec<DiscardedWrite> {
         let Some(divergence) = &self.divergence else { return Vec::new() };
         let (own, (mut merged, votes)) = (&self.committed.registers, self.combine_seat_copies(copies));
@@ -194,9 +194,7 @@ impl<H: Host> Replica<H> {
         for Divergence { name, .. } in collect_divergences(own, copies).iter().chain([divergence]) {
             values.insert(name.clone(), own.get_value(name.as_str()).cloned());
         }
-        for DiscardedWrite { name, own_value, .. } in self.list_discarded_writes(copies) {
-            values.extend(previous_values.get(&name).cloned().or(own_value).map(|value| (name, value)));
-        }
+        values.extend(previous_values.clone());
         // Of two refs that break the directory/file rule, this replica's remains, or else the directory name.
         let has_ref = |registers: &Registers, name: &str| {
             registers.get_register(name).and_then(Register::get_oid).is_some()

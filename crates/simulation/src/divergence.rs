@@ -168,8 +168,10 @@ impl Simulation {
         self.start_node(KEPT_NODE);
         self.set_message_filter(|_| Delivery::Deliver);
         let copies = [1, 2].map(|node| self.call_replica(node, |replica| replica.export_seat_copy()));
+        let writes = self.call_replica(KEPT_NODE, |replica| replica.list_discarded_writes(&copies));
+        let values = writes.into_iter().filter_map(|write| Some((write.name, write.own_value?))).collect();
         while let Err(oids) =
-            self.call_replica(KEPT_NODE, |replica| replica.resolve_divergence(&copies, &Default::default()))
+            self.call_replica(KEPT_NODE, |replica| replica.resolve_divergence(&copies, &values))
         {
             let objects = self.graph.compute_closure(build_object_set(oids));
             self.nodes[KEPT_NODE].pin_objects(PinOwner::Join, objects);

@@ -1,7 +1,7 @@
 //! Lists and resolves diverged replicas. `docs/operations.md` describes the procedure.
 
 use http::StatusCode;
-use refquorum_cluster::ResolutionReport;
+use refquorum_cluster::{RelatedRefsAction, ResolutionReport};
 use serde::Deserialize;
 use serde_json::json;
 use utoipa::ToSchema;
@@ -20,6 +20,9 @@ struct ResolutionRequest {
     /// Proceeds with three or four replicas, and discards the updates that only the others have.
     #[serde(default)]
     skip_unreachable: bool,
+    /// `keep` or `revert`. Required if a discarded push also wrote other refs; the 422 without it names them.
+    #[schema(value_type = Option<String>)]
+    related_refs: Option<RelatedRefsAction>,
 }
 
 /// List the repositories that are refused because their replicas have diverged. Needs an admin token.
@@ -34,12 +37,16 @@ pub(crate) async fn list_divergences(call: &Call<'_>) -> Result<Response> {
 /// End a divergence with the values of one replica. Needs an admin token.
 #[utoipa::path(post, path = "/cluster/divergences/resolve", request_body = ResolutionRequest, responses(
     (status = 200, description = "A majority serves the repository again. `reverted_refs` and `unreverted_refs` are \
-        the other refs of the discarded atomic updates", body = Object),
+        the result of `related_refs=revert`", body = Object),
 ))]
 pub(crate) async fn resolve_divergence(call: &Call<'_>) -> Result<Response> {
-    let ResolutionRequest { id, keep, skip_unreachable } = call.parse_json().await?;
-    let ResolutionReport { reverted_refs, unreverted_refs } =
-        call.server.cluster.divergences.resolve_divergence(id.clone(), &keep, skip_unreachable).await?;
+    let ResolutionRequest { id, keep, skip_unreachable, related_refs } = call.parse_json().await?;
+    let ResolutionReport { reverted_refs, unreverted_refs } = call
+        .server
+        .cluster
+        .divergences
+        .resolve_divergence(id.clone(), &keep, skip_unreachable, related_refs)
+        .await?;
     let response = json!({"id": id, "reverted_refs": reverted_refs, "unreverted_refs": unreverted_refs});
     Ok(build_json_response(StatusCode::OK, &response))
 }

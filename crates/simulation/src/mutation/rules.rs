@@ -124,7 +124,11 @@ pub(super) const MUTATIONS: &[Mutation] = &[
     Mutation {
         name: "resolution-keeps-discarded-write",
         expectation: UnsafeInScript("divergence"),
-        substitutions: &[["replication/divergence", ".or(own_value)", ".or(own_value.filter(|_| false))"]],
+        substitutions: &[[
+            "replication/divergence",
+            "values.extend(previous_values.clone());",
+            "let _ = previous_values;",
+        ]],
     },
     Mutation {
         name: "resolved-divergence-is-recorded",
