@@ -109,7 +109,7 @@ groups:
           summary: "{{ $labels.instance }} cannot copy {{ $value }} repositories from any peer, and does not vote for them. Its log names them."
 
       - alert: RefquorumDataDamaged
-        expr: increase(refquorum_corruptions_total[1h]) > 0 or time() - refquorum_damaged_start_time_seconds < 3600
+        expr: increase(refquorum_corruptions_total[1h]) > 0
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} found damaged data, which it repairs from its peers. Check its disk."

@@ -175,7 +175,6 @@ fn rebuilds_a_damaged_log_and_a_damaged_index() {
             read_log(&cluster, node_name).contains("the storage is corrupt")
         });
         cluster.wait_until_ready(node_name, TIMEOUT).unwrap();
-        assert_ne!(read_counter(&cluster, node_name, "damaged_start_time_seconds"), 0);
         wait_until("the damaged files are deleted", || {
             count_quarantine_directories(&cluster, node_name) == 0
         });

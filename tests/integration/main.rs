@@ -38,7 +38,6 @@ mod load_balancing;
 mod logs;
 mod membership;
 mod membership_commands;
-mod metrics;
 mod moving_refs;
 mod node_process;
 mod other_clients;

@@ -74,7 +74,6 @@ pub(crate) async fn handle_request(
         connection.finish_request();
         response.headers_mut().insert(REQUEST_ID_HEADER, request_id.to_header_value());
         server.metrics.record_request(class, response.status(), started_at.elapsed());
-        return server.metrics.measure_response(class, response, started_at);
     }
     response
 }

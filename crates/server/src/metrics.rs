@@ -1,11 +1,9 @@
 //! Prometheus metrics of the HTTP layer. No label names a repository, a ref or a token.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use http::{HeaderValue, StatusCode};
-use http_body_util::BodyExt;
-use hyper::body::Body as _;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -18,9 +16,6 @@ use crate::response::{Response, build_ok_response};
 
 const CONTENT_TYPE: HeaderValue =
     HeaderValue::from_static("application/openmetrics-text; version=1.0.0; charset=utf-8");
-
-/// The connection buffers a body up to this size at once, so its response ends with its handler.
-const MAX_BUFFERED_BODY_SIZE: u64 = 64 << 10;
 
 /// The `route` label. The values index `ROUTE_LABELS`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,24 +44,11 @@ pub(crate) enum PushOutcome {
 
 const OUTCOME_LABELS: [&str; 4] = ["acknowledged", "rejected", "refused", "unknown"];
 
-/// Records the time from `started_at` to its drop.
-struct ResponseTimer {
-    histogram: Histogram,
-    started_at: Instant,
-}
-
-impl Drop for ResponseTimer {
-    fn drop(&mut self) {
-        self.histogram.observe(self.started_at.elapsed().as_secs_f64());
-    }
-}
-
 pub(crate) struct Metrics {
     registry: Registry,
     /// The members of each family are looked up once, so that a request hashes no label.
     request_counts: [[Counter; STATUS_LABELS.len()]; ROUTE_LABELS.len()],
     request_durations: [Histogram; ROUTE_LABELS.len()],
-    response_durations: [Histogram; ROUTE_LABELS.len()],
     push_durations: [Histogram; OUTCOME_LABELS.len()],
     /// In the order of the fields of [`Budgets`].
     reserved_sizes: [Gauge; 3],
@@ -111,13 +93,6 @@ impl Metrics {
                 "route",
                 ROUTE_LABELS,
             ),
-            response_durations: register_histograms(
-                &mut registry,
-                "http_response_duration_seconds",
-                "Time from the request headers until the response body is sent or abandoned",
-                "route",
-                ROUTE_LABELS,
-            ),
             push_durations: register_histograms(
                 &mut registry,
                 "push_duration_seconds",
@@ -141,22 +116,6 @@ impl Metrics {
         };
         self.request_counts[class as usize][status_index].inc();
         self.request_durations[class as usize].observe(duration.as_secs_f64());
-    }
-
-    /// Returns `response` with a body that records the time from `started_at` to its end.
-    pub fn measure_response(&self, class: RouteClass, response: Response, started_at: Instant) -> Response {
-        let histogram = &self.response_durations[class as usize];
-        if response.body().size_hint().upper().is_some_and(|size| size <= MAX_BUFFERED_BODY_SIZE) {
-            histogram.observe(started_at.elapsed().as_secs_f64());
-            return response;
-        }
-        let timer = ResponseTimer { histogram: histogram.clone(), started_at };
-        // Unlike `map_frame`, this adapter keeps the size of the body.
-        let keep_timer = move |error| {
-            let _timer = &timer;
-            error
-        };
-        response.map(|body| body.map_err(keep_timer).boxed_unsync())
     }
 
     pub fn record_push(&self, outcome: PushOutcome, duration: Duration) {

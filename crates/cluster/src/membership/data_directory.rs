@@ -8,12 +8,9 @@ use std::{fs, io};
 use refquorum_storage::{OpenError, Storage, StorageOptions};
 
 use crate::StartError;
-use crate::context::read_metadata;
-use crate::encoding::encode_value;
 
 /// Starts the name of a subdirectory of the data directory that holds damaged contents.
 const QUARANTINE_PREFIX: &str = "damaged-";
-const DAMAGED_START_KEY: &[u8] = b"damaged_start_time";
 
 /// Opens the storage, or an empty one if it is corrupt. The damaged contents may be the last copy of some
 /// data, so they are kept until the node has been rebuilt.
@@ -22,22 +19,15 @@ pub(crate) fn open_storage(options: StorageOptions, now: SystemTime) -> Result<A
         Err(OpenError::Corrupt(detail)) => detail,
         result => return Ok(result?),
     };
-    let unix_time = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-    let directory = options.data_directory.join(format!("{QUARANTINE_PREFIX}{}", unix_time.as_millis()));
+    let unix_time = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis();
+    let directory = options.data_directory.join(format!("{QUARANTINE_PREFIX}{unix_time}"));
     tracing::error!(
         %detail,
         quarantine_directory = %directory.display(),
         "the storage is corrupt; moving it aside and rebuilding from the peers"
     );
     Storage::move_contents(&options.data_directory, &directory)?;
-    let storage = Storage::open_directory(options)?;
-    storage.put_metadata(DAMAGED_START_KEY, Some(&encode_value(&unix_time.as_secs())));
-    Ok(storage)
-}
-
-/// Returns the Unix time in seconds of the start at which `storage` has replaced a corrupt one, or 0.
-pub(crate) fn read_damaged_start_time(storage: &Storage) -> u64 {
-    read_metadata(storage, DAMAGED_START_KEY).ok().flatten().unwrap_or(0)
+    Ok(Storage::open_directory(options)?)
 }
 
 pub(crate) fn list_quarantine_directories(data_directory: &Path) -> io::Result<Vec<PathBuf>> {

@@ -39,7 +39,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 pub use administration::{ClusterStatus, DedicatedGroup, NodeCommand, NodeReport, NodeStatus};
-pub(crate) use data_directory::{list_quarantine_directories, open_storage, read_damaged_start_time};
+pub(crate) use data_directory::{list_quarantine_directories, open_storage};
 pub(crate) use excluded_data::build_bundle_directory;
 pub use founding::{Initialization, initialize_node};
 use marks::Marks;

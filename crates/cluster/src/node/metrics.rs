@@ -9,7 +9,6 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
 use crate::Cluster;
-use crate::membership::read_damaged_start_time;
 use crate::replica_host::list_diverged_repositories;
 use crate::repository::audit::count_unclonable_repositories;
 
@@ -122,11 +121,6 @@ impl Collector for ClusterCollector {
                 "unclonable_repositories",
                 "Repositories with a ref that Git cannot clone or that fails its fsck",
                 count_unclonable_repositories(&cluster.context.storage) as u64,
-            ),
-            (
-                "damaged_start_time_seconds",
-                "Unix time of the last start that found the log or index damaged; 0 if none",
-                read_damaged_start_time(&cluster.context.storage),
             ),
             ("loaded_replicas", "Replicas in memory", cluster.replicas.table.count_replicas() as u64),
             ("log_bytes", "Disk space of the log", storage.log_bytes),
