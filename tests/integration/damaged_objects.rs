@@ -8,6 +8,7 @@ use refquorum_git::{ObjectKind, PackWriter};
 use refquorum_types::ObjectFormat;
 use serde_json::{Value, json};
 
+use crate::disks::read_counter;
 use crate::harness::pack::{add_commit, add_object, add_tree};
 use crate::harness::*;
 
@@ -22,8 +23,21 @@ fn build_commit(content: &[u8], parent: Option<&str>) -> (String, String, Vec<u8
 }
 
 fn push_content(remote: &Remote, ref_name: &str, parent: Option<&str>, content: &[u8]) -> String {
+    push_content_through(remote, EAST_1, ref_name, parent, content)
+}
+
+fn push_content_through(
+    remote: &Remote,
+    node_name: &str,
+    ref_name: &str,
+    parent: Option<&str>,
+    content: &[u8],
+) -> String {
     let (oid, _, pack) = build_commit(content, parent);
-    assert_contains(&remote.send_raw_push(EAST_1, "", &[(ref_name, parent, Some(&oid))], &pack), "ok refs/");
+    assert_contains(
+        &remote.send_raw_push(node_name, "", &[(ref_name, parent, Some(&oid))], &pack),
+        "ok refs/",
+    );
     oid
 }
 
@@ -121,4 +135,78 @@ fn recovery_reverts_only_the_refs_that_no_source_can_read() {
         remote.send_raw_push(EAST_1, "", &[(SIDE, None, Some(&oid))], &pack).contains("ok refs/")
     });
     GitRepository::clone_remote(&["--mirror", &remote.get_url(FAR_1)]).check_objects();
+}
+
+#[test]
+fn metrics_show_damage_at_a_start_and_the_duration_of_response_bodies() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    cluster.kill_nodes(&[EAST_1]);
+    fs::write(cluster.get_node(EAST_1).data_directory.join("index/current"), "damaged").unwrap();
+    cluster.restart_nodes(&[EAST_1]);
+    assert_eq!(read_counter(&cluster, EAST_1, "refquorum_corruptions_total"), 1);
+    let remote = cluster.create_remote();
+    push_content(&remote, MAIN, None, b"content");
+    GitRepository::clone_remote(&[&remote.get_url(EAST_1)]);
+    let name = r#"http_response_body_duration_seconds_count{route="upload_pack"}"#;
+    wait_until("the body is counted", || read_counter(&cluster, EAST_1, name) > 0);
+}
+
+#[test]
+fn node_rebuilds_a_pack_index_that_its_merge_after_a_reboot_needs() {
+    let cluster = TestCluster::start_private(&[
+        "--set=group_count=1",
+        "--set=packing.min_object_count=3",
+        "--set=packing.delay=1s",
+    ]);
+    let remote = cluster.create_remote();
+    let oid = push_content(&remote, MAIN, None, b"first");
+    let directory = cluster.get_node(EAST_1).data_directory.join("data");
+    let oid_bytes = refquorum_types::ObjectId::from_hex(oid.as_bytes()).unwrap();
+    let mut index_path = None;
+    wait_until("east-1 has only a pack and its index", || {
+        let mut paths: Vec<_> =
+            fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path()).collect();
+        let has_oid = |path: &_| {
+            fs::read(path).is_ok_and(|bytes| bytes.windows(20).any(|bytes| bytes == oid_bytes.as_bytes()))
+        };
+        index_path = paths.iter().position(has_oid).map(|index| paths.remove(index));
+        index_path.is_some() && paths.len() == 1
+    });
+    stop_and_damage_node(&cluster, &[]);
+    fs::remove_file(index_path.unwrap()).unwrap();
+    push_content_through(&remote, WEST_1, MAIN, Some(&oid), b"second");
+    cluster.reboot_node(EAST_1).unwrap();
+    remote.wait_until_converged(WEST_1);
+    assert!(!cluster.read_log(EAST_1).contains("moving it aside"));
+}
+
+#[test]
+fn node_with_a_damaged_excluded_object_saves_its_other_refs_and_rejoins() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let (remote, content) = (cluster.create_remote(), generate_random_bytes(2000));
+    remote.wait_until_converged(EAST_1);
+    cluster.kill_nodes(&[WEST_2, FAR_1]);
+    let oids = [(SIDE, &content[..]), (MAIN, b"intact")].map(|(ref_name, content)| {
+        let (oid, _, pack) = build_commit(content, None);
+        wait_until("the push is acknowledged", || {
+            remote.try_raw_push(EAST_1, "", &[(ref_name, None, Some(&oid))], &pack).ok();
+            remote.try_get(EAST_1, "/refs").is_some_and(|response| response.text.contains(&oid))
+        });
+        oid
+    });
+    stop_and_damage_node(&cluster, &[&content]);
+    cluster.erase_nodes(&[EAST_2, WEST_1]);
+    [FAR_1, WEST_2, EAST_2, WEST_1].iter().for_each(|node_name| cluster.start_node(node_name).unwrap());
+    wait_until("the group is recovered", || {
+        let output =
+            cluster.create_admin_command("cluster recover --lost east-1 --accept-data-loss").output();
+        output.unwrap().status.success()
+    });
+    remote.wait_for_refs(WEST_1);
+
+    cluster.restart_nodes(&[EAST_1]);
+    let find_entry = |path: &std::path::Path| path.read_dir().unwrap().next().unwrap().unwrap().path();
+    let path = find_entry(&find_entry(&cluster.get_node(EAST_1).data_directory.join("excluded")));
+    let heads = GitRepository::create_empty().run_git(&["bundle", "list-heads", path.to_str().unwrap()]);
+    assert_eq!(oids.map(|oid| heads.contains(&oid)), [false, true], "{heads}");
 }
