@@ -7,6 +7,7 @@
   repository as any divergence does, and both are logged. A check before each merge would miss what 0.1.0 or format 3 has already merged.
 - **First attempt:** the comparison alone lost a race. The merge after an unverified start replaced each entry with the earliest of its version, so it
   now keeps a contradicting one. A cluster that has merged under format 3 may have lost that proof.
+- **Regression on the way:** a node that a recovery had excluded sent its obsolete history, and stopped a healthy repository. Both nodes must now vote in one epoch.
 - **Still open:** the repository answers C until the comparison reaches it. The history after the resolution lists one value for that version, so it can
   show a change from A to C.
 - **No fix:** an entry of 0.1.0 has no transaction id, has a guessed version for a deletion, and looks the same for an applied update as for a catch-up

@@ -4,7 +4,8 @@
 - **Cause:** only the diverged names took the kept node's values. Another ref of the discarded transaction had the higher version, so it stayed.
 - **Fix:** the command names the refs whose last transaction it would discard, and needs `--related-refs keep` or `revert` to proceed.
 - **Regression on the way:** reverting without that choice deleted a branch of a push without `--atomic`, which commits as one transaction too.
-- **Still open:** if a later update has replaced the diverged ref, no register has the discarded transaction's id. Its history entries share only a
+  A tombstone purge also made an update of both sides look discarded, so a register whose version a purge has raised no longer counts.
+- **Still open:** if a later update or a purge has replaced the diverged ref, no register has the discarded transaction's id. Its history entries share only a
   version, as do those of unrelated updates, so its other refs stay and are not named.
 - **First attempt:** taking those refs from the kept node is not enough. If version 0.1.0 ran on after the fault, it has merged them into every replica.
   Their previous values then come from its history entries, which also preserves an update that preceded the discarded one.

@@ -146,9 +146,16 @@ impl<H: Host> Replica<H> {
             .chain([divergence])
             .map(|Divergence { name, version, .. }| (name, own.get_version(name.as_str()).max(*version)))
             .collect();
+        // A write of a directory raises the version and keeps the transaction, which both sides may have applied.
+        let is_lifted = |name: &RefName, register: &Register| {
+            merged.find_registers(iterate_ancestors(name.as_str())).any(|(_, directory)| {
+                directory.version >= register.version && directory.transaction != register.transaction
+            })
+        };
         let is_discarded = |(name, register): &(&RefName, &Register)| {
             min_versions.get(name).is_some_and(|min_version| register.version >= *min_version)
                 && own.get_register(name.as_str()).is_none_or(|own| own.transaction != register.transaction)
+                && !is_lifted(name, register)
         };
         let copied = copies.iter().flat_map(|copy| &copy.registers).map(|(name, register)| (name, register));
         let discarded = copied.chain(merged.iterate_prefix("")).filter(is_discarded);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use refquorum_replication::{Divergence, TransactionId};
 use refquorum_storage::Storage;
-use refquorum_types::{NodeId, ObjectId, RefName, RepositoryId, SEAT_COUNT};
+use refquorum_types::{Epoch, NodeId, ObjectId, RefName, RepositoryId, SEAT_COUNT};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -55,8 +55,10 @@ fn scan_changes(
 }
 
 /// Makes the receiver report a divergence if its history has another value for one of the versions.
+///
+/// Both nodes must vote in the epoch. A node that a recovery has excluded has versions that were used again.
 #[derive(Serialize, Deserialize)]
-pub(super) struct CompareChanges(RepositoryId, Vec<Change>);
+pub(super) struct CompareChanges(RepositoryId, Vec<Change>, Epoch);
 
 impl Rpc for CompareChanges {
     const PATH: &'static str = "/compare-changes";
@@ -64,6 +66,9 @@ impl Rpc for CompareChanges {
     type Response = ();
 
     async fn execute(self, service: &Arc<Divergences>, _caller: NodeId) -> RpcResult<()> {
+        if service.get_voting_epoch(&self.0) != Some(self.2) {
+            return Err(format!("this node does not vote in epoch={:?}", self.2).into());
+        }
         let (storage, repository) = (service.get_context().storage.clone(), self.0.clone());
         let find_divergence = move || -> io::Result<_> {
             let mut divergence = None;
@@ -90,6 +95,10 @@ impl Rpc for CompareChanges {
 }
 
 impl Divergences {
+    fn get_voting_epoch(&self, repository: &RepositoryId) -> Option<Epoch> {
+        self.get_context().membership.get_voting_group(repository.group).map(|group| group.epoch)
+    }
+
     pub(super) async fn run_history_comparison(self: Arc<Self>) {
         if let Err(error) = self.compare_histories().await {
             tracing::warn!(%error, "cannot list the histories to compare; the next start repeats that");
@@ -149,6 +158,7 @@ impl Divergences {
 
     async fn send_changes(self: &Arc<Self>, repository: &RepositoryId, peer: NodeId) -> RpcResult<()> {
         let (context, mut cursor) = (self.get_context(), None);
+        let epoch = self.get_voting_epoch(repository);
         loop {
             let (storage, id) = (context.storage.clone(), repository.clone());
             let scan_page = move || scan_changes(&storage, &id, &mut cursor).map(|changes| (changes, cursor));
@@ -156,7 +166,8 @@ impl Divergences {
             if changes.is_empty() {
                 return Ok(());
             }
-            self.call_node(peer, CompareChanges(repository.clone(), changes)).await?;
+            let epoch = epoch.ok_or("this node does not vote in the group")?;
+            self.call_node(peer, CompareChanges(repository.clone(), changes, epoch)).await?;
             cursor = next_cursor;
         }
     }
