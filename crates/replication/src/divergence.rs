@@ -110,8 +110,8 @@ impl<H: Host> Replica<H> {
     }
 
     /// Ends a divergence. `copies` are from at least two other voters, each taken after
-    /// [`Self::report_divergence`]. The names that have diverged keep this replica's values. So do those of
-    /// [`Self::list_discarded_writes`], unless `previous_values` has one. All others get the newest. The error is
+    /// [`Self::report_divergence`]. The names that have diverged keep this replica's values, those in
+    /// `previous_values` get these, and all others get the newest. The error is
     /// that of [`Self::import_seat_copies`].
     pub fn resolve_divergence(
         &mut self,
@@ -132,7 +132,7 @@ impl<H: Host> Replica<H> {
         })
     }
 
-    /// Returns the writes that [`Self::resolve_divergence`] must revert, so that no transaction remains in part.
+    /// Returns the other writes of the transactions that a resolution discards, if they are the last of a diverged name.
     pub fn list_discarded_writes(&self, copies: &[SeatCopy]) -> Vec<DiscardedWrite> {
         let Some(divergence) = &self.divergence else { return Vec::new() };
         let (own, (mut merged, votes)) = (&self.committed.registers, self.combine_seat_copies(copies));
@@ -146,9 +146,16 @@ impl<H: Host> Replica<H> {
             .chain([divergence])
             .map(|Divergence { name, version, .. }| (name, own.get_version(name.as_str()).max(*version)))
             .collect();
+        // A write of a directory raises the version and keeps the transaction, which both sides may have applied.
+        let is_lifted = |name: &RefName, register: &Register| {
+            merged.find_registers(iterate_ancestors(name.as_str())).any(|(_, directory)| {
+                directory.version >= register.version && directory.transaction != register.transaction
+            })
+        };
         let is_discarded = |(name, register): &(&RefName, &Register)| {
             min_versions.get(name).is_some_and(|min_version| register.version >= *min_version)
                 && own.get_register(name.as_str()).is_none_or(|own| own.transaction != register.transaction)
+                && !is_lifted(name, register)
         };
         let copied = copies.iter().flat_map(|copy| &copy.registers).map(|(name, register)| (name, register));
         let discarded = copied.chain(merged.iterate_prefix("")).filter(is_discarded);
@@ -194,9 +201,7 @@ impl<H: Host> Replica<H> {
         for Divergence { name, .. } in collect_divergences(own, copies).iter().chain([divergence]) {
             values.insert(name.clone(), own.get_value(name.as_str()).cloned());
         }
-        for DiscardedWrite { name, own_value, .. } in self.list_discarded_writes(copies) {
-            values.extend(previous_values.get(&name).cloned().or(own_value).map(|value| (name, value)));
-        }
+        values.extend(previous_values.clone());
         // Of two refs that break the directory/file rule, this replica's remains, or else the directory name.
         let has_ref = |registers: &Registers, name: &str| {
             registers.get_register(name).and_then(Register::get_oid).is_some()
