@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use refquorum_replication::{Command, ReadError, Registers, Selector, UpdateOutcome, UpdateRequest, Value};
-use refquorum_types::RefName;
+use refquorum_types::{QUORUM_SIZE, RefName};
 use tokio::sync::{MutexGuard, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
 
@@ -60,13 +60,24 @@ impl Lock<'_> {
         Command { name: LOCK_NAME.clone(), expected: Some(self.nonce.clone()), new: None }
     }
 
+    fn can_reach_majority(&self) -> bool {
+        let Repository { repositories, handle, .. } = self.repository;
+        let peer_count = repositories.context.list_responsive_replicas(handle.id.group).len();
+        peer_count + 1 >= QUORUM_SIZE && !self.repository.has_left_seat() && handle.get_divergence().is_none()
+    }
+
     async fn write_nonce(&self) -> Result<()> {
         let Repository { repositories, handle, .. } = self.repository;
-        let (mut holder, mut changed_at) = (None, Instant::now());
+        let (mut holder, mut changed_at, mut has_contention) = (None, Instant::now(), false);
         loop {
             let registers = handle.get_registers();
             self.repository.check_root(&registers)?;
             let expected = registers.get_value(LOCK_NAME.as_str()).cloned();
+            // An attempt with an unknown outcome has committed.
+            if expected.as_ref() == Some(&self.nonce) {
+                return Ok(());
+            }
+            has_contention |= expected.is_some();
             if holder != expected {
                 (holder, changed_at) = (expected.clone(), Instant::now());
             }
@@ -79,7 +90,11 @@ impl Lock<'_> {
                     UpdateOutcome::Committed => return Ok(()),
                     UpdateOutcome::Rejected(_) | UpdateOutcome::Superseded => {}
                     UpdateOutcome::Refused | UpdateOutcome::Unknown => {
-                        return Err(self.repository.build_refusal());
+                        // The transaction of another holder can occupy the replicas for longer than one attempt.
+                        has_contention |= handle.get_registers().get_value(LOCK_NAME.as_str()).is_some();
+                        if !has_contention || !self.can_reach_majority() {
+                            return Err(self.repository.build_refusal());
+                        }
                     }
                 }
             }
