@@ -74,6 +74,7 @@ impl Service for ObjectTransfer {
         });
         router.add_rpc::<pack_copy::OfferPacks>(self);
         router.add_rpc::<plan::ListHistory>(self);
+        router.add_rpc::<repair::FindCopies>(self);
         router.add_rpc::<repair::ReadEntry>(self);
     }
 }

@@ -23,6 +23,8 @@ use crate::rpc::{Rpc, RpcResult, Service};
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// That delay is also at least this multiple of the duration of the failed attempts.
 const PAUSE_FACTOR: u32 = 4;
+/// The objects about which one request asks a peer.
+const MAX_BATCH_LENGTH: usize = 1024;
 
 /// Set for the whole process, because the index can fail before the node has started.
 static IS_INDEX_DAMAGED: LazyLock<watch::Sender<bool>> = LazyLock::new(|| watch::Sender::new(false));
@@ -117,6 +119,28 @@ impl Rpc for ReadEntry {
     }
 }
 
+/// Asks which of the objects the receiver stores.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindCopies(RepositoryId, Vec<ObjectId>);
+
+impl Rpc for FindCopies {
+    const PATH: &'static str = "/find-copies";
+    type Service = ObjectTransfer;
+    type Response = BTreeSet<ObjectId>;
+
+    async fn execute(self, transfer: &Arc<ObjectTransfer>, _caller: NodeId) -> RpcResult<Self::Response> {
+        let (objects, oids) = (transfer.context.storage.open_objects(&self.0), self.1);
+        let find_copies = move || {
+            let mut copies = BTreeSet::new();
+            for oid in oids {
+                copies.extend(objects.find_entry(&oid)?.map(|entry| entry.oid));
+            }
+            Ok(copies)
+        };
+        transfer.context.run_blocking(find_copies).await
+    }
+}
+
 impl ObjectTransfer {
     pub(crate) async fn run_repairs(self: Arc<Self>) {
         let (storage, repairs) = (&self.context.storage, &self.repairs);
@@ -163,52 +187,65 @@ impl ObjectTransfer {
         peers: &[NodeId],
     ) -> RpcResult<()> {
         let (objects, mut result) = (self.context.storage.open_objects(repository), Ok(()));
-        for oid in objects.list_damaged_objects() {
-            result = result.and(self.repair_object(repository, oid, peers).await);
+        for oids in objects.list_damaged_objects().chunks(MAX_BATCH_LENGTH) {
+            let (local, oids) = (objects.clone(), oids.to_vec());
+            let confirm_damage = move || {
+                let results = oids.into_iter().map(|oid| Ok(local.confirm_damage(&oid)?.then_some(oid)));
+                results.filter_map(Result::transpose).partition::<Vec<io::Result<_>>, _>(Result::is_ok)
+            };
+            let (confirmed, errors) = self.context.run_blocking(confirm_damage).await;
+            errors.into_iter().filter_map(Result::err).for_each(|error| result = Err(error.into()));
+            let mut oids: Vec<_> = confirmed.into_iter().flatten().collect();
+            for &peer in peers {
+                if !oids.is_empty() {
+                    result = result.and(self.repair_from_peer(repository, &mut oids, peer).await);
+                }
+            }
         }
         result
     }
 
-    async fn repair_object(
+    /// Removes from `oids` the objects that it has replaced. Continues after the failure of one.
+    async fn repair_from_peer(
         self: &Arc<Self>,
         repository: &RepositoryId,
-        oid: ObjectId,
-        peers: &[NodeId],
+        oids: &mut Vec<ObjectId>,
+        peer: NodeId,
     ) -> RpcResult<()> {
-        let (objects, mut result) = (self.context.storage.open_objects(repository), Ok(()));
-        let local = objects.clone();
-        if !self.context.run_blocking(move || local.confirm_damage(&oid)).await? {
-            return Ok(());
-        }
-        for &peer in peers {
-            let copy_object = async {
-                let Some((header, stream)) = self.call_node(peer, ReadEntry(repository.clone(), oid)).await?
-                else {
-                    return Ok(false);
-                };
-                if header.delta.is_some() || crc32fast::hash(&stream) != header.crc32 {
-                    return Err(format!(
-                        "the copy of object {oid} from node {peer} is not a valid whole entry"
-                    )
-                    .into());
-                }
-                let manifest = PackManifest {
-                    entries: vec![PackEntry { oid, header, offset: 0 }],
-                    prerequisites: Vec::new(),
-                };
-                let (pack, objects) =
-                    (IndexedPack { manifest, data: PackData::Memory(stream) }, objects.clone());
-                let repaired_count = self.context.run_blocking(move || objects.repair_pack(pack)).await?;
-                self.context.counters.repaired_objects.inc_by(repaired_count);
-                RpcResult::Ok(true)
-            };
-            match copy_object.await {
-                Ok(true) => return Ok(()),
-                Ok(false) => {}
+        let mut result = Ok(());
+        for oid in self.call_node(peer, FindCopies(repository.clone(), oids.clone())).await? {
+            match self.repair_object(repository, oid, peer).await {
+                Ok(is_repaired) => oids.retain(|other| !is_repaired || *other != oid),
                 Err(error) => result = Err(error),
             }
         }
         result
+    }
+
+    /// Returns false if `peer` has no intact copy.
+    async fn repair_object(
+        self: &Arc<Self>,
+        repository: &RepositoryId,
+        oid: ObjectId,
+        peer: NodeId,
+    ) -> RpcResult<bool> {
+        let Some((header, stream)) = self.call_node(peer, ReadEntry(repository.clone(), oid)).await? else {
+            return Ok(false);
+        };
+        if header.delta.is_some() || crc32fast::hash(&stream) != header.crc32 {
+            return Err(
+                format!("the copy of object {oid} from node {peer} is not a valid whole entry").into()
+            );
+        }
+        let manifest =
+            PackManifest { entries: vec![PackEntry { oid, header, offset: 0 }], prerequisites: Vec::new() };
+        let (pack, objects) = (
+            IndexedPack { manifest, data: PackData::Memory(stream) },
+            self.context.storage.open_objects(repository),
+        );
+        let repaired_count = self.context.run_blocking(move || objects.repair_pack(pack)).await?;
+        self.context.counters.repaired_objects.inc_by(repaired_count);
+        Ok(true)
     }
 
     /// Lets the replica vote for those of `oids` that reach no damaged object.
