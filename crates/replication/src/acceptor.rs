@@ -22,6 +22,9 @@ impl<H: Host> Replica<H> {
         self.host.get_ballot_clock().observe_round(ballot.round);
         if !self.promises.allows_prepare(names, ballot, priority, self.now) {
             self.promises.contest_reservations(names, self.now);
+            let host = &self.host;
+            let is_absent = |node| node != host.get_node_id() && host.get_round_trip(node).is_none();
+            self.promises.end_abandoned_protections(names, is_absent);
             return self.send_refusal(coordinator, ballot, None);
         }
         let votes = self.pending.collect_overlapping_votes(names);
@@ -30,6 +33,9 @@ impl<H: Host> Replica<H> {
         }
         for name in names {
             self.promises.raise_promise(name, ballot, priority, self.now + protection, self.now);
+            if priority == Priority::Exclusive {
+                self.promises.set_coordinator(name, coordinator);
+            }
         }
         let overlapping = names.iter().flat_map(|name| self.committed.registers.iterate_overlapping(name));
         let versions =
@@ -42,15 +48,16 @@ impl<H: Host> Replica<H> {
     /// Queues the Accept. [`Self::advance_transaction`] answers it once the transaction is ready and its
     /// objects are present.
     pub(crate) fn handle_accept(&mut self, seat: usize, vote: Vote, broadcast: bool) {
-        let Vote { ballot, transaction } = vote;
+        let Vote { ballot, transaction, unix_time } = vote;
         self.host.get_ballot_clock().observe_round(ballot.round);
         self.catch_up.peers[seat].has_near_majority = !broadcast;
         let is_chosen = self.is_chosen(transaction.id, ballot);
         let pending = self.pending.get_or_insert(&transaction, self.now);
         pending.is_committed |= is_chosen;
+        pending.unix_time = pending.unix_time.max(unix_time);
         if pending.open_accept.is_none_or(|other| other.ballot <= ballot) {
             pending.open_accept =
-                Some(OpenAccept { ballot, coordinator: self.group.seats[seat].node, broadcast });
+                Some(OpenAccept { ballot, coordinator: self.group.seats[seat].node, broadcast, unix_time });
         }
         self.woken_transactions.insert(transaction.id);
     }
@@ -59,6 +66,9 @@ impl<H: Host> Replica<H> {
     pub(crate) fn answer_accept(&mut self, accept: OpenAccept, vote: Vote) {
         let (ballot, id) = (vote.ballot, vote.transaction.id);
         if !self.promises.allows_ballot(vote.transaction.iterate_names(), ballot) {
+            return self.send_refusal(accept.coordinator, ballot, Some(id));
+        }
+        if accept.unix_time.is_some_and(|time| time < self.host.get_min_accept_time()) {
             return self.send_refusal(accept.coordinator, ballot, Some(id));
         }
         for name in vote.transaction.iterate_names() {

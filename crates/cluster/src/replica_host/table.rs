@@ -80,6 +80,11 @@ impl ReplicaHandle {
         self.view.read().ahead_peers.clone()
     }
 
+    /// See [`Replica::is_far_behind`].
+    pub fn is_far_behind(&self) -> bool {
+        self.view.read().is_far_behind
+    }
+
     pub fn get_divergence(&self) -> Option<Divergence> {
         self.view.read().divergence.clone()
     }
@@ -173,6 +178,7 @@ impl ReplicaHost {
             handle.objects.clone(),
             handle.send_queues.clone(),
             handle.transfer.clone(),
+            &state,
         );
         handle.replica.get_or_init(|| {
             for (name, stored) in &state.registers {
