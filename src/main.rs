@@ -24,8 +24,13 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
-    /// Let a new node create a cluster with all of its peers. It changes no other node, and no member of a cluster
+    /// Let a new node take part in the creation of a cluster. It changes no other node, and no member of a cluster
     Init {
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Create a new, empty cluster. Run it once, by hand, on the first node of `peers` by name, after `init`
+    CreateCluster {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
@@ -46,6 +51,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Node { config } => node::run_node(&config)?,
         Command::Init { config } => node::initialize_node(&config)?,
+        Command::CreateCluster { config } => node::request_founding(&config)?,
         Command::Keys(command) => keys::run_keys_command(command)?,
         Command::Admin(command) => return refquorum_admin::run_admin_command(command),
         Command::Dev(arguments) => refquorum_dev::run_dev(arguments)?,

@@ -65,13 +65,22 @@ pub fn initialize_node(config_file: &Path) -> Result<()> {
     initialize_logging(config.log_format)?;
     match refquorum_cluster::initialize_node(&config)? {
         refquorum_cluster::Initialization::Founder => println!(
-            "initialized {} in {}; the cluster is created once all of `peers` are initialized and running",
+            "initialized {} in {}; a new cluster also needs `refquorum create-cluster`, once, on node {}",
             config.name,
-            config.data_directory.display()
+            config.data_directory.display(),
+            config.find_first_founder().unwrap_or_default()
         ),
         refquorum_cluster::Initialization::Unchanged(reason) => {
             println!("{} is unchanged: {reason}", config.name)
         }
     }
+    Ok(())
+}
+
+pub fn request_founding(config_file: &Path) -> Result<()> {
+    refquorum_cluster::request_founding(&NodeConfig::load_file(config_file)?)?;
+    println!(
+        "the cluster is created once all of `peers` are initialized and running, unless one of them has a cluster"
+    );
     Ok(())
 }

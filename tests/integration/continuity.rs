@@ -92,6 +92,8 @@ fn reinstall_machines(cluster: &TestCluster, node_names: &[&str]) {
         }
     }
     node_names.iter().for_each(|node_name| run_init(cluster, node_name));
+    // The operator also repeats the command that is meant for the first deployment only.
+    expect_success(create_command(&["create-cluster", "--config"]).arg(cluster.get_config_file(EAST_1)));
     start_nodes(cluster, node_names);
 }
 

@@ -87,6 +87,8 @@ pub enum StartError {
     Transport(#[from] refquorum_transport::TransportError),
     #[error(transparent)]
     Placement(#[from] refquorum_placement::PlacementError),
+    #[error("only node {0:?}, the first of peers by name, creates the cluster")]
+    NotFirstFounder(String),
     #[error("cannot access {path}: {source}")]
     File { path: PathBuf, source: io::Error },
     #[error("I/O error: {0}")]

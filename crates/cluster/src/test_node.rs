@@ -9,7 +9,7 @@ use refquorum_types::SEAT_COUNT;
 use tempfile::TempDir;
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::{Cluster, initialize_node};
+use crate::{Cluster, initialize_node, request_founding};
 
 const CONDITION_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -96,6 +96,9 @@ impl TestNode {
         );
         let config = NodeConfig::parse_toml(&text, &path.join("node.toml")).unwrap();
         initialize_node(&config).unwrap();
+        if name == 'a' {
+            request_founding(&config).unwrap();
+        }
         Self { cluster: start_node(config).await, _founders: founders, _directory: directory }
     }
 }

@@ -1,6 +1,6 @@
 //! The files and the process of one node. The files are real, in a temporary directory.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -40,6 +40,8 @@ pub enum Scope {
 pub struct Machine {
     pub name: &'static str,
     pub node: NodeId,
+    /// Whether the operator makes the request of `create-cluster` with each `init`, which is the worst case.
+    pub requests_founding: Cell<bool>,
     directory: PathBuf,
     config: NodeConfig,
     network: Arc<Network>,
@@ -94,7 +96,15 @@ impl Machine {
     ) -> Self {
         let directory = root_directory.join(name);
         let (config, node) = (build_config(name, &directory, scenario), NodeId::from_name(name));
-        let machine = Self { name, node, directory, config, network, state: RefCell::default() };
+        let machine = Self {
+            name,
+            node,
+            requests_founding: Cell::new(true),
+            directory,
+            config,
+            network,
+            state: RefCell::default(),
+        };
         machine.erase_files(Scope::WholeMachine);
         machine
     }
@@ -113,6 +123,9 @@ impl Machine {
         self.state.borrow_mut().process = Some(process);
         spawn_task(process, async move {
             let config = machine.build_current_config();
+            if runs_init && machine.requests_founding.get() {
+                fs::write(config.get_founding_request_file(), "").expect("cannot write a temporary file");
+            }
             if runs_init && let Err(error) = run_coroutine(move || initialize_node(&config)).await {
                 tracing::info!(%error, "init is refused");
             }

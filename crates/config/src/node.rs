@@ -277,6 +277,16 @@ impl NodeConfig {
         self.peers.iter().find(|peer| peer.name == self.name)
     }
 
+    /// Returns the name of the founder that creates the cluster.
+    pub fn find_first_founder(&self) -> Option<&str> {
+        self.peers.iter().map(|peer| peer.name.as_str()).min()
+    }
+
+    /// Returns the file whose existence asks the first founder to create the cluster. A reinstallation erases it.
+    pub fn get_founding_request_file(&self) -> PathBuf {
+        self.data_directory.join("CREATE_CLUSTER")
+    }
+
     fn apply_derived_defaults(&mut self, base_directory: &Path) {
         if self.witness_file.as_os_str().is_empty() {
             let hash = xxh3_64(base_directory.join(&self.data_directory).as_os_str().as_encoded_bytes());

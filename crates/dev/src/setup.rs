@@ -143,7 +143,7 @@ pub(crate) fn write_certificate(layout: &Layout, node_name: &str) -> Result<()> 
     write_key_pair(&pair, [layout.get_certificate_file(node_name), layout.get_key_file(node_name)])
 }
 
-/// Creates the keys, runs `refquorum init` for every node, and returns an admin token.
+/// Creates the keys, runs `refquorum init` for every node, requests the founding, and returns an admin token.
 fn initialize_cluster(layout: &Layout, executable: &Path, state: &ClusterState) -> Result<String> {
     let authority = CertificateAuthority::generate_new()?;
     authority
@@ -165,6 +165,14 @@ fn initialize_cluster(layout: &Layout, executable: &Path, state: &ClusterState) 
             .collect();
         threads.into_iter().try_for_each(|thread| thread.join().expect("an initialization thread panicked"))
     })?;
+    if let Some(name) = state.nodes.iter().map(|node| &node.name).min() {
+        // The executable may be of a release without `create-cluster`.
+        std::fs::write(
+            refquorum_config::NodeConfig::load_file(&layout.get_config_file(name))?
+                .get_founding_request_file(),
+            "",
+        )?;
+    }
     let mut command = Command::new(executable);
     run_command(
         command.args(["keys", "admin-token", "--ttl", "10years", "--file"]).arg(layout.get_token_key_file()),

@@ -124,6 +124,8 @@ impl Deployment {
             expect_success(&mut node.create_command("init"));
         }
         deployment.nodes.iter().for_each(DeployedNode::start_process);
+        let first_node = deployment.nodes.iter().min_by_key(|node| node.name).unwrap();
+        expect_success(&mut first_node.create_command("create-cluster"));
         deployment.wait_until_settled();
         deployment
     }

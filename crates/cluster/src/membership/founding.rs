@@ -1,5 +1,6 @@
-//! `refquorum init`, and the creation of the first map once all founders run.
+//! `refquorum init` and `refquorum create-cluster`, and the creation of the first map once all founders run.
 
+use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -62,6 +63,18 @@ pub fn initialize_node(config: &NodeConfig) -> Result<Initialization, StartError
     result
 }
 
+/// Asks the first founder, which may be running, to create the cluster. Founders that were all reinstalled cannot know
+/// that their cluster exists on later members, so this is not a part of `init`, which every installation runs.
+pub fn request_founding(config: &NodeConfig) -> Result<(), StartError> {
+    let first_name = config.find_first_founder().unwrap_or_default();
+    if first_name != config.name {
+        return Err(StartError::NotFirstFounder(first_name.into()));
+    }
+    let path = config.get_founding_request_file();
+    let result = File::create(&path).and_then(|_| File::open(&config.data_directory)?.sync_all());
+    result.map_err(|source| StartError::File { path, source })
+}
+
 fn permit_founding(config: &NodeConfig, storage: &Storage) -> Result<Initialization, StartError> {
     let state = load_state(storage)?;
     if state.map.is_some() {
@@ -107,7 +120,7 @@ impl Rpc for PromiseFounding {
 }
 
 impl MembershipDriver {
-    /// The founder with the first name creates the cluster.
+    /// The founder with the first name creates the cluster, after [`request_founding`].
     pub(super) async fn run_founding(self: Arc<Self>) {
         let (config, mut warned_at) = (&self.context.config, Instant::now());
         let peer_names: Vec<_> =
@@ -124,6 +137,15 @@ impl MembershipDriver {
                     tracing::warn!(
                         ?absent_names,
                         "a new cluster needs all peers running, each after `refquorum init`"
+                    );
+                    warned_at = Instant::now();
+                }
+            } else if !config.get_founding_request_file().exists() {
+                if warned_at.elapsed() >= WARNING_INTERVAL
+                    && config.find_first_founder() == Some(&config.name)
+                {
+                    tracing::warn!(
+                        "no peer has a cluster; for a new one, run `refquorum create-cluster` on this node"
                     );
                     warned_at = Instant::now();
                 }

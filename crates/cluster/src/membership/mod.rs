@@ -41,7 +41,7 @@ use tokio::time::Instant;
 pub use administration::{ClusterStatus, DedicatedGroup, NodeCommand, NodeReport, NodeStatus};
 pub(crate) use data_directory::{list_quarantine_directories, open_storage};
 pub(crate) use excluded_data::build_bundle_directory;
-pub use founding::{Initialization, initialize_node};
+pub use founding::{Initialization, initialize_node, request_founding};
 use marks::Marks;
 use peers::Peers;
 pub use recovery::RecoveryReport;

@@ -89,3 +89,24 @@ fn replaced_or_removed_node_does_not_return_with_its_damaged_disk() {
         Ok(())
     });
 }
+
+#[test]
+fn reinstalled_founders_wait_for_the_later_members() {
+    const LATER_NAMES: [&str; 3] = ["east-3", "east-4", "west-3"];
+    run_sequence(&LATER_NAMES, 2, async |simulation| {
+        simulation.push_commit("east-1", REPOSITORY, false).await?;
+        for name in ["east-1", "east-2", "west-1"] {
+            simulation.change_node_through("far-1", name, NodeCommand::Drain).await;
+        }
+        simulation.settle_cluster().await?;
+        simulation.apply_to_machines(&LATER_NAMES, Machine::kill_process);
+        simulation.erase_machines(&FOUNDER_NAMES);
+        simulation.apply_to_machines(&FOUNDER_NAMES, |machine| machine.requests_founding.set(false));
+        FOUNDER_NAMES.iter().for_each(|name| simulation.get_machine(name).start_process(true));
+        sleep(REACTION_TIME).await;
+        let response =
+            simulation.send_call(simulation.get_machine("east-1"), build_listing(REPOSITORY)).await;
+        assert!(matches!(response, Response::Refused(_)), "{response:?}");
+        Ok(())
+    });
+}
