@@ -222,3 +222,34 @@ fn recovery_keeps_the_order_of_the_repositories_that_were_deleted_under_one_name
         Ok(())
     });
 }
+
+#[test]
+fn check_of_the_names_ends_while_a_client_keeps_changing_one() {
+    run_sequence(&[], 1, async |simulation| {
+        let name = "simulation/changing";
+        let recreate_repository = async || {
+            let default_branch = REF_NAMES[0].into();
+            for request in [Request::CreateRepository { default_branch }, Request::DeleteRepository] {
+                simulation.send_call(simulation.get_machine("east-1"), Call::new(name, request)).await;
+            }
+        };
+        for _ in 0..20 {
+            recreate_repository().await;
+        }
+        simulation.leave_last_push_on_east_1().await?;
+        simulation.start_nodes(&["east-1"]);
+        sleep(REACTION_TIME).await;
+        simulation.run_recovery("west-2", &[]).await;
+        let run_client = async {
+            loop {
+                recreate_repository().await;
+                sleep(Duration::from_millis(300)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = simulation.repair_cluster() => result,
+            () = run_client => unreachable!("the client does not end"),
+        }
+    });
+}

@@ -105,7 +105,7 @@ impl Repositories {
     }
 
     /// Returns the repositories of `name` as of one moment, newest first, or `None` after a concurrent change.
-    pub(super) async fn read_stack(
+    async fn read_stack(
         &self,
         name: &RepositoryName,
         scope: PurgeScope,

@@ -4,7 +4,7 @@
 //! After each recovery, every voter therefore compares the roots of its groups with the catalog. A repair is a rename,
 //! so it is safe beside the operations of clients and the repairs of the other voters.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,9 +16,9 @@ use refquorum_storage::Storage;
 use refquorum_types::{Epoch, GroupId, RefName, RepositoryId, RepositoryKey, RepositoryName};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::build_contention_error;
 use super::records::{CatalogEntry, ROOT_NAME, RepositoryState, Root, RootRecord};
 use super::resolution::{FreeName, ObservedRoot};
-use super::{PurgeScope, build_contention_error};
 use crate::encoding::{decode_value, encode_value};
 use crate::replica_host::read_stored_seat_copy;
 use crate::{Error, Repositories, Result};
@@ -48,14 +48,14 @@ pub(crate) fn list_unchecked_groups(storage: &Storage, view: &View) -> io::Resul
 
 /// Returns the record of a live or retained repository that has had a rename, a deletion or a change of its settings.
 fn find_record(repository: &RepositoryId, root: &Root) -> Option<RootRecord> {
-    let Root::Named { name, nonce } = root else {
+    let Root::Named { name, .. } = root else {
         return root.get_record().filter(|record| record.state != RepositoryState::Purged).cloned();
     };
     let entry = CatalogEntry {
         name: name.clone(),
         repository: repository.clone(),
         default_branch: RefName::from_trusted(SUBSTITUTE_DEFAULT_BRANCH),
-        rename_nonce: Some(*nonce),
+        rename_nonce: None,
         predecessor: None,
         undelete_count: 0,
         undelete_nonce: 0,
@@ -86,16 +86,19 @@ fn build_substitute_name(entry: &CatalogEntry) -> RepositoryName {
     RepositoryName::parse_str(&format!("{owner}/{stem}-recovered-{hash:016x}")).expect("the name is valid")
 }
 
+/// The repositories that have passed the check, with its recovery epoch. A repetition after a failure skips them.
+type Progress = BTreeSet<(Option<Epoch>, RepositoryId)>;
+
 impl Repositories {
     pub(crate) async fn run_name_repairs(self: Arc<Self>) {
-        let mut checked_revision = None;
+        let (mut checked_revision, mut progress) = (None, Progress::default());
         loop {
             let mut delay = POLL_INTERVAL.end;
             let view = self.context.membership.get_view();
             if view.recovery_epoch.is_some() && checked_revision != Some(view.revision) {
                 delay = self.context.create_generator().random_range(POLL_INTERVAL);
-                match self.repair_groups(&view).await {
-                    Ok(()) => checked_revision = Some(view.revision),
+                match self.repair_groups(&view, &mut progress).await {
+                    Ok(()) => (checked_revision, progress) = (Some(view.revision), Progress::default()),
                     Err(error) => tracing::info!(%error, "cannot check the names of all repositories yet"),
                 }
             }
@@ -103,11 +106,11 @@ impl Repositories {
         }
     }
 
-    async fn repair_groups(&self, view: &Arc<View>) -> Result<()> {
+    async fn repair_groups(&self, view: &Arc<View>, progress: &mut Progress) -> Result<()> {
         let (storage, mut result) = (&self.context.storage, Ok(()));
         storage.wait_until_indexed(storage.get_last_position()).await;
         for group in list_unchecked_groups(storage, view)? {
-            let group_result = self.repair_group(view, group).await;
+            let group_result = self.repair_group(view, group, progress).await;
             // A node that has lost the seat meanwhile may have removed repositories.
             if group_result.is_ok() && self.context.membership.get_voting_group(group).is_some() {
                 let value = view.recovery_epoch.map(|epoch| encode_value(&(group, epoch)));
@@ -120,8 +123,8 @@ impl Repositories {
     }
 
     /// Continues after the failure of a repository, and returns the first error.
-    async fn repair_group(&self, view: &Arc<View>, group: GroupId) -> Result<()> {
-        let (mut start_after, mut result) = (None, Ok(()));
+    async fn repair_group(&self, view: &Arc<View>, group: GroupId, progress: &mut Progress) -> Result<()> {
+        let (recovery_epoch, mut start_after, mut result) = (view.recovery_epoch, None, Ok(()));
         loop {
             let (storage, view) = (self.context.storage.clone(), view.clone());
             let read_page = move || {
@@ -136,8 +139,10 @@ impl Repositories {
             };
             let repositories;
             (repositories, start_after) = self.context.run_blocking(read_page).await?;
-            for repository in repositories {
-                result = result.and(self.repair_name(&repository).await);
+            for key in repositories.into_iter().map(|repository| (recovery_epoch, repository)) {
+                if !progress.contains(&key) {
+                    result = result.and(self.repair_name(&key.1).await.map(|()| _ = progress.insert(key)));
+                }
             }
             if start_after.is_none() {
                 return result;
@@ -155,39 +160,40 @@ impl Repositories {
             return Ok(());
         }
         let Some((name, free_name)) = self.select_name(&record).await? else { return Ok(()) };
-        // Namings never repeat. If this one is still current, it was so while its name did not lead to it.
-        if let (Some(current), root) = read_record().await?
-            && current.state == record.state
-            && current.entry.is_equivalent(&record.entry)
-        {
-            let entry = CatalogEntry {
-                rename_nonce: Some(self.context.environment.generate_random()),
-                predecessor: free_name.last_deleted,
-                name: name.clone(),
-                ..current.entry.clone()
-            };
-            if self.assign_name(free_name.entry_bytes, &root, RootRecord { entry, ..current }).await? {
-                let lost_name = &record.entry.name;
-                tracing::warn!(%lost_name, %name, "restored the name of a repository after a recovery");
-                return Ok(());
-            }
+        // Namings never repeat. If this one is still current, it was so while its name did not lead to it. Otherwise a
+        // client has reached the repository by a name, or it has been repaired or has expired.
+        let (current, root) = read_record().await?;
+        let is_unchanged = |current: &RootRecord| {
+            current.state == record.state && current.entry.is_equivalent(&record.entry)
+        };
+        let Some(current) = current.filter(is_unchanged) else { return Ok(()) };
+        let entry = CatalogEntry {
+            rename_nonce: Some(self.context.environment.generate_random()),
+            predecessor: free_name.last_deleted,
+            name: name.clone(),
+            ..current.entry.clone()
+        };
+        if !self.assign_name(free_name.entry_bytes, &root, RootRecord { entry, ..current }).await? {
+            return Err(build_contention_error(&record.entry.name));
         }
-        Err(build_contention_error(&record.entry.name))
+        let lost_name = &record.entry.name;
+        tracing::warn!(%lost_name, %name, "restored the name of a repository after a recovery");
+        Ok(())
     }
 
+    /// No operation makes a repository unreachable, so only the result false needs an unchanged name.
     async fn is_reachable_by_name(&self, record: &RootRecord) -> Result<bool> {
         let CatalogEntry { name, repository, .. } = &record.entry;
+        let Some(resolution) = self.resolve_name(name).await? else { return Ok(false) };
         if record.state == RepositoryState::Live {
-            let resolution = self.resolve_name(name).await?;
-            return Ok(
-                resolution.is_some_and(|found| found.is_valid() && found.entry.repository == *repository)
-            );
+            return Ok(resolution.is_valid() && resolution.entry.repository == *repository);
         }
-        let stack = self.read_stack(name, PurgeScope::DeletedOnly).await?;
-        Ok(stack
-            .ok_or_else(|| build_contention_error(name))?
-            .iter()
-            .any(|(root, _)| root.repository == *repository))
+        let stack = self.read_deleted_chain(name, resolution.get_last_deleted().cloned()).await?;
+        let is_reachable = stack.iter().any(|(root, _)| root.repository == *repository);
+        match is_reachable || self.is_resolution_current(&resolution).await? {
+            true => Ok(is_reachable),
+            false => Err(build_contention_error(name)),
+        }
     }
 
     /// Returns the name of `record`, unless that would displace another repository, live or deleted. `last_deleted` is
