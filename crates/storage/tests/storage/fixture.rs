@@ -45,6 +45,7 @@ impl Fixture {
         let options = StorageOptions {
             segment_bytes: 64 << 10,
             data_file_bytes: 256 << 10,
+            bad_sector_timeout: Duration::from_millis(8),
             max_logged_pack_bytes_per_second: u64::MAX,
             on_corruption: Arc::new(move |corruption| corruption_sink.lock().push(corruption)),
             on_fatal_error: Arc::new(move |error| error_sink.lock().push(error.to_string())),
@@ -111,8 +112,15 @@ impl Fixture {
             let copy_file = |path: &PathBuf| {
                 let target = copy.options.data_directory.join(path.strip_prefix(root).unwrap());
                 fs::create_dir_all(target.parent().unwrap()).unwrap();
-                fs::copy(path, target).is_ok()
+                match fs::copy(path, target) {
+                    Err(error) if error.kind() == std::io::ErrorKind::NotFound => false,
+                    result => result.map(|_| true).unwrap(),
+                }
             };
+            list_files(root)
+                .iter()
+                .filter(|path| path.ends_with("partial"))
+                .for_each(|path| _ = copy_file(path));
             paths.iter().all(copy_file) && paths == list_paths()
         });
         result.unwrap()
