@@ -70,6 +70,7 @@ def test_connection_reset(cluster: DeployedCluster) -> Verdict:
         arguments = (socket.create_server((host, PEER_PORT)), (host, cluster.peer_listen_port))
         threading.Thread(target=run_proxy, args=arguments, daemon=True).start()
         cluster.initialize_node(node)
+    cluster.run_binary("create-cluster", "--config", str(cluster.get_node_directory(min(NODES)) / "node.toml"))
     cluster.start_nodes(NODES)
     wait_until_settled(cluster, "west-1", len(NODES))
     cluster.create_repository(REPOSITORY)
