@@ -1,9 +1,12 @@
-# B95: ref updates filled a full replica
+# B95: ref updates fill a full replica (open)
 
 - **Finder:** an independent tester (a model).
-- **Symptom:** a replica in its reserve stored every vote until ENOSPC, and could not restart.
-- **Cause:** only the coordinator checked the space, and only for a majority.
-- **Fix:** such a replica treats new ref values like absent objects while three other replicas have the space.
-- **Not covered:** creations of repositories check no space. With fewer than three other replicas that have space, it catches up whatever that takes, because a deletion may need its vote.
-- **Cost:** it proxies those refs until it has space.
-- **Test:** `disk_space::full_replica_stores_no_ref_update_while_a_majority_has_space`.
+- **Symptom:** a replica in its reserve stores every vote until ENOSPC, and cannot restart. Creations of repositories do the same.
+- **Cause:** only the coordinator checks the space, and only for a majority.
+- **Failed attempt:** below 7/8 of its reserve, a replica treated new ref values like absent objects while three others had the space. The
+  script passed, but an independent tester (a model) found four regressions, so it was reverted:
+  1. The replica never stored a rewind, so `gc` could not free it and an erasure failed.
+  2. Its fetch of present objects succeeded at once and was repeated, which took most of a core. Deletions of repositories through it got 503.
+  3. After a reboot, its merge skipped every repository with a skipped update, which could cost that repository its majority.
+  4. A long poll on it missed a change until its deadline.
+- **A fix needs** a state of its own for a replica without space, which still stores the updates that free space and its merge, and proxies polls and writes.

@@ -199,22 +199,6 @@ fn rejects_objects_beyond_max_stored_size() {
 }
 
 #[test]
-fn full_replica_stores_no_ref_update_while_a_majority_has_space() {
-    let cluster = start_on_small_disks();
-    let (remote, local) = create_repository(&cluster);
-    let (oid, old_digest) = (local.resolve_revision("main"), remote.wait_until_converged(EAST_1));
-    set_free_space(&cluster, EAST_2, 20 * MIB);
-    // The read makes east-2 catch up if it can, and is proxied otherwise.
-    remote.update_refs(EAST_1, &[("refs/heads/new", None, Some(&oid))]).expect_status(200);
-    assert!(remote.wait_for_refs(EAST_2).contains_key("refs/heads/new"));
-    let listing = remote.send_get(EAST_1, "/replicas").expect_json(200);
-    let replica = listing["replicas"].as_array().unwrap().iter().find(|replica| replica["node"] == EAST_2);
-    assert_eq!(replica.unwrap()["ref_digest"], old_digest, "{listing}");
-    fs::remove_file(get_filler_path(&cluster, EAST_2)).unwrap();
-    assert_ne!(remote.wait_until_converged(EAST_1), old_digest);
-}
-
-#[test]
 fn full_replica_votes_for_its_other_repositories_after_a_reboot() {
     let cluster = start_on_small_disks();
     let ((remote, local), (other_remote, _)) = (create_repository(&cluster), create_repository(&cluster));

@@ -11,7 +11,7 @@ use parking_lot::RwLock;
 use refquorum_storage::{DiskSpace, SpaceUse};
 use refquorum_types::{GroupId, NodeId, QUORUM_SIZE};
 
-use super::{ObjectTransfer, TransferTarget};
+use super::ObjectTransfer;
 use crate::NodeContext;
 
 /// A replica repeats a failed fetch at once, so one that lacks disk space ends only after this time.
@@ -25,19 +25,6 @@ impl NodeContext {
     /// Must precede each write to a spool file.
     pub fn check_spool_space(&self, byte_count: usize) -> io::Result<()> {
         self.storage.check_write(byte_count as u64, SpaceUse::TemporaryFile)
-    }
-}
-
-impl TransferTarget {
-    /// Returns whether this replica lacks the space for new ref values, and a majority can store them without it.
-    /// Without such a majority the coordinators refuse them, and a deletion may need this replica to catch up.
-    pub fn should_skip_ref_updates(&self, context: &NodeContext) -> bool {
-        let has_room = |space: &DiskSpace| space.has_room(0, SpaceUse::RefUpdate);
-        !has_room(&context.storage.get_disk_space()) && {
-            let (peers, low_disks) =
-                (context.list_responsive_replicas(self.id.group), self.low_disks.0.read());
-            peers.iter().filter(|peer| low_disks.get(peer).is_none_or(has_room)).count() >= QUORUM_SIZE
-        }
     }
 }
 

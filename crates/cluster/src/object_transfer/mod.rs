@@ -46,7 +46,7 @@ pub(crate) struct ObjectTransfer {
     pub repairs: Arc<RepairQueue>,
     copy_throttle: Throttle,
     fetch_permits: Mutex<HashMap<NodeId, Arc<Semaphore>>>,
-    low_disks: Arc<disk_space::LowDisks>,
+    low_disks: disk_space::LowDisks,
     /// Has one permit for each byte that deferred attachments may still take.
     deferred_bytes: Arc<Semaphore>,
 }
@@ -57,7 +57,6 @@ pub(crate) struct TransferTarget {
     objects: Arc<ObjectStore>,
     cache_key: CacheKey,
     transfers: Transfers,
-    low_disks: Arc<disk_space::LowDisks>,
     pub deferred_attachments: DeferredAttachments,
     pub gate: InsertionGate,
 }
@@ -123,7 +122,6 @@ impl ObjectTransfer {
             objects: self.context.storage.open_objects(repository),
             cache_key: CacheKey::from_repository(repository),
             transfers: Transfers::default(),
-            low_disks: self.low_disks.clone(),
             deferred_attachments: DeferredAttachments::new(self.deferred_bytes.clone()),
             gate: InsertionGate::default(),
         })

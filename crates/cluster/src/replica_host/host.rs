@@ -217,10 +217,6 @@ impl Host for NodeHost {
     }
 
     fn touch_objects(&mut self, oids: &[ObjectId]) -> bool {
-        // The replica then falls behind as if it lacked the objects.
-        if !oids.is_empty() && self.transfer.should_skip_ref_updates(&self.context) {
-            return false;
-        }
         (!self.objects.has_damaged_objects() && oids.iter().all(|oid| self.recent_pins.contains_object(oid)))
             || self.objects.touch_objects(oids).unwrap_or_else(|error| {
                 tracing::error!(repository = ?self.repository, %error, "cannot look up objects");

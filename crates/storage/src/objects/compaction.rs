@@ -190,10 +190,12 @@ pub(super) fn list_live_ranges(
     }
 }
 
-/// Frees the whole blocks of the sealed `file` that hold no live entry, if the file system can. A reader of a deleted
-/// entry then fails its CRC.
+/// Frees the whole blocks of the sealed `file` that hold no live entry, if the file system can and no reader retains the file.
 fn deallocate_dead_ranges(engine: &Arc<Engine>, file: u64, pacer: &Pacer) -> io::Result<()> {
     let live_ranges = list_live_ranges(engine, file, pacer)?;
+    if !engine.data_files.begin_deallocation(file) {
+        return Ok(());
+    }
     let descriptor = engine.data_files.open_existing_for_writing(file)?;
     let (metadata, mut dead_start) = (descriptor.metadata()?, 0u64);
     for (live_start, live_end) in live_ranges.into_iter().chain([(metadata.len(), metadata.len())]) {

@@ -49,6 +49,8 @@ pub struct DataFiles {
     /// The compactor closes these, because freeing a large file takes milliseconds.
     released_files: Mutex<Vec<Arc<File>>>,
     usages: Mutex<Usages>,
+    /// The files whose dead ranges may read as zeros.
+    deallocated_files: RwLock<BTreeSet<u64>>,
     pub hidden_files: RwLock<HashMap<u64, HiddenState>>,
     /// A record that allocates from it is appended under this lock.
     pub shared_file: Mutex<SharedFile>,
@@ -76,6 +78,7 @@ impl DataFiles {
             retained_files: Mutex::default(),
             released_files: Mutex::default(),
             usages: Mutex::default(),
+            deallocated_files: RwLock::default(),
             hidden_files: RwLock::default(),
             shared_file: Mutex::new(SharedFile::new(options)),
             compaction_signal: Signal::default(),
@@ -171,6 +174,20 @@ impl DataFiles {
         let descriptors = std::mem::take(&mut *self.released_files.lock());
         drop(descriptors);
         self.retained_files.lock().retain(|_, descriptor| descriptor.strong_count() > 0);
+    }
+
+    /// Returns false while readers retain `file`. The compaction that follows its release then examines it again.
+    pub fn begin_deallocation(&self, file: u64) -> bool {
+        if self.is_retained(file) {
+            self.usages.lock().compaction_candidates.insert(file);
+            return false;
+        }
+        self.deallocated_files.write().insert(file);
+        true
+    }
+
+    pub fn has_deallocated_ranges(&self, file: u64) -> bool {
+        self.deallocated_files.read().contains(&file)
     }
 
     pub fn read_data(&self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<()> {

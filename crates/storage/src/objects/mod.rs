@@ -139,7 +139,17 @@ impl ObjectStore {
         let stream = self.overlay.read().find_stream(entry);
         match stream {
             Some(stream) => io::Read::read_exact(&mut &stream[start as usize..], buffer),
-            None => self.engine.data_files.read_data(entry.file, entry.offset + start, buffer),
+            None => {
+                self.engine.data_files.read_data(entry.file, entry.offset + start, buffer)?;
+                // The check follows the read, because the range may be deallocated meanwhile.
+                if self.engine.data_files.has_deallocated_ranges(entry.file)
+                    && self.find_any_entry(&entry.oid)? != Some(*entry)
+                {
+                    let message = format!("data file {} no longer holds object {}", entry.file, entry.oid);
+                    return Err(io::Error::new(io::ErrorKind::NotFound, message));
+                }
+                Ok(())
+            }
         }
     }
 

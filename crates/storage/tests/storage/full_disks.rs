@@ -4,6 +4,9 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use refquorum_git::{EntrySource, ObjectKind};
+use refquorum_types::RefName;
+
 use crate::fixture::*;
 
 #[test]
@@ -65,5 +68,37 @@ fn collection_stores_one_whole_object_for_the_deltas_of_a_removed_base() {
         let stored_bytes = storage.get_object_usage(&REPOSITORY).unwrap().stored_bytes;
         assert!(stored_bytes < 60_000, "is_packed={is_packed}, stored_bytes={stored_bytes}");
         assert!(oids.iter().zip(&contents).all(|(oid, content)| read_blob(&store, oid).unwrap() == *content));
+    }
+}
+
+#[test]
+fn deallocation_gives_no_zeros_to_the_reader_of_a_packed_object() {
+    for is_pinned in [true, false] {
+        let (mut fixture, available_bytes) = (Fixture::with_small_packs(), Arc::new(AtomicU64::new(1 << 30)));
+        let measured_bytes = available_bytes.clone();
+        fixture.options.measure_space =
+            Arc::new(move |_| Ok((measured_bytes.load(Ordering::SeqCst), 64 << 20)));
+        let storage = fixture.open_storage();
+        let (store, mut builder) = (storage.open_objects(&REPOSITORY), PackBuilder::default());
+        let blobs: Vec<_> = (0..10).map(|seed| builder.add_blob(&generate_bytes(seed, 100_000))).collect();
+        let tree = builder.add_tree(&blobs, &[]);
+        let commit = format!("tree {tree}\nauthor A <a> 1 +0000\ncommitter A <a> 1 +0000\n\n");
+        let tip = builder.add_object(ObjectKind::Commit, commit.as_bytes());
+        // This one stays in the file, and has no room for a copy.
+        builder.add_blob(&generate_bytes(10, 100_000));
+        store.insert_pack(builder.build_file_pack(&storage)).unwrap();
+        let (_pin, entry) =
+            (is_pinned.then(|| store.pin_objects(&[tip])), store.find_entry(&blobs[5]).unwrap().unwrap());
+        let path = fixture.get_path(&format!("data/{}", entry.file));
+        let file = std::fs::File::open(path).unwrap();
+        let allocated_blocks = file.metadata().unwrap().blocks();
+
+        store.pack_objects(Some((RefName::from_trusted("refs/heads/main"), tip))).unwrap();
+        available_bytes.store(0, Ordering::SeqCst);
+        _ = storage.compact_data_files();
+        let mut stream = vec![0; entry.header.compressed_size as usize];
+        store.read_entry(&entry, 0, &mut stream).unwrap();
+        assert_eq!(crc32fast::hash(&stream), entry.header.crc32, "is_pinned={is_pinned}");
+        assert!(!is_pinned || file.metadata().unwrap().blocks() >= allocated_blocks);
     }
 }
