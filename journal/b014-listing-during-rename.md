@@ -3,7 +3,8 @@
 - **Finder:** an independent tester (a model).
 - **Symptom:** Empty listings of an owner with one repository.
 - **Cause:** The old name was invalid when it was checked, and the new one was not yet a candidate.
-- **Fix:** A listing follows each entry to the name in its root, and lists each repository once. It repeats until the versions of the entries show that it has read every value since its previous round. Pages remain separate reads.
+- **Fix:** A listing follows each entry to the name in its root, and lists each repository once. It takes up to three rounds, until the versions of the entries show that it has read every value since its previous round. A rename keeps an old entry that an earlier rename wrote, so that a later round finds a repository that keeps moving. **Still open:** pages are separate reads, and a repository is missed if in each round it is renamed and the name that it left is reused.
+- **Failed attempt:** Repeating until a round is provably complete refused every listing beside a client that created repositories under temporary names. A reviewer (a model) found that.
 - **Not chosen:** Following the root alone misses a rename that has already removed the old entry.
-- **Cost:** A page with a name whose entry was ever replaced takes two rounds. It is refused if some entry changes twice within each of 16 rounds.
-- **Test:** `outcomes::lists_a_repository_once_during_its_renames`.
+- **Cost:** A page with a name whose entry was ever replaced takes two rounds. A creation under a name that a twice-renamed repository has left rewrites that repository's root, so it needs that majority too.
+- **Test:** `outcomes::lists_a_repository_once_during_its_renames`, `outcomes::lists_beside_creations_under_temporary_names`.

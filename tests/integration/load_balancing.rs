@@ -352,3 +352,32 @@ fn haproxy_answers_502_to_a_write_whose_response_is_lost() {
     let response = agent.patch(&url).header("Authorization", &authorization).send(body).unwrap();
     assert_eq!(response.status(), 502);
 }
+
+#[test]
+#[ignore = "needs haproxy; .ci/run runs it"]
+fn haproxy_ends_the_long_polls_of_closed_connections() {
+    const POLL_COUNT: usize = 40;
+    let cluster = TestCluster::start_private(&[]);
+    let remote = cluster.create_remote();
+    let balancer =
+        start_balancer(&cluster, &remote, HAPROXY_TEMPLATE, create_haproxy_command, |address| address);
+    let agent = create_agent(Some(&balancer.key_file)).unwrap();
+    let url = format!(
+        "https://{}/api/v1/repos/{}/refs/heads/absent?wait_seconds=300",
+        balancer.address, remote.name
+    );
+    let abandon_poll = || {
+        let request = agent.get(&url).header("Authorization", format!("Bearer {}", remote.token));
+        request.config().timeout_global(Some(std::time::Duration::from_secs(2))).build().call().ok();
+    };
+    std::thread::scope(|scope| (0..POLL_COUNT).for_each(|_| drop(scope.spawn(abandon_poll))));
+    let count_connections = |node_name| {
+        let url = cluster.get_node(node_name).url.replace("http:", "https:") + "/metrics";
+        let text = agent.get(&url).call().unwrap().body_mut().read_to_string().unwrap();
+        let value = text.lines().find_map(|line| line.strip_prefix("refquorum_http_connections "));
+        value.unwrap().parse::<f64>().unwrap() as usize
+    };
+    wait_until("the nodes have closed the connections", || {
+        [EAST_1, EAST_2, WEST_1, WEST_2].map(count_connections).iter().sum::<usize>() < POLL_COUNT / 2
+    });
+}

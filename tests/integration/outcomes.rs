@@ -280,6 +280,32 @@ fn lists_a_repository_once_during_its_renames() {
 }
 
 #[test]
+fn lists_beside_creations_under_temporary_names() {
+    let cluster = TestCluster::start_private(&["--set", "group_count=8", "--far-rtt", "200ms"]);
+    let remote = cluster.create_remote();
+    std::thread::scope(|scope| {
+        let listing = scope.spawn(|| {
+            let mut response = None;
+            wait_until("the far node reaches a majority", || {
+                !response
+                    .insert(cluster.call_api(FAR_1, "GET", "repos?limit=1000", &Value::Null))
+                    .text
+                    .contains("no_quorum")
+            });
+            response.unwrap()
+        });
+        for index in (0..200).take_while(|_| !listing.is_finished()) {
+            // Every second temporary name is the same.
+            let temporary = cluster.open_remote(&format!("owner/new-{}", index % 2 * index));
+            temporary.call_api(EAST_1, "PUT", "", &Value::Null);
+            temporary.call_api(EAST_1, "POST", "/rename", &json!({"name": format!("owner/job-{index}")}));
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        assert_contains(&listing.join().unwrap().expect_status(200).text, &remote.name);
+    });
+}
+
+#[test]
 fn ends_the_long_poll_of_a_closed_connection() {
     let cluster = TestCluster::get_shared();
     let remote = cluster.create_remote();

@@ -2,7 +2,8 @@
 //! No node knows all names, so a majority of each group contributes candidates.
 //!
 //! A repository that is renamed meanwhile is found through the entry of its old name, which leads to its root. If that
-//! entry may have been replaced before it was read, the listing is repeated until it has seen every value of each entry.
+//! entry may have been replaced or removed before it was read, another round finds it under its new name. That entry
+//! outlasts further renames, so every round misses the repository only if its names are also reused each time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,12 +14,14 @@ use refquorum_types::{Epoch, GroupId, NodeId, QUORUM_SIZE, RepositoryId, Reposit
 use serde::{Deserialize, Serialize};
 
 use super::Repositories;
-use super::catalog::{MAX_ATTEMPT_COUNT, NameObservation};
+use super::catalog::NameObservation;
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::{Error, Result};
 
 /// Each check takes two round trips.
 const CONCURRENT_CHECK_COUNT: usize = 256;
+/// Names that are created and removed at a high rate make every round look incomplete.
+const MAX_ROUND_COUNT: usize = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RepositoryPage {
@@ -78,8 +81,8 @@ impl Repositories {
         limit: usize,
     ) -> Result<RepositoryPage> {
         let request = ListNames { prefix: prefix.into(), start_after, limit };
-        let mut previous = Observations::new();
-        for _ in 0..MAX_ATTEMPT_COUNT {
+        let mut rounds = Vec::new();
+        loop {
             let observe_name = |name| async move {
                 match self.observe_name(&name).await {
                     Err(error) if error.is_divergence() => Ok((name, None)),
@@ -88,12 +91,12 @@ impl Repositories {
             };
             let candidates = stream::iter(self.list_candidates(&request).await?);
             let current = candidates.map(observe_name).buffered(CONCURRENT_CHECK_COUNT).try_collect().await?;
-            if let Some(page) = build_page(&request, &previous, &current) {
+            rounds.push(current);
+            let (page, is_complete) = build_page(&request, &rounds);
+            if is_complete || rounds.len() == MAX_ROUND_COUNT {
                 return Ok(page);
             }
-            previous = current;
         }
-        Err(Error::Overloaded("concurrent requests keep changing the listed names".into()))
     }
 
     /// Returns the first names that had an entry at the start of the call or earlier, and possibly others.
@@ -131,42 +134,36 @@ impl Repositories {
 /// `None` stands for a diverged name.
 type Observations = BTreeMap<RepositoryName, Option<NameObservation>>;
 
-/// Combines two consecutive rounds, or returns `None` if they may have missed a repository.
-fn build_page(
-    request: &ListNames,
-    previous: &Observations,
-    current: &Observations,
-) -> Option<RepositoryPage> {
-    let get_version = |observations: &Observations, name: &RepositoryName| {
-        observations.get(name).and_then(Option::as_ref).map_or(0, |observation| observation.entry_version)
+/// Combines `rounds`, of which there is at least one, and returns whether they have certainly missed no repository.
+fn build_page(request: &ListNames, rounds: &[Observations]) -> (RepositoryPage, bool) {
+    let (current, earlier_rounds) = rounds.split_last().expect("there is a round");
+    let get_version = |round: Option<&Observations>, name: &RepositoryName| {
+        round.and_then(|round| round.get(name)?.as_ref()).map_or(0, |observation| observation.entry_version)
     };
-    if current.keys().any(|name| get_version(current, name) > get_version(previous, name) + 1) {
-        return None;
-    }
+    let has_read_all_values = current
+        .keys()
+        .all(|name| get_version(Some(current), name) <= get_version(earlier_rounds.last(), name) + 1);
     let last_name = current.keys().next_back().filter(|_| current.len() == request.limit);
     let is_in_page = |name: &RepositoryName| {
         name.as_str().starts_with(&request.prefix)
             && Some(name) > request.start_after.as_ref()
             && last_name.is_none_or(|last_name| name <= last_name)
     };
-    let repositories = previous
-        .values()
-        .chain(current.values())
-        .flatten()
-        .filter_map(|observation| observation.repository.as_ref());
-    let names_by_id: BTreeMap<_, _> =
-        repositories.filter(|(name, _)| is_in_page(name)).map(|(name, id)| (id, name)).collect();
-    let mut ids_by_name: BTreeMap<_, _> =
-        names_by_id.iter().map(|(id, name)| ((*name).clone(), Some((*id).clone()))).collect();
-    // Two repositories had one name in turn.
-    if ids_by_name.len() < names_by_id.len() {
-        return None;
-    }
+    let observations = rounds.iter().flat_map(Observations::values).flatten();
+    let repositories: Vec<_> = observations
+        .filter_map(|observation| observation.repository.as_ref())
+        .filter(|(name, _)| is_in_page(name))
+        .collect();
+    // A later observation replaces an earlier one, of a repository and of a name.
+    let names_by_id: BTreeMap<_, _> = repositories.iter().map(|(name, id)| (id, name)).collect();
+    let latest = repositories.iter().filter(|(name, id)| names_by_id[id] == name);
+    let mut ids_by_name: BTreeMap<_, _> = latest.map(|(name, id)| (name.clone(), Some(id.clone()))).collect();
+    let is_complete = has_read_all_values && ids_by_name.len() == names_by_id.len();
     for (name, _) in current.iter().filter(|(_, observation)| observation.is_none()) {
         ids_by_name.entry(name.clone()).or_default();
     }
     let is_truncated = ids_by_name.len() > request.limit;
     let (names, ids): (Vec<_>, _) = ids_by_name.into_iter().take(request.limit).unzip();
     let next_start_after = if is_truncated { names.last() } else { last_name }.cloned();
-    Some(RepositoryPage { names, ids, next_start_after })
+    (RepositoryPage { names, ids, next_start_after }, is_complete)
 }

@@ -30,7 +30,7 @@ use crate::{Error, Repository, Result};
 
 const CACHED_NAME_COUNT: usize = 32_768;
 /// Bounds the retries of an operation that races with others on the same name.
-pub(super) const MAX_ATTEMPT_COUNT: usize = 16;
+const MAX_ATTEMPT_COUNT: usize = 16;
 
 /// The properties of a repository that are fixed at its creation.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -207,8 +207,9 @@ impl Repositories {
             let record = RootRecord { entry, ..resolution.build_record() };
             if self.assign_name(free_name.entry_bytes, &resolution.root, record).await? {
                 self.names.0.remove(name);
-                // Otherwise only the old entry leads to the repositories that were deleted under `name`.
-                if resolution.entry.predecessor.is_none() {
+                // Otherwise only the old entry leads to the repositories that were deleted under `name`, or
+                // leads a listing to a repository that keeps being renamed.
+                if resolution.entry.predecessor.is_none() && resolution.entry.rename_nonce.is_none() {
                     self.remove_entry(resolution).await;
                 }
                 return Ok(());
