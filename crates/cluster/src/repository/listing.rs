@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::Repositories;
 use super::catalog::NameObservation;
 use crate::rpc::{Rpc, RpcResult, Service};
-use crate::{Error, Result};
+use crate::Result;
 
 /// Each check takes two round trips.
 const CONCURRENT_CHECK_COUNT: usize = 256;
