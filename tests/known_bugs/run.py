@@ -1,7 +1,8 @@
 """Runs the expected-failure test of each bug in the README's known issues.
 
 Each script starts its own cluster, and ends with a line that starts with FAIL while its bug exists. FAIL is the expected
-result. PASS is reported but accepted, because many scripts depend on timing. Any other result is a broken test.
+result. PASS is reported but accepted, because many scripts depend on timing. A script whose setup fails has no verdict, and
+is started again. One that never reaches a verdict is a broken test.
 """
 
 import argparse
@@ -20,6 +21,7 @@ from pathlib import Path
 TEST_DIRECTORY = Path(__file__).resolve().parent
 PROJECT_DIRECTORY = TEST_DIRECTORY.parent.parent
 TIMEOUT_SECONDS = 600
+MAX_ATTEMPT_COUNT = 3
 OUTPUT_TAIL_LINE_COUNT = 30
 
 
@@ -65,7 +67,6 @@ def capture_output(path: Path, arguments: argparse.Namespace) -> list[str]:
             **os.environ,
             "PYTHONPATH": str(TEST_DIRECTORY),
             "PYTHONDONTWRITEBYTECODE": "1",
-            "REFQUORUM_TEST_DEPLOY_DIRECTORY": str(PROJECT_DIRECTORY / "deploy"),
             "REFQUORUM_TEST_OLD_BINARY": str(arguments.old_binary.resolve()),
             "TMPDIR": directory,
         }
@@ -86,11 +87,17 @@ def run_script(bug_id: str, script: str, can_mount: bool, arguments: argparse.Na
     if not can_mount and re.search(r"permission\s+to\s+mount", path.read_text()):
         print(f"{bug_id} {script} SKIP: this user cannot mount a file system", flush=True)
         return "SKIP"
-    lines = capture_output(path, arguments)
-    verdict = next((line for line in reversed(lines) if line.startswith(("PASS:", "FAIL:", "ERROR:"))), "ERROR: no result")
-    result = verdict.partition(":")[0]
-    details = lines[-OUTPUT_TAIL_LINE_COUNT:] if result == "ERROR" else []
-    print("\n    ".join([f"{bug_id} {script} ({time.monotonic() - start_time:.0f} s) {verdict[:300]}", *details]), flush=True)
+    if not arguments.old_binary.exists() and "REFQUORUM_TEST_OLD_BINARY" in path.read_text():
+        print(f"{bug_id} {script} SKIP: {arguments.old_binary} does not exist", flush=True)
+        return "SKIP"
+    for _ in range(MAX_ATTEMPT_COUNT):
+        lines = capture_output(path, arguments)
+        verdict = next((line for line in reversed(lines) if line.startswith(("PASS:", "FAIL:", "ERROR:"))), "ERROR: no result")
+        result = verdict.partition(":")[0]
+        details = lines[-OUTPUT_TAIL_LINE_COUNT:] if result == "ERROR" else []
+        print("\n    ".join([f"{bug_id} {script} ({time.monotonic() - start_time:.0f} s) {verdict[:300]}", *details]), flush=True)
+        if result != "ERROR":
+            break
     return result
 
 

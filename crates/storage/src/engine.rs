@@ -58,6 +58,9 @@ impl Engine {
         directory.revert_creation()?;
         let stored_format = directory.read_format()?;
         let is_new = stored_format.is_none();
+        if directory.take_unreadable_marker()? && !is_new {
+            directory.check_sectors(options.bad_sector_timeout)?;
+        }
         let seed = stored_format.map_or_else(generate_random, |format| format.checksum_seed);
         if is_new {
             directory.begin_creation(seed)?;
@@ -170,6 +173,7 @@ impl Engine {
         self.index_compaction_signal.stop_task();
         self.index.writeback.signal.stop_task();
         self.scrub_signal.stop_task();
+        self.health.stop_signal.stop_task();
         self.data_files.compaction_signal.stop_task();
     }
 }
