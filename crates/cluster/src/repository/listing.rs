@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Repositories;
 use super::catalog::NameObservation;
-use crate::rpc::{Rpc, RpcResult, Service};
 use crate::Result;
+use crate::rpc::{Rpc, RpcResult, Service};
 
 /// Each check takes two round trips.
 const CONCURRENT_CHECK_COUNT: usize = 256;
