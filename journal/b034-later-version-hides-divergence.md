@@ -13,4 +13,5 @@
 - **No fix:** an entry of 0.1.0 has no transaction id, has a guessed version for a deletion, and looks the same for an applied update as for a catch-up
   over several. A pair with a deletion or with different versions therefore leaves entries that a correct run also leaves, and an expired pair leaves none.
 - **Cost:** one scan of each node's history. A repository with such a pair is refused until an operator resolves it.
-- **Test:** `divergence::finds_a_divergence_that_a_later_version_has_replaced`.
+- **Tests:** `divergence::finds_a_divergence_that_a_later_version_has_replaced`, and for the receiver's epoch check
+  `history_comparison::tests::compares_only_changes_from_the_voting_epoch`.

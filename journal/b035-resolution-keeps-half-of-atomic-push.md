@@ -11,4 +11,5 @@
   Their previous values then come from its history entries, which also preserves an update that preceded the discarded one.
 - **No fix:** once those entries have expired, no disk has the previous value. The ref keeps its value, and the command says so.
 - **Cost:** one more peer request, and two more fields in the response. A resolution with related refs needs the new option.
-- **Tests:** `divergence::resolution_reverts_all_refs_of_a_discarded_atomic_push`, `divergence::resolution_changes_no_other_ref_of_a_discarded_push_without_a_choice`, and the simulation's `divergence` script.
+- **Tests:** `divergence::resolution_reverts_all_refs_of_a_discarded_atomic_push`, `divergence::resolution_changes_no_other_ref_of_a_discarded_push_without_a_choice`, and the simulation's `divergence` script,
+  whose `run_divergence_after_purge` covers the version that a purge has raised.

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use refquorum_replication::{Message, ReadError, Selector, UpdateOutcome, Value};
+use refquorum_replication::{
+    Divergence, Message, ReadError, Register, Selector, TransactionId, UpdateOutcome, Value,
+};
 use refquorum_types::{RefName, SEAT_COUNT};
 
 use crate::disk::Disk;
@@ -40,7 +42,7 @@ pub(crate) fn run_divergences(simulation: &mut Simulation) -> Result<(), Violati
             Violation(format!("{violation} after {trigger:?}, is_atomic={is_atomic}"))
         })?;
     }
-    Ok(())
+    Simulation::new(simulation.scenario.clone(), 0, simulation.is_traced).run_divergence_after_purge()
 }
 
 impl Simulation {
@@ -189,5 +191,45 @@ impl Simulation {
             self.require_value(node, COMPANION_NAME, None)?;
         }
         self.require_push(0, "refs/e", COMMITTED)
+    }
+
+    /// Both sides apply one push of `refs/a/b` and `refs/e`. `refs/a/b` then gets its next version from a push on
+    /// [`KEPT_NODE`], and from a tombstone purge of `refs/a` in a seat copy. The first push is not discarded.
+    fn run_divergence_after_purge(&mut self) -> Result<(), Violation> {
+        let [directory, diverged_name, companion_name] =
+            ["refs/a", "refs/a/b", "refs/e"].map(RefName::from_trusted);
+        let id = self.start_push(KEPT_NODE, &[diverged_name.as_str(), companion_name.as_str()]);
+        self.require_outcome(id, COMMITTED)?;
+        self.advance_time(STEP_DURATION)?;
+        let mut copy = self.call_replica(0, |replica| replica.export_seat_copy());
+        self.require_push(KEPT_NODE, diverged_name.as_str(), COMMITTED)?;
+        self.advance_time(STEP_DURATION)?;
+
+        let kept = self
+            .get_registers(KEPT_NODE)
+            .and_then(|registers| registers.get_register(diverged_name.as_str()));
+        let Register { version, transaction, .. } = *kept.expect("KEPT_NODE has refs/a/b");
+        let (_, copied) =
+            copy.registers.iter_mut().find(|(name, _)| *name == diverged_name).expect("n0 has refs/a/b");
+        copied.version = version;
+        let divergence =
+            Divergence { name: diverged_name, version, transactions: [transaction, copied.transaction] };
+        self.checker.is_model_void = true;
+        self.call_replica(KEPT_NODE, |replica| replica.report_divergence(divergence));
+        let mut purged_copy = copy.clone();
+        let transaction = TransactionId { proposer: transaction.proposer + 1, ..transaction };
+        purged_copy.registers.insert(0, (directory, Register { version, value: None, transaction }));
+
+        // Without the directory register, the first push itself has written the diverged version.
+        for (copy, expected) in [(copy, vec![companion_name]), (purged_copy, vec![])] {
+            let writes = self.call_replica(KEPT_NODE, |replica| replica.list_discarded_writes(&[copy]));
+            let actual: Vec<_> = writes.into_iter().map(|write| write.name).collect();
+            if actual != expected {
+                return Err(Violation(format!(
+                    "divergence: the discarded writes are {actual:?}, expected {expected:?}"
+                )));
+            }
+        }
+        Ok(())
     }
 }

@@ -172,3 +172,48 @@ impl Divergences {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use refquorum_storage::StateBatch;
+    use refquorum_types::{GroupId, ObjectFormat, RepositoryKey};
+
+    use super::*;
+    use crate::encoding::encode_value;
+    use crate::test_node::{TestNode, wait_until};
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn compares_only_changes_from_the_voting_epoch() {
+        let node = TestNode::start_node().await;
+        let (service, storage) = (&node.cluster.divergences, &node.cluster.context.storage);
+        let key = RepositoryKey::Git { object_format: ObjectFormat::Sha1, serial: Default::default() };
+        let repository = RepositoryId { group: GroupId(0), key };
+        wait_until("the node votes", || service.get_voting_epoch(&repository).is_some()).await;
+        let voting_epoch = service.get_voting_epoch(&repository).unwrap();
+
+        // The entry has the encoding of version 0.1.0: the previous oid, the oid at `version`, and the time.
+        let (name, version) = (RefName::from_trusted("refs/heads/main"), 1_u64);
+        let entry = (None::<ObjectId>, Some(ObjectId::from([1; 20])), SystemTime::now());
+        let mut batch = StateBatch::new();
+        batch.put_key(
+            &[&build_key_prefix(&name)[..], &(!version).to_be_bytes()].concat(),
+            &encode_value(&entry),
+        );
+        storage.wait_until_indexed(storage.append_batch(&repository, batch)).await;
+
+        let handle = node.cluster.replicas.open_replica(&repository).await.unwrap();
+        let compare_change = |epoch| {
+            let change = Change { name: name.clone(), version, oid: ObjectId::from([2; 20]) };
+            CompareChanges(repository.clone(), vec![change], epoch).execute(service, NodeId::from_name("b"))
+        };
+        for epoch in [voting_epoch.0.wrapping_sub(1), voting_epoch.0 + 1].map(Epoch) {
+            let result = compare_change(epoch).await;
+            assert_eq!(handle.get_divergence(), None, "epoch={epoch:?}");
+            assert!(result.is_err(), "the sender must repeat the request after epoch={epoch:?}");
+        }
+        compare_change(voting_epoch).await.unwrap();
+        assert_eq!(handle.get_divergence().map(|divergence| divergence.name), Some(name));
+    }
+}
