@@ -229,7 +229,9 @@ fn writes_the_fixture_of_a_release() {
     assert!(cluster.process.stop_cluster().unwrap().success());
     let directory = cluster.get_directory().to_owned();
     fs::remove_dir_all(&directory).unwrap();
-    let arguments = [&CRASH_SETTINGS[..], &["--set=copy_rate=1KiB"]].concat();
+    // The round trips leave time to cut off an Accept on its way.
+    let arguments =
+        [&CRASH_SETTINGS[..], &["--set=copy_rate=1KiB", "--near-rtt=300ms", "--far-rtt=300ms"]].concat();
     cluster.process =
         ClusterProcess::start_cluster(Path::new(&executable), &directory, &arguments, TIMEOUT).unwrap();
     cluster.description = cluster.read_description().unwrap();
@@ -241,6 +243,28 @@ fn writes_the_fixture_of_a_release() {
     arguments.extend(paths.as_flattened().iter().map(String::as_str));
     run_tar(&cluster, &arguments, &archive);
     fs::write(get_fixture_path(&stem, "json"), format!("{:#}\n", json!(observations))).unwrap();
+}
+
+/// Cuts off the site `east` after the barrier of an update, and before its Accept has reached another site.
+fn leave_minority_vote(cluster: &TestCluster, [old_oid, new_oid]: &[String; 2]) {
+    let (remote, pack) =
+        (cluster.open_remote("fixture/undecided"), GitRepository::create_empty().create_pack(&[]));
+    let read_pack_count = || {
+        let metrics = cluster.send_request(EAST_1, "GET", "/metrics", &[], &[]).unwrap().text;
+        metrics.lines().find(|line| line.starts_with("refquorum_validated_packs")).unwrap().to_owned()
+    };
+    // The first update leaves a ballot, so the second is proposed without a Prepare.
+    remote.update_refs(EAST_1, &[(UNDECIDED_REF, None, Some(old_oid))]).expect_status(200);
+    let initial_count = read_pack_count();
+    std::thread::scope(|scope| {
+        let updates = [(UNDECIDED_REF, Some(&**old_oid), Some(&**new_oid))];
+        let (remote, pack) = (&remote, &pack);
+        let push = scope.spawn(move || remote.send_raw_push(EAST_1, "side-band-64k", &updates, pack));
+        wait_until("the pack is validated", || read_pack_count() != initial_count);
+        cluster.partition_nodes(&[EAST_1, EAST_2]).unwrap();
+        assert_contains(&push.join().unwrap(), "outcome unknown");
+    });
+    assert_eq!(remote.read_ref(WEST_1, UNDECIDED_REF).as_ref(), Some(old_oid));
 }
 
 fn write_repositories(cluster: &mut TestCluster) -> Observations {
@@ -293,11 +317,7 @@ fn write_repositories(cluster: &mut TestCluster) -> Observations {
     assert!(read_count("incoming_seat_count") + read_count("joining_seat_count") > 0);
     cluster.kill_nodes(&[EAST_3]);
 
-    // The first update leaves a ballot, so the second is proposed without a Prepare.
-    let (undecided, [old_oid, new_oid]) = (cluster.open_remote("fixture/undecided"), &undecided_oids);
-    undecided.update_refs(EAST_1, &[(UNDECIDED_REF, None, Some(old_oid))]).expect_status(200);
-    cluster.partition_nodes(&[EAST_1, EAST_2]).unwrap();
-    undecided.update_refs(EAST_1, &[(UNDECIDED_REF, Some(old_oid), Some(new_oid))]).expect_status(504);
+    leave_minority_vote(cluster, &undecided_oids);
 
     local.run_git(&["branch", "last", &base_oid]);
     repositories.insert("fixture/renamed".into(), local.list_refs());
