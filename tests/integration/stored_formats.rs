@@ -229,9 +229,9 @@ fn writes_the_fixture_of_a_release() {
     assert!(cluster.process.stop_cluster().unwrap().success());
     let directory = cluster.get_directory().to_owned();
     fs::remove_dir_all(&directory).unwrap();
-    // The round trips leave time to cut off an Accept on its way.
+    // The round trips leave time to cut off an Accept on its way. Much longer ones discard held ballots.
     let arguments =
-        [&CRASH_SETTINGS[..], &["--set=copy_rate=1KiB", "--near-rtt=300ms", "--far-rtt=300ms"]].concat();
+        [&CRASH_SETTINGS[..], &["--set=copy_rate=1KiB", "--near-rtt=160ms", "--far-rtt=160ms"]].concat();
     cluster.process =
         ClusterProcess::start_cluster(Path::new(&executable), &directory, &arguments, TIMEOUT).unwrap();
     cluster.description = cluster.read_description().unwrap();
@@ -253,8 +253,9 @@ fn leave_minority_vote(cluster: &TestCluster, [old_oid, new_oid]: &[String; 2]) 
         let metrics = cluster.send_request(EAST_1, "GET", "/metrics", &[], &[]).unwrap().text;
         metrics.lines().find(|line| line.starts_with("refquorum_validated_packs")).unwrap().to_owned()
     };
-    // The first update leaves a ballot, so the second is proposed without a Prepare.
     remote.update_refs(EAST_1, &[(UNDECIDED_REF, None, Some(old_oid))]).expect_status(200);
+    // The advertisement prepares a ballot, so the push is proposed without a Prepare.
+    remote.issue_token(&[UNDECIDED_REF], 3600).read_push_advertisement(EAST_1);
     let initial_count = read_pack_count();
     std::thread::scope(|scope| {
         let updates = [(UNDECIDED_REF, Some(&**old_oid), Some(&**new_oid))];
