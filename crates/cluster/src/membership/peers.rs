@@ -164,6 +164,12 @@ impl MembershipDriver {
         }
     }
 
+    /// No heartbeat replaces the report of a node that has left the peer list, and it may return with an empty disk.
+    pub(crate) fn is_foreign_caller(&self, caller: NodeId) -> bool {
+        self.context.membership.is_foreign_peer(caller)
+            && self.list_peers().iter().any(|peer| NodeId::from_name(&peer.name) == caller)
+    }
+
     /// Makes this node's mark and its marks of the peers durable.
     pub(super) async fn run_mark_sync(self: Arc<Self>) {
         let membership = &self.context.membership;

@@ -71,7 +71,7 @@ impl PeerHandler for PeerEndpoint {
 
     fn handle_request(&self, caller: NodeId, request: Request<Body>) -> BoxFuture<'static, Response<Body>> {
         let cluster = self.0.clone();
-        if cluster.context.membership.is_foreign_peer(caller) {
+        if cluster.membership.is_foreign_caller(caller) {
             return Box::pin(async { build_response(Err("the caller belongs to another cluster".into())) });
         }
         match request.headers().contains_key(HOP_COUNT_HEADER) {

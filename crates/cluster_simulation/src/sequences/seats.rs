@@ -110,3 +110,21 @@ fn reinstalled_founders_wait_for_the_later_members() {
         Ok(())
     });
 }
+
+#[test]
+fn node_that_was_removed_with_a_foreign_disk_joins_with_an_empty_one() {
+    run_sequence(&["east-3"], 2, async |simulation| {
+        let machine = simulation.get_machine("east-3");
+        machine.create_image();
+        simulation.create_cluster();
+        simulation.settle_cluster().await?;
+        machine.restore_random_image(Scope::WholeMachine);
+        machine.start_process(false);
+        sleep(REACTION_TIME).await;
+        simulation.change_node_through("west-1", machine.name, NodeCommand::Replace).await;
+        simulation.wait_for_status("west-1", "the seats have moved", |status| status.is_settled).await?;
+        simulation.change_node_through("west-1", machine.name, NodeCommand::Remove).await;
+        simulation.erase_machines(&[machine.name]);
+        Ok(())
+    });
+}
