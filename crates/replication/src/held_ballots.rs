@@ -19,6 +19,7 @@ pub(crate) struct PreparedBallot {
 pub(crate) struct HeldBallots {
     by_name: NameMap<(Ballot, Timestamp)>,
     max_discarded_round: u64,
+    purge_count: u128,
 }
 
 impl HeldBallots {
@@ -29,6 +30,14 @@ impl HeldBallots {
     /// Discards the ballots up to `max_round`, including those that a transaction puts back later.
     pub fn discard_rounds(&mut self, max_round: u64) {
         self.max_discarded_round = self.max_discarded_round.max(max_round);
+    }
+
+    /// Discards the ballots up to `current_round` if `purge_count` has risen since the last call.
+    pub fn observe_purge_count(&mut self, purge_count: u128, current_round: u64) {
+        if purge_count > self.purge_count {
+            self.purge_count = purge_count;
+            self.discard_rounds(current_round);
+        }
     }
 
     pub fn insert_ballot(&mut self, prepared: PreparedBallot) {

@@ -94,8 +94,13 @@ pub trait Host {
         Duration::ZERO
     }
 
-    /// Returns the time of a new Accept.
-    fn get_accept_time(&self) -> Option<AcceptTime> {
+    /// Returns the highest known [`AcceptTime::purge_count`]. The registers may be older than that purge.
+    fn get_purge_count(&self) -> u128 {
+        0
+    }
+
+    /// Returns the time of a new Accept whose ballot was prepared after `purge_count` was known.
+    fn get_accept_time(&self, _purge_count: u128) -> Option<AcceptTime> {
         None
     }
 

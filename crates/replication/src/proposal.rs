@@ -72,6 +72,8 @@ pub(crate) struct Proposal<T> {
     pub settled_resolution: Option<Resolution>,
     pub has_lock: bool,
     pub attempt_count: u32,
+    /// The result of [`Host::get_purge_count`](crate::Host::get_purge_count) at the start of the attempt.
+    pub purge_count: u128,
     /// The attempts that have ended with neither a majority nor a refusal.
     pub timeout_count: u32,
     pub refusers: SeatSet,

@@ -93,6 +93,7 @@ impl<H: Host> Replica<H> {
             settled_resolution: None,
             has_lock: false,
             attempt_count: 0,
+            purge_count: 0,
             timeout_count: 0,
             refusers: SeatSet::default(),
             weight,

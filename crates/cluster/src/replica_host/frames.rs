@@ -1,7 +1,6 @@
 //! Delivers the protocol messages of peers to their replicas.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -34,7 +33,7 @@ pub(crate) struct Envelope {
     pub erasure_count: u64,
     /// That of the sender's replica. A coordinator whose Accept is refused for its count learns the new one here.
     #[serde(with = "refquorum_types::added_field")]
-    pub purge_count: u64,
+    pub purge_count: u128,
 }
 
 impl ReplicaHost {
@@ -44,7 +43,7 @@ impl ReplicaHost {
             .then(|| membership.get_run_position());
         let (repository, revocation_version) = (handle.id.clone(), membership.get_revocation_version());
         let erasure_count = handle.transfer.gate.get_erasure_count();
-        let purge_count = handle.purge_count.load(Ordering::Relaxed);
+        let purge_count = handle.purge_count.get_count();
         encode_value(&Envelope {
             repository,
             epoch,
@@ -113,7 +112,7 @@ impl ReplicaHost {
         envelope: Envelope,
         attachment: Bytes,
     ) {
-        handle.purge_count.fetch_max(envelope.purge_count, Ordering::Relaxed);
+        handle.purge_count.raise_count(envelope.purge_count);
         let Envelope { epoch, message, revocation_version, erasure_count, .. } = envelope;
         self.observe_revocation_version(sender, revocation_version);
         let objects = if attachment.is_empty() {

@@ -2,7 +2,6 @@
 //! orders the records, and collects all other effects so that they run after the lock is released.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -23,7 +22,7 @@ use crate::context::{BALLOT_CEILING_KEY, NodeContext};
 use crate::encoding::encode_value;
 use crate::object_transfer::TransferTarget;
 use crate::repository::erasure::update_insertion_gate;
-use crate::repository::history::{HORIZON_NAME, Horizon, record_history};
+use crate::repository::history::{HORIZON_NAME, Horizon, KnownPurgeCount, record_history};
 
 pub(super) type ReadSender = oneshot::Sender<Result<Registers, ReadError>>;
 
@@ -46,7 +45,7 @@ pub(crate) struct NodeHost {
     transfer: Arc<TransferTarget>,
     /// The newest one that the replica has applied or voted for.
     history_horizon: Horizon,
-    purge_count: Arc<AtomicU64>,
+    purge_count: Arc<KnownPurgeCount>,
     watchers: HashMap<RefName, Arc<Notify>>,
     pub(super) recent_pins: RecentPins,
     pub(super) effects: Vec<Effect>,
@@ -62,12 +61,12 @@ impl NodeHost {
         objects: Arc<ObjectStore>,
         send_queues: Arc<SendQueues>,
         transfer: Arc<TransferTarget>,
-        purge_count: Arc<AtomicU64>,
+        purge_count: Arc<KnownPurgeCount>,
         state: &StoredState,
     ) -> Self {
         let stored = state.registers.iter().find(|(name, _)| name.as_str() == HORIZON_NAME);
         let horizon = Horizon::from_value(stored.and_then(|(_, stored)| stored.register.value.as_ref()));
-        purge_count.fetch_max(horizon.purge_count, Ordering::Relaxed);
+        purge_count.raise_count(horizon.purge_count);
         Self {
             purge_count,
             context,
@@ -143,17 +142,20 @@ impl Host for NodeHost {
         self.context.transport.get_write_delay()
     }
 
+    fn get_purge_count(&self) -> u128 {
+        self.purge_count.get_count()
+    }
+
     /// The time follows the horizon even if the clocks go back.
-    fn get_accept_time(&self) -> Option<AcceptTime> {
+    fn get_accept_time(&self, purge_count: u128) -> Option<AcceptTime> {
         let time = self.context.estimate_cluster_time().duration_since(SystemTime::UNIX_EPOCH);
         let unix_time = time.unwrap_or_default().max(self.history_horizon.get_unix_time());
-        Some(AcceptTime { purge_count: self.purge_count.load(Ordering::Relaxed), unix_time })
+        Some(AcceptTime { purge_count, unix_time })
     }
 
     /// A majority knows of each acknowledged purge, so no update that commits after one is dated before it.
     fn allows_accept_time(&self, time: AcceptTime) -> bool {
-        time.purge_count >= self.purge_count.load(Ordering::Relaxed)
-            && time.unix_time >= self.history_horizon.get_unix_time()
+        time.purge_count >= self.get_purge_count() && time.unix_time >= self.history_horizon.get_unix_time()
     }
 
     fn get_ballot_clock(&self) -> &BallotClock {
@@ -180,7 +182,7 @@ impl Host for NodeHost {
                 if name.as_str() == HORIZON_NAME {
                     let horizon = Horizon::from_value(new.register.value.as_ref());
                     self.history_horizon = self.history_horizon.merge_horizon(horizon);
-                    self.purge_count.fetch_max(horizon.purge_count, Ordering::Relaxed);
+                    self.purge_count.raise_count(horizon.purge_count);
                 }
             } else if let Record::Vote { vote: Some(vote), .. } = record {
                 self.history_horizon = self.history_horizon.merge_horizon(Horizon::from_vote(vote));
@@ -199,7 +201,7 @@ impl Host for NodeHost {
             }
         }
         let mut batch = encode_records(&records, digest, &self.context);
-        record_history(&mut batch, &records, self.purge_count.load(Ordering::Relaxed), &self.context);
+        record_history(&mut batch, &records, self.get_purge_count(), &self.context);
         self.context.storage.append_batch(&self.repository, batch)
     }
 

@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::hash::BuildHasher;
 use std::io;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -24,6 +24,7 @@ use crate::admission::Admission;
 use crate::environment::BlockingPool;
 use crate::object_transfer::TransferTarget;
 use crate::repository::erasure::update_insertion_gate;
+use crate::repository::history::KnownPurgeCount;
 use crate::rpc::RpcResult;
 
 const SHARD_COUNT: usize = 64;
@@ -46,8 +47,7 @@ pub(crate) struct ReplicaHandle {
     /// Known once a client has opened the repository on this node.
     pub default_branch: OnceLock<RefName>,
     pub caller_cache: OnceLock<Box<dyn Any + Send + Sync>>,
-    /// The highest committed `Horizon::purge_count` that the replica has applied, or that a peer has reported.
-    pub purge_count: Arc<AtomicU64>,
+    pub purge_count: Arc<KnownPurgeCount>,
     /// Held while the replica completes an erasure.
     pub erasure_lock: tokio::sync::Mutex<()>,
     pub(crate) confirmation: Arc<Confirmation>,

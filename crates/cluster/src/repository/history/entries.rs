@@ -30,7 +30,7 @@ pub(crate) struct HistoryEntry {
     /// The value that replaced `oid`, if the replica has applied the transaction.
     pub new_oid: Option<Option<ObjectId>>,
     /// The purges of the whole history that preceded the transaction.
-    pub purge_count: u64,
+    pub purge_count: u128,
 }
 
 /// The value of a key with [`KEY_SUFFIX`].
@@ -43,7 +43,7 @@ struct StoredEntry {
     #[serde(with = "refquorum_types::added_field")]
     new_oid: Option<Option<ObjectId>>,
     #[serde(with = "refquorum_types::added_field")]
-    purge_count: u64,
+    purge_count: u128,
 }
 
 impl HistoryEntry {

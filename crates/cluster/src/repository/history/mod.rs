@@ -22,7 +22,7 @@ pub(crate) use self::entries::{is_expired, prune_history};
 pub(super) use self::listing::ListEntries;
 pub use self::listing::{HistoryCursor, HistoryPage, RefChange};
 pub(super) use self::objects::{FindObjects, SearchScope};
-pub(crate) use self::purge::{HORIZON_NAME, Horizon};
+pub(crate) use self::purge::{HORIZON_NAME, Horizon, KnownPurgeCount};
 use super::Repositories;
 use crate::NodeContext;
 use crate::rpc::{Rpc, Service};
@@ -38,7 +38,7 @@ pub(crate) fn has_history(name: &RefName) -> bool {
 pub(crate) fn record_history(
     batch: &mut StateBatch,
     records: &[Record],
-    purge_count: u64,
+    purge_count: u128,
     context: &NodeContext,
 ) {
     let (retention, mut has_new_horizon) = (context.config.retention, false);

@@ -2,13 +2,13 @@
 //! erasures, because a lagging replica, a restored disk or the destination of a move can still have the data.
 
 use std::io;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use refquorum_replication::{Command, Registers, Selector, UpdateOutcome, UpdateRequest, Value, Vote};
 use refquorum_storage::Storage;
-use refquorum_types::{RefName, RepositoryId};
+use refquorum_types::{Epoch, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 
@@ -17,7 +17,8 @@ use crate::replica_host::register::{ReadRegister, SwapRegister};
 use crate::replica_host::{ReadOptions, read_stored_value};
 use crate::{Error, Repositories, Repository, Result};
 
-/// The register's value has the fields of a [`Horizon`] as big-endian numbers. Disk format 3 has only the first.
+/// The register's value has the fields of a [`Horizon`] as big-endian numbers of 64 bits, with the low half of
+/// `purge_count` before its high half. Disk format 3 has only the first.
 pub(crate) const HORIZON_NAME: &str = "history-horizon";
 /// Only a concurrent purge fails an attempt.
 const MAX_ATTEMPT_COUNT: usize = 32;
@@ -32,7 +33,23 @@ pub(crate) struct Horizon {
     cluster_time: u64,
     pub erasure_count: u64,
     /// The purges with a retention of 0. Each removes the entries with a lower count, whatever any clock shows.
-    pub purge_count: u64,
+    /// The high half is the epoch of the latest one, and the low half counts those of that epoch.
+    pub purge_count: u128,
+}
+
+/// The highest committed [`Horizon::purge_count`] that a replica has applied, or that a peer has reported.
+#[derive(Default)]
+pub(crate) struct KnownPurgeCount(Mutex<u128>);
+
+impl KnownPurgeCount {
+    pub fn get_count(&self) -> u128 {
+        *self.0.lock()
+    }
+
+    pub fn raise_count(&self, min_count: u128) {
+        let mut count = self.0.lock();
+        *count = min_count.max(*count);
+    }
 }
 
 fn convert_to_nanoseconds(time: SystemTime) -> u64 {
@@ -48,12 +65,13 @@ impl Horizon {
             local_time: get_field(0),
             cluster_time: get_field(1),
             erasure_count: get_field(2),
-            purge_count: get_field(3),
+            purge_count: u128::from(get_field(4)) << u64::BITS | u128::from(get_field(3)),
         }
     }
 
     fn encode_data(self) -> Bytes {
-        let fields = [self.local_time, self.cluster_time, self.erasure_count, self.purge_count];
+        let (low_half, high_half) = (self.purge_count as u64, (self.purge_count >> u64::BITS) as u64);
+        let fields = [self.local_time, self.cluster_time, self.erasure_count, low_half, high_half];
         fields.map(u64::to_be_bytes).concat().into()
     }
 
@@ -86,9 +104,11 @@ impl Horizon {
         self.merge_horizon(Self { local_time: time, cluster_time: time, ..self })
     }
 
-    /// Returns the horizon after a purge with a retention of 0.
-    fn advance_purge_count(self) -> Self {
-        Self { local_time: u64::MAX, purge_count: self.purge_count + 1, ..self }
+    /// Returns the horizon after a purge with a retention of 0 in `epoch`. Its count exceeds those of all earlier
+    /// epochs, because a recovery can lose a write of the register and keep entries that have its count.
+    fn advance_purge_count(self, epoch: Epoch) -> Self {
+        let purge_count = self.purge_count.max(u128::from(epoch.0) << u64::BITS) + 1;
+        Self { local_time: u64::MAX, purge_count, ..self }
     }
 
     pub fn is_purged(self, entry: &HistoryEntry) -> bool {
@@ -145,10 +165,11 @@ impl Repository {
         let mut min_horizon = Horizon::from_registers(&snapshot.0);
         let retention = retention.filter(|retention| *retention < context.config.retention);
         if retention == Some(Duration::ZERO) {
-            // After a recovery, the replicas can remember a higher count than the register has.
-            min_horizon.purge_count =
-                min_horizon.purge_count.max(self.handle.purge_count.load(Ordering::Relaxed));
-            min_horizon = min_horizon.advance_purge_count();
+            // Acceptors compare with the known count, which can exceed that of the register.
+            min_horizon.purge_count = min_horizon.purge_count.max(self.handle.purge_count.get_count());
+            let group = context.membership.get_voting_group(self.handle.id.group);
+            let group = group.ok_or_else(Error::from_refused_update)?;
+            min_horizon = min_horizon.advance_purge_count(group.epoch);
         } else if let Some(retention) = retention {
             context.measure_clocks().await;
             let now = context.get_cluster_time().ok_or_else(|| {
@@ -219,9 +240,19 @@ mod tests {
 
     #[test]
     fn purges_the_whole_history_by_count_instead_of_time() {
-        let horizon = Horizon::default().advance_purge_count();
+        let horizon = Horizon::default().advance_purge_count(Epoch(0));
         assert!(horizon.is_purged(&build_entry(build_time(u32::MAX.into()))));
         assert!(!horizon.is_purged(&HistoryEntry { purge_count: 1, ..build_entry(build_time(0)) }));
+    }
+
+    #[test]
+    fn purges_the_entries_with_a_lost_count_of_an_earlier_epoch() {
+        let (old_epoch, new_epoch) = (Epoch(1 << 40), Epoch((1 << 40) + 1));
+        let lost_horizon = Horizon::default().advance_purge_count(old_epoch).advance_purge_count(old_epoch);
+        let entry = HistoryEntry { purge_count: lost_horizon.purge_count, ..build_entry(build_time(1)) };
+        let horizon = Horizon::default().advance_purge_count(new_epoch);
+        assert!(!lost_horizon.is_purged(&entry) && horizon.is_purged(&entry));
+        assert_eq!(Horizon::from_data(Some(&horizon.encode_data())), horizon);
     }
 
     #[test]
@@ -232,6 +263,6 @@ mod tests {
         let new_entry = build_entry(build_time(1).max(SystemTime::UNIX_EPOCH + horizon.get_unix_time()));
         assert!(!horizon.is_purged(&old_entry) && !horizon.is_purged(&new_entry));
         assert!(horizon.advance_times(build_time(3), Duration::from_secs(1)).is_purged(&new_entry));
-        assert!(horizon.advance_purge_count().is_purged(&old_entry));
+        assert!(horizon.advance_purge_count(Epoch(0)).is_purged(&old_entry));
     }
 }
