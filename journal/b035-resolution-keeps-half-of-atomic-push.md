@@ -13,3 +13,4 @@
 - **Cost:** one more peer request, and two more fields in the response. A resolution with related refs needs the new option.
 - **Tests:** `divergence::resolution_reverts_all_refs_of_a_discarded_atomic_push`, `divergence::resolution_changes_no_other_ref_of_a_discarded_push_without_a_choice`, and the simulation's `divergence` script,
   whose `run_divergence_after_purge` covers the version that a purge has raised.
+- **Also open:** the report is built before the directory/file rule applies, so it can name a ref as reverted that stays deleted. Expected failure: `known/resolution_reports_false_revert`.

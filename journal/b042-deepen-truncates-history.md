@@ -14,3 +14,4 @@
   a branch that is not requested can still be shortened, as by stock Git: the boundary is sent before the haves.
 - **Tests:** `shallow::deepens_only_from_shallow_commits_that_the_wants_reach`, `deepens_branches_of_different_depths_without_shortening_any` and
   `adds_exactly_the_requested_generations_behind_each_shallow_commit` in `refquorum-git`, and `git_differential`.
+- **Still open:** Git ends its haves after 256 that the server lacks, so an unchanged branch behind them can be shortened. Expected failure: `clients/deepen_shortens_branch_behind_local_commits`.
