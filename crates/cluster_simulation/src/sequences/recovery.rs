@@ -253,3 +253,22 @@ fn check_of_the_names_ends_while_a_client_keeps_changing_one() {
         }
     });
 }
+
+#[test]
+fn settles_after_a_recovery_with_many_deleted_repositories_of_one_name() {
+    run_sequence(&[], 1, async |simulation| {
+        let name = "simulation/recreated";
+        for _ in 0..100 {
+            simulation.create_repository("east-1", name).await?;
+            simulation.send_request("east-1", name, Request::DeleteRepository).await?;
+        }
+        simulation.leave_last_push_on_east_1().await?;
+        simulation.start_nodes(&["east-1"]);
+        sleep(REACTION_TIME).await;
+        simulation.run_recovery("west-2", &[]).await;
+        simulation
+            .wait_for_status("west-2", "the cluster is settled", |status| status.is_settled)
+            .await
+            .map(drop)
+    });
+}

@@ -141,7 +141,10 @@ impl Repositories {
             (repositories, start_after) = self.context.run_blocking(read_page).await?;
             for key in repositories.into_iter().map(|repository| (recovery_epoch, repository)) {
                 if !progress.contains(&key) {
-                    result = result.and(self.repair_name(&key.1).await.map(|()| _ = progress.insert(key)));
+                    let mut reachable = Vec::new();
+                    let repair_result = self.repair_name(&key.1, &mut reachable).await;
+                    progress.extend(reachable.into_iter().map(|repository| (recovery_epoch, repository)));
+                    result = result.and(repair_result.map(|()| _ = progress.insert(key)));
                 }
             }
             if start_after.is_none() {
@@ -150,13 +153,14 @@ impl Repositories {
         }
     }
 
-    async fn repair_name(&self, repository: &RepositoryId) -> Result<()> {
+    /// Adds to `reachable` the deleted repositories to which the name leads, so that their chain is read only once.
+    async fn repair_name(&self, repository: &RepositoryId, reachable: &mut Vec<RepositoryId>) -> Result<()> {
         let read_record = async || {
             let root = self.read_root(repository).await?;
             Ok::<(_, ObservedRoot), Error>((find_record(repository, &root.value), root))
         };
         let (Some(record), _) = read_record().await? else { return Ok(()) };
-        if self.is_reachable_by_name(&record).await? {
+        if self.is_reachable_by_name(&record, reachable).await? {
             return Ok(());
         }
         let Some((name, free_name)) = self.select_name(&record).await? else { return Ok(()) };
@@ -182,7 +186,11 @@ impl Repositories {
     }
 
     /// No operation makes a repository unreachable, so only the result false needs an unchanged name.
-    async fn is_reachable_by_name(&self, record: &RootRecord) -> Result<bool> {
+    async fn is_reachable_by_name(
+        &self,
+        record: &RootRecord,
+        reachable: &mut Vec<RepositoryId>,
+    ) -> Result<bool> {
         let CatalogEntry { name, repository, .. } = &record.entry;
         let Some(resolution) = self.resolve_name(name).await? else { return Ok(false) };
         if record.state == RepositoryState::Live {
@@ -190,6 +198,7 @@ impl Repositories {
         }
         let stack = self.read_deleted_chain(name, resolution.get_last_deleted().cloned()).await?;
         let is_reachable = stack.iter().any(|(root, _)| root.repository == *repository);
+        reachable.extend(stack.into_iter().map(|(root, _)| root.repository));
         match is_reachable || self.is_resolution_current(&resolution).await? {
             true => Ok(is_reachable),
             false => Err(build_contention_error(name)),
@@ -217,7 +226,7 @@ impl Repositories {
             Err(Error::RepositoryExists(_)) => {}
             Err(error) => return Err(error),
         }
-        if self.is_reachable_by_name(record).await? {
+        if self.is_reachable_by_name(record, &mut Vec::new()).await? {
             return Ok(None);
         }
         let name = build_substitute_name(&record.entry);
