@@ -50,7 +50,7 @@ fn main_job_clones_a_repository_of_the_large_shape() {
     let report = run_bench(
         &TestCluster::start_private(&["--set=group_count=8"]),
         "main --large --branches 40 --files 15000 --commits 200 --read-rate 200 --push-rate 20 --warm-up 0s \
-         --duration 2s --clone-rate 2 --blobless-clone-rate 4",
+         --duration 8s --clone-rate 2 --blobless-clone-rate 4",
     );
     assert_answered(&report, &["whole_push", "shallow_clone", "blobless_clone"]);
 }

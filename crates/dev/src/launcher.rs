@@ -11,8 +11,11 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::DevCluster;
+use crate::layout::Layout;
+use crate::ports::PortReservations;
 use crate::process::spawn_dependent_process;
 use crate::readiness::POLL_INTERVAL;
+use crate::state::ClusterState;
 
 /// A running `dev up`, which stops when this value is dropped or this process exits.
 #[derive(Debug)]
@@ -21,6 +24,8 @@ pub struct ClusterProcess {
     child: Child,
     /// Keeps the thread that spawned `child` alive, because its exit sends the parent-death signal.
     _spawner_guard: mpsc::Sender<()>,
+    /// The ports of the ended cluster, so that no new cluster takes one before it is reopened.
+    ports: PortReservations,
 }
 
 impl ClusterProcess {
@@ -41,7 +46,12 @@ impl ClusterProcess {
             let _ = guard_receiver.recv();
         });
         let child = child_receiver.recv()?.with_context(|| format!("cannot run {}", executable.display()))?;
-        let mut process = Self { cluster: DevCluster::new(directory), child, _spawner_guard: spawner_guard };
+        let mut process = Self {
+            cluster: DevCluster::new(directory),
+            child,
+            _spawner_guard: spawner_guard,
+            ports: PortReservations::default(),
+        };
         let start_time = Instant::now();
         // `dev up` removes a stale `cluster.json` before it creates the control socket.
         while crate::control::connect_socket(directory).is_err() || process.read_description().is_err() {
@@ -72,7 +82,16 @@ impl ClusterProcess {
         if self.child.try_wait()?.is_none() {
             kill_process(Pid::from_child(&self.child), signal)?;
         }
-        Ok(self.child.wait()?)
+        let status = self.child.wait()?;
+        let layout = Layout { directory: self.get_directory().into() };
+        for node in ClusterState::read_file(&layout).ok().flatten().into_iter().flat_map(|state| state.nodes)
+        {
+            for port in [node.http_port, node.peer_port, node.proxy_port] {
+                // A killed node may still listen.
+                let _ = self.ports.reserve_port(port);
+            }
+        }
+        Ok(status)
     }
 }
 

@@ -13,7 +13,7 @@ use tokio::net::TcpSocket;
 const FREE_PORT_RANGE: Range<u16> = 10_000..32_768;
 const MAX_ATTEMPT_COUNT: usize = 1000;
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub(crate) struct PortReservations(Vec<TcpSocket>);
 
 pub(crate) fn get_loopback_address(port: u16) -> SocketAddr {
