@@ -341,7 +341,26 @@ fn git_does_not_resend_a_push_to_nginx() {
 fn haproxy_answers_502_to_a_write_whose_response_is_lost() {
     let cluster = TestCluster::start_private(&[]);
     let remote = cluster.create_remote();
-    let map_address = |address| start_relay(address, Arc::new(|sent_size| sent_size > MIN_WRITE_SIZE));
+    // The node's session tickets can arrive during the request, so the connection breaks only once the write has committed.
+    let (agent, direct_url) = (
+        create_agent(None).unwrap(),
+        format!("{}/api/v1/repos/{}", cluster.get_node(FAR_1).url, remote.name),
+    );
+    let authorization = format!("Bearer {}", remote.token);
+    let is_committed = move || {
+        let response = agent.get(&direct_url).header("Authorization", &authorization).call();
+        response
+            .and_then(|response| response.into_body().read_to_string())
+            .is_ok_and(|text| text.contains("\"max_stored_size\":1000000"))
+    };
+    let should_close = Arc::new(move |sent_size| {
+        let is_write = sent_size > MIN_WRITE_SIZE;
+        if is_write {
+            wait_until("the write has committed", &is_committed);
+        }
+        is_write
+    });
+    let map_address = |address| start_relay(address, should_close.clone());
     let balancer = start_balancer(&cluster, &remote, HAPROXY_TEMPLATE, create_haproxy_command, map_address);
     let agent = create_agent(Some(&balancer.key_file)).unwrap();
     let url = format!("https://{}/api/v1/repos/{}", balancer.address, remote.name);
