@@ -21,6 +21,8 @@ mod replica_host;
 mod repository;
 mod rpc;
 #[cfg(test)]
+mod test_network;
+#[cfg(test)]
 mod test_node;
 
 pub use context::NodeContext;

@@ -4,6 +4,7 @@
 //! transfer only what has changed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::error::Error;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +25,10 @@ use crate::rpc::{Rpc, RpcResult, Service};
 const MAX_BATCH_LENGTH: usize = 512;
 /// With more failures in one group, the cause is not in the repositories.
 const MAX_MISSING_REPOSITORY_COUNT: usize = 1024;
+/// A repository is unreadable after this many consecutive failed imports that have stored no object.
+const MAX_STALLED_IMPORT_COUNT: usize = 4;
+/// Bounds all failed imports of a repository, because new pushes can supply objects beside a damaged one forever.
+const MAX_FAILED_IMPORT_COUNT: usize = 64;
 /// A busy repository is copied again before the node votes, so that clients do not wait for its catch-up.
 /// These bound the number of such repositories, and the repetitions that take longer than `MAX_LAG`.
 const MAX_BUSY_REPOSITORY_COUNT: usize = 64;
@@ -248,21 +253,46 @@ impl<'a> SeatCopier<'a> {
             }
             remaining.extend(importer.import_small_repositories(available).await?);
             for repository in remaining {
-                if let Err(error) = importer.import_repository(&repository).await {
-                    let is_disk_full = error
-                        .downcast_ref()
-                        .is_some_and(|error: &io::Error| error.kind() == io::ErrorKind::StorageFull);
+                if let Some(error) = self.find_import_failure(&importer, &repository).await? {
                     // A replica that merges must vote for the other repositories, whose deletion may free the space.
-                    if is_disk_full
+                    if is_disk_full(&*error)
                         && !self.driver.context.membership.view.load().has_intact_replica(&repository)
                     {
                         return Err(error);
                     }
-                    self.skip_repository(sources, repository, error.to_string()).await?;
+                    self.skip_repository(repository, error.to_string())?;
                 }
             }
         }
         Ok(())
+    }
+
+    /// Imports `repository`, or returns the error that persists while all sources answer. Fails if one does not.
+    ///
+    /// A source aborts the transfer of a damaged object, so one failure does not differ from a lost connection.
+    async fn find_import_failure(
+        &self,
+        importer: &Importer<'_>,
+        repository: &RepositoryId,
+    ) -> RpcResult<Option<Box<dyn Error + Send + Sync>>> {
+        let get_object_count =
+            || self.driver.context.storage.get_object_usage(repository).map(|usage| usage.object_count).ok();
+        let (mut failure_count, mut stall_count) = (0, 0);
+        loop {
+            let previous_count = get_object_count();
+            let Err(error) = importer.import_repository(repository).await else { return Ok(None) };
+            self.driver.fetch_snapshots(importer.sources, &[]).await?;
+            failure_count += 1;
+            stall_count = if get_object_count() > previous_count { 0 } else { stall_count + 1 };
+            if self.task.kind == CopyKind::MissingRepositories
+                || is_disk_full(&*error)
+                || stall_count == MAX_STALLED_IMPORT_COUNT
+                || failure_count == MAX_FAILED_IMPORT_COUNT
+            {
+                return Ok(Some(error));
+            }
+            tracing::info!(?repository, %error, "repeating the import of a repository");
+        }
     }
 
     async fn begin_copy(&self) -> RpcResult<()> {
@@ -275,14 +305,8 @@ impl<'a> SeatCopier<'a> {
         Err("a recovery or a new storage id has superseded the copy".into())
     }
 
-    /// Continues without a repository that cannot be imported, unless the cause is the failure of a source.
-    async fn skip_repository(
-        &mut self,
-        sources: &Sources,
-        repository: RepositoryId,
-        error: String,
-    ) -> RpcResult<()> {
-        self.driver.fetch_snapshots(sources, &[]).await?;
+    /// Continues without a repository that cannot be imported.
+    fn skip_repository(&mut self, repository: RepositoryId, error: String) -> RpcResult<()> {
         let missing_repositories = &mut self.task.result.missing_repositories;
         if !matches!(repository.key, RepositoryKey::Git { .. })
             || missing_repositories.len() >= MAX_MISSING_REPOSITORY_COUNT
@@ -318,6 +342,10 @@ impl<'a> SeatCopier<'a> {
         }
         Ok(())
     }
+}
+
+fn is_disk_full(error: &(dyn Error + 'static)) -> bool {
+    error.downcast_ref().is_some_and(|error: &io::Error| error.kind() == io::ErrorKind::StorageFull)
 }
 
 /// Returns whether an update was in flight during the snapshots.

@@ -15,11 +15,14 @@ use refquorum_types::{
     Epoch, GroupId, NodeId, ObjectFormat, RefName, RepositoryId, RepositoryKey, RepositoryName,
 };
 
+use super::history_copy::ExportHistory;
 use super::witness::Witness;
 use crate::Error;
 use crate::encoding::encode_value;
 use crate::node::peer::PeerEndpoint;
 use crate::repository::history::entries::{HistoryEntry, build_key, encode_entry};
+use crate::rpc::Rpc;
+use crate::test_network::{PendingFailures, start_faulty_node};
 use crate::test_node::TestNode;
 
 const GROUP: GroupId = GroupId(0);
@@ -160,6 +163,26 @@ async fn votes_after_a_copy_only_once_its_index_lists_the_repositories() {
     driver.update_state(move |state| state.handle_rollback(&mark, !storage_id)).await;
     view_changes.wait_for(|()| context.membership.get_voting_group(GROUP).is_some()).await.unwrap();
     assert!(context.storage.list_repositories(GROUP, None, 10).unwrap().contains(&REPOSITORY));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn votes_for_an_intact_repository_after_a_copy_with_failed_requests() {
+    let failures = PendingFailures::default();
+    let nodes =
+        TestNode::start_cluster_with(async |config| start_faulty_node(config, failures.clone()).await).await;
+    let (driver, context) = (&nodes[0].cluster.membership, &nodes[0].cluster.context);
+    let storage_id = context.membership.get_storage_id();
+    context.membership.suspend_voting(storage_id);
+    for node in &nodes[1..] {
+        node.store_register(&REPOSITORY, "refs/heads/main", vec![1]).await;
+    }
+    // The import of the batch fails, and then two imports of the repository alone.
+    failures.lock().extend([ExportHistory::PATH; 3]);
+    let mut view_changes = context.membership.view_changes.subscribe();
+    let mark = context.membership.marks.get_mark(storage_id);
+    driver.update_state(move |state| state.handle_rollback(&mark, !storage_id)).await;
+    view_changes.wait_for(|()| context.membership.get_voting_group(GROUP).is_some()).await.unwrap();
+    assert_eq!((context.membership.count_missing_repositories(), failures.lock().len()), (0, 0));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -50,7 +50,7 @@ pub(crate) fn build_storage_options(config: &NodeConfig) -> StorageOptions {
     }
 }
 
-fn read_credentials(config: &NodeConfig) -> Result<Credentials, StartError> {
+pub(crate) fn read_credentials(config: &NodeConfig) -> Result<Credentials, StartError> {
     let read_file = |path: &Path| {
         std::fs::read_to_string(path).map_err(|source| StartError::File { path: path.into(), source })
     };

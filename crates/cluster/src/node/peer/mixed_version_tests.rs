@@ -18,6 +18,7 @@ use crate::environment::{PeerNetwork, SystemEnvironment};
 use crate::node::{Cluster, read_credentials};
 use crate::replica_host::register::{ReadRegister, SwapRegister};
 use crate::rpc::Rpc;
+use crate::test_network::forward_methods;
 use crate::test_node::{TestNode, wait_until};
 
 /// Adds an unknown field to each of the first containers of an encoded value.
@@ -48,14 +49,6 @@ impl PeerHandler for NewerRelease<Arc<dyn PeerHandler>> {
     fn handle_request(&self, from: NodeId, request: Request<Body>) -> BoxFuture<'static, Response<Body>> {
         self.0.handle_request(from, request)
     }
-}
-
-macro_rules! forward_methods {
-    ($($method:ident($($name:ident: $type:ty),*) $(-> $result:ty)?;)*) => {$(
-        fn $method(&self, $($name: $type),*) $(-> $result)? {
-            PeerNetwork::$method(&self.0, $($name),*)
-        }
-    )*};
 }
 
 impl PeerNetwork for NewerRelease<Transport> {
