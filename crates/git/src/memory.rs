@@ -4,6 +4,7 @@
 //! tasks share three quarters of the budget, so small ones always find memory, and never wait. A task waits once,
 //! when it stops being small. Afterwards it grows or fails at once, so no task waits for a waiting one.
 //! Large reads stop growing at half of the budget, and other tasks do not wait for them, so they cannot starve writes.
+//! Small reads count as large ones once they hold an eighth of the budget, because their clients may read slowly.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -18,6 +19,8 @@ use crate::{Error, Result};
 
 /// A task is small up to this fraction of the budget.
 const SMALL_TASK_DIVISOR: u64 = 256;
+/// Small reads may hold this fraction of the budget, which is half of what is guaranteed to small tasks.
+const SMALL_READS_DIVISOR: u64 = 8;
 /// For reads, and again for other tasks. The waiting tasks are small, so each kind holds at most an eighth of the budget.
 const MAX_WAITING_COUNT: usize = 32;
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -57,6 +60,8 @@ pub struct MemoryBudget {
 #[derive(Default)]
 struct BudgetState {
     small_size: u64,
+    /// The part of `small_size` that reads hold.
+    small_read_size: u64,
     /// The total of the large and the long-lived reservations.
     large_size: u64,
     /// The part of `large_size` that reads hold.
@@ -253,6 +258,10 @@ impl Reservation {
             matches!(self.policy, ShortagePolicy::WaitOrFail | ShortagePolicy::WaitOrExceed)
                 && (old_size..new_size).contains(&max_small_size);
         let is_admitted = !needs_admission || budget.wait_for_admission(&mut state, new_size, self.is_read);
+        let other_small_read_size =
+            state.small_read_size - if self.is_read && !own_state.is_large { old_size } else { 0 };
+        let is_large =
+            is_large || self.is_read && other_small_read_size + new_size > capacity / SMALL_READS_DIVISOR;
         let limit = if is_large {
             large_limit.min(capacity.saturating_sub(state.small_size))
         } else {
@@ -267,6 +276,7 @@ impl Reservation {
             return Err(Error::MemoryShortage { capacity });
         }
         state.read_size = other_read_size + if is_large_read { new_size } else { 0 };
+        state.small_read_size = other_small_read_size + if self.is_read && !is_large { new_size } else { 0 };
         *state.select_total(own_state.is_large) -= old_size;
         *state.select_total(is_large) += new_size;
         own_state.is_large = is_large;
@@ -282,6 +292,7 @@ impl Drop for Reservation {
             let mut state = self.budget.state.lock();
             *state.select_total(is_large) -= size;
             state.read_size -= if self.is_read && is_large { size } else { 0 };
+            state.small_read_size -= if self.is_read && !is_large { size } else { 0 };
         }
         if is_large {
             self.budget.state_change.notify_all();
@@ -327,6 +338,24 @@ mod tests {
         assert!(budget.get_reserved_size() > 1 << 29);
         drop((reserve_bytes(&budget, WaitOrFail, 200 * MIB).unwrap(), responses));
         assert_eq!(budget.state.lock().read_size, 0);
+    }
+
+    #[test]
+    fn admits_writes_beside_as_many_small_responses_as_fit() {
+        let budget = MemoryBudget::with_timeout(1 << 30, Duration::ZERO);
+        let fill_budget = |size| {
+            let content = Bytes::from(vec![0; size]);
+            std::iter::from_fn(|| budget.reserve_response(content.clone()).ok()).collect::<Vec<_>>()
+        };
+        let downloads = fill_budget(2 * MIB);
+        let small_responses = fill_budget(MIB / 2);
+        assert!(small_responses.len() > 200, "count={}", small_responses.len());
+        drop(downloads);
+        let further_responses = fill_budget(MIB / 2);
+        let large_write = reserve_bytes(&budget, WaitOrFail, 200 * MIB).unwrap();
+        let small_writes: Vec<_> = (0..100).map(|_| reserve_bytes(&budget, Fail, MIB).unwrap()).collect();
+        drop((small_responses, further_responses, large_write, small_writes));
+        assert_eq!(budget.state.lock().small_read_size, 0);
     }
 
     #[test]
