@@ -125,4 +125,6 @@ pub enum Message {
     },
     /// The sender refuses the repository, and the receiver must too.
     Diverged(Divergence),
+    /// Sent by the host for a barrier that it will deliver once it has loaded its replica.
+    Loading,
 }

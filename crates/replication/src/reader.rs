@@ -88,6 +88,8 @@ pub(crate) struct Reads<T> {
     /// When the oldest barrier is retried.
     retry_at: Option<Timestamp>,
     blocked_check_at: Option<Timestamp>,
+    /// When a peer last reported that it is loading its replica.
+    pub peer_loading_at: Timestamp,
 }
 
 impl<T> Default for Reads<T> {
@@ -102,6 +104,7 @@ impl<T> Default for Reads<T> {
             has_unsent_deferrable_read: false,
             retry_at: None,
             blocked_check_at: None,
+            peer_loading_at: Timestamp::ZERO,
         }
     }
 }
@@ -384,13 +387,14 @@ impl<H: Host> Replica<H> {
     pub(crate) fn expire_reads(&mut self) {
         let now = self.now;
         if self.reads.retry_at.take_if(|retry_at| *retry_at <= now).is_some() {
-            let timeout = match self.get_quorum_round_trip() {
-                Some(_) => self.settings.request_timeout,
-                None => self.settings.no_majority_timeout,
+            let has_majority = self.get_quorum_round_trip().is_some();
+            let (settings, peer_loading_at) = (&self.settings, self.reads.peer_loading_at);
+            let is_expired = |read: &mut Read<_>| match has_majority {
+                true => read.compute_deadline(settings, peer_loading_at) <= now,
+                false => read.started_at + settings.no_majority_timeout <= now,
             };
-            let barriers = self.reads.barriers.iter_mut();
-            let expired = barriers
-                .flat_map(|barrier| barrier.reads.extract_if(.., |read| read.started_at + timeout <= now));
+            let expired =
+                self.reads.barriers.iter_mut().flat_map(|barrier| barrier.reads.extract_if(.., is_expired));
             for read in expired.collect::<Vec<_>>() {
                 self.finish_read(read, Err(ReadError::NoQuorum));
             }
@@ -412,7 +416,7 @@ impl<H: Host> Replica<H> {
                     self.finish_read(blocked.read, Err(ReadError::Lagging));
                     continue;
                 }
-                if blocked.read.started_at + self.settings.request_timeout <= self.now {
+                if blocked.read.compute_deadline(&self.settings, self.reads.peer_loading_at) <= self.now {
                     let error =
                         if blocked.versions.is_empty() { ReadError::Undecided } else { ReadError::Lagging };
                     self.finish_read(blocked.read, Err(error));
@@ -432,6 +436,11 @@ impl<H: Host> Replica<H> {
 }
 
 impl<T> Read<T> {
+    fn compute_deadline(&self, settings: &Settings, peer_loading_at: Timestamp) -> Timestamp {
+        peer_loading_at.clamp(self.started_at, self.started_at + settings.max_peer_load_time)
+            + settings.request_timeout
+    }
+
     fn fails_while_lagging(&self) -> bool {
         matches!(self.waiter, Waiter::Caller { waits_while_lagging: false, .. })
     }

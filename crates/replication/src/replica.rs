@@ -212,7 +212,9 @@ impl<H: Host> Replica<H> {
     }
 
     fn dispatch_message(&mut self, seat: usize, message: Message) {
-        let unanswered_since = self.catch_up.peers[seat].unanswered_since.take();
+        // A peer that is loading stays overdue.
+        let is_answer = !matches!(message, Message::Loading);
+        let unanswered_since = self.catch_up.peers[seat].unanswered_since.take_if(|_| is_answer);
         if unanswered_since.is_some_and(|since| self.now >= since + self.settings.attempt_timeout) {
             // The peer may have restarted, or have promised ballots in a partition, and then refuses the held ones.
             self.held_ballots.discard_rounds(self.host.get_ballot_clock().get_round());
@@ -245,6 +247,7 @@ impl<H: Host> Replica<H> {
             }
             Message::Barrier(request) => self.handle_barrier(seat, request),
             Message::BarrierReply(reply) => self.handle_barrier_reply(seat, reply),
+            Message::Loading => self.reads.peer_loading_at = self.now,
             Message::Release { proposer, names } => {
                 names.iter().for_each(|name| self.promises.end_protection(name, proposer));
             }

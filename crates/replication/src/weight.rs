@@ -63,7 +63,8 @@ impl Message {
             | Self::Commit { .. }
             | Self::Barrier(_)
             | Self::Outcome { .. }
-            | Self::Diverged(_) => 0,
+            | Self::Diverged(_)
+            | Self::Loading => 0,
         }
     }
 }

@@ -60,7 +60,7 @@ fn get_message_kind(message: &Message) -> usize {
         Message::Refusal { .. } => 4,
         Message::Commit { .. } => 5,
         Message::Barrier(_) => 6,
-        Message::BarrierReply(_) => 7,
+        Message::BarrierReply(_) | Message::Loading => 7,
         Message::Release { .. } => 8,
         Message::Delegate { .. } => 9,
         Message::OutcomeQuery { .. } => 10,

@@ -80,7 +80,15 @@ impl ReplicaHost {
         }
         if is_current && let Some(handle) = self.try_open_replica(&envelope.repository)? {
             self.deliver_message(&handle, sender, envelope, attachment);
-        } else if let Ok(permit) = self.waiting_frames.clone().try_acquire_owned() {
+            return Ok(());
+        }
+        // The sender repeats its barrier, so each reply extends its timeout until the load ends.
+        if is_current && matches!(envelope.message, Message::Barrier(_)) {
+            let handle = self.get_or_insert_handle(&envelope.repository);
+            self.send_message(&handle, &[sender], epoch, Message::Loading, Bytes::new());
+            self.context.transport.flush();
+        }
+        if let Ok(permit) = self.waiting_frames.clone().try_acquire_owned() {
             let replicas = self.clone();
             self.context.spawn_task(async move {
                 let membership = &replicas.context.membership;

@@ -143,7 +143,8 @@ impl ReplicaTable {
 }
 
 impl ReplicaHost {
-    fn get_or_insert_handle(&self, repository: &RepositoryId) -> Arc<ReplicaHandle> {
+    /// The replica of the handle may not be loaded.
+    pub(crate) fn get_or_insert_handle(&self, repository: &RepositoryId) -> Arc<ReplicaHandle> {
         let shard = self.table.get_shard(repository);
         let existing = shard.read().get(repository).cloned();
         let handle = existing.unwrap_or_else(|| {
@@ -312,5 +313,35 @@ impl ReplicaHost {
         replica.prepare_unload();
         self.timers.move_deadline(&handle.id, replica.get_host_mut().timer_deadline, None);
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+    use refquorum_replication::Selector;
+    use refquorum_types::{ObjectFormat, RepositoryKey};
+
+    use super::*;
+    use crate::replica_host::ReadOptions;
+    use crate::test_node::TestNode;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn read_waits_for_peers_that_load_longer_than_the_request_timeout() {
+        let nodes = TestNode::start_cluster().await;
+        let key = RepositoryKey::Git { object_format: ObjectFormat::Sha1, serial: [1; 12] };
+        let (repository, replicas) = (RepositoryId { group: GroupId(0), key }, &nodes[0].cluster.replicas);
+        let peer_handles: Vec<_> =
+            nodes[1..].iter().map(|node| node.cluster.replicas.get_or_insert_handle(&repository)).collect();
+        let load_guards = join_all(peer_handles.iter().map(|handle| handle.load_lock.lock())).await;
+
+        let handle = replicas.open_replica(&repository).await.unwrap();
+        let selectors = [Selector::Prefix("".into())].into_iter().collect();
+        let mut read =
+            std::pin::pin!(replicas.read_registers(&handle, selectors, ReadOptions::WAITING, Vec::new()));
+        let early_result = tokio::time::timeout(2 * replicas.settings.request_timeout, &mut read).await;
+        assert_eq!(early_result.ok().map(Result::err), None);
+        drop(load_guards);
+        read.await.unwrap();
     }
 }
