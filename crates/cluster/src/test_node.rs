@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use refquorum_config::{CertificateAuthority, NodeConfig};
-use refquorum_types::SEAT_COUNT;
+use refquorum_types::{ObjectFormat, RefName, RepositoryName, SEAT_COUNT};
 use tempfile::TempDir;
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::{Cluster, initialize_node, request_founding};
+use crate::{Cluster, Repository, RepositorySettings, initialize_node, request_founding};
 
 const CONDITION_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -70,6 +70,16 @@ impl TestNode {
         }
         wait_until("all nodes are ready", || nodes.iter().all(|node| node.cluster.context.is_ready())).await;
         nodes
+    }
+
+    /// Creates `owner/name` with the default branch `main`, and opens it on each of `nodes`.
+    pub async fn create_repository(nodes: &[Self]) -> Vec<Repository> {
+        let name = RepositoryName::parse_str("owner/name").unwrap();
+        let default_branch = RefName::from_trusted("refs/heads/main");
+        let settings = RepositorySettings { default_branch, object_format: ObjectFormat::Sha1 };
+        nodes[0].cluster.repositories.create_repository(&name, settings).await.unwrap();
+        let replicas = nodes.iter().map(|node| node.cluster.repositories.open_repository(&name, 0));
+        futures_util::future::try_join_all(replicas).await.unwrap()
     }
 
     async fn start_founder(

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use refquorum_git::{ObjectKind, PackData, PackWriter, hash_object};
-use refquorum_types::{ObjectFormat, ObjectId, RefName, RepositoryName};
+use refquorum_types::{ObjectFormat, ObjectId, RefName};
 
 use super::Event;
 use crate::test_node::{TestNode, wait_until};
-use crate::{RefUpdate, Repository, RepositorySettings};
+use crate::{RefUpdate, Repository};
 
 const BRANCH_COUNT: usize = 16;
 /// Each branch is pushed this many times in a phase, through each node in turn.
@@ -48,13 +48,7 @@ fn count_replica_threads() -> usize {
 
 impl TestRepository {
     async fn create_repository(nodes: &[TestNode]) -> Self {
-        let name = RepositoryName::parse_str("owner/name").unwrap();
-        let default_branch = RefName::from_trusted("refs/heads/main");
-        let settings = RepositorySettings { default_branch, object_format: ObjectFormat::Sha1 };
-        nodes[0].cluster.repositories.create_repository(&name, settings).await.unwrap();
-        let replicas =
-            join_all(nodes.iter().map(|node| node.cluster.repositories.open_repository(&name, 0))).await;
-        Self { replicas: replicas.into_iter().map(Result::unwrap).collect(), pacing_time: Cell::default() }
+        Self { replicas: TestNode::create_repository(nodes).await, pacing_time: Cell::default() }
     }
 
     /// Reports a write rate above or below the thresholds, and waits until the threads start or exit.

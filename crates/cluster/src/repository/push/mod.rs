@@ -1,6 +1,8 @@
 //! Updates of refs: checks, pack validation, replication of the objects, and the transaction.
 
 mod large_updates;
+#[cfg(test)]
+mod limit_tests;
 mod objects;
 mod scope_limit;
 

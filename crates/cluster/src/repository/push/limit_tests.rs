@@ -1,0 +1,70 @@
+//! The size limits under concurrent updates through all nodes.
+
+use std::sync::Arc;
+
+use futures_util::future::join_all;
+use refquorum_git::{Error as GitError, ObjectKind, PackData, PackWriter, hash_object};
+use refquorum_replication::estimate_size;
+use refquorum_types::{ObjectFormat, ObjectId, RefName};
+
+use crate::test_node::TestNode;
+use crate::{Cluster, Error, RefUpdate, Repository, Result};
+
+/// Pushes a tag of `size` random bytes, and returns their oid.
+async fn push_blob(repository: &Repository, size: usize) -> Result<ObjectId> {
+    let content: Vec<u8> = (0..size).map(|_| rand::random()).collect();
+    let oid = hash_object(ObjectFormat::Sha1, ObjectKind::Blob, &content).unwrap();
+    let mut writer = PackWriter::new(ObjectFormat::Sha1);
+    writer.add_object(ObjectKind::Blob, &content);
+    let pack = PackData::Memory(writer.finish_pack().unwrap().into());
+    let name = RefName::from_trusted(&format!("refs/tags/{oid}"));
+    let updates = [RefUpdate { name, old_oid: None, new_oid: Some(oid) }];
+    assert_eq!(repository.update_refs(&updates, true, Some(pack)).await?, [Ok(())]);
+    Ok(oid)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn admits_only_the_concurrent_packs_that_fit_max_stored_size() {
+    const LIMIT: u64 = 100_000;
+    let nodes = TestNode::start_cluster().await;
+    let replicas = TestNode::create_repository(&nodes).await;
+    let (repositories, name) = (&nodes[0].cluster.repositories, replicas[0].get_name());
+    repositories.update_settings(name, |settings| settings.max_stored_size = Some(LIMIT)).await.unwrap();
+    // The second size fits into the allowance of a node.
+    for (size, expected) in [(48_700, 2), (1_000, 2)] {
+        futures_util::future::try_join_all(replicas.iter().map(Repository::read_all_refs)).await.unwrap();
+        let results = join_all(replicas.iter().map(|replica| push_blob(replica, size))).await;
+        let errors: Vec<_> = results.iter().filter_map(|result| result.as_ref().err()).collect();
+        assert_eq!(results.len() - errors.len(), expected, "size={size}, errors={errors:?}");
+        let is_rejection = |error: &&Error| matches!(error, Error::Git(GitError::LimitExceeded { .. }));
+        assert!(errors.iter().all(is_rejection), "size={size}, errors={errors:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn keeps_concurrent_creations_within_max_scope_percent() {
+    const MAX_REFS_SIZE: usize = 8 << 20;
+    let nodes = TestNode::start_cluster_with(async |mut config| {
+        (config.limits.max_refs_size, config.limits.max_scope_percent) = (MAX_REFS_SIZE as u64, 2);
+        Cluster::start_node(config).await.unwrap()
+    })
+    .await;
+    let mut replicas = TestNode::create_repository(&nodes).await;
+    let (oid, prefix) = (push_blob(&replicas[0], 1).await.unwrap(), Arc::from("refs/tags/agent/"));
+    replicas.iter_mut().for_each(|replica| replica.set_write_prefixes([&prefix].into_iter()));
+
+    // A transaction of 2 refs is admitted without the lock. Overload may refuse any of them.
+    let create_refs = async |index: usize| {
+        let build_update = |item| RefUpdate {
+            name: RefName::from_trusted(&format!("{prefix}{index}-{item}-{:x<200}", "")),
+            old_oid: None,
+            new_oid: Some(oid),
+        };
+        let updates: Vec<_> = (0..[2, 40][index % 2]).map(build_update).collect();
+        replicas[index % replicas.len()].update_refs(&updates, true, None).await.ok()
+    };
+    join_all((0..60).map(create_refs)).await;
+    let registers = replicas[0].read_all_refs().await.unwrap().0;
+    let size: usize = registers.iterate_prefix(&prefix).map(|(name, _)| estimate_size(name, None)).sum();
+    assert!((MAX_REFS_SIZE / 100..=MAX_REFS_SIZE / 50).contains(&size), "size={size}");
+}
