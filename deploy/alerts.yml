@@ -49,7 +49,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} fails more than 1% of its requests."
 
-      # A refused push has HTTP status 200, so the previous rule does not count it.
+      # A push that is refused with `ng` has HTTP status 200, so the previous rule does not count it.
       - alert: RefquorumPushesFailing
         expr: >
           sum by (instance) (rate(refquorum_push_duration_seconds_count{outcome=~"refused|unknown"}[5m]))

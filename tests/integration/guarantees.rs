@@ -34,6 +34,18 @@ fn keeps_the_guarantees_under_faults() {
 }
 
 #[test]
+fn keeps_retained_values_through_erased_disks() {
+    let parent = create_directory();
+    let mut command = create_command(&["check", "--seed=1", "--clients-per-node=1", "--ignore-timing"]);
+    command.args(["--faults=erase-two", "--dir"]).arg(parent.path().join("run"));
+    let report = expect_success(&mut command);
+    assert_contains(&report, "1 recorded faults");
+    for operation in ["history", "restore values"] {
+        assert!(parse_success_count(&report, operation) > 0, "no successful {operation} in:\n{report}");
+    }
+}
+
+#[test]
 fn keeps_retained_values_and_repositories_through_reboots_and_restored_images() {
     let parent = create_directory();
     let mut command = create_command(&["check", "--seed=2", "--clients-per-node=1", "--ignore-timing"]);

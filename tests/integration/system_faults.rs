@@ -2,9 +2,13 @@
 
 use std::time::Duration;
 
+use serde_json::json;
+
 use crate::harness::*;
 
 const DAY_SECONDS: i64 = 86_400;
+/// The certificates are valid from one day before their creation.
+const CLOCK_OFFSETS: [i64; 6] = [DAY_SECONDS, -3600, 0, 365 * DAY_SECONDS, -DAY_SECONDS / 2, 60];
 
 /// Commits a file whose pack a node spools to its disk, and returns the commit's oid.
 fn commit_large_file(local: &GitRepository) -> String {
@@ -27,14 +31,39 @@ fn keeps_the_guarantees_while_clocks_jump() {
     command.arg("--dir").arg(parent.path().join("run"));
     std::thread::scope(|scope| {
         let check = scope.spawn(|| expect_success(&mut command));
-        // The certificates are valid from one day before their creation.
-        let mut offsets =
-            [DAY_SECONDS, -3600, 0, 365 * DAY_SECONDS, -DAY_SECONDS / 2, 60].into_iter().cycle();
+        let mut offsets = CLOCK_OFFSETS.into_iter().cycle();
         while !check.is_finished() {
             nodes.iter().zip(&mut offsets).for_each(|(node, seconds)| node.set_clock_offset(seconds));
             std::thread::sleep(Duration::from_millis(300));
         }
     });
+}
+
+/// The one-day tokens are expired by some of the clocks.
+#[test]
+fn rejects_revoked_tokens_while_clocks_jump() {
+    let cluster = TestCluster::start_private(&[]);
+    let nodes = NODES.map(|node_name| PreloadedNode::replace_process(&cluster, node_name));
+    let remote = cluster.create_remote();
+    let issue_token = |days: u64| remote.issue_token(&["refs/*"], days * DAY_SECONDS as u64);
+    let valid_remote = issue_token(3650);
+    let mut revoked_remotes = Vec::new();
+    let mut offsets = CLOCK_OFFSETS.into_iter().cycle();
+    for node_name in NODES {
+        for scoped_remote in [issue_token(1), issue_token(3650)] {
+            let request = json!({"token": scoped_remote.token});
+            cluster.call_api(node_name, "POST", "tokens/revoke", &request).expect_status(204);
+            revoked_remotes.push(scoped_remote);
+        }
+        nodes.iter().zip(&mut offsets).for_each(|(node, seconds)| node.set_clock_offset(seconds));
+        for node_name in NODES {
+            valid_remote.send_get(node_name, "/refs").expect_status(200);
+            for revoked_remote in &revoked_remotes {
+                revoked_remote.send_get(node_name, "/refs").expect_error(401);
+                revoked_remote.update_refs(node_name, &[("refs/heads/absent", None, None)]).expect_error(401);
+            }
+        }
+    }
 }
 
 #[test]
