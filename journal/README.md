@@ -214,3 +214,4 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B146: an upgrade during a seat copy left the replica without its history](b146-upgrade-during-seat-copy.md)
 - [B147: a purge during the check of names misses repositories (open)](b147-purge-during-name-check.md)
 - [B148: a version 0 `--deepen` is refused after a collection (open)](b148-deepen-refused-after-collection.md)
+- [B149: libcurl sends a JSON write again (open)](b149-curl-resends-json-write.md)
