@@ -17,6 +17,10 @@ use crate::{
     Ballot, Host, Message, Priority, Replica, Transaction, UpdateOutcome, UpdateRequest, Vote, Write,
 };
 
+/// A reservation must last until a client has fetched the ref's value, rebased and pushed. It is also limited to a
+/// third of the timeout of the updates that it delays.
+const RESERVED_ROUND_TRIP_COUNT: u32 = 16;
+
 impl<H: Host> Replica<H> {
     pub(crate) fn find_held_ballot(&self, names: &[RefName]) -> Option<PreparedBallot> {
         let prepared = self.held_ballots.find_ballot(names, self.now)?;
@@ -56,7 +60,9 @@ impl<H: Host> Replica<H> {
         let ballot = self.host.get_ballot_clock().allocate_ballot(self.group.epoch, priority);
         let protection = match priority {
             Priority::Speculative => Duration::ZERO,
-            Priority::Reserved => self.add_round_trips(self.settings.lag_timeout, 3),
+            Priority::Reserved => self
+                .add_round_trips(self.settings.lag_timeout, RESERVED_ROUND_TRIP_COUNT)
+                .min(self.settings.request_timeout / 3),
             Priority::Normal | Priority::Exclusive => self.get_attempt_timeout(proposal),
         };
         let phase = Phase::Preparing {

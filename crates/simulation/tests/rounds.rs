@@ -216,6 +216,19 @@ fn commits_at_the_far_node_after_a_reservation() {
 }
 
 #[test]
+fn keeps_a_reservation_for_the_round_trips_of_a_pull_and_a_push() {
+    let simulation = &mut start_cluster(0, 0);
+    measure_push(simulation, 0, "refs/d");
+    simulation.hold_ballot(FAR_NODE, "refs/d", Priority::Reserved);
+    simulation.advance_time(FAR_ROUND_TRIP).unwrap();
+    let competing_push = simulation.start_push(0, &["refs/d"]);
+    simulation.advance_time(12 * FAR_ROUND_TRIP).unwrap();
+    let far_push = simulation.start_push(FAR_NODE, &["refs/d"]);
+    measure_operation(simulation, far_push, COMMITTED);
+    assert!(is_rejected(simulation.await_operation(competing_push).unwrap()));
+}
+
+#[test]
 fn commits_an_exclusive_write_against_streams_of_updates() {
     let clients = [(0, "refs/a/b"), (1, "refs/a/c"), (2, "refs/d"), (3, "refs/e")];
     for (node, bound) in [(1, FAR_ROUND_TRIP), (FAR_NODE, 8 * FAR_ROUND_TRIP)] {

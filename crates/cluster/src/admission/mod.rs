@@ -6,6 +6,7 @@
 mod concurrency_limit;
 pub(crate) mod growth;
 pub(crate) mod quota;
+mod starvation;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use tokio::time::Instant;
 use self::concurrency_limit::{ConcurrencyLimit, LimitPermit};
 use self::growth::GrowthCounter;
 use self::quota::QuotaAccounts;
+use self::starvation::StarvationTracker;
 use crate::{Error, Result};
 
 /// Small pushes of one repository that a node coordinates at a time. More would only lengthen the replicas'
@@ -32,10 +34,6 @@ const OVERLOAD_TIME: Duration = Duration::from_secs(1);
 const SHARE_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_QUEUE_LENGTH: usize = 2048;
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(1500);
-/// A node that has lost `STARVATION_LOSS_COUNT` races for a ref over this time, and won none, is starved.
-const STARVATION_TIME: Duration = Duration::from_secs(1);
-const STARVATION_LOSS_COUNT: u32 = 16;
-const MAX_TRACKED_REF_COUNT: usize = 256;
 
 pub(crate) struct Admission {
     capacity: Semaphore,
@@ -56,8 +54,7 @@ pub(crate) struct Admission {
     pub validation_threads: Arc<Semaphore>,
     /// The strong count of each lock is one more than the number of its holders and waiters.
     queues: Mutex<HashMap<RefName, Arc<tokio::sync::Mutex<()>>>>,
-    /// The time of the first loss and the number of losses since this node last won or reserved the ref.
-    losses: Mutex<HashMap<RefName, (Instant, u32)>>,
+    pub starvation: StarvationTracker,
 }
 
 /// A position in the queue of a ref, and the turn itself once `guard` is set.
@@ -92,7 +89,7 @@ impl Admission {
             large_update: tokio::sync::Mutex::default(),
             validation_threads: Arc::new(Semaphore::new(MAX_VALIDATION_THREAD_COUNT)),
             queues: Mutex::default(),
-            losses: Mutex::default(),
+            starvation: StarvationTracker::default(),
         }
     }
 
@@ -141,28 +138,6 @@ impl Admission {
         turn.guard =
             Some(tokio::time::timeout(QUEUE_TIMEOUT, queue.lock_owned()).await.map_err(timeout_error)?);
         Ok(turn)
-    }
-
-    pub fn record_win(&self, name: &RefName) {
-        self.losses.lock().remove(name);
-    }
-
-    pub fn record_loss(&self, name: &RefName) {
-        let mut losses = self.losses.lock();
-        if losses.len() >= MAX_TRACKED_REF_COUNT {
-            losses.retain(|_, (_, loss_count)| std::mem::replace(loss_count, *loss_count / 2) > 1);
-        }
-        losses.entry(name.clone()).or_insert_with(|| (Instant::now(), 0)).1 += 1;
-    }
-
-    /// Returns whether this node has been starved of `name` for `period_count` starvation times, and should
-    /// reserve its next turn. Otherwise a far site would never win against the near ones.
-    pub fn take_reservation(&self, name: &RefName, period_count: u32) -> bool {
-        let mut losses = self.losses.lock();
-        let is_starved = losses.get(name).is_some_and(|(since, loss_count)| {
-            *loss_count >= STARVATION_LOSS_COUNT && since.elapsed() >= STARVATION_TIME * period_count
-        });
-        is_starved && losses.remove(name).is_some()
     }
 }
 

@@ -210,13 +210,7 @@ impl Repository {
         if selectors.is_empty() {
             selectors.push(select_register(&ROOT_NAME));
         }
-        let hold_ballot = |scope: &RefName| {
-            let is_starved = self.handle.admission.take_reservation(scope, 1);
-            Event::HoldBallot(
-                scope.clone(),
-                if is_starved { Priority::Reserved } else { Priority::Speculative },
-            )
-        };
+        let hold_ballot = |scope: &RefName| Event::HoldBallot(scope.clone(), Priority::Speculative);
         let holds = scopes.iter().filter(|scope| self.is_private_scope(scope)).map(hold_ballot).collect();
         self.root_check.has_started.store(true, Ordering::Release);
         match self.repositories.replicas.read_registers(&self.handle, selectors, options, holds).await {

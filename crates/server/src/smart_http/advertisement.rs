@@ -58,6 +58,11 @@ pub(crate) async fn advertise_push(call: &Call<'_>, repository: &Repository) -> 
     });
     let selectors: Vec<_> = selectors.collect();
     let snapshot = &repository.read_refs_for_push(selectors, &write_scope.list_ballot_scopes()).await?;
+    for name in write_scope.iterate_likely_refs(default_branch) {
+        if let Some(target) = snapshot.get_ref(name.as_str()) {
+            repository.record_push_advertisement(name, target.oid);
+        }
+    }
 
     let format = repository.get_object_format();
     let mut writer = ListingWriter::new_for_push(call, repository, snapshot);

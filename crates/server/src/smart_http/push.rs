@@ -247,6 +247,9 @@ async fn apply_commands(
         Ok(())
     };
     let mut results: Vec<CommandResult> = request.commands.iter().map(&mut add_update).collect();
+    for name in call.claims.get_write_scope().iterate_likely_refs(repository.get_default_branch()) {
+        repository.record_push_request(name);
+    }
     let is_atomic = request.capabilities.atomic;
     let update_results = if updates.is_empty() || (is_atomic && updates.len() < results.len()) {
         vec![Err(RefError::AtomicFailure); updates.len()]

@@ -90,6 +90,19 @@ impl WriteScope {
         self.0.iter().filter_map(get_scope).collect()
     }
 
+    /// Returns the refs that a push with this scope may be racing for: `default_branch` if it is writable, and the
+    /// first other one that the scope names exactly.
+    pub fn iterate_likely_refs<'a>(
+        &'a self,
+        default_branch: &'a RefName,
+    ) -> impl Iterator<Item = &'a RefName> {
+        let exact_name = self.0.iter().find_map(|pattern| match pattern {
+            RefPattern::Name(name) if name != default_branch => Some(name),
+            _ => None,
+        });
+        self.has_match(default_branch.as_str()).then_some(default_branch).into_iter().chain(exact_name)
+    }
+
     pub fn estimate_size(&self) -> usize {
         self.0.iter().map(|pattern| 2 * size_of::<RefPattern>() + pattern.as_str().len()).sum()
     }

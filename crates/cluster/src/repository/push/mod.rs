@@ -191,19 +191,33 @@ impl Repository {
     }
 
     fn record_result(&self, name: &RefName, result: &Result<(), RefError>) {
-        let admission = &self.handle.admission;
+        let starvation = &self.handle.admission.starvation;
         match result {
-            Ok(()) => admission.record_win(name),
+            Ok(()) => starvation.record_win(name),
             Err(RefError::Stale { .. }) => {
-                admission.record_loss(name);
-                // A reservation with an advertisement is better timed, so this one comes later.
-                if admission.take_reservation(name, 2) {
-                    self.repositories
-                        .replicas
-                        .submit_events(&self.handle, [Event::HoldBallot(name.clone(), Priority::Reserved)]);
-                }
+                starvation.record_loss(name);
+                self.reserve_if_starved(name);
             }
             Err(_) => {}
+        }
+    }
+
+    /// Records that a client that may want to push `name` has been told its value.
+    pub fn record_push_advertisement(&self, name: &RefName, oid: ObjectId) {
+        self.handle.admission.starvation.record_advertisement(name, oid);
+        self.reserve_if_starved(name);
+    }
+
+    /// Records that a client of [`Self::record_push_advertisement`] has sent a push, of any ref.
+    pub fn record_push_request(&self, name: &RefName) {
+        self.handle.admission.starvation.record_push(name);
+    }
+
+    fn reserve_if_starved(&self, name: &RefName) {
+        if self.handle.admission.starvation.take_reservation(name) {
+            self.repositories
+                .replicas
+                .submit_events(&self.handle, [Event::HoldBallot(name.clone(), Priority::Reserved)]);
         }
     }
 }
