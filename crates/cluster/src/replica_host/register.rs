@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use refquorum_replication::{Command, ReadError, Rejection, Selector, UpdateOutcome, UpdateRequest, Value};
-use refquorum_types::{GroupId, NodeId, RefName, RepositoryId};
+use refquorum_types::{Epoch, GroupId, NodeId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 
@@ -23,11 +23,19 @@ pub(crate) struct ReadRegister {
     pub name: RefName,
 }
 
+#[derive(Serialize, Deserialize)]
+pub(crate) struct VersionedRegister {
+    pub value: Option<Bytes>,
+    /// Every write raises it, including a deletion.
+    pub version: u64,
+    /// The latest recovery that the answering node knew of after the read.
+    pub recovery_epoch: Option<Epoch>,
+}
+
 impl Rpc for ReadRegister {
     const PATH: &'static str = "/read-register";
     type Service = ReplicaHost;
-    /// The value and its version.
-    type Response = Result<(Option<Bytes>, u64), String>;
+    type Response = Result<VersionedRegister, String>;
 
     async fn execute(self, replicas: &Arc<ReplicaHost>, _caller: NodeId) -> RpcResult<Self::Response> {
         let handle = replicas.open_voting_replica(&self.repository).await?;
@@ -37,9 +45,10 @@ impl Rpc for ReadRegister {
         if matches!(result, Err(ReadError::NotVoter)) {
             return Err(ReadError::NotVoter.into());
         }
-        let get_data = |registers: refquorum_replication::Registers| {
-            let name = self.name.as_str();
-            (registers.get_value(name).and_then(Value::get_data).cloned(), registers.get_version(name))
+        let get_data = |registers: refquorum_replication::Registers| VersionedRegister {
+            value: registers.get_value(self.name.as_str()).and_then(Value::get_data).cloned(),
+            version: registers.get_version(self.name.as_str()),
+            recovery_epoch: replicas.context.membership.get_recovery_epoch(),
         };
         Ok(result.map(get_data).map_err(|error| error.to_string()))
     }
@@ -108,14 +117,13 @@ const NO_REPLICA_MESSAGE: &str = "no voting replica is reachable";
 
 impl ReplicaHost {
     pub(crate) async fn read_register(self: &Arc<Self>, request: ReadRegister) -> Result<Option<Bytes>> {
-        Ok(self.read_versioned_register(request).await?.0)
+        Ok(self.read_versioned_register(request).await?.value)
     }
 
-    /// Also returns the version, which every write raises, including a deletion.
     pub(crate) async fn read_versioned_register(
         self: &Arc<Self>,
         request: ReadRegister,
-    ) -> Result<(Option<Bytes>, u64)> {
+    ) -> Result<VersionedRegister> {
         self.call_coordinator(request.repository.group, request).await
     }
 

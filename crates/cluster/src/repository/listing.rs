@@ -8,15 +8,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use refquorum_types::{Epoch, GroupId, NodeId, QUORUM_SIZE, RepositoryId, RepositoryName};
+use refquorum_types::{Epoch, GroupId, NodeId, RepositoryId, RepositoryName};
 use serde::{Deserialize, Serialize};
 
 use super::Repositories;
 use super::catalog::NameObservation;
+use super::group_query::GroupResponse;
 use crate::Result;
-use crate::rpc::{Rpc, RpcResult, Service};
+use crate::rpc::{Rpc, RpcResult};
 
 /// Each check takes two round trips.
 const CONCURRENT_CHECK_COUNT: usize = 256;
@@ -44,29 +44,22 @@ pub(crate) struct ListNames {
 impl Rpc for ListNames {
     const PATH: &'static str = "/names";
     type Service = Repositories;
-    /// The groups in which the receiver votes, with their epochs, and the names.
-    type Response = (Vec<(GroupId, Epoch)>, BTreeSet<RepositoryName>);
+    type Response = GroupResponse<BTreeSet<RepositoryName>>;
 
     async fn execute(self, repositories: &Arc<Repositories>, _caller: NodeId) -> RpcResult<Self::Response> {
-        let (storage, groups) =
-            (repositories.context.storage.clone(), repositories.context.membership.list_voting_groups());
-        storage.wait_until_indexed(storage.get_last_position()).await;
-        let list_names = move || {
+        let storage = repositories.context.storage.clone();
+        let list_names = move |groups: &[(GroupId, Epoch)]| {
             let start_after = self.start_after.as_ref().map(RepositoryName::as_str);
             let mut names = BTreeSet::new();
-            for (group, _) in &groups {
+            for (group, _) in groups {
                 names.extend(storage.list_catalog_names(*group, &self.prefix, start_after, self.limit)?);
                 while names.len() > self.limit {
                     names.pop_last();
                 }
             }
-            RpcResult::Ok((groups, names))
+            Ok(names)
         };
-        let (mut groups, names) = repositories.context.run_blocking(list_names).await?;
-        // A seat that moved away meanwhile may have lost its names.
-        let voting_groups = repositories.context.membership.list_voting_groups();
-        groups.retain(|group| voting_groups.binary_search(group).is_ok());
-        Ok((groups, names))
+        repositories.scan_voting_groups(list_names).await
     }
 }
 
@@ -101,32 +94,8 @@ impl Repositories {
 
     /// Returns the first names that had an entry at the start of the call or earlier, and possibly others.
     async fn list_candidates(self: &Arc<Self>, request: &ListNames) -> Result<Vec<RepositoryName>> {
-        let map = self.context.require_map()?;
-        let nodes =
-            map.nodes.iter().map(|node| node.id).filter(|node| self.context.is_node_responsive(*node));
-        let start_call = |node| {
-            let (repositories, request) = (self.clone(), request.clone());
-            // As a task, a call whose response is not awaited completes and keeps its connection.
-            self.context.spawn_task(async move { repositories.call_node(node, request).await })
-        };
-        let mut responses: FuturesUnordered<_> = nodes.map(start_call).collect();
-
-        // A committed entry has a vote or a register on at least one replica of every majority of one epoch.
-        let (mut epochs, mut candidates) = (vec![Vec::new(); map.groups.len()], BTreeSet::new());
-        let has_majority = |epochs: &[Epoch]| {
-            epochs.iter().any(|epoch| epochs.iter().filter(|other| *other == epoch).count() >= QUORUM_SIZE)
-        };
-        while let Some(group) = epochs.iter().position(|epochs| !has_majority(epochs)) {
-            let response = responses.next().await.ok_or_else(|| {
-                self.context.build_no_quorum_error(format!(
-                    "fewer than {QUORUM_SIZE} replicas of placement group {group} answered"
-                ))
-            })?;
-            if let Ok((groups, names)) = response {
-                groups.into_iter().for_each(|(group, epoch)| epochs[group.0 as usize].push(epoch));
-                candidates.extend(names);
-            }
-        }
+        let responses = self.query_all_groups(request.clone()).await?;
+        let candidates: BTreeSet<_> = responses.into_iter().flatten().collect();
         Ok(candidates.into_iter().take(request.limit).collect())
     }
 }

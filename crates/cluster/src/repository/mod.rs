@@ -9,6 +9,7 @@ mod collection;
 mod damaged_garbage;
 mod earlier_commit;
 pub(crate) mod erasure;
+mod group_query;
 pub(crate) mod history;
 mod inspection;
 mod listing;
@@ -70,6 +71,7 @@ impl Service for Repositories {
         self.claims.add_routes(router);
         self.collector.add_routes(router);
         router.add_rpc::<catalog::expiry::CheckExpiry>(self);
+        router.add_rpc::<catalog::name_check::ListCheckedGroups>(self);
         router.add_rpc::<clone_tips::RecordCloneTips>(self);
         router.add_rpc::<unshallowed_commits::ExchangeUnshallowed>(self);
         router.add_rpc::<inspection::InspectReplica>(self);

@@ -224,6 +224,43 @@ fn recovery_keeps_the_order_of_the_repositories_that_were_deleted_under_one_name
 }
 
 #[test]
+fn purge_and_undeletion_wait_for_the_check_of_the_names() {
+    for is_purge in [true, false] {
+        run_sequence(&SECOND_NODE_SET, 2, async move |simulation| {
+            let request = if is_purge { Request::PurgeRepository } else { Request::UndeleteRepository };
+            let name = simulation.find_free_name("stack", 1).await?;
+            let (mut old_names, mut last_oid) = (Vec::new(), None);
+            for index in 0..8 {
+                let old_name = simulation.create_repository_in_group(&format!("deleted-{index}"), 0).await;
+                last_oid = Some(simulation.push_commit("east-1", &old_name, true).await?);
+                old_names.push(old_name);
+            }
+            let node_names = simulation.create_images_of_group_1().await;
+            for old_name in &old_names {
+                simulation.rename_repository(old_name, &name).await?;
+                simulation.send_request("east-1", &name, Request::DeleteRepository).await?;
+            }
+            simulation.recover_from_images(&node_names, &[]).await;
+            let response = loop {
+                let call = Call::new(&name, request.clone());
+                match simulation.send_call(simulation.get_machine("east-1"), call).await {
+                    Response::Refused(_) => sleep(Duration::from_millis(5)).await,
+                    response => break response,
+                }
+            };
+            assert!(response.is_success(), "request={request:?}, response={response:?}");
+            simulation.repair_cluster().await?;
+            if !is_purge {
+                return simulation.assert_branch(&name, last_oid.as_deref()).await;
+            }
+            let response = simulation.send_request("east-1", &name, Request::UndeleteRepository).await?;
+            assert!(!response.is_success(), "an undeletion has succeeded after the purge");
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn check_of_the_names_ends_while_a_client_keeps_changing_one() {
     run_sequence(&[], 1, async |simulation| {
         let name = "simulation/changing";

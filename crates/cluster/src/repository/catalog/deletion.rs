@@ -40,7 +40,8 @@ impl Repositories {
     pub async fn undelete_repository(self: &Arc<Self>, name: &RepositoryName) -> Result<RepositorySettings> {
         let build_absence_error = || Error::DeletedRepositoryNotFound(name.clone());
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let resolution = self.resolve_name(name).await?.ok_or_else(build_absence_error)?;
+            let resolution = self.read_checked_names(self.resolve_name(name)).await?;
+            let resolution = resolution.ok_or_else(build_absence_error)?;
             if resolution.is_valid() {
                 return Err(Error::RepositoryExists(name.clone()));
             }
@@ -81,7 +82,7 @@ impl Repositories {
         scope: PurgeScope,
     ) -> Result<()> {
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let Some(stack) = self.read_stack(name, scope).await? else { continue };
+            let Some(stack) = self.read_checked_names(self.read_stack(name, scope)).await? else { continue };
             if stack.is_empty() {
                 return Err(Error::RepositoryNotFound(name.clone()));
             }

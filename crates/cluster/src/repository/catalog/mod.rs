@@ -7,6 +7,7 @@
 
 mod deletion;
 pub(crate) mod expiry;
+pub(crate) mod name_check;
 pub(crate) mod name_repair;
 mod records;
 mod resolution;

@@ -97,8 +97,13 @@ impl Repositories {
             let view = self.context.membership.get_view();
             if view.recovery_epoch.is_some() && checked_revision != Some(view.revision) {
                 delay = self.context.create_generator().random_range(POLL_INTERVAL);
-                match self.repair_groups(&view, &mut progress).await {
-                    Ok(()) => (checked_revision, progress) = (Some(view.revision), Progress::default()),
+                let check_names = async {
+                    self.repair_groups(&view, &mut progress).await?;
+                    // Afterwards, a purge or undeletion through this node does not depend on unrelated groups.
+                    self.confirm_name_check().await
+                };
+                match check_names.await {
+                    Ok(_) => (checked_revision, progress) = (Some(view.revision), Progress::default()),
                     Err(error) => tracing::info!(%error, "cannot check the names of all repositories yet"),
                 }
             }

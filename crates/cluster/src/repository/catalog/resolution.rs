@@ -75,9 +75,18 @@ impl Repositories {
         })
     }
 
+    /// Returns the value and its version. Fails if they are from a recovery that this node has yet to learn of.
+    async fn read_catalog_register(&self, request: ReadRegister) -> Result<(Option<Bytes>, u64)> {
+        let register = self.replicas.read_versioned_register(request).await?;
+        if register.recovery_epoch > self.context.membership.get_recovery_epoch() {
+            return Err(Error::NoQuorum("the cluster map of this node lacks the latest recovery".into()));
+        }
+        Ok((register.value, register.version))
+    }
+
     pub(super) async fn read_root(&self, repository: &RepositoryId) -> Result<ObservedRoot> {
         let request = ReadRegister { repository: repository.clone(), name: ROOT_NAME.clone() };
-        let bytes = self.replicas.read_register(request).await?;
+        let (bytes, _) = self.read_catalog_register(request).await?;
         let value = bytes.as_ref().map_or(Ok(Root::ABSENT), |bytes| decode_for_update(bytes))?;
         Ok(ObservedRoot { repository: repository.clone(), value, bytes })
     }
@@ -89,7 +98,7 @@ impl Repositories {
     /// Also returns the version of the entry's register.
     async fn resolve_versioned_name(&self, name: &RepositoryName) -> Result<(Option<Resolution>, u64)> {
         let request = ReadRegister { repository: self.get_catalog_id(name)?, name: ENTRY_NAME.clone() };
-        let (entry_bytes, version) = self.replicas.read_versioned_register(request).await?;
+        let (entry_bytes, version) = self.read_catalog_register(request).await?;
         let Some(entry_bytes) = entry_bytes else { return Ok((None, version)) };
         let entry: CatalogEntry = decode_for_update(&entry_bytes)?;
         let root = self.read_root(&entry.repository).await?;
