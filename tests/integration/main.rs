@@ -14,6 +14,7 @@ mod contents;
 mod continuity;
 mod coordinator;
 mod damaged_objects;
+mod default_branch;
 mod deletion;
 mod deployment;
 mod dev_cluster;

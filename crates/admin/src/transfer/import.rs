@@ -13,7 +13,7 @@ use super::push::{Push, is_push_retryable};
 use super::source::{Source, parse_source_list};
 use super::upload::{Upload, is_staging_ref};
 use crate::bulk::Outcome;
-use crate::client::{Client, RefMap, RepositorySettings};
+use crate::client::{Client, RefMap, RepositoryDescription, RepositorySettings};
 use crate::output::Output;
 use crate::repository::parse_object_format;
 
@@ -33,7 +33,8 @@ pub struct ImportArguments {
 
 #[derive(clap::Args)]
 pub(super) struct DestinationArguments {
-    /// Make an existing repository equal to its source, by forced updates and deletions of refs
+    /// Make an existing repository equal to its source, by forced updates, deletions of refs and a change of the
+    /// default branch
     #[arg(long)]
     pub overwrite: bool,
     /// Omit refs whose names the cluster does not accept, such as refs/stash, instead of failing
@@ -131,10 +132,12 @@ impl Import<'_> {
         let mut has_changed = is_created;
         client.run_with_failover(is_push_retryable, |url| {
             let remote_refs = client.list_refs(name)?;
-            self.check_remote_refs(&remote_refs, settings, &listing.refs)?;
-            has_changed |= remote_refs != listing.refs;
-            Upload { push: Push { client, url, name, object_format, clone, bar }, remote_refs }
-                .upload_refs(&listing.refs)
+            self.check_remote_refs(&remote_refs, &listing.refs)?;
+            let description: RepositoryDescription = client.get_json(&format!("repos/{name}"))?;
+            has_changed |= remote_refs != listing.refs || description.settings != *settings;
+            let push = Push { client, url, name, object_format, clone, bar };
+            Upload { push, remote_refs, remote_default_branch: description.settings.default_branch }
+                .upload_refs(&listing.refs, &settings.default_branch)
         })?;
         if let Some(name) = find_difference(&listing.refs, &client.list_refs(name)?) {
             bail!("{name} differs from the source after the push");
@@ -178,34 +181,28 @@ impl Import<'_> {
             return self.client.create_repository(self.name, settings).map(|_| true);
         };
         ensure!(
-            existing == *settings,
-            "the repository exists with default branch {} and {}, but the source has {} and {}: delete it first",
-            existing.default_branch,
+            existing.object_format == settings.object_format,
+            "the repository exists with {}, but the source has {}: delete it first",
             existing.object_format.as_str(),
-            settings.default_branch,
             settings.object_format.as_str()
+        );
+        ensure!(
+            existing.default_branch == settings.default_branch || self.destination.overwrite,
+            "the repository exists with default branch {}, but the source has {}: pass --overwrite to replace it",
+            existing.default_branch,
+            settings.default_branch
         );
         Ok(false)
     }
 
     /// Checks that `remote_refs` are a part of `source_refs`, or that `--overwrite` can make them equal.
-    fn check_remote_refs(
-        &self,
-        remote_refs: &RefMap,
-        settings: &RepositorySettings,
-        source_refs: &RefMap,
-    ) -> Result<()> {
+    fn check_remote_refs(&self, remote_refs: &RefMap, source_refs: &RefMap) -> Result<()> {
         if let Some(name) = find_difference(remote_refs, source_refs).filter(|_| !self.destination.overwrite)
         {
             bail!(
                 "the repository exists, and its {name} differs from the source: pass --overwrite to replace it"
             );
         }
-        let default_ref = format!("refs/heads/{}", settings.default_branch);
-        ensure!(
-            source_refs.contains_key(&default_ref) || !remote_refs.contains_key(&default_ref),
-            "the source has no {default_ref}, and a default branch cannot be deleted: delete the repository first"
-        );
         Ok(())
     }
 }

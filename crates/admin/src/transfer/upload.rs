@@ -14,6 +14,8 @@ use crate::client::RefMap;
 const BATCH_REF_COUNT: usize = 5000;
 /// A ref `STAGING_PREFIX` + oid keeps objects whose ref cannot be written yet. The end of the upload deletes it.
 const STAGING_PREFIX: &str = "refs/import-staging/";
+/// With a number, this names an absent branch that is the default one while the upload deletes the actual one.
+const TEMPORARY_BRANCH_PREFIX: &str = "import-staging-";
 
 pub(super) fn is_staging_ref(name: &str, oid: &str) -> bool {
     name.strip_prefix(STAGING_PREFIX) == Some(oid)
@@ -23,11 +25,13 @@ pub(super) struct Upload<'a> {
     pub push: Push<'a>,
     /// The refs of the repository. Each change of the upload is applied to them.
     pub remote_refs: RefMap,
+    /// Without `refs/heads/`.
+    pub remote_default_branch: String,
 }
 
 impl Upload<'_> {
     /// Deletes no ref until the repository has all objects of `source_refs`, unless it has no room for new refs.
-    pub fn upload_refs(&mut self, source_refs: &RefMap) -> Result<()> {
+    pub fn upload_refs(&mut self, source_refs: &RefMap, default_branch: &str) -> Result<()> {
         let (blocked_refs, free_refs): (Vec<_>, Vec<_>) = self
             .list_missing_refs(source_refs)
             .into_iter()
@@ -39,9 +43,31 @@ impl Upload<'_> {
             Err(error) if is_rejected_with(&error, "refs exceed the limit") => {}
             result => result?,
         }
+        self.set_default_branch(&self.select_interim_branch(source_refs, default_branch))?;
         self.delete_refs(|name, oid| !source_refs.contains_key(name) && !is_staging_ref(name, oid))?;
+        self.set_default_branch(default_branch)?;
         self.push_refs(&self.list_missing_refs(source_refs))?;
         self.delete_refs(|name, oid| !source_refs.contains_key(name) && is_staging_ref(name, oid))
+    }
+
+    /// Returns `default_branch` unless it must be deleted, which the cluster rejects for a default branch.
+    fn select_interim_branch(&self, source_refs: &RefMap, default_branch: &str) -> String {
+        let is_deleted = |branch: &str| {
+            let name = format!("refs/heads/{branch}");
+            self.remote_refs.contains_key(&name) && !source_refs.contains_key(&name)
+        };
+        let temporary_branches = (0_usize..).map(|index| format!("{TEMPORARY_BRANCH_PREFIX}{index}"));
+        let mut branches = std::iter::once(default_branch.into()).chain(temporary_branches);
+        branches.find(|branch| !is_deleted(branch)).expect("the number of refs is finite")
+    }
+
+    fn set_default_branch(&mut self, branch: &str) -> Result<()> {
+        if self.remote_default_branch != branch {
+            let path = format!("repos/{}", self.push.name);
+            self.push.client.call_api::<Value>(Method::PATCH, &path, &json!({"default_branch": branch}))?;
+            self.remote_default_branch = branch.into();
+        }
+        Ok(())
     }
 
     fn list_missing_refs<'a>(&self, source_refs: &'a RefMap) -> Vec<(&'a String, &'a String)> {

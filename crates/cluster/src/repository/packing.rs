@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use refquorum_types::{ObjectId, RefName, RepositoryId};
 
+use super::catalog::{ROOT_NAME, find_changed_default_branch};
 use super::collection::Collector;
 use crate::environment::BlockingPool;
 use crate::replica_host::{ReplicaHandle, read_stored_value};
@@ -42,7 +43,9 @@ impl Collector {
         repository: &RepositoryId,
     ) -> io::Result<Option<(RefName, ObjectId)>> {
         let (storage, handle) = (&self.context.storage, self.replicas.table.find_replica(repository));
-        let known_name = handle.and_then(|handle| handle.default_branch.get().cloned());
+        let root = read_stored_value(storage, repository, &ROOT_NAME)?;
+        let known_name =
+            find_changed_default_branch(root.as_ref()).or_else(|| handle?.default_branch.get().cloned());
         let names = match known_name.or(storage.open_objects(repository).get_packed_branch()?) {
             Some(name) => vec![name],
             None => ReplicaHandle::USUAL_DEFAULT_BRANCHES.map(RefName::from_trusted).into(),

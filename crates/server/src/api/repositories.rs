@@ -48,7 +48,7 @@ struct SettingsDescription {
 }
 
 impl SettingsDescription {
-    fn new(summary: RepositorySummary, MutableSettings { max_stored_size }: MutableSettings) -> Self {
+    fn new(summary: RepositorySummary, MutableSettings { max_stored_size, .. }: MutableSettings) -> Self {
         Self { summary, max_stored_size }
     }
 }
@@ -120,6 +120,10 @@ struct UpdateRepositoryRequest {
     #[serde(default, deserialize_with = "deserialize_present")]
     #[schema(value_type = Option<u64>)]
     max_stored_size: Option<Option<u64>>,
+    /// The branch of `HEAD`. It need not exist.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    #[schema(nullable = false)]
+    default_branch: Option<String>,
 }
 
 /// Tells a null field from an absent one.
@@ -136,7 +140,9 @@ fn deserialize_present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
 pub(crate) async fn update_repository(call: &Call<'_>, name: &str) -> Result<Response> {
     let name = parse_repository_name(name)?;
     let request: UpdateRepositoryRequest = call.parse_json().await?;
+    let default_branch = request.default_branch.as_deref().map(parse_branch_name).transpose()?;
     let edit_settings = |settings: &mut MutableSettings| {
+        settings.default_branch = default_branch.clone().or(settings.default_branch.take());
         settings.max_stored_size = request.max_stored_size.unwrap_or(settings.max_stored_size);
     };
     let (fixed, mutable) = call.server.cluster.repositories.update_settings(&name, edit_settings).await?;

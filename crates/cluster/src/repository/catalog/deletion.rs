@@ -63,9 +63,9 @@ impl Repositories {
             record.state = RepositoryState::Live;
             record.entry.undelete_count += 1;
             record.entry.undelete_nonce = self.context.environment.generate_random();
-            let entry = record.entry.clone();
+            let settings = RepositorySettings::from_record(&record);
             if self.assign_name(Some(resolution.entry_bytes), &root, record).await? {
-                return Ok(RepositorySettings::from_entry(entry));
+                return Ok(settings);
             }
         }
         Err(build_contention_error(name))

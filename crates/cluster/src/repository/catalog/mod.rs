@@ -21,7 +21,9 @@ use refquorum_types::{Epoch, GroupId, ObjectFormat, RefName, RepositoryId, Repos
 
 pub use self::deletion::PurgeScope;
 pub use self::records::MutableSettings;
-pub(crate) use self::records::{CatalogEntry, ROOT_NAME, find_stored_name, is_deletion_marker};
+pub(crate) use self::records::{
+    CatalogEntry, ROOT_NAME, find_changed_default_branch, find_stored_name, is_deletion_marker,
+};
 use self::records::{ENTRY_NAME, Root, RootRecord};
 pub(super) use self::resolution::NameObservation;
 use super::Repositories;
@@ -33,7 +35,7 @@ const CACHED_NAME_COUNT: usize = 32_768;
 /// Bounds the retries of an operation that races with others on the same name.
 const MAX_ATTEMPT_COUNT: usize = 16;
 
-/// The properties of a repository that are fixed at its creation.
+/// The properties that a repository gets at its creation.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RepositorySettings {
     /// A full name, such as `refs/heads/main`.
@@ -42,8 +44,9 @@ pub struct RepositorySettings {
 }
 
 impl RepositorySettings {
-    fn from_entry(entry: CatalogEntry) -> Self {
-        Self { default_branch: entry.default_branch, object_format: entry.repository.get_object_format() }
+    fn from_record(RootRecord { entry, settings, .. }: &RootRecord) -> Self {
+        let default_branch = settings.default_branch.as_ref().unwrap_or(&entry.default_branch).clone();
+        Self { default_branch, object_format: entry.repository.get_object_format() }
     }
 }
 
@@ -126,7 +129,7 @@ impl Repositories {
         self.open_entry(entry, hop_count).await
     }
 
-    async fn open_entry(self: &Arc<Self>, entry: Arc<CatalogEntry>, hop_count: u8) -> Result<Repository> {
+    async fn open_entry(self: &Arc<Self>, mut entry: Arc<CatalogEntry>, hop_count: u8) -> Result<Repository> {
         self.context.check_connectivity(entry.repository.group, hop_count)?;
         if self.context.membership.get_voting_seats(&entry.repository).is_none() {
             return Err(self.build_elsewhere_error(entry.repository.group));
@@ -135,6 +138,11 @@ impl Repositories {
             return Err(self.build_elsewhere_error(entry.repository.group));
         }
         let handle = self.replicas.open_replica(&entry.repository).await?;
+        let default_branch =
+            find_changed_default_branch(handle.get_registers().get_value(ROOT_NAME.as_str()));
+        if let Some(default_branch) = default_branch {
+            Arc::make_mut(&mut entry).default_branch = default_branch;
+        }
         handle.default_branch.get_or_init(|| entry.default_branch.clone());
         Ok(Repository {
             repositories: self.clone(),
@@ -229,11 +237,11 @@ impl Repositories {
             let resolution = self.resolve_valid_name(name).await?;
             let mut record = resolution.build_record();
             edit_settings(&mut record.settings);
-            let settings = record.settings.clone();
-            if settings == resolution.root.value.get_settings()
+            let settings = (RepositorySettings::from_record(&record), record.settings.clone());
+            if record.settings == resolution.root.value.get_settings()
                 || self.swap_record(&resolution.root, record).await?
             {
-                return Ok((RepositorySettings::from_entry(resolution.entry), settings));
+                return Ok(settings);
             }
         }
         Err(build_contention_error(name))

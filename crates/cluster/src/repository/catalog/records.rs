@@ -20,6 +20,9 @@ pub(super) static ENTRY_NAME: LazyLock<RefName> = LazyLock::new(|| RefName::from
 pub struct MutableSettings {
     /// The limit of the repository's `stored_bytes`.
     pub max_stored_size: Option<u64>,
+    /// Overrides the default branch of the creation, which is in the catalog entry.
+    #[serde(with = "refquorum_types::added_field")]
+    pub default_branch: Option<RefName>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -128,6 +131,11 @@ pub(crate) fn is_deletion_marker(name: &RefName, value: Option<&Value>) -> bool 
     *name == *ROOT_NAME && Root::decode_register(value).is_ok_and(|root| root.is_permanently_deleted())
 }
 
+/// Returns the default branch in the value of a root, which has one only if it was changed after the creation.
+pub(crate) fn find_changed_default_branch(root: Option<&Value>) -> Option<RefName> {
+    Root::decode_register(root).ok()?.get_settings().default_branch
+}
+
 /// Returns the name of a repository by this node's stored state, which may be outdated. It may scan a whole group.
 pub(crate) fn find_stored_name(
     storage: &Storage,
@@ -155,8 +163,12 @@ pub(crate) fn find_stored_name(
 }
 
 impl CatalogEntry {
+    /// Returns whether the entry of an opened repository has the name and the default branch that `root` gives it.
     pub fn is_valid(&self, root: Option<&Bytes>) -> bool {
-        Root::decode_bytes(root).is_ok_and(|root| root.validates_entry(self))
+        Root::decode_bytes(root).is_ok_and(|root| {
+            let default_branch = root.get_record().and_then(|record| record.settings.default_branch.as_ref());
+            root.validates_entry(self) && default_branch.is_none_or(|name| *name == self.default_branch)
+        })
     }
 
     /// Returns whether no rename lies between two entries of one repository.
