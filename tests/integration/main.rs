@@ -9,6 +9,7 @@ mod clonability;
 mod collection;
 mod command_line;
 mod compatibility;
+mod complete_listings;
 mod connections;
 mod contents;
 mod continuity;

@@ -77,6 +77,21 @@ impl Selection {
         Ok(ids)
     }
 
+    /// Like [`Self::list_owned_ids`], but no rename can hide a repository. The later of two entries with one name or
+    /// id is the newer one.
+    pub fn list_all_owned_ids(&self, client: &Client) -> Result<Vec<(RepositoryName, String)>> {
+        let mut ids: Vec<_> = self.list_owned_ids(client)?.into_iter().collect();
+        let owners: Vec<_> =
+            self.selectors.iter().filter(|selector| matches!(selector, Selector::Owner(_))).collect();
+        if self.selectors.is_empty() || !owners.is_empty() {
+            let is_selected = |(name, _): &(RepositoryName, String)| {
+                owners.is_empty() || owners.iter().any(|owner| owner.matches_name(name))
+            };
+            ids.extend(client.list_renamed_ids()?.into_iter().filter(is_selected));
+        }
+        Ok(ids)
+    }
+
     /// Adds the other selected names to the result of `list_owned_ids`, with an empty id. An owner without
     /// repositories is an error, because it may be misspelled.
     pub fn add_named_repositories(&self, ids: &mut BTreeMap<RepositoryName, String>) -> Result<()> {

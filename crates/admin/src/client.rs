@@ -255,18 +255,27 @@ impl Client {
     }
 
     pub fn list_repository_ids(&self, owner: Option<&str>) -> Result<BTreeMap<RepositoryName, String>> {
+        let path = owner.map_or("repos".into(), |owner| format!("repos/{owner}"));
+        Ok(self.read_repository_pages(&format!("{path}?limit={PAGE_SIZE}"))?.into_iter().collect())
+    }
+
+    /// Returns the name and id of each repository that was ever renamed. A name can occur with several ids.
+    pub fn list_renamed_ids(&self) -> Result<Vec<(RepositoryName, String)>> {
+        self.read_repository_pages(&format!("repos?renamed=true&limit={PAGE_SIZE}"))
+    }
+
+    fn read_repository_pages(&self, first_path: &str) -> Result<Vec<(RepositoryName, String)>> {
         #[derive(Deserialize)]
         struct Page {
             repositories: Vec<String>,
             ids: Vec<Option<String>>,
             next_start_after: Option<String>,
         }
-        let path = owner.map_or("repos".into(), |owner| format!("repos/{owner}"));
-        let (mut ids, mut cursor) = (BTreeMap::new(), String::new());
+        let (mut ids, mut cursor) = (Vec::new(), String::new());
         loop {
-            let page: Page = self.get_json(&format!("{path}?limit={PAGE_SIZE}{cursor}"))?;
+            let page: Page = self.get_json(&format!("{first_path}{cursor}"))?;
             for (name, id) in page.repositories.iter().zip(page.ids) {
-                ids.insert(RepositoryName::parse_str(name)?, id.unwrap_or_default());
+                ids.push((RepositoryName::parse_str(name)?, id.unwrap_or_default()));
             }
             let Some(start_after) = page.next_start_after else { return Ok(ids) };
             cursor = format!("&start_after={start_after}");

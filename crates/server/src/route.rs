@@ -178,7 +178,7 @@ impl<'a> Route<'a> {
                 return Ok(());
             }
             Self::Admin(AdminRoute::ListAllRepositories | AdminRoute::ListRepositories { .. }) => {
-                &["limit", "start_after"]
+                &["limit", "renamed", "start_after"]
             }
             Self::Admin(AdminRoute::DeleteRepository(_)) => &["deleted_only", "purge"],
             Self::Admin(AdminRoute::ListUnclonableRefs(_)) => &["audit"],

@@ -1,6 +1,6 @@
 //! Writes and restores an export directory.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -23,8 +23,6 @@ use crate::client::{Client, RepositoryDescription, allow_missing_repository, is_
 use crate::output::Output;
 use crate::verification::describe_unclonable_refs;
 
-/// The listings whose repositories an export must have. A rename can hide a repository from one listing.
-const REQUIRED_LISTING_COUNT: usize = 2;
 const MAX_LISTING_COUNT: usize = 10;
 /// Covers the requests of one clone. The transfer of its pack may take longer.
 const CLONE_TOKEN_TTL: Duration = Duration::from_hours(6);
@@ -49,18 +47,21 @@ pub struct RestoreArguments {
     destination: DestinationArguments,
 }
 
-/// Lists the repositories again after each pass, until none that it has seen is missing under another name.
+/// Lists the repositories again after a pass, until each of the first listing is exported or no longer exists.
 pub(crate) fn export_repositories(
     client: &Client,
     output: Output,
     arguments: &ExportArguments,
 ) -> Result<()> {
     let ExportArguments { export_directory, selection, transfer } = arguments;
-    let mut pending_ids = selection.list_owned_ids(client)?;
+    let listing = selection.list_all_owned_ids(client)?;
+    let mut required_ids: HashSet<_> = listing.iter().map(|(_, id)| id.clone()).collect();
+    // A diverged repository has no id. The first pass reports it.
+    required_ids.remove("");
+    let mut pending_ids: BTreeMap<_, _> = listing.into_iter().collect();
     selection.add_named_repositories(&mut pending_ids)?;
     fs::create_dir_all(export_directory)
         .with_context(|| format!("cannot create {}", export_directory.display()))?;
-    let mut required_ids: HashSet<_> = pending_ids.values().cloned().collect();
     // The repository that was exported, or has failed, under each name.
     let (processed_ids, mut result) = (Mutex::new(HashMap::new()), Ok(()));
     let export_if_present = |(name, listed_id): &(RepositoryName, String), bar: &ProgressBar| {
@@ -82,12 +83,13 @@ pub(crate) fn export_repositories(
         // The entries of the owners' directories.
         File::open(export_directory)?.sync_all()?;
 
-        pending_ids = selection.list_owned_ids(client)?;
-        if listing_count <= REQUIRED_LISTING_COUNT {
-            required_ids.extend(pending_ids.values().cloned());
-        }
         let covered_ids: HashSet<_> = processed_ids.lock().values().cloned().collect();
-        pending_ids.retain(|_, id| required_ids.contains(id) && !covered_ids.contains(id));
+        if required_ids.is_subset(&covered_ids) {
+            break;
+        }
+        let listing = selection.list_all_owned_ids(client)?.into_iter();
+        pending_ids =
+            listing.filter(|(_, id)| required_ids.contains(id) && !covered_ids.contains(id)).collect();
         let Some((name, _)) = pending_ids.first_key_value() else { break };
         ensure!(listing_count < MAX_LISTING_COUNT, "{name} has no export, because it is renamed repeatedly");
     }

@@ -23,7 +23,7 @@ pub(crate) use self::driver::{Event, ReadOptions};
 pub(crate) use self::objects::list_common_tips;
 pub(crate) use self::records::{
     list_diverged_repositories, list_ever_diverged_repositories, list_seat_digests, read_stored_seat_copy,
-    read_stored_value,
+    read_stored_value, read_stored_votes,
 };
 use self::revocation::RevocationTracker;
 pub(crate) use self::table::{ReplicaHandle, ReplicaTable};

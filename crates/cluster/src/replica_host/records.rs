@@ -2,7 +2,7 @@
 
 use std::io;
 
-use refquorum_replication::{Record, SeatCopy, StoredRegister, StoredState, Value};
+use refquorum_replication::{Record, SeatCopy, StoredRegister, StoredState, Value, Vote};
 use refquorum_storage::{StateBatch, Storage};
 use refquorum_types::{GroupId, RefName, RepositoryId};
 use serde::Serialize;
@@ -117,6 +117,12 @@ pub(crate) fn read_stored_value(
         return Ok(None);
     };
     Ok(decode_value::<StoredRegister>(&bytes)?.register.value)
+}
+
+/// Reads the votes from the index, without loading the replica.
+pub(crate) fn read_stored_votes(storage: &Storage, repository: &RepositoryId) -> io::Result<Vec<Vote>> {
+    let entries = storage.scan_state(repository, &[STATE_PREFIX, VOTE_TAG], None, usize::MAX)?;
+    entries.iter().map(|(_, value)| decode_value(value)).collect()
 }
 
 /// Reads one snapshot of the registers and votes from the index, without loading the replica.

@@ -4,6 +4,7 @@
 //! A repository that is renamed meanwhile is found through the entry of its old name, which leads to its root. If that
 //! entry may have been replaced or removed before it was read, another round finds it under its new name. That entry
 //! outlasts further renames, so every round misses the repository only if its names are also reused each time.
+//! [`super::catalog::renamed`] lists those, and the ones that are renamed into an earlier page.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use crate::Result;
 use crate::rpc::{Rpc, RpcResult};
 
 /// Each check takes two round trips.
-const CONCURRENT_CHECK_COUNT: usize = 256;
+pub(super) const CONCURRENT_CHECK_COUNT: usize = 256;
 /// Names that are created and removed at a high rate make every round look incomplete.
 const MAX_ROUND_COUNT: usize = 3;
 

@@ -26,6 +26,7 @@ use std::sync::atomic::AtomicBool;
 pub use self::access::TokenCheck;
 pub use self::audit::UnclonableRef;
 use self::catalog::NameCache;
+pub use self::catalog::renamed::RenamedPage;
 pub use self::catalog::{MutableSettings, PurgeScope, RepositorySettings};
 use self::claims::Claims;
 pub use self::claims::ProxiedWrite;
@@ -72,6 +73,7 @@ impl Service for Repositories {
         self.collector.add_routes(router);
         router.add_rpc::<catalog::expiry::CheckExpiry>(self);
         router.add_rpc::<catalog::name_check::ListCheckedGroups>(self);
+        router.add_rpc::<catalog::renamed::ScanRenamed>(self);
         router.add_rpc::<clone_tips::RecordCloneTips>(self);
         router.add_rpc::<unshallowed_commits::ExchangeUnshallowed>(self);
         router.add_rpc::<inspection::InspectReplica>(self);

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use http::StatusCode;
 use refquorum_cluster::{
     Error as ClusterError, MutableSettings, PurgeScope, ReplicaDescription, ReplicaErasure, ReplicaState,
     Repository, RepositorySettings,
 };
+use refquorum_types::encoding::{decode_value, encode_value};
 use refquorum_types::{ObjectFormat, RefName, RepositoryId, RepositoryKey, RepositoryName};
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
@@ -199,7 +202,7 @@ pub(crate) async fn rename_repository(call: &Call<'_>, name: &str) -> Result<Res
 
 #[derive(Serialize, ToSchema)]
 struct RepositoryList {
-    /// Sorted `OWNER/NAME` strings. A page that is not the last can be short or empty.
+    /// `OWNER/NAME` strings, sorted except with `renamed`. A page that is not the last can be short or empty.
     repositories: Vec<String>,
     /// The `id` of each of `repositories`, or null for one whose replicas have diverged.
     ids: Vec<Option<String>>,
@@ -211,6 +214,7 @@ struct RepositoryList {
 #[utoipa::path(get, path = "/repos/{owner}", params(
     ("start_after" = Option<String>, Query, description = "`next_start_after` of the previous page"),
     ("limit" = Option<u32>, Query, description = "1 to 1000; the default is 100"),
+    ("renamed" = Option<bool>, Query, description = "List only those that were ever renamed, in a fixed order"),
 ), responses((status = 200, description = "One page", body = RepositoryList)))]
 pub(crate) async fn list_repositories(call: &Call<'_>, owner: &str) -> Result<Response> {
     let owner = &*percent_encoding::percent_decode_str(owner).decode_utf8_lossy();
@@ -224,6 +228,7 @@ pub(crate) async fn list_repositories(call: &Call<'_>, owner: &str) -> Result<Re
 #[utoipa::path(get, path = "/repos", params(
     ("start_after" = Option<String>, Query, description = "`next_start_after` of the previous page"),
     ("limit" = Option<u32>, Query, description = "1 to 1000; the default is 100"),
+    ("renamed" = Option<bool>, Query, description = "List only those that were ever renamed, in a fixed order"),
 ), responses((status = 200, description = "One page", body = RepositoryList)))]
 pub(crate) async fn list_all_repositories(call: &Call<'_>) -> Result<Response> {
     list_page(call, "").await
@@ -231,9 +236,12 @@ pub(crate) async fn list_all_repositories(call: &Call<'_>) -> Result<Response> {
 
 async fn list_page(call: &Call<'_>, prefix: &str) -> Result<Response> {
     let start_after = call.parse_parameter::<String>("start_after")?;
+    let limit = call.parse_limit(DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE)?;
+    if call.parse_parameter("renamed")? == Some(true) {
+        return list_renamed_page(call, prefix, start_after, limit).await;
+    }
     let start_after =
         start_after.as_deref().map(RepositoryName::parse_str).transpose().map_err(Error::from_invalid)?;
-    let limit = call.parse_limit(DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE)?;
     let page = call.server.cluster.repositories.list_repositories(prefix, start_after, limit).await?;
     let list = RepositoryList {
         repositories: page.names.iter().map(ToString::to_string).collect(),
@@ -241,6 +249,30 @@ async fn list_page(call: &Call<'_>, prefix: &str) -> Result<Response> {
         next_start_after: page.next_start_after.map(|name| name.to_string()),
     };
     Ok(build_json_response(StatusCode::OK, &list))
+}
+
+async fn list_renamed_page(
+    call: &Call<'_>,
+    prefix: &str,
+    cursor: Option<String>,
+    limit: usize,
+) -> Result<Response> {
+    let decode_cursor = |cursor: String| {
+        let id = URL_SAFE_NO_PAD.decode(cursor).ok().and_then(|bytes| decode_value(&bytes).ok());
+        // Decoding does not validate a name.
+        let is_valid = |id: &RepositoryId| match &id.key {
+            RepositoryKey::CatalogEntry(name) => RepositoryName::parse_str(name.as_str()).is_ok(),
+            RepositoryKey::System | RepositoryKey::Git { .. } => true,
+        };
+        id.filter(is_valid)
+            .ok_or_else(|| Error::from_invalid("start_after: expected a next_start_after of renamed=true"))
+    };
+    let start_after = cursor.map(decode_cursor).transpose()?;
+    let page = call.server.cluster.repositories.list_renamed_repositories(prefix, start_after, limit).await?;
+    let format_entry = |(name, id): &(RepositoryName, _)| (name.to_string(), Some(format_repository_id(id)));
+    let (repositories, ids) = page.repositories.iter().map(format_entry).unzip();
+    let next_start_after = page.next_start_after.map(|id| URL_SAFE_NO_PAD.encode(encode_value(&id)));
+    Ok(build_json_response(StatusCode::OK, &RepositoryList { repositories, ids, next_start_after }))
 }
 
 #[derive(Serialize, ToSchema)]

@@ -10,6 +10,7 @@ pub(crate) mod expiry;
 pub(crate) mod name_check;
 pub(crate) mod name_repair;
 mod records;
+pub(crate) mod renamed;
 mod resolution;
 
 use std::sync::Arc;
