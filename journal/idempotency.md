@@ -37,4 +37,4 @@ could be charged for: an agent that created and deleted refs with keyed commits 
 Hashed registers cannot be renamed, because their refs may be deleted. They are read until they expire. A lagging replica may lack one when a
 request starts, so it is compared again in the snapshot from which the transaction is built.
 
-The search of the branch stays for busy refs, where 32 keyed commits take seconds.
+On a busy ref, 32 keyed commits take seconds. The evicted receipts are [kept on disk](b009-evicted-receipts.md).

@@ -24,6 +24,7 @@ mod disks;
 mod divergence;
 mod erasure;
 mod erasure_races;
+mod evicted_receipts;
 mod failures;
 mod fetch;
 mod git_differential;

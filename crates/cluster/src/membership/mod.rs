@@ -11,6 +11,7 @@ mod marks;
 mod peers;
 mod reachability;
 mod rebalancer;
+mod receipt_copy;
 mod recovery;
 mod registration;
 pub(crate) mod relays;
@@ -189,6 +190,7 @@ impl Service for MembershipDriver {
         router.add_rpc::<excluded_data::CompareRefs>(self);
         router.add_rpc::<founding::PromiseFounding>(self);
         router.add_rpc::<history_copy::ExportHistory>(self);
+        router.add_rpc::<receipt_copy::ExportReceipts>(self);
         router.add_rpc::<recovery::ListOccupancies>(self);
         router.add_rpc::<registration::RegisterNode>(self);
         router.add_rpc::<restart::AcceptRestart>(self);

@@ -170,6 +170,7 @@ impl Importer<'_> {
     async fn finish_imports(&self, imports: Vec<Import>) -> RpcResult<()> {
         let snapshots: Vec<_> = imports.iter().map(|import| (&import.handle, &import.copies[..])).collect();
         self.driver.copy_history(&self.sources.claims, &snapshots, self.is_incremental).await?;
+        self.driver.copy_receipts(&self.sources.claims, &snapshots, self.is_incremental).await?;
         let handles = imports.iter().map(|import| import.handle.clone());
         let old_handles: Vec<_> = handles.filter(|handle| !handle.get_registers().is_empty()).collect();
         let (replicas, kind) = (self.driver.replicas.clone(), self.kind);

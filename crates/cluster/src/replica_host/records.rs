@@ -13,6 +13,7 @@ use crate::NodeContext;
 use crate::encoding::{decode_value, encode_value};
 use crate::repository::catalog::ROOT_NAME;
 use crate::repository::catalog::expiry::record_root_change;
+use crate::repository::receipt_archive::ArchiveEntry;
 
 /// Starts every key that a load reads. The second byte is one of the tags below.
 const STATE_PREFIX: u8 = b's';
@@ -48,6 +49,11 @@ pub(super) fn encode_records(records: &[Record], digest: Option<u128>, context: 
         match record {
             Record::Register { name, new, .. } => {
                 write_entry(&mut batch, build_key(REGISTER_TAG, name.as_str().as_bytes()), new.as_ref());
+                if let Some(entry) =
+                    new.as_ref().and_then(|new| ArchiveEntry::from_register(name, &new.register))
+                {
+                    entry.add_to_batch(&mut batch, context.get_system_time());
+                }
             }
             Record::Vote { transaction, vote } => {
                 write_entry(&mut batch, build_key(VOTE_TAG, &encode_value(transaction)), vote.as_ref());

@@ -91,6 +91,7 @@ impl Collector {
                     storage.collect_all_garbage(&handle.id, get_roots, PIN_TIMEOUT)?
                 }
             };
+            collector.prune_receipt_archive(&handle.id, collector.is_repository_deleted(&handle.id))?;
             collector.context.counters.collections.inc();
             // A request still pins objects, or the deletion happened during the collection.
             if collector.is_repository_deleted(&handle.id)

@@ -1,4 +1,5 @@
-//! Finds, in the replicated history of a ref, the commit of a request whose receipt has been evicted.
+//! Finds the commit of a request whose receipt has been evicted. Versions up to 0.3.0 did not archive the receipt, so
+//! only the replicated history of the ref has their commits.
 
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
@@ -8,7 +9,7 @@ use refquorum_git::{Error as GitError, ObjectKind, ObjectReader, ShortagePolicy}
 use refquorum_replication::Selector;
 use refquorum_types::ObjectId;
 
-use crate::{Receipt, RefError, RefUpdate, Repository, Result};
+use crate::{Receipt, RefError, RefUpdate, Repository, RequestDigest, Result};
 
 const MAX_ANCESTOR_COUNT: usize = 1000;
 const PAGE_LENGTH: usize = 250;
@@ -49,6 +50,7 @@ impl Repository {
     pub(super) async fn find_earlier_commit(
         &self,
         update: &RefUpdate,
+        digest: RequestDigest,
         receipts: &[Receipt],
         is_duplicate: &CommitPredicate,
     ) -> Result<SearchResult> {
@@ -61,6 +63,9 @@ impl Repository {
         // The `old_oid` did not exist yet when the evicted requests committed. This is the usual case.
         let Some(Ancestry { commit_time, ancestors }) = ancestry else { return Ok(SearchResult::Absent) };
         let snapshot = self.read_refs([Selector::Name(update.name.clone())]).await?;
+        if let Some(receipt) = self.find_any_receipt(&update.name, digest).await? {
+            return Ok(SearchResult::Found(receipt.oid));
+        }
         let actual = snapshot.get_ref(update.name.as_str()).map(|target| target.oid);
         let (is_stale, mut cursor) = (actual != update.old_oid, None);
         // A long search would delay the loser of a race, and make an update of a busy ref lose.

@@ -16,6 +16,7 @@ mod listing;
 mod packing;
 mod push;
 mod reads;
+pub(crate) mod receipt_archive;
 mod receipts;
 mod snapshot;
 mod unshallowed_commits;
@@ -78,6 +79,7 @@ impl Service for Repositories {
         router.add_rpc::<unshallowed_commits::ExchangeUnshallowed>(self);
         router.add_rpc::<inspection::InspectReplica>(self);
         router.add_rpc::<listing::ListNames>(self);
+        router.add_rpc::<receipt_archive::FindReceipt>(self);
         router.add_rpc::<history::FindObjects>(self);
         router.add_rpc::<history::ListEntries>(self);
     }

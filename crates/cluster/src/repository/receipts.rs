@@ -2,7 +2,7 @@
 //!
 //! Each ref has one internal register with its newest receipts. It is written in the same transaction as
 //! the ref, so of two updates with one request digest at most one commits, whatever value the ref has.
-//! A request whose receipt has been evicted is found in the history of the ref.
+//! The older receipts are in the [archive](super::receipt_archive).
 
 use std::time::{Duration, SystemTime};
 
@@ -19,7 +19,7 @@ use crate::{RefError, RefUpdate, Repository, Result};
 /// No ref is in this directory, because a component of a ref name cannot start with a period.
 const RECEIPT_PREFIX: &str = "refs/.receipts/";
 const MAX_RECEIPTS_PER_REF: usize = 32;
-const RECEIPT_RETENTION: Duration = Duration::from_hours(24);
+pub(super) const RECEIPT_RETENTION: Duration = Duration::from_hours(24);
 /// The creation of a register deletes the expired ones among this many others, in round-robin order, which
 /// bounds the number of registers without a background task.
 const SWEPT_REGISTER_COUNT: usize = 8;
@@ -45,7 +45,7 @@ pub struct Receipt {
 }
 
 impl Receipt {
-    fn is_expired(&self, now: SystemTime) -> bool {
+    pub(super) fn is_expired(&self, now: SystemTime) -> bool {
         self.time + RECEIPT_RETENTION <= now
     }
 }
@@ -69,6 +69,12 @@ fn build_hashed_name(ref_name: &RefName) -> RefName {
 /// Returns the receipts in a register, newest first.
 fn decode_receipts(value: Option<&Value>) -> Result<Vec<Receipt>> {
     Ok(value.and_then(Value::get_data).map(|data| decode_value(data)).transpose()?.unwrap_or_default())
+}
+
+/// Returns the oldest receipt, if `value` is that of a full register of receipts.
+pub(super) fn find_next_eviction(name: &RefName, value: Option<&Value>) -> Option<Receipt> {
+    let receipts = name.as_str().starts_with(RECEIPT_PREFIX).then(|| decode_receipts(value).ok())??;
+    receipts.get(MAX_RECEIPTS_PER_REF - 1).copied()
 }
 
 fn find_receipt(registers: &Registers, ref_name: &RefName, digest: RequestDigest) -> Result<Option<Receipt>> {
@@ -148,9 +154,20 @@ impl Repository {
         find_receipt(&self.handle.get_registers(), name, digest)
     }
 
+    /// Like [`Self::find_local_receipt`], but also finds an evicted receipt. An absence is current after a read of `name`.
+    pub async fn find_any_receipt(&self, name: &RefName, digest: RequestDigest) -> Result<Option<Receipt>> {
+        let (registers, register_name) = (self.handle.get_registers(), build_register_name(name));
+        let is_full =
+            find_next_eviction(&register_name, registers.get_value(register_name.as_str())).is_some();
+        match find_receipt(&registers, name, digest)? {
+            None if is_full && name.check_clonable().is_ok() => self.find_archived_receipt(digest).await,
+            receipt => Ok(receipt),
+        }
+    }
+
     /// Applies `update` and stores a receipt atomically. Fails with [`RefError::Duplicate`] if the ref has
-    /// a receipt with the same digest. Changes nothing and returns the earlier commit if the ref has moved from
-    /// `old_oid` to one for which `is_duplicate` holds, and its receipt has been evicted.
+    /// a receipt with the same digest. Changes nothing and returns the earlier commit if that receipt has been
+    /// evicted. `is_duplicate` recognizes the commit of a receipt that was not archived.
     pub async fn update_ref_once(
         &self,
         update: &RefUpdate,
@@ -172,7 +189,7 @@ impl Repository {
             }
             let receipts = decode_receipts(registers.get_value(name.as_str()))?;
             if receipts.len() >= MAX_RECEIPTS_PER_REF {
-                match Box::pin(self.find_earlier_commit(update, &receipts, &is_duplicate)).await? {
+                match Box::pin(self.find_earlier_commit(update, digest, &receipts, &is_duplicate)).await? {
                     SearchResult::Found(oid) => return Ok(Ok(Some(oid))),
                     SearchResult::Stale(error) if rejection.is_none() => {
                         rejection = Some(error);

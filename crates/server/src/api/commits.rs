@@ -177,7 +177,12 @@ async fn apply_request(
     let _pin = match parent {
         Some(oid) => match pin_object(repository, oid).await? {
             Some(pin) => Some(pin),
-            None => return Err(explain_missing_parent(repository, name, old_oid, oid).await?),
+            None => {
+                let error = explain_missing_parent(repository, name, old_oid, oid).await?;
+                let Some(digest) = digest else { return Err(error) };
+                let receipt = repository.find_any_receipt(name, digest).await?.ok_or(error)?;
+                return call.check_token().map(|()| (StatusCode::OK, receipt.oid, receipt.tree));
+            }
         },
         None => None,
     };
