@@ -61,7 +61,7 @@ pub(super) enum Root {
     /// The final value: the repository has no refs and no history.
     Deleted,
     Recorded {
-        record: RootRecord,
+        record: Box<RootRecord>,
         nonce: u64,
     },
 }

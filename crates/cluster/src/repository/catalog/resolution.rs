@@ -155,8 +155,11 @@ impl Repositories {
     }
 
     pub(super) async fn swap_record(&self, old: &ObservedRoot, record: RootRecord) -> Result<bool> {
-        self.swap_root(old, Root::Recorded { record, nonce: self.context.environment.generate_random() })
-            .await
+        self.swap_root(
+            old,
+            Root::Recorded { record: Box::new(record), nonce: self.context.environment.generate_random() },
+        )
+        .await
     }
 
     /// Writes the entry of `record`, and then the root that validates it.
