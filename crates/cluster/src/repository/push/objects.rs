@@ -199,13 +199,14 @@ impl Push<'_> {
                 repositories.context.memory_budget.create_reservation(ShortagePolicy::WaitOrFail);
             reservation.hold_while_small(handle.admission.validation_threads.clone().acquire_owned().await);
             let repository = self.repository.clone();
-            let validate_pack = move || {
-                let result = repository.validate_pack(data, u64::MAX, &reservation);
-                result.map(|result| result.map(|pack| (pack, reservation)))
-            };
-            data = match repositories.context.run_blocking(validate_pack).await? {
-                Ok((pack, reservation)) => return self.store_validated_pack(pack, reservation).await,
-                Err(incomplete_pack) => self.fetch_prerequisites(incomplete_pack).await?,
+            let validate_pack = move || (repository.validate_pack(data, u64::MAX, &reservation), reservation);
+            let (result, reservation) = repositories.context.run_blocking(validate_pack).await;
+            data = match result? {
+                Ok(pack) => return self.store_validated_pack(pack, reservation).await,
+                Err(incomplete_pack) => {
+                    drop(reservation);
+                    self.fetch_prerequisites(incomplete_pack).await?
+                }
             };
         }
         Err(Error::Overloaded(format!(
