@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use refquorum_config::{CertificateAuthority, NodeConfig};
-use refquorum_types::{ObjectFormat, RefName, RepositoryName, SEAT_COUNT};
+use refquorum_git::{ObjectKind, PackData, PackWriter, hash_object};
+use refquorum_types::{ObjectFormat, ObjectId, RefName, RepositoryName, SEAT_COUNT};
 use tempfile::TempDir;
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::{Cluster, Repository, RepositorySettings, initialize_node, request_founding};
+use crate::{Cluster, RefUpdate, Repository, RepositorySettings, initialize_node, request_founding};
 
 const CONDITION_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -126,4 +127,20 @@ pub(crate) async fn wait_until(description: &str, mut condition: impl FnMut() ->
         assert!(Instant::now() < deadline, "not true after {CONDITION_TIMEOUT:?}: {description}");
         tokio::time::sleep(Duration::from_millis(5)).await;
     }
+}
+
+/// Creates `name` with a blob of `size` random bytes, and returns its oid.
+pub(crate) async fn push_blob_to_ref(
+    repository: &Repository,
+    name: RefName,
+    size: usize,
+) -> crate::Result<ObjectId> {
+    let content: Vec<u8> = (0..size).map(|_| rand::random()).collect();
+    let oid = hash_object(ObjectFormat::Sha1, ObjectKind::Blob, &content).unwrap();
+    let mut writer = PackWriter::new(ObjectFormat::Sha1);
+    writer.add_object(ObjectKind::Blob, &content);
+    let pack = PackData::Memory(writer.finish_pack().unwrap().into());
+    let updates = [RefUpdate { name, old_oid: None, new_oid: Some(oid) }];
+    assert_eq!(repository.update_refs(&updates, true, Some(pack)).await?, [Ok(())]);
+    Ok(oid)
 }

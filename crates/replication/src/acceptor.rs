@@ -7,7 +7,7 @@ use refquorum_types::{LogPosition, NodeId, RefName};
 use crate::message::Promise;
 use crate::pending::OpenAccept;
 use crate::replica::{Nodes, UnsyncedMessage};
-use crate::{Ballot, Host, Message, Priority, Record, Replica, TransactionId, Vote};
+use crate::{Ballot, Host, MAX_SMALL_WEIGHT, Message, Priority, Record, Replica, TransactionId, Vote};
 
 impl<H: Host> Replica<H> {
     pub(crate) fn handle_prepare(
@@ -20,11 +20,14 @@ impl<H: Host> Replica<H> {
     ) {
         let coordinator = self.group.seats[seat].node;
         self.host.get_ballot_clock().observe_round(ballot.round);
+        let is_large_repository = self.committed.get_weight() > MAX_SMALL_WEIGHT;
+        self.catch_up.peers[seat].has_large_proposal |=
+            priority == Priority::Exclusive && is_large_repository;
         if !self.promises.allows_prepare(names, ballot, priority, self.now) {
             self.promises.contest_reservations(names, self.now);
-            let host = &self.host;
-            let is_absent = |node| node != host.get_node_id() && host.get_round_trip(node).is_none();
-            self.promises.end_abandoned_protections(names, is_absent);
+            if self.promises.has_exclusive_promise(names) {
+                self.check_exclusive_protections(names, is_large_repository);
+            }
             return self.send_refusal(coordinator, ballot, None);
         }
         let votes = self.pending.collect_overlapping_votes(names);
@@ -45,6 +48,19 @@ impl<H: Host> Replica<H> {
         self.send_when_durable(ceiling_position, coordinator, Message::Promise(promise));
     }
 
+    /// Ends the protections of `names` whose coordinator is unresponsive, or has lost its large proposal in a restart.
+    fn check_exclusive_protections(&mut self, names: &[RefName], is_large_repository: bool) {
+        let is_active = |seat: &usize| !is_large_repository || self.catch_up.peers[*seat].has_large_proposal;
+        let active_seats = self.list_responsive_peers().into_iter().map(|(_, seat)| seat).filter(is_active);
+        let active_nodes: Nodes =
+            active_seats.chain(self.own_seat).map(|seat| self.group.seats[seat].node).collect();
+        if self.promises.end_abandoned_protections(names, self.now, |node| !active_nodes.contains(&node))
+            && is_large_repository
+        {
+            self.request_changes();
+        }
+    }
+
     /// Queues the Accept. [`Self::advance_transaction`] answers it once the transaction is ready and its
     /// objects are present.
     pub(crate) fn handle_accept(&mut self, seat: usize, vote: Vote, broadcast: bool) {
@@ -53,6 +69,7 @@ impl<H: Host> Replica<H> {
         self.catch_up.peers[seat].has_near_majority = !broadcast;
         let is_chosen = self.is_chosen(transaction.id, ballot);
         let pending = self.pending.get_or_insert(&transaction, self.now);
+        self.catch_up.peers[seat].has_large_proposal |= pending.weight > MAX_SMALL_WEIGHT;
         pending.is_committed |= is_chosen;
         pending.accept_time = pending.accept_time.max(accept_time);
         if pending.open_accept.is_none_or(|other| other.ballot <= ballot) {

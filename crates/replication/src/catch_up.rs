@@ -33,6 +33,8 @@ pub(crate) struct Peer {
     pub unanswered_since: Option<Timestamp>,
     /// As of the peer's last Accept or barrier reply.
     pub has_near_majority: bool,
+    /// As of the peer's last barrier reply, unless a Prepare or an Accept of a large transaction has followed.
+    pub has_large_proposal: bool,
     /// The end of the last reply that this replica sent to the peer.
     sent_sequence: Sequence,
 }
@@ -258,6 +260,7 @@ impl<H: Host> Replica<H> {
             registers,
             votes,
             references: References::default(),
+            has_large_proposal: self.proposals.large_weight > 0,
         };
         let reply = self.insert_references(reply);
         self.send_message(&[self.group.seats[seat].node], Message::BarrierReply(reply));
@@ -265,7 +268,8 @@ impl<H: Host> Replica<H> {
 
     pub(crate) fn handle_barrier_reply(&mut self, seat: usize, mut reply: BarrierReply) {
         let peer = &mut self.catch_up.peers[seat];
-        peer.has_near_majority = reply.has_near_majority;
+        (peer.has_near_majority, peer.has_large_proposal) =
+            (reply.has_near_majority, reply.has_large_proposal);
         if reply.id < self.catch_up.first_barrier_id {
             return;
         }
@@ -303,7 +307,8 @@ impl<H: Host> Replica<H> {
             }
         }
         self.committed.registers.retain_newer(&mut reply.registers);
-        for (_, register) in &reply.registers {
+        for (name, register) in &reply.registers {
+            self.host.report_unapplied_change(name);
             self.mark_committed(register.transaction);
         }
         let peer = &mut self.catch_up.peers[seat];

@@ -140,6 +140,9 @@ pub trait Host {
     /// calls [`Replica::handle_fetch_end`](crate::Replica::handle_fetch_end), with the objects pinned.
     fn fetch_objects(&mut self, request: FetchRequest);
 
+    /// Called when the replica learns of a committed change of `name` that it may be unable to apply for a long time.
+    fn report_unapplied_change(&mut self, _name: &RefName) {}
+
     fn complete_read(&mut self, token: Self::ReadToken, result: Result<Registers, ReadError>);
 
     fn complete_update(&mut self, token: Self::UpdateToken, outcome: UpdateOutcome);

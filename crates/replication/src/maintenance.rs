@@ -8,7 +8,7 @@ use refquorum_types::{RefName, SEAT_COUNT, iterate_ancestors};
 use crate::name_index::{compute_minimal_cover, iterate_covering_names};
 use crate::proposal::Goal;
 use crate::transaction::Status;
-use crate::{Host, Priority, Replica, Transaction};
+use crate::{Host, MAX_SMALL_WEIGHT, Priority, Replica, Transaction};
 
 /// Limits the settling proposals, which would otherwise multiply the load of an overloaded cluster.
 const MAX_SETTLE_COUNT: usize = 32;
@@ -69,8 +69,9 @@ impl<H: Host> Replica<H> {
     pub(crate) fn settle_transaction(&mut self, transaction: &Arc<Transaction>, timeout: Duration) {
         let is_due = match self.pending.by_id.get(&transaction.id) {
             Some(pending) => {
-                !pending.is_committed
-                    && self.now >= pending.first_seen_at + timeout + self.get_size_allowance(pending.weight)
+                let is_abandoned = pending.weight > MAX_SMALL_WEIGHT && !self.has_large_coordinator();
+                let allowance = self.get_size_allowance(if is_abandoned { 0 } else { pending.weight });
+                !pending.is_committed && self.now >= pending.first_seen_at + timeout + allowance
             }
             None => transaction.get_status(&self.committed.registers) != Status::Superseded,
         };
@@ -86,6 +87,15 @@ impl<H: Host> Replica<H> {
             self.proposals.settle_count += 1;
             self.start_proposal(Goal::Settle(transaction.clone(), None), names, Priority::Normal);
         }
+    }
+
+    /// Returns whether this replica or a responsive peer is working on a large transaction.
+    fn has_large_coordinator(&self) -> bool {
+        self.proposals.large_weight > 0
+            || self
+                .list_responsive_peers()
+                .iter()
+                .any(|(_, seat)| self.catch_up.peers[*seat].has_large_proposal)
     }
 
     pub(crate) fn needs_purge(&self) -> bool {

@@ -59,6 +59,9 @@ pub struct BarrierReply {
     pub registers: Vec<(RefName, Register)>,
     pub votes: Vec<(Sequence, Arc<Transaction>)>,
     pub references: References,
+    /// Set while the sender coordinates or settles a large transaction.
+    #[serde(with = "refquorum_types::added_field")]
+    pub has_large_proposal: bool,
 }
 
 /// The large transactions that an incremental [`BarrierReply`] omits.

@@ -121,15 +121,24 @@ impl Promises {
     }
 
     /// Ends the protection of the exclusive promises that overlap `names`, if their coordinator `is_absent`.
-    /// It lasts for a time in proportion to the repository.
-    pub fn end_abandoned_protections(&mut self, names: &[RefName], is_absent: impl Fn(NodeId) -> bool) {
+    /// It lasts for a time in proportion to the repository. Returns whether one remains in force.
+    pub fn end_abandoned_protections(
+        &mut self,
+        names: &[RefName],
+        now: Timestamp,
+        is_absent: impl Fn(NodeId) -> bool,
+    ) -> bool {
         let overlapping = names.iter().flat_map(|name| self.by_name.iterate_overlapping(name));
-        let abandoned = overlapping.filter(|(_, promise)| promise.coordinator.is_some_and(&is_absent));
-        for name in abandoned.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
+        let protected = overlapping.filter(|(_, promise)| promise.protected_until > now);
+        let (abandoned, remaining): (Vec<_>, Vec<_>) = protected
+            .filter_map(|(name, promise)| Some((name.clone(), promise.coordinator?)))
+            .partition(|(_, coordinator)| is_absent(*coordinator));
+        for (name, _) in abandoned {
             if let Some(promise) = self.by_name.get_value_mut(&name) {
                 promise.protected_until = Timestamp::ZERO;
             }
         }
+        !remaining.is_empty()
     }
 
     /// Starts the protection of the reservations that overlap `names`, whose Prepare was refused.

@@ -11,6 +11,7 @@ use crate::learner::SeatSet;
 use crate::proposal::ProposalId;
 use crate::replica::lower_deadline;
 use crate::transaction::Status;
+use crate::weight::select_large_weight;
 use crate::{Host, Replica, Sequence, Settings, Timestamp, Transaction, TransactionId};
 
 /// Further reads wait for a reply or a retry when this many barriers are in flight.
@@ -406,6 +407,14 @@ impl<H: Host> Replica<H> {
         }
     }
 
+    /// Returns the time that the large transactions of `blocked` may take, while a majority is responsive.
+    fn compute_read_allowance(&self, blocked: &BlockedRead<H::ReadToken>) -> Duration {
+        let pending =
+            blocked.transactions.iter().filter_map(|transaction| self.pending.by_id.get(&transaction.id));
+        let weight = pending.map(|pending| select_large_weight(pending.weight)).max();
+        self.get_size_allowance(self.get_quorum_round_trip().and(weight).unwrap_or(0))
+    }
+
     /// Fails the blocked reads that cannot wait longer, and works toward the release of the others.
     fn check_blocked_reads(&mut self) {
         let interval = self.add_round_trips(self.settings.lag_timeout, 2);
@@ -416,7 +425,8 @@ impl<H: Host> Replica<H> {
                     self.finish_read(blocked.read, Err(ReadError::Lagging));
                     continue;
                 }
-                if blocked.read.compute_deadline(&self.settings, self.reads.peer_loading_at) <= self.now {
+                let deadline = blocked.read.compute_deadline(&self.settings, self.reads.peer_loading_at);
+                if deadline <= self.now && deadline + self.compute_read_allowance(&blocked) <= self.now {
                     let error =
                         if blocked.versions.is_empty() { ReadError::Undecided } else { ReadError::Lagging };
                     self.finish_read(blocked.read, Err(error));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use refquorum_replication::{
-    Command, Priority, ReadError, Rejection, Selector, Settings, UpdateOutcome, UpdateRequest, Value,
+    Command, Message, Priority, ReadError, Rejection, Selector, Settings, UpdateOutcome, UpdateRequest, Value,
 };
 use refquorum_simulation::{Delivery, Operation, OperationId, Outcome, Scenario, Simulation};
 use refquorum_types::{NodeId, RefName, SEAT_COUNT};
@@ -445,4 +445,42 @@ fn ends_the_exclusive_protection_of_a_stopped_coordinator() {
     simulation.crash_node(FAR_NODE);
     let latency = measure_push(simulation, 1, "refs/d");
     assert!(latency < Duration::from_secs(5), "latency={latency:?}");
+}
+
+#[test]
+fn reads_soon_after_the_coordinator_of_a_large_transaction_has_stopped() {
+    for (is_restarted, has_votes) in [(false, true), (true, true), (true, false)] {
+        let (mut scenario, timeout_per_register) = (Scenario::build_realistic(), Duration::from_millis(20));
+        scenario.settings = Settings { timeout_per_register, ..Settings::default() }.into();
+        let simulation = &mut Simulation::new(scenario, 0, false);
+        let write_large_root = |simulation: &mut Simulation, byte| {
+            let (expected, new) =
+                (simulation.get_chosen_value("refs"), Some(Value::Data(vec![byte; 256 << 10].into())));
+            let commands = vec![Command { name: RefName::from_trusted("refs"), expected, new }];
+            simulation.start_update(
+                0,
+                UpdateRequest { commands, is_exclusive: true, ..UpdateRequest::default() },
+                false,
+            )
+        };
+        let first_write = write_large_root(simulation, 1);
+        measure_operation(simulation, first_write, COMMITTED);
+        simulation.set_message_filter(move |envelope| match envelope.message {
+            Message::Accepted { .. } => Delivery::Drop,
+            Message::Accept { .. } if !has_votes => Delivery::Drop,
+            _ => Delivery::Deliver,
+        });
+        write_large_root(simulation, 2);
+        simulation.advance_time(2 * FAR_ROUND_TRIP).unwrap();
+        simulation.crash_node(0);
+        simulation.set_message_filter(|_| Delivery::Deliver);
+        if is_restarted {
+            simulation.start_node(0);
+        }
+        let latency = measure_read(simulation, 1, "refs/d") + measure_push(simulation, 1, "refs/d");
+        assert!(
+            latency < Duration::from_secs(5),
+            "is_restarted={is_restarted}, has_votes={has_votes}, latency={latency:?}"
+        );
+    }
 }

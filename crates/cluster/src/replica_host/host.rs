@@ -142,6 +142,13 @@ impl Host for NodeHost {
         self.context.transport.get_write_delay()
     }
 
+    /// The read of a watcher then waits for the change, or is proxied.
+    fn report_unapplied_change(&mut self, name: &RefName) {
+        if !self.watchers.is_empty() {
+            self.notify_watchers(name);
+        }
+    }
+
     fn get_purge_count(&self) -> u128 {
         self.purge_count.get_count()
     }

@@ -299,3 +299,33 @@ impl Repository {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+    use crate::test_node::{TestNode, push_blob_to_ref};
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn proxies_a_long_poll_while_the_objects_of_the_change_are_missing() {
+        let nodes = TestNode::start_cluster().await;
+        let (replicas, name) =
+            (TestNode::create_repository(&nodes).await, RefName::from_trusted("refs/tags/a"));
+        // The last node cannot fetch objects while the test holds its permits.
+        let mut permits = Vec::new();
+        for node in &nodes[..4] {
+            let take_permit = || {
+                let permit =
+                    replicas[4].repositories.transfer.wait_for_fetch_permit(node.cluster.context.node_id);
+                tokio::task::unconstrained(permit).now_or_never()
+            };
+            permits.extend(std::iter::from_fn(take_permit));
+        }
+        let mut poll = std::pin::pin!(replicas[4].wait_for_change(&name, None, Duration::from_secs(300)));
+        tokio::time::timeout(Duration::from_millis(300), &mut poll).await.expect_err("the ref is absent");
+        push_blob_to_ref(&replicas[0], name.clone(), 2 * crate::MAX_INLINE_PACK_SIZE).await.unwrap();
+        let result = tokio::time::timeout(Duration::from_secs(10), poll).await;
+        assert!(matches!(result, Ok(Err(Error::Elsewhere(_)))), "result={result:?}");
+    }
+}

@@ -3,24 +3,16 @@
 use std::sync::Arc;
 
 use futures_util::future::join_all;
-use refquorum_git::{Error as GitError, ObjectKind, PackData, PackWriter, hash_object};
+use refquorum_git::Error as GitError;
 use refquorum_replication::estimate_size;
-use refquorum_types::{ObjectFormat, ObjectId, RefName};
+use refquorum_types::{ObjectId, RefName};
 
-use crate::test_node::TestNode;
+use crate::test_node::{TestNode, push_blob_to_ref};
 use crate::{Cluster, Error, RefUpdate, Repository, Result};
 
-/// Pushes a tag of `size` random bytes, and returns their oid.
 async fn push_blob(repository: &Repository, size: usize) -> Result<ObjectId> {
-    let content: Vec<u8> = (0..size).map(|_| rand::random()).collect();
-    let oid = hash_object(ObjectFormat::Sha1, ObjectKind::Blob, &content).unwrap();
-    let mut writer = PackWriter::new(ObjectFormat::Sha1);
-    writer.add_object(ObjectKind::Blob, &content);
-    let pack = PackData::Memory(writer.finish_pack().unwrap().into());
-    let name = RefName::from_trusted(&format!("refs/tags/{oid}"));
-    let updates = [RefUpdate { name, old_oid: None, new_oid: Some(oid) }];
-    assert_eq!(repository.update_refs(&updates, true, Some(pack)).await?, [Ok(())]);
-    Ok(oid)
+    push_blob_to_ref(repository, RefName::from_trusted(&format!("refs/tags/{}", rand::random::<u64>())), size)
+        .await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
