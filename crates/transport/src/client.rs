@@ -217,7 +217,7 @@ pub(crate) async fn send_request(
 }
 
 /// Opens a connection that closes, failing its request and bodies, when the peer is silent.
-async fn open_connection(shared: &Shared, link: &Arc<Link>) -> io::Result<SendRequest<Body>> {
+pub(crate) async fn open_connection(shared: &Arc<Shared>, link: &Arc<Link>) -> io::Result<SendRequest<Body>> {
     let silence_timeout = shared.silence_timeout;
     let handshake = async {
         let socket = BufReader::with_capacity(READ_BUFFER_LENGTH, connect_socket(shared, link).await?);

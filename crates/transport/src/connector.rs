@@ -1,6 +1,7 @@
 //! Opens outbound connections, and decides when a failed frame connection is attempted again.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::client::TlsStream;
 
 use crate::link::Link;
+use crate::ownership::RegisteredConnection;
 use crate::session::FrameConnection;
 use crate::shared::Shared;
 use crate::tls::wait_for_revocation;
@@ -55,7 +57,7 @@ pub(crate) async fn connect_socket(shared: &Shared, link: &Link) -> io::Result<T
 
 /// Sends the preamble and performs the TLS handshake.
 pub(crate) async fn perform_handshake<S: AsyncRead + AsyncWrite + Unpin>(
-    shared: &Shared,
+    shared: &Arc<Shared>,
     link: &Link,
     mut socket: S,
     kind: ConnectionKind,
@@ -70,7 +72,10 @@ pub(crate) async fn perform_handshake<S: AsyncRead + AsyncWrite + Unpin>(
     let protocol_version = get_negotiated_version(stream.get_ref().1)?;
     shared.counters.opened_connections.fetch_add(1, Relaxed);
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
-    Ok(Connection { stream, protocol_version, revocation: wait_for_revocation(contexts, chain).boxed() })
+    let connection = matches!(kind, ConnectionKind::Http)
+        .then(|| RegisteredConnection::new(shared, link.node, stream.get_ref().1));
+    let revocation = wait_for_revocation(contexts, chain, connection.transpose()?).boxed();
+    Ok(Connection { stream, protocol_version, revocation })
 }
 
 /// Attempts a frame connection, first after `delay`, until one succeeds.
@@ -78,7 +83,7 @@ pub(crate) async fn perform_handshake<S: AsyncRead + AsyncWrite + Unpin>(
 /// The kernel of a paused peer accepts the socket and leaves the handshake unanswered. That attempt stays open for
 /// a growing timeout, so few sockets accumulate in the peer's backlog and the last one completes when it resumes.
 pub(crate) async fn connect_frame_stream(
-    shared: &Shared,
+    shared: &Arc<Shared>,
     link: &Link,
     mut delay: Duration,
 ) -> FrameConnection {

@@ -16,6 +16,7 @@ mod liveness;
 mod multiplex;
 mod options;
 mod outbox;
+mod ownership;
 mod pacing;
 mod preamble;
 mod reader;

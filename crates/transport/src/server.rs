@@ -23,6 +23,7 @@ use crate::body::box_body;
 use crate::connector::Connection;
 use crate::drain::{DRAIN_PATH, serve_drain_request};
 use crate::frame::{Decoder, Echo, Message, Record};
+use crate::ownership::{CONNECTION_IDS_PATH, RegisteredConnection, serve_connection_ids};
 use crate::session::FrameConnection;
 use crate::shared::Shared;
 use crate::tls::{READ_BUFFER_LENGTH, has_node_name, wait_for_revocation};
@@ -136,11 +137,11 @@ impl Server {
             let socket = TcpStream::from_std(socket)?;
             io::Result::Ok(match kind {
                 ConnectionKind::Frames => {
-                    self.serve_frames(node, self.authenticate_peer(node, socket).await?).boxed()
+                    self.serve_frames(node, self.authenticate_peer(preamble, socket).await?).boxed()
                 }
                 ConnectionKind::Http => {
                     let socket = BufReader::with_capacity(READ_BUFFER_LENGTH, socket);
-                    self.serve_requests(node, self.authenticate_peer(node, socket).await?)
+                    self.serve_requests(node, self.authenticate_peer(preamble, socket).await?)
                 }
             })
         };
@@ -157,10 +158,10 @@ impl Server {
         drop(drain_guard);
     }
 
-    /// Performs the TLS handshake and verifies `node` against the client certificate.
+    /// Performs the TLS handshake and verifies the source of the preamble against the client certificate.
     async fn authenticate_peer<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
-        node: NodeId,
+        Preamble { kind, source: node }: Preamble,
         socket: S,
     ) -> io::Result<Connection<TlsStream<S>>> {
         let contexts = self.shared.tls.subscribe();
@@ -174,7 +175,10 @@ impl Server {
             let message = format!("the client certificate does not name the source node {node}");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
-        Ok(Connection { stream, protocol_version, revocation: wait_for_revocation(contexts, chain).boxed() })
+        let connection = matches!(kind, ConnectionKind::Http)
+            .then(|| RegisteredConnection::new(&self.shared, node, stream.get_ref().1));
+        let revocation = wait_for_revocation(contexts, chain, connection.transpose()?).boxed();
+        Ok(Connection { stream, protocol_version, revocation })
     }
 
     fn serve_requests(
@@ -185,6 +189,7 @@ impl Server {
         let service = service_fn(move |request: http::Request<Incoming>| {
             let response = match request.uri().path() {
                 DRAIN_PATH => std::future::ready(serve_drain_request(&self.shared, node)).boxed(),
+                CONNECTION_IDS_PATH => std::future::ready(serve_connection_ids(&self.shared, node)).boxed(),
                 _ => self.handler.handle_request(node, request.map(box_body)),
             };
             response.map(Ok::<_, Infallible>)

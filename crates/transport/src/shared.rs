@@ -17,6 +17,7 @@ use crate::drain::Drain;
 use crate::frame::{Frame, FrameKind};
 use crate::link::Link;
 use crate::outbox::Admission;
+use crate::ownership::ConnectionRegistry;
 use crate::pacing::Pacer;
 use crate::statistics::Counters;
 use crate::tls::TlsContext;
@@ -36,6 +37,7 @@ pub(crate) struct Shared {
     pub has_heartbeat_request: AtomicBool,
     pub counters: Arc<Counters>,
     pub drain: Drain,
+    pub connections: ConnectionRegistry,
     pub tasks: TaskSet,
     pub frame_tasks: TaskSet,
 }

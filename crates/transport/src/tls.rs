@@ -14,6 +14,7 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::ownership::{Confirmations, RegisteredConnection};
 use crate::version::list_protocol_names;
 use crate::{Credentials, TransportError};
 
@@ -29,6 +30,7 @@ pub(crate) struct TlsContext {
     pub acceptor: TlsAcceptor,
     pub connector: TlsConnector,
     verifier: Arc<dyn ClientCertVerifier>,
+    confirmations: Confirmations,
 }
 
 impl TlsContext {
@@ -75,7 +77,12 @@ impl TlsContext {
             .map_err(|error| create_error("private key", error))?;
         server.alpn_protocols = list_protocol_names(protocol_versions);
         client.alpn_protocols = server.alpn_protocols.clone();
-        Ok(Self { acceptor: Arc::new(server).into(), connector: Arc::new(client).into(), verifier })
+        Ok(Self {
+            acceptor: Arc::new(server).into(),
+            connector: Arc::new(client).into(),
+            verifier,
+            confirmations: Confirmations::default(),
+        })
     }
 }
 
@@ -85,16 +92,21 @@ pub(crate) fn has_node_name(certificate: &CertificateDer<'_>, node: NodeId) -> b
         .is_ok_and(|certificate| certificate.valid_dns_names().any(|name| NodeId::from_name(name) == node))
 }
 
-/// Returns the reason once reloaded credentials no longer trust `chain`, the certificates of a connected peer.
+/// Returns the reason once reloaded credentials no longer trust `chain`, the certificates of a connected peer,
+/// unless that peer confirms `connection` under the new credentials.
 pub(crate) async fn wait_for_revocation(
     mut contexts: watch::Receiver<Arc<TlsContext>>,
     chain: Vec<CertificateDer<'static>>,
+    connection: Option<RegisteredConnection>,
 ) -> std::io::Error {
     while contexts.changed().await.is_ok() {
-        let result = verify_chain(&*contexts.borrow_and_update().verifier, &chain);
-        if let Err(error) = result {
+        let context = contexts.borrow_and_update().clone();
+        if let Err(error) = verify_chain(&*context.verifier, &chain) {
             tokio::time::sleep(REVOCATION_DELAY).await;
-            return std::io::Error::other(error);
+            match &connection {
+                Some(connection) if connection.confirm_ownership(&context.confirmations).await => {}
+                _ => return std::io::Error::other(error),
+            }
         }
     }
     std::future::pending().await

@@ -73,6 +73,7 @@ impl Transport {
             links: Default::default(),
             pacer: Default::default(),
             drain: Default::default(),
+            connections: Default::default(),
             has_heartbeat_request: Default::default(),
             counters: Default::default(),
             tasks: TaskSet::new(Handle::current()),

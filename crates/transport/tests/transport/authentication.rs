@@ -2,10 +2,12 @@
 
 use http_body_util::BodyExt;
 use refquorum_transport::body::{create_channel_body, create_empty_body};
-use refquorum_transport::{Credentials, Peer, Transport, TransportOptions};
+use refquorum_transport::{ConnectionKind, Credentials, Peer, Preamble, Transport, TransportOptions};
 use refquorum_types::NodeId;
 
-use crate::credentials::Authority;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::credentials::{Authority, build_connector};
 use crate::fixture::{Node, create_options, start_pair, wait_until};
 
 #[tokio::test]
@@ -90,4 +92,42 @@ async fn closes_connections_of_a_removed_authority() {
     west.transport.reload_credentials(&new.issue_credentials("west-1", &[&new])).unwrap();
     assert!(response.into_body().collect().await.is_err());
     wait_until("both nodes are disconnected", || !east.can_reach(&west) && !west.can_reach(&east)).await;
+}
+
+#[tokio::test]
+async fn keeps_a_transfer_of_renewed_nodes_after_the_removal_of_its_authority() {
+    let (old, new) = (Authority::new("old"), Authority::new("new"));
+    let (east, west, _proxy) = start_pair(&old).await;
+    let (writer, body) = create_channel_body();
+    let mut body = east.post_body(&west, "/echo", body).await.unwrap().into_body();
+    for (issuer, trusted) in [(&old, &[&old, &new][..]), (&new, &[&old, &new]), (&new, &[&new])] {
+        for node in [&east, &west] {
+            node.transport.reload_credentials(&issuer.issue_credentials(&node.peer.name, trusted)).unwrap();
+        }
+    }
+    tokio::time::timeout(std::time::Duration::from_secs(2), body.frame())
+        .await
+        .expect_err("the body is still open");
+    tokio::task::spawn_blocking(|| writer.finish()).await.unwrap().unwrap();
+    body.collect().await.unwrap();
+}
+
+#[tokio::test]
+async fn closes_the_connection_of_an_old_key_that_the_renewed_node_does_not_list() {
+    let (old, new) = (Authority::new("old"), Authority::new("new"));
+    let (east, west, _proxy) = start_pair(&old).await;
+    // A second holder of the name opens only an HTTP connection, so that it does not displace `east`.
+    let mut socket = tokio::net::TcpStream::connect(west.transport.get_local_address()).await.unwrap();
+    socket.write_all(&Preamble { kind: ConnectionKind::Http, source: east.id }.encode_bytes()).await.unwrap();
+    let connector = build_connector(&old.issue_credentials("east-1", &[&old]));
+    let mut stream = connector.connect("west-1".try_into().unwrap(), socket).await.unwrap();
+    stream.write_all(b"POST /hold HTTP/1.1\r\nContent-Length: 1\r\n\r\n").await.unwrap();
+    wait_until("the request has arrived", || west.handler.held_body.lock().is_some()).await;
+    for trusted in [&[&old, &new][..], &[&new]] {
+        for node in [&east, &west] {
+            node.transport.reload_credentials(&new.issue_credentials(&node.peer.name, trusted)).unwrap();
+        }
+    }
+    let end = tokio::time::timeout(std::time::Duration::from_secs(20), stream.read_u8()).await;
+    assert!(matches!(end, Ok(Err(_))), "end={end:?}");
 }

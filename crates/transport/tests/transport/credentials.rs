@@ -1,7 +1,11 @@
 //! A certificate authority for tests.
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
-use refquorum_transport::Credentials;
+use refquorum_transport::{Credentials, PROTOCOL_VERSIONS};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ClientConfig, RootCertStore};
+use tokio_rustls::TlsConnector;
 
 pub struct Authority(CertifiedIssuer<'static, KeyPair>);
 
@@ -23,4 +27,20 @@ impl Authority {
             private_key_pem: key.serialize_pem(),
         }
     }
+}
+
+pub fn build_connector(credentials: &Credentials) -> TlsConnector {
+    let parse_certificate = |pem: &str| CertificateDer::from_pem_slice(pem.as_bytes()).unwrap();
+    let mut roots = RootCertStore::empty();
+    roots.add(parse_certificate(&credentials.ca_bundle_pem)).unwrap();
+    let key = PrivateKeyDer::from_pem_slice(credentials.private_key_pem.as_bytes()).unwrap();
+    let mut config =
+        ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(roots)
+            .with_client_auth_cert(vec![parse_certificate(&credentials.certificate_chain_pem)], key)
+            .unwrap();
+    config.alpn_protocols = vec![format!("refquorum/{}", PROTOCOL_VERSIONS.end()).into()];
+    std::sync::Arc::new(config).into()
 }

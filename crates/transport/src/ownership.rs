@@ -1,0 +1,83 @@
+//! Keeps an HTTP connection whose certificate is no longer trusted, if its peer confirms it over a new connection.
+//!
+//! The two ends of a TLS connection derive the same id, and nobody else does. The holder of a leaked key therefore
+//! has no connection that the real node lists.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::{HashMap, HashSet};
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use http::{Request, Response};
+use http_body_util::BodyExt;
+use parking_lot::Mutex;
+use refquorum_types::NodeId;
+use tokio::sync::OnceCell;
+
+use crate::Body;
+use crate::body::create_full_body;
+use crate::client::open_connection;
+use crate::shared::Shared;
+
+/// Asks the receiver for the ids of its HTTP connections with the sender.
+pub(crate) const CONNECTION_IDS_PATH: &str = "/connection-ids";
+const EXPORTER_LABEL: &[u8] = b"EXPORTER-refquorum-connection-id";
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
+
+type ConnectionId = [u8; 32];
+
+/// The open HTTP connections of this node, in both directions.
+#[derive(Default)]
+pub(crate) struct ConnectionRegistry(Mutex<HashSet<(NodeId, ConnectionId)>>);
+
+/// The answer of each peer under one set of credentials. It is empty if the request has failed.
+#[derive(Default)]
+pub(crate) struct Confirmations(Mutex<HashMap<NodeId, Arc<OnceCell<HashSet<ConnectionId>>>>>);
+
+/// Lists one connection in the [`ConnectionRegistry`] until it is dropped.
+pub(crate) struct RegisteredConnection {
+    shared: Arc<Shared>,
+    node: NodeId,
+    id: ConnectionId,
+}
+
+impl RegisteredConnection {
+    pub fn new<T>(shared: &Arc<Shared>, node: NodeId, tls: &rustls::ConnectionCommon<T>) -> io::Result<Self> {
+        let id = tls.export_keying_material([0; 32], EXPORTER_LABEL, None).map_err(io::Error::other)?;
+        shared.connections.0.lock().insert((node, id));
+        Ok(Self { shared: shared.clone(), node, id })
+    }
+
+    /// Returns whether the peer lists this connection. Boxed, because it opens a connection that may call it.
+    pub fn confirm_ownership<'a>(&'a self, confirmations: &Confirmations) -> BoxFuture<'a, bool> {
+        let peer_ids = confirmations.0.lock().entry(self.node).or_default().clone();
+        let fetch_ids = || async {
+            let ids =
+                tokio::time::timeout(CONFIRMATION_TIMEOUT, fetch_connection_ids(&self.shared, self.node));
+            ids.await.ok().flatten().unwrap_or_default()
+        };
+        async move { peer_ids.get_or_init(fetch_ids).await.contains(&self.id) }.boxed()
+    }
+}
+
+impl Drop for RegisteredConnection {
+    fn drop(&mut self) {
+        self.shared.connections.0.lock().remove(&(self.node, self.id));
+    }
+}
+
+/// A pooled connection could have the untrusted certificate, so this opens a new one.
+async fn fetch_connection_ids(shared: &Arc<Shared>, node: NodeId) -> Option<HashSet<ConnectionId>> {
+    let mut sender = open_connection(shared, &shared.get_link(node)?).await.ok()?;
+    let request = Request::post(CONNECTION_IDS_PATH).body(create_full_body("")).expect("the path is valid");
+    let content = sender.send_request(request).await.ok()?.into_body().collect().await.ok()?.to_bytes();
+    Some(content.as_chunks().0.iter().copied().collect())
+}
+
+pub(crate) fn serve_connection_ids(shared: &Shared, node: NodeId) -> Response<Body> {
+    let connections = shared.connections.0.lock();
+    let ids = connections.iter().filter(|(other, _)| *other == node).flat_map(|(_, id)| *id);
+    Response::new(create_full_body(ids.collect::<Vec<u8>>()))
+}
