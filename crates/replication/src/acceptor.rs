@@ -34,6 +34,11 @@ impl<H: Host> Replica<H> {
         if priority == Priority::Speculative && !votes.is_empty() {
             return self.send_refusal(coordinator, ballot, None);
         }
+        for vote in &votes {
+            let pending = self.pending.get_or_insert(&vote.transaction, self.now);
+            pending.attempted_at = self.now;
+            self.catch_up.peers[seat].has_large_proposal |= pending.weight > MAX_SMALL_WEIGHT;
+        }
         for name in names {
             self.promises.raise_promise(name, ballot, priority, self.now + protection, self.now);
             if priority == Priority::Exclusive {
@@ -70,6 +75,7 @@ impl<H: Host> Replica<H> {
         let is_chosen = self.is_chosen(transaction.id, ballot);
         let pending = self.pending.get_or_insert(&transaction, self.now);
         self.catch_up.peers[seat].has_large_proposal |= pending.weight > MAX_SMALL_WEIGHT;
+        pending.attempted_at = self.now;
         pending.is_committed |= is_chosen;
         pending.accept_time = pending.accept_time.max(accept_time);
         if pending.open_accept.is_none_or(|other| other.ballot <= ballot) {

@@ -69,9 +69,16 @@ impl<H: Host> Replica<H> {
     pub(crate) fn settle_transaction(&mut self, transaction: &Arc<Transaction>, timeout: Duration) {
         let is_due = match self.pending.by_id.get(&transaction.id) {
             Some(pending) => {
-                let is_abandoned = pending.weight > MAX_SMALL_WEIGHT && !self.has_large_coordinator();
-                let allowance = self.get_size_allowance(if is_abandoned { 0 } else { pending.weight });
-                !pending.is_committed && self.now >= pending.first_seen_at + timeout + allowance
+                let allowance = self.get_size_allowance(pending.weight);
+                // A Prepare would undo the long attempt of another coordinator.
+                let due_at = match pending.weight > MAX_SMALL_WEIGHT {
+                    true if self.proposals.large_weight > 0 || self.has_large_coordinator() => {
+                        pending.attempted_at + allowance
+                    }
+                    true => pending.first_seen_at,
+                    false => pending.first_seen_at + allowance,
+                };
+                !pending.is_committed && self.now >= due_at + timeout
             }
             None => transaction.get_status(&self.committed.registers) != Status::Superseded,
         };
@@ -89,13 +96,9 @@ impl<H: Host> Replica<H> {
         }
     }
 
-    /// Returns whether this replica or a responsive peer is working on a large transaction.
-    fn has_large_coordinator(&self) -> bool {
-        self.proposals.large_weight > 0
-            || self
-                .list_responsive_peers()
-                .iter()
-                .any(|(_, seat)| self.catch_up.peers[*seat].has_large_proposal)
+    /// Returns whether a responsive peer is working on a large transaction.
+    pub(crate) fn has_large_coordinator(&self) -> bool {
+        self.list_responsive_peers().iter().any(|(_, seat)| self.catch_up.peers[*seat].has_large_proposal)
     }
 
     pub(crate) fn needs_purge(&self) -> bool {

@@ -26,6 +26,8 @@ pub(crate) struct Pending {
     /// Its part of [`PendingTable::peer_growth`].
     peer_growth: usize,
     pub first_seen_at: Timestamp,
+    /// When a Prepare or an Accept for it was last handled, or else `first_seen_at`.
+    pub attempted_at: Timestamp,
     /// That of its latest Accept.
     pub accept_time: Option<AcceptTime>,
     /// This replica's vote, and the sequence at which it first voted for the transaction.
@@ -90,6 +92,7 @@ impl PendingTable {
                 weight,
                 peer_growth,
                 first_seen_at: now,
+                attempted_at: now,
                 accept_time: None,
                 vote: None,
                 open_accept: None,

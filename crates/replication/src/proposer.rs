@@ -12,8 +12,8 @@ use crate::proposal::{Goal, Phase, Proposal, ProposalId};
 use crate::transaction::{Resolution, Status};
 use crate::weight::{select_large_weight, sum_name_weights};
 use crate::{
-    Ballot, Host, Message, Priority, Replica, Selector, Timestamp, Transaction, TransactionId, UpdateOutcome,
-    UpdateRequest,
+    Ballot, Host, MAX_SMALL_WEIGHT, Message, Priority, Replica, Selector, Timestamp, Transaction,
+    TransactionId, UpdateOutcome, UpdateRequest,
 };
 
 pub(crate) type HostProposal<H> = Proposal<<H as Host>::UpdateToken>;
@@ -253,7 +253,12 @@ impl<H: Host> Replica<H> {
 
     /// Discards the ballot after a refusal or a timeout, and waits for a random time.
     pub(crate) fn end_attempt(&mut self, proposal: &mut HostProposal<H>) -> Progress {
-        if matches!(proposal.goal, Goal::Hold) {
+        // Of several replicas that settle a large transaction, only the one with the highest ballot continues.
+        let is_outbid = matches!(proposal.goal, Goal::Settle(_, None))
+            && proposal.weight > MAX_SMALL_WEIGHT
+            && proposal.refusers.count_seats() > 0
+            && self.has_large_coordinator();
+        if is_outbid || matches!(proposal.goal, Goal::Hold) {
             return abandon_proposal(proposal);
         }
         let unit = self.add_round_trips(self.settings.backoff_unit, 1);

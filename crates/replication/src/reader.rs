@@ -11,7 +11,6 @@ use crate::learner::SeatSet;
 use crate::proposal::ProposalId;
 use crate::replica::lower_deadline;
 use crate::transaction::Status;
-use crate::weight::select_large_weight;
 use crate::{Host, Replica, Sequence, Settings, Timestamp, Transaction, TransactionId};
 
 /// Further reads wait for a reply or a retry when this many barriers are in flight.
@@ -89,8 +88,8 @@ pub(crate) struct Reads<T> {
     /// When the oldest barrier is retried.
     retry_at: Option<Timestamp>,
     blocked_check_at: Option<Timestamp>,
-    /// When a peer last reported that it is loading its replica.
-    pub peer_loading_at: Timestamp,
+    /// When a peer was last loading its replica, or a large transaction was pending. Either delays barrier replies.
+    pub delayed_at: Timestamp,
 }
 
 impl<T> Default for Reads<T> {
@@ -105,7 +104,7 @@ impl<T> Default for Reads<T> {
             has_unsent_deferrable_read: false,
             retry_at: None,
             blocked_check_at: None,
-            peer_loading_at: Timestamp::ZERO,
+            delayed_at: Timestamp::ZERO,
         }
     }
 }
@@ -389,9 +388,9 @@ impl<H: Host> Replica<H> {
         let now = self.now;
         if self.reads.retry_at.take_if(|retry_at| *retry_at <= now).is_some() {
             let has_majority = self.get_quorum_round_trip().is_some();
-            let (settings, peer_loading_at) = (&self.settings, self.reads.peer_loading_at);
+            let (settings, delayed_at) = (&self.settings, self.reads.delayed_at);
             let is_expired = |read: &mut Read<_>| match has_majority {
-                true => read.compute_deadline(settings, peer_loading_at) <= now,
+                true => read.compute_deadline(settings, delayed_at) <= now,
                 false => read.started_at + settings.no_majority_timeout <= now,
             };
             let expired =
@@ -407,26 +406,18 @@ impl<H: Host> Replica<H> {
         }
     }
 
-    /// Returns the time that the large transactions of `blocked` may take, while a majority is responsive.
-    fn compute_read_allowance(&self, blocked: &BlockedRead<H::ReadToken>) -> Duration {
-        let pending =
-            blocked.transactions.iter().filter_map(|transaction| self.pending.by_id.get(&transaction.id));
-        let weight = pending.map(|pending| select_large_weight(pending.weight)).max();
-        self.get_size_allowance(self.get_quorum_round_trip().and(weight).unwrap_or(0))
-    }
-
     /// Fails the blocked reads that cannot wait longer, and works toward the release of the others.
     fn check_blocked_reads(&mut self) {
         let interval = self.add_round_trips(self.settings.lag_timeout, 2);
         let is_lagging = self.is_lagging();
+        let delayed_at = self.get_quorum_round_trip().map_or(Timestamp::ZERO, |_| self.reads.delayed_at);
         for mut blocked in std::mem::take(&mut self.reads.blocked) {
             if blocked.check_at <= self.now {
                 if is_lagging && blocked.read.fails_while_lagging() {
                     self.finish_read(blocked.read, Err(ReadError::Lagging));
                     continue;
                 }
-                let deadline = blocked.read.compute_deadline(&self.settings, self.reads.peer_loading_at);
-                if deadline <= self.now && deadline + self.compute_read_allowance(&blocked) <= self.now {
+                if blocked.read.compute_deadline(&self.settings, delayed_at) <= self.now {
                     let error =
                         if blocked.versions.is_empty() { ReadError::Undecided } else { ReadError::Lagging };
                     self.finish_read(blocked.read, Err(error));
@@ -446,8 +437,8 @@ impl<H: Host> Replica<H> {
 }
 
 impl<T> Read<T> {
-    fn compute_deadline(&self, settings: &Settings, peer_loading_at: Timestamp) -> Timestamp {
-        peer_loading_at.clamp(self.started_at, self.started_at + settings.max_peer_load_time)
+    fn compute_deadline(&self, settings: &Settings, delayed_at: Timestamp) -> Timestamp {
+        delayed_at.clamp(self.started_at, self.started_at + settings.max_read_delay)
             + settings.request_timeout
     }
 

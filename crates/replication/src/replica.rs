@@ -192,6 +192,9 @@ impl<H: Host> Replica<H> {
     /// Runs `action` and everything that follows from it, then logs all changes as one atomic batch.
     pub(crate) fn run_step<T>(&mut self, action: impl FnOnce(&mut Self) -> T) -> T {
         self.now = self.host.get_time();
+        if self.pending.large_weight > 0 {
+            self.reads.delayed_at = self.now;
+        }
         self.refresh_group();
         let result = action(self);
         loop {
@@ -247,7 +250,7 @@ impl<H: Host> Replica<H> {
             }
             Message::Barrier(request) => self.handle_barrier(seat, request),
             Message::BarrierReply(reply) => self.handle_barrier_reply(seat, reply),
-            Message::Loading => self.reads.peer_loading_at = self.now,
+            Message::Loading => self.reads.delayed_at = self.now,
             Message::Release { proposer, names } => {
                 names.iter().for_each(|name| self.promises.end_protection(name, proposer));
             }

@@ -8,8 +8,8 @@ pub struct Settings {
     pub request_timeout: Duration,
     /// The same, while the host reports that no majority is responsive. A client request can wait twice.
     pub no_majority_timeout: Duration,
-    /// Up to this much of the time in which a peer loads its replica does not count against the timeout of a read.
-    pub max_peer_load_time: Duration,
+    /// A peer's load and a large transaction postpone the timeout of a read by at most this, while a majority is responsive.
+    pub max_read_delay: Duration,
     /// A Prepare or Accept without a majority after this long plus four round trips is retried.
     pub attempt_timeout: Duration,
     /// Extends the timeouts of a transaction for each unit of its [weight](crate::Transaction::compute_weight).
@@ -54,7 +54,7 @@ impl Default for Settings {
         Self {
             request_timeout: Duration::from_millis(1500),
             no_majority_timeout: Duration::from_millis(500),
-            max_peer_load_time: Duration::from_secs(30),
+            max_read_delay: Duration::from_secs(30),
             attempt_timeout: Duration::from_millis(200),
             timeout_per_register: Duration::from_micros(50),
             backoff_unit: Duration::from_millis(2),

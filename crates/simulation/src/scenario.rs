@@ -93,7 +93,7 @@ fn generate_settings(random: &mut Random, is_arbitrary: bool) -> Settings {
     let percents: &[u32] = if is_arbitrary { &[10, 30, 100, 300] } else { &[80, 100, 125] };
     let mut scale = |duration: Duration| duration * choose_value(random, percents) / 100 / divisor;
     Settings {
-        max_peer_load_time: Settings::default().max_peer_load_time,
+        max_read_delay: Settings::default().max_read_delay,
         request_timeout: scale(defaults.request_timeout),
         no_majority_timeout: scale(defaults.no_majority_timeout),
         attempt_timeout: scale(defaults.attempt_timeout),
