@@ -400,3 +400,35 @@ fn haproxy_ends_the_long_polls_of_closed_connections() {
         [EAST_1, EAST_2, WEST_1, WEST_2].map(count_connections).iter().sum::<usize>() < POLL_COUNT / 2
     });
 }
+
+fn check_slow_reader(template: &str, create_balancer_command: impl Fn(&Path) -> Command) {
+    const FILE_SIZE: usize = 24 << 20;
+    let cluster = TestCluster::start_private(&["--set=limits.slow_client_timeout=6s"]);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    local.commit_file("file", generate_random_bytes(FILE_SIZE));
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    let balancer = start_balancer(&cluster, &remote, template, create_balancer_command, |address| address);
+    let url = format!("https://{}/api/v1/repos/{}/files/file", balancer.address, remote.name);
+    let request = create_agent(Some(&balancer.key_file)).unwrap().get(&url);
+    let response = request.header("Authorization", format!("Bearer {}", remote.token)).call().unwrap();
+    assert_eq!(response.status(), 200);
+    // At 128 KiB/s, a third of a send buffer of 4 MiB takes longer than the timeout.
+    let (mut reader, mut buffer) = (response.into_body().into_reader(), vec![0; 32 << 10]);
+    for _ in 0..48 {
+        reader.read_exact(&mut buffer).unwrap();
+        std::thread::sleep(Duration::from_millis(250));
+    }
+    assert_eq!(48 * buffer.len() + reader.read_to_end(&mut buffer).unwrap(), FILE_SIZE);
+}
+
+#[test]
+#[ignore = "needs haproxy; .ci/run runs it"]
+fn haproxy_keeps_the_connection_of_a_slow_but_steady_reader() {
+    check_slow_reader(HAPROXY_TEMPLATE, create_haproxy_command);
+}
+
+#[test]
+#[ignore = "needs nginx; .ci/run runs it"]
+fn nginx_keeps_the_connection_of_a_slow_but_steady_reader() {
+    check_slow_reader(NGINX_TEMPLATE, create_nginx_command);
+}
