@@ -174,6 +174,30 @@ fn create_tar_command(cluster: &TestCluster) -> Command {
     command
 }
 
+/// The tree of `deep_oid` is one level too deep, and that of its parent is valid.
+fn check_deep_commit_stays_unreachable(remote: &Remote, deep_oid: &str) {
+    let mut commit_request = build_file_commit(DEEP_REF, None, "content");
+    commit_request["parent_oid"] = deep_oid.into();
+    let commit = remote.send_get(EAST_1, &format!("/commits/{deep_oid}")).expect_json(200);
+    let (deep_tree, parent) = (commit["tree"].as_str().unwrap(), commit["parents"][0].as_str().unwrap());
+    for response in [
+        remote.call_api(FAR_1, "POST", "/commits", &commit_request),
+        remote.update_refs(WEST_1, &[(DEEP_REF, None, Some(deep_oid))]),
+        remote.update_refs(WEST_1, &[("refs/tags/tree", None, Some(deep_tree))]),
+    ] {
+        assert_contains(&response.expect_status(422).text, "max_tree_depth=2048");
+    }
+    // A valid tree on a deep history, and the deep tree on a valid history and on none.
+    let (empty_tree, deep_tree) = (FORMAT.to_hash_kind().empty_tree(), deep_tree.parse().unwrap());
+    for (tree, parent) in [(empty_tree, Some(deep_oid)), (deep_tree, Some(parent)), (deep_tree, None)] {
+        let mut pack = PackWriter::new(FORMAT);
+        let oid = add_commit(&mut pack, tree, parent);
+        assert_contains(&push_ref(remote, DEEP_REF, None, &oid, pack), "max_tree_depth=2048");
+    }
+    commit_request["parent_oid"] = parent.into();
+    remote.call_api(FAR_1, "POST", "/commits", &commit_request).expect_status(201);
+}
+
 /// Two nodes start with empty disks, and copy the repositories.
 #[test]
 fn repairs_and_reports_what_the_first_release_accepted() {
@@ -217,6 +241,7 @@ fn repairs_and_reports_what_the_first_release_accepted() {
     let deletions = names.map(|name| (name, Some(refs[name].as_str()), None));
     defects.update_refs(FAR_1, &deletions[..2]).expect_status(200);
     assert!(!defects.send_raw_push(FAR_1, "", &deletions[2..], &[]).contains("ng "));
+    check_deep_commit_stays_unreachable(&defects, &refs[DEEP_REF]);
     for node_name in NODES {
         GitRepository::clone_remote(&[&defects.get_url(node_name)]).check_objects();
         wait_for_gauge(node_name, 0);

@@ -24,6 +24,7 @@ mod erasure;
 mod erasure_races;
 mod failures;
 mod fetch;
+mod follow_tags;
 mod git_differential;
 mod git_limits;
 mod guarantees;

@@ -3,7 +3,10 @@
 use bytes::Bytes;
 use refquorum_types::ObjectId;
 
-use crate::ingest::{MAX_TREE_DEPTH, SpecialFile, TreeGraph, check_object, check_special_file};
+use crate::generate::{CommitGraph, load_changes, look_up_haves, look_up_wants, peel_to_commits};
+use crate::ingest::{
+    Links, MAX_TREE_DEPTH, SpecialFile, TreeGraph, check_object, check_special_file, iterate_trees,
+};
 use crate::reachability::RecentTrees;
 use crate::{BYTES_PER_OID, Error, ObjectKind, ObjectReader, OidMap, Result};
 
@@ -67,25 +70,89 @@ impl<'a> Auditor<'a> {
         Ok(Some(&self.defects[defect_index as usize]))
     }
 
+    /// Fails if the pinned `new_oids` reach a defective commit or tree that the pinned `current_oids` do not.
+    /// It reads only the commits between them, and the trees that those change.
+    pub fn check_added_objects(mut self, new_oids: &[ObjectId], current_oids: &[ObjectId]) -> Result<()> {
+        let (reader, mut new_commits) = (&{ self.reader }, Vec::new());
+        for (oid, kind) in look_up_wants(reader, new_oids, |_| None)? {
+            match reader.peel_tags(oid, kind, |_| {})? {
+                (commit, ObjectKind::Commit) => new_commits.push(commit),
+                (tree, ObjectKind::Tree) => self.check_whole_tree(tree)?,
+                _ => {}
+            }
+        }
+        let current_commits = peel_to_commits(reader, &look_up_haves(reader, current_oids)?)?;
+        let mut graph = CommitGraph::new(reader, &[]);
+        // Parents come first, so the previous version of each tree is valid.
+        for index in graph.select_commits(&new_commits, &current_commits, None, &mut || Ok(()))? {
+            self.check_changes(graph.get_node(index).oid)?;
+        }
+        Ok(())
+    }
+
+    fn check_changes(&mut self, commit: ObjectId) -> Result<()> {
+        let (reader, kind) = (&{ self.reader }, ObjectKind::Commit);
+        self.check_data(commit, kind, &reader.load_data(&commit, kind)?, &[])?;
+        let changes = load_changes(reader, &commit)?;
+        for change in changes.added.iter().filter(|change| change.kind == ObjectKind::Tree) {
+            let Some(previous) = change.previous else {
+                self.check_whole_tree(change.oid)?;
+                continue;
+            };
+            let (data, previous_data) =
+                (reader.load_data(&change.oid, change.kind)?, reader.load_data(&previous, change.kind)?);
+            let links = self.check_data(change.oid, change.kind, &data, &previous_data)?;
+            self.tree_graph.add_new_tree(change.oid, Some(previous), iterate_trees(&links.added));
+            self.tree_graph.add_stored_tree(previous, MAX_TREE_DEPTH);
+            iterate_trees(&links.removed).for_each(|tree| self.tree_graph.add_stored_link(previous, tree));
+        }
+        // The first change is the root tree, unless a parent has it.
+        changes.added.first().map_or(Ok(()), |root| {
+            self.tree_graph.check_depth(reader, root.oid, MAX_TREE_DEPTH, &mut |_| Ok(()))
+        })
+    }
+
+    fn check_whole_tree(&mut self, oid: ObjectId) -> Result<()> {
+        self.find_defect(oid)?.map_or(Ok(()), |defect| {
+            Err(Error::InvalidObject {
+                oid,
+                kind: ObjectKind::Tree,
+                reason: format!("it reaches an {defect}"),
+            })
+        })
+    }
+
+    /// `valid_data` is empty, or that of a valid tree, whose entries are not checked again.
+    fn check_data(
+        &mut self,
+        oid: ObjectId,
+        kind: ObjectKind,
+        data: &[u8],
+        valid_data: &[u8],
+    ) -> Result<Links> {
+        let links = check_object(self.reader.get_object_format(), &oid, kind, data, valid_data, true)?;
+        for &(blob, file) in &links.special_files {
+            if !self.valid_files.contains(&(blob, file)) {
+                check_special_file(&self.reader, &blob, file)?;
+                self.valid_files.insert((blob, file));
+            }
+        }
+        Ok(links)
+    }
+
     fn add_defect(&mut self, description: String) -> u32 {
         self.defects.push(description);
         self.defects.len() as u32 - 1
     }
 
     fn check_object(&mut self, oid: ObjectId, kind: ObjectKind, is_root: bool) -> Result<Frame> {
-        let (reader, is_tree) = (&self.reader, kind == ObjectKind::Tree);
+        let (reader, is_tree) = (&{ self.reader }, kind == ObjectKind::Tree);
         if kind == ObjectKind::Blob {
             return Ok(Frame { oid, tree_data: None, unchecked_links: Vec::new() });
         }
         let data = reader.load_data(&oid, kind)?;
         let similar_data = if is_tree { self.valid_trees.find_similar_tree(&data) } else { Bytes::new() };
-        let links = check_object(reader.get_object_format(), &oid, kind, &data, &similar_data, true)?;
-        for (blob, file) in links.special_files {
-            if !self.valid_files.contains(&(blob, file)) {
-                check_special_file(reader, &blob, file)?;
-                self.valid_files.insert((blob, file));
-            }
-        }
+        let links = self.check_data(oid, kind, &data, &similar_data)?;
         let root_link = if is_tree { is_root.then_some((oid, kind)) } else { links.added.first().copied() };
         if let Some((tree, ObjectKind::Tree)) = root_link {
             self.tree_graph.check_depth(reader, tree, MAX_TREE_DEPTH, &mut |_| Ok(()))?;

@@ -2,6 +2,7 @@
 //!
 //! Version 0.1.0 accepted both, so a node audits each of its repositories once, in the background. That
 //! misses the refs which the node copies later, so only an audit after a read barrier proves a repository clonable.
+//! An update cannot make an unreachable defect reachable again: see `Push::audit_new_values`.
 
 use std::io;
 use std::sync::Arc;
@@ -22,8 +23,10 @@ use crate::{Error, Repositories, Repository, Result};
 const PROGRESS_KEY: &[u8] = b"audit_progress";
 /// Followed by a repository. The value is its list of [`UnclonableRef`].
 const FINDINGS_KEY_PREFIX: &[u8] = b"unclonable_refs/";
-/// Followed by a repository in which an audit after a read barrier had no finding. Later updates are validated.
+/// Followed by a repository in which an audit after a read barrier had no finding. The value is [`AUDIT_VERSION`].
 const CLONABLE_KEY_PREFIX: &[u8] = b"clonable/";
+/// An audit with another version is repeated. Before this one, a later update could have revived a defect.
+const AUDIT_VERSION: u8 = 2;
 const MAX_FINDING_COUNT: usize = 100;
 const PAGE_SIZE: usize = 256;
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -42,6 +45,8 @@ pub struct UnclonableRef {
 struct Progress {
     last_repository: Option<RepositoryId>,
     is_complete: bool,
+    #[serde(with = "refquorum_types::added_field")]
+    audit_version: u8,
 }
 
 fn build_findings_key(repository: &RepositoryId) -> Vec<u8> {
@@ -60,8 +65,8 @@ impl Repository {
     /// Returns the result of [`Self::audit_refs`], which is not repeated once it had no finding on this node.
     pub async fn list_unclonable_refs(&self) -> Result<Vec<UnclonableRef>> {
         match self.repositories.context.storage.get_metadata(&self.build_clonable_key())? {
-            Some(_) => Ok(Vec::new()),
-            None => self.audit_refs().await,
+            Some(value) if value[..] == [AUDIT_VERSION] => Ok(Vec::new()),
+            _ => self.audit_refs().await,
         }
     }
 
@@ -71,7 +76,8 @@ impl Repository {
         let findings = self.repositories.audit_refs(self.handle.clone()).await?;
         // A node that has lost its seat meanwhile may have removed refs or objects.
         self.repositories.replicas.open_voting_replica(&self.handle.id).await.map_err(|_| Error::Moved)?;
-        let (storage, value) = (&self.repositories.context.storage, findings.is_empty().then_some(&[1][..]));
+        let (storage, value) =
+            (&self.repositories.context.storage, findings.is_empty().then_some(&[AUDIT_VERSION][..]));
         storage.wait_until_indexed(storage.put_metadata(&self.build_clonable_key(), value)).await;
         Ok(findings)
     }
@@ -162,7 +168,9 @@ impl Repositories {
                 run_paced_step(&repository, self.audit_replica(&repository)).await;
             }
         }
-        let progress: Progress = read_metadata(storage, PROGRESS_KEY)?.unwrap_or_default();
+        let progress: Option<Progress> = read_metadata(storage, PROGRESS_KEY)?;
+        let progress =
+            progress.filter(|progress| progress.audit_version == AUDIT_VERSION).unwrap_or_default();
         if progress.is_complete {
             return Ok(false);
         }
@@ -173,8 +181,11 @@ impl Repositories {
                 async { self.reencode_deltas(repository).await.and(self.audit_replica(repository).await) };
             run_paced_step(repository, audit).await;
         }
-        let progress =
-            Progress { is_complete: page.len() < PAGE_SIZE, last_repository: page.last().cloned() };
+        let progress = Progress {
+            is_complete: page.len() < PAGE_SIZE,
+            last_repository: page.last().cloned(),
+            audit_version: AUDIT_VERSION,
+        };
         write_metadata(storage, PROGRESS_KEY, &progress).await;
         if progress.is_complete && !page.is_empty() {
             tracing::info!("audited all repositories");

@@ -15,18 +15,18 @@ use crate::{ObjectKind, ObjectReader, OidSet, Result};
 const MAX_COMPARED_PARENT_COUNT: usize = 8;
 
 #[derive(Clone, Copy)]
-pub(super) struct Change {
-    pub(super) oid: ObjectId,
-    pub(super) kind: ObjectKind,
+pub(crate) struct Change {
+    pub(crate) oid: ObjectId,
+    pub(crate) kind: ObjectKind,
     /// Number of path components. A root tree has 0.
     pub(super) depth: u32,
     /// The object of the same kind at the same path in a parent. The entries of a tree without one are not listed.
-    pub(super) previous: Option<ObjectId>,
+    pub(crate) previous: Option<ObjectId>,
 }
 
 #[derive(Default)]
 pub(crate) struct CommitChanges {
-    pub(super) added: Vec<Change>,
+    pub(crate) added: Vec<Change>,
     /// Entries of the first parent whose path no longer exists. They may have moved.
     pub(super) removed: Vec<TypedOid>,
 }
@@ -38,7 +38,7 @@ impl HeapSize for Arc<CommitChanges> {
 }
 
 /// Returns the changes of `commit` against its real parents.
-pub(super) fn load_changes(reader: &ObjectReader<'_>, commit: &ObjectId) -> Result<Arc<CommitChanges>> {
+pub(crate) fn load_changes(reader: &ObjectReader<'_>, commit: &ObjectId) -> Result<Arc<CommitChanges>> {
     let key = (reader.cache_key, *commit);
     if let Some(changes) = reader.cache.commit_changes.get(&key) {
         return Ok(changes);

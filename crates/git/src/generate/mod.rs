@@ -24,7 +24,7 @@ use std::io::Write;
 
 pub(crate) use base_cache::BasePackCache;
 pub use base_cache::BasePackOptions;
-pub(crate) use changes::CommitChanges;
+pub(crate) use changes::{CommitChanges, load_changes};
 pub(crate) use commits::CommitGraph;
 pub(crate) use entries::{EntryVariant, LoadedEntry, cache_stored_entry};
 pub use filter::Filter;

@@ -18,8 +18,9 @@ mod tree_depth;
 use std::path::PathBuf;
 
 pub(crate) use entry_name::{SpecialFile, check_entry_name};
-pub(crate) use fsck::{check_object, check_special_file};
+pub(crate) use fsck::{Links, check_object, check_special_file};
 use refquorum_types::ObjectId;
+pub(crate) use resolve::iterate_trees;
 pub(crate) use scan::BYTES_PER_ENTRY;
 pub(crate) use tree_depth::TreeGraph;
 

@@ -101,7 +101,7 @@ fn find_deltas<'a, K: Ord>(deltas: &'a [(K, u32)], base: &'a K) -> impl Iterator
     deltas[start..].iter().take_while(move |(key, _)| key == base).map(|(_, index)| *index)
 }
 
-fn iterate_trees(links: &[(ObjectId, ObjectKind)]) -> impl Iterator<Item = ObjectId> {
+pub(crate) fn iterate_trees(links: &[(ObjectId, ObjectKind)]) -> impl Iterator<Item = ObjectId> {
     links.iter().filter(|(_, kind)| *kind == ObjectKind::Tree).map(|(oid, _)| *oid)
 }
 

@@ -4,6 +4,7 @@
 //! `max_tree_depth`, so one that lies `n` levels below another is at most `max_tree_depth - n` high. A delta is no
 //! higher than its base and the subtrees that it adds. These bounds accept an ordinary push without a read.
 //! Where they do not suffice, as for a directory that moves deeper, the trees are read for their exact heights.
+//! Version 0.1.0 stored higher trees, which [`crate::Auditor::check_added_objects`] keeps unreachable.
 
 use std::ops::Range;
 
@@ -65,7 +66,7 @@ impl TreeGraph {
     }
 
     /// `added_subtrees` are those that the delta `base` lacks, or all of a whole tree.
-    pub(super) fn add_new_tree(
+    pub(crate) fn add_new_tree(
         &mut self,
         oid: ObjectId,
         base: Option<ObjectId>,
@@ -81,7 +82,7 @@ impl TreeGraph {
         self.new_trees.insert(oid, NewTree { links, has_base: base.is_some() });
     }
 
-    pub(super) fn add_stored_link(&mut self, parent: ObjectId, subtree: ObjectId) {
+    pub(crate) fn add_stored_link(&mut self, parent: ObjectId, subtree: ObjectId) {
         if self.stored_parents.len() < MAX_STORED_PARENT_COUNT {
             self.stored_parents.insert(subtree, parent);
         }
@@ -155,7 +156,7 @@ impl TreeGraph {
     }
 
     /// Records that `oid` is stored, and so at most `max_depth` high.
-    pub(super) fn add_stored_tree(&mut self, oid: ObjectId, max_depth: u32) {
+    pub(crate) fn add_stored_tree(&mut self, oid: ObjectId, max_depth: u32) {
         self.heights.insert(oid, Height { value: max_depth, is_exact: false });
     }
 

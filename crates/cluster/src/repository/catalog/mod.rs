@@ -173,6 +173,7 @@ impl Repositories {
             undelete_count: 0,
             undelete_nonce: 0,
             rename_count: 0,
+            has_only_valid_objects: true,
         };
         let (recovery_epoch, mut expected) = (self.context.membership.get_recovery_epoch(), None);
         for _ in 0..MAX_ATTEMPT_COUNT {

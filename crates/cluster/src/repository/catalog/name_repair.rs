@@ -60,6 +60,7 @@ fn find_record(repository: &RepositoryId, root: &Root) -> Option<RootRecord> {
         undelete_count: 0,
         undelete_nonce: 0,
         rename_count: 0,
+        has_only_valid_objects: false,
     };
     Some(RootRecord { entry, state: RepositoryState::Live, settings: root.get_settings() })
 }

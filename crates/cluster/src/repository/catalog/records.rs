@@ -40,6 +40,9 @@ pub(crate) struct CatalogEntry {
     /// Omits the renames under disk formats 2 and 3.
     #[serde(with = "refquorum_types::added_field")]
     pub(super) rename_count: u32,
+    /// False if version 0.1.0, whose validation had fewer rules, may have created the repository.
+    #[serde(with = "refquorum_types::added_field")]
+    pub has_only_valid_objects: bool,
 }
 
 /// The value of the root register. It is absent until the first rename, deletion or change of the settings.

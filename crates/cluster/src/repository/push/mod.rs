@@ -378,6 +378,9 @@ impl<'a> Push<'a> {
             _ => Some(Bytes::new()),
         };
         self.resolve_new_values(scope).await?;
+        if !repository.entry.has_only_valid_objects {
+            Box::pin(self.audit_new_values()).await?;
+        }
         // Objects that came with an earlier request may be on this replica only.
         if attachment.as_ref().is_none_or(Bytes::is_empty) {
             Box::pin(self.replicate_new_values()).await?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::HashSet;
 use refquorum_git::{
-    Error as GitError, IncompletePack, Limits, ObjectKind, PackData, Reservation, ShortagePolicy,
+    Auditor, Error as GitError, IncompletePack, Limits, ObjectKind, PackData, Reservation, ShortagePolicy,
     try_index_pack,
 };
 use refquorum_replication::{Command, Value};
@@ -266,6 +266,33 @@ impl Push<'_> {
         }
         self.fail_commands(failures);
         Ok(())
+    }
+
+    /// Fails if the pinned new values reach an invalid object that neither the old values nor the default branch
+    /// reach. The validation of a pack assumes that stored objects are valid, and the audit covers only current refs.
+    pub(super) async fn audit_new_values(&self) -> Result<()> {
+        let repository = self.repository.clone();
+        let (mut new_oids, mut current_oids) =
+            (self.list_oids(|command| &command.new), self.list_oids(|command| &command.expected));
+        let head = repository.get_local_refs().get_ref(repository.get_default_branch().as_str());
+        current_oids.extend(head.map(|target| target.oid));
+        let mut known_oids: HashSet<_> = current_oids.iter().copied().collect();
+        new_oids.retain(|oid| known_oids.insert(*oid));
+        if new_oids.is_empty() {
+            return Ok(());
+        }
+        let (pin, context) =
+            (repository.pin_objects(current_oids.clone()).await?, &self.repository.repositories.context);
+        let missing_oids: HashSet<_> = pin.get_missing().iter().collect();
+        current_oids.retain(|oid| !missing_oids.contains(oid));
+        let reservation = context.memory_budget.create_reservation(ShortagePolicy::WaitOrFail);
+        reservation
+            .hold_while_small(repository.handle.admission.validation_threads.clone().acquire_owned().await);
+        let check_objects = move || {
+            let (_pin, reader) = (pin, repository.get_reader().with_reservation(&reservation));
+            Auditor::new(reader).check_added_objects(&new_oids, &current_oids)
+        };
+        Ok(context.run_blocking(check_objects).await?)
     }
 }
 
