@@ -173,10 +173,17 @@ impl<'a> Scenario<'a> {
         let stock_url = format!("file://{}", self.origin.get_path().display());
         let mut stock_command =
             expected.create_command(&["-c", &version, "fetch", &stock_option, &stock_url, &refspec]);
-        let command =
-            self.client.create_command(&["-c", &version, "fetch", &option, &self.proxy.get_url(), &refspec]);
-        let (expected_output, output) =
+        let create_command = |version: &str| {
+            self.client.create_command(&["-c", version, "fetch", &option, &self.proxy.get_url(), &refspec])
+        };
+        let [command, version_2_command] = [&version, "protocol.version=2"].map(create_command);
+        let (expected_output, mut output) =
             (stock_command.output().unwrap(), self.run_alternating(command, nodes));
+        // Version 0 cannot deepen without shortening another ref, as stock Git does.
+        if version.ends_with('0') && String::from_utf8_lossy(&output.stderr).contains("shortens a branch") {
+            assert_eq!(read_graph(&self.client, "--all"), old_graph, "{}", self.log);
+            output = self.run_alternating(version_2_command, nodes);
+        }
         let context = format!("{}\nactual={output:?}\nexpected={expected_output:?}", self.log);
         let check = self.client.create_command(&["fsck", "--connectivity-only"]).output().unwrap();
         assert!(check.status.success(), "{context}\n{check:?}");
@@ -188,11 +195,8 @@ impl<'a> Scenario<'a> {
                 wants.iter().flat_map(|oid| read_graph(clone, oid).into_keys()).collect::<BTreeSet<_>>()
             });
             assert!(commits.is_superset(&expected_commits), "{context}");
-            // In version 0, nothing reveals the commits of a ref that is not fetched.
             let new_refs = self.client.list_refs();
-            let is_protected = |(name, oid): &(&String, &String)| {
-                new_refs[*name] == **oid && (version.ends_with('2') || wants.contains(oid))
-            };
+            let is_protected = |(name, oid): &(&String, &String)| new_refs[*name] == **oid;
             let mut pending: Vec<_> = old_refs.iter().filter(is_protected).map(|(_, oid)| oid).collect();
             let mut visited = BTreeSet::new();
             while let Some(oid) = pending.pop() {
@@ -202,11 +206,8 @@ impl<'a> Scenario<'a> {
                 }
             }
         } else if option.starts_with("--shallow") {
-            // Stock Git also shortens the refs that were not fetched, without knowing which commits the client has. It
-            // also deepens them if the excluded ref can move between two requests.
-            let is_racy = version.ends_with('0') && option.starts_with("--shallow-exclude");
-            let is_kept = |oid: &String| graph.contains_key(oid) || !old_graph.contains_key(oid) && is_racy;
-            assert!(expected_graph.keys().all(is_kept), "{context}");
+            // Stock Git also shortens the refs that were not fetched, without knowing which commits the client has.
+            assert!(expected_graph.keys().all(|oid| graph.contains_key(oid)), "{context}");
             for oid in wants.iter().filter(|_| output.status.success()) {
                 assert_eq!(read_graph(&self.client, oid), read_graph(&expected, oid), "{context}");
             }

@@ -119,6 +119,30 @@ fn deepens_a_branch_that_is_deleted_between_two_requests() {
 }
 
 #[test]
+fn deepens_after_the_collection_of_a_commit_that_an_earlier_fetch_sent() {
+    let cluster = TestCluster::get_shared();
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let url = remote.get_url(EAST_1);
+    (0..6).for_each(|index| _ = local.commit_file("file", index.to_string()));
+    local.run_git(&["checkout", "-b", "topic"]);
+    local.commit_file("file", "topic");
+    local.run_git(&["push", &url, "main", "topic"]);
+    let clones = [(); 3].map(|()| GitRepository::clone_remote(&["--depth=1", "--no-single-branch", &url]));
+    let deepen_clone =
+        |index: usize| clones[index].run_git(&["-c", "protocol.version=0", "fetch", "--deepen=2"]);
+    deepen_clone(0);
+    local.run_git(&["push", &url, ":topic"]);
+    deepen_clone(1);
+    for node_name in NODES {
+        remote.call_api(node_name, "POST", "/gc", &json!({"retention_seconds": 0})).expect_status(200);
+    }
+    for (index, expected_count) in [(1, 5), (2, 3)] {
+        deepen_clone(index);
+        assert_eq!(clones[index].count_commits("main"), expected_count, "index={index}");
+    }
+}
+
+#[test]
 fn unshallows_many_commits_beside_many_absent_ones() {
     let cluster = TestCluster::get_shared();
     let (remote, mut pack) = (cluster.create_remote(), PackWriter::new(FORMAT));

@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 use std::sync::Arc;
 
+use futures_util::future::BoxFuture;
 use refquorum_cluster::Cluster;
 use refquorum_git::{MemoryBudget, Reservation, ShortagePolicy};
 use refquorum_transport::Body;
@@ -99,6 +100,16 @@ impl BlockingTasks {
         request_id: &str,
         task: impl FnOnce(&Reservation, &mut dyn Write) -> Result<()> + Send + 'static,
     ) -> Result<Body> {
+        self.start_output_task(repository, request_id, task).await?.await
+    }
+
+    /// Like [`Self::stream_output`], but returns as soon as `task` is admitted.
+    pub async fn start_output_task(
+        &self,
+        repository: &RepositoryId,
+        request_id: &str,
+        task: impl FnOnce(&Reservation, &mut dyn Write) -> Result<()> + Send + 'static,
+    ) -> Result<BoxFuture<'static, Result<Body>>> {
         let (sender, receiver) = oneshot::channel();
         let quotas = self.read_quotas.get_quotas(repository);
         let reservation = self.admit_read(&quotas).await?;
@@ -116,7 +127,7 @@ impl BlockingTasks {
             let result = result.and_then(|()| task(&reservation, &mut output));
             output.finish_output(result, &budget, &request_id);
         }));
-        receiver.await.expect("the task sends a body or an error")
+        Ok(Box::pin(async { receiver.await.expect("the task sends a body or an error") }))
     }
 }
 

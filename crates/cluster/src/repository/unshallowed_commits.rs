@@ -1,9 +1,8 @@
-//! Detects the loss of a commit between the requests of one `git fetch --unshallow` or `--deepen` in protocol version 0.
+//! Detects a change between the requests of one shallow fetch in protocol version 0 that would corrupt the clone.
 //!
-//! The first response lists the client's shallow commits that the repository has, even if no ref reaches them, and
-//! the client stops treating those as shallow. Its pack request is the same whatever was listed. If such a commit is
-//! absent by then, a pack without its parents would corrupt the clone. So a majority remembers each listed commit.
+//! The requests may reach different nodes, so a majority remembers the [`ListRecord`] of each shallow list.
 
+use std::cmp::Reverse;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +10,8 @@ use std::time::Duration;
 use foldhash::HashMap;
 use futures_util::StreamExt;
 use parking_lot::Mutex;
-use refquorum_types::{NodeId, ObjectId, QUORUM_SIZE};
+use refquorum_git::upload_pack::ListRecord;
+use refquorum_types::{NodeId, QUORUM_SIZE};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -24,36 +24,75 @@ use crate::{Error, Repository, Result};
 const RECORD_LIFETIME: Duration = Duration::from_secs(600);
 /// The wait for each further peer once a majority has answered. A restart erases the records of one node.
 const MINORITY_TIMEOUT: Duration = Duration::from_millis(100);
+const MAX_TABLE_SIZE: usize = 32 << 20;
+/// The memory of a record without its bits.
+const RECORD_OVERHEAD: usize = 128;
 
-/// A replica refuses further records, because an eviction could corrupt a clone.
-const MAX_RECORD_COUNT: usize = 1 << 20;
-
-/// The expiry for the hash of each repository and commit.
 #[derive(Default)]
-pub(crate) struct UnshallowedCommits(Mutex<HashMap<u64, Instant>>);
+pub(crate) struct UnshallowedCommits(Mutex<RecordTable>);
 
-/// Records the `listed_hashes`, and returns whether any of the `absent_hashes` was recorded before.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct ExchangeUnshallowed {
-    listed_hashes: Vec<u64>,
-    absent_hashes: Vec<u64>,
+#[derive(Default)]
+struct RecordTable {
+    /// The union of the listed bits, and their expiry, for the hashes of a repository and a request.
+    records: HashMap<(u64, u64), (Vec<u64>, Instant)>,
+    /// The sum of [`measure_record`].
+    size: usize,
+    /// Until its expiry, each bit counts as listed in a repository whose records have been evicted.
+    eviction_expiries: HashMap<u64, Instant>,
 }
 
-impl UnshallowedCommits {
-    fn exchange_hashes(&self, request: &ExchangeUnshallowed) -> Result<bool> {
-        let (mut expiries, now, listed_count) = (self.0.lock(), Instant::now(), request.listed_hashes.len());
-        if expiries.len() + listed_count > expiries.capacity().min(MAX_RECORD_COUNT) {
-            expiries.retain(|_, expiry| now < *expiry);
-            if expiries.len() + listed_count > MAX_RECORD_COUNT {
-                return Err(Error::Overloaded(format!(
-                    "recent fetches have unshallowed {MAX_RECORD_COUNT} commits in protocol version 0"
-                )));
+/// Stores the `listed_bits` of `record`, and returns whether any of its `conflict_bits` was listed before.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ExchangeUnshallowed {
+    repository_hash: u64,
+    record: ListRecord,
+}
+
+fn measure_record(bits: &[u64]) -> usize {
+    RECORD_OVERHEAD + size_of_val(bits)
+}
+
+impl RecordTable {
+    fn exchange_record(&mut self, request: &ExchangeUnshallowed) -> bool {
+        let ListRecord { request_hash, listed_bits, conflict_bits } = &request.record;
+        let (key, now) = ((request.repository_hash, *request_hash), Instant::now());
+        let record = self.records.get(&key).filter(|(_, expiry)| now < *expiry);
+        let earlier_bits = record.map_or(&[][..], |(bits, _)| bits);
+        let is_evicted = self.eviction_expiries.get(&key.0).is_some_and(|expiry| now < *expiry);
+        let has_conflict = is_evicted && !conflict_bits.is_empty()
+            || earlier_bits.iter().zip(conflict_bits).any(|(listed, conflict)| listed & conflict != 0);
+        if !listed_bits.is_empty() {
+            let mut bits = listed_bits.clone();
+            bits.iter_mut().zip(earlier_bits).for_each(|(word, earlier)| *word |= earlier);
+            self.size += measure_record(&bits);
+            let replaced = self.records.insert(key, (bits, now + RECORD_LIFETIME));
+            self.size -= replaced.map_or(0, |(bits, _)| measure_record(&bits));
+            if self.size > MAX_TABLE_SIZE {
+                self.evict_records(now);
             }
         }
-        let is_recorded =
-            request.absent_hashes.iter().any(|hash| expiries.get(hash).is_some_and(|expiry| now < *expiry));
-        expiries.extend(request.listed_hashes.iter().map(|hash| (*hash, now + RECORD_LIFETIME)));
-        Ok(is_recorded)
+        has_conflict
+    }
+
+    /// Frees half of the table: the expired records, and then those of the repositories that take the most.
+    fn evict_records(&mut self, now: Instant) {
+        self.records.retain(|_, (_, expiry)| now < *expiry);
+        self.eviction_expiries.retain(|_, expiry| now < *expiry);
+        let mut sizes = HashMap::<u64, usize>::default();
+        for ((repository_hash, _), (bits, _)) in &self.records {
+            *sizes.entry(*repository_hash).or_default() += measure_record(bits);
+        }
+        self.size = sizes.values().sum();
+        let mut sorted_sizes = Vec::from_iter(sizes.clone());
+        sorted_sizes.sort_unstable_by_key(|(_, size)| Reverse(*size));
+        for (repository_hash, size) in sorted_sizes {
+            if self.size > MAX_TABLE_SIZE / 2 {
+                self.size -= size;
+                sizes.remove(&repository_hash);
+                self.eviction_expiries.insert(repository_hash, now + RECORD_LIFETIME);
+            }
+        }
+        self.records.retain(|(repository_hash, _), _| sizes.contains_key(repository_hash));
     }
 }
 
@@ -63,53 +102,59 @@ impl Rpc for ExchangeUnshallowed {
     type Response = bool;
 
     async fn execute(self, repositories: &Arc<Repositories>, _caller: NodeId) -> RpcResult<bool> {
-        Ok(repositories.unshallowed_commits.exchange_hashes(&self)?)
+        Ok(repositories.unshallowed_commits.0.lock().exchange_record(&self))
     }
 }
 
 impl Repository {
-    /// Must precede a response that lists `oids` as unshallowed and leaves the pack to another request.
-    pub async fn record_unshallowed(&self, oids: &[ObjectId]) -> Result<()> {
-        self.exchange_unshallowed(oids, &[]).await.map(drop)
-    }
-
-    /// Fails if an earlier response may have listed one of the client's `absent_oids` as unshallowed.
-    pub async fn check_not_unshallowed(&self, absent_oids: &[ObjectId]) -> Result<()> {
-        if self.exchange_unshallowed(&[], absent_oids).await? {
+    /// Must precede the response that has `record`. Fails if its pack may not cover an earlier shallow list.
+    pub async fn exchange_list_record(&self, record: ListRecord) -> Result<()> {
+        let repository_hash = u64::from(crc32fast::hash(&encode_value(&self.handle.id)));
+        let request = ExchangeUnshallowed { repository_hash, record };
+        let (mut has_conflict, mut voter_count) =
+            (self.repositories.unshallowed_commits.0.lock().exchange_record(&request), 1);
+        let mut responses = pin!(self.repositories.call_voters(self.handle.id.group, request));
+        while let Some((_, has_peer_conflict)) = match voter_count >= QUORUM_SIZE {
+            true => tokio::time::timeout(MINORITY_TIMEOUT, responses.next()).await.ok().flatten(),
+            false => responses.next().await,
+        } {
+            (has_conflict, voter_count) = (has_conflict || has_peer_conflict, voter_count + 1);
+        }
+        if voter_count < QUORUM_SIZE {
+            return Err(Error::NoQuorum(format!("{voter_count} replicas answer, expected {QUORUM_SIZE}")));
+        }
+        if has_conflict {
             return Err(Error::Overloaded(format!(
-                "a shallow commit of the client was removed during a fetch; retry in {} s or use protocol version 2",
+                "a shallow commit of the client was removed or an excluded ref has moved during a fetch; retry in {} s \
+                 or use protocol version 2",
                 RECORD_LIFETIME.as_secs()
             )));
         }
         Ok(())
     }
+}
 
-    async fn exchange_unshallowed(&self, listed_oids: &[ObjectId], absent_oids: &[ObjectId]) -> Result<bool> {
-        if listed_oids.is_empty() && absent_oids.is_empty() {
-            return Ok(false);
-        }
-        let request = ExchangeUnshallowed {
-            listed_hashes: self.compute_hashes(listed_oids),
-            absent_hashes: self.compute_hashes(absent_oids),
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn evicts_only_the_repository_that_fills_the_table() {
+        let mut table = RecordTable::default();
+        let mut exchange_record = |repository_hash, request_hash, listed_bits, conflict_bits| {
+            let record = ListRecord { request_hash, listed_bits, conflict_bits };
+            let has_conflict = table.exchange_record(&ExchangeUnshallowed { repository_hash, record });
+            assert!(table.size <= MAX_TABLE_SIZE, "size={}", table.size);
+            has_conflict
         };
-        let (mut is_recorded, mut voter_count) =
-            (self.repositories.unshallowed_commits.exchange_hashes(&request)?, 1);
-        let mut responses = pin!(self.repositories.call_voters(self.handle.id.group, request));
-        while let Some((_, is_peer_recorded)) = match voter_count >= QUORUM_SIZE {
-            true => tokio::time::timeout(MINORITY_TIMEOUT, responses.next()).await.ok().flatten(),
-            false => responses.next().await,
-        } {
-            (is_recorded, voter_count) = (is_recorded || is_peer_recorded, voter_count + 1);
+        exchange_record(1, 0, vec![0b001], Vec::new());
+        for request_hash in 0..100 {
+            assert!(!exchange_record(2, request_hash, vec![1; MAX_TABLE_SIZE / 512], Vec::new()));
         }
-        if voter_count < QUORUM_SIZE {
-            return Err(Error::NoQuorum(format!("{voter_count} replicas answer, expected {QUORUM_SIZE}")));
-        }
-        Ok(is_recorded)
-    }
-
-    fn compute_hashes(&self, oids: &[ObjectId]) -> Vec<u64> {
-        let repository_hash = u64::from(crc32fast::hash(&encode_value(&self.handle.id)));
-        let get_prefix = |oid: &ObjectId| oid.as_bytes().first_chunk().copied().map_or(0, u64::from_be_bytes);
-        oids.iter().map(|oid| get_prefix(oid) ^ repository_hash).collect()
+        exchange_record(1, 0, vec![0b010], Vec::new());
+        let conflicts = [0b001, 0b010, 0b100].map(|word| exchange_record(1, 0, Vec::new(), vec![word]));
+        assert_eq!(conflicts, [true, true, false]);
+        assert!(!exchange_record(1, 1, Vec::new(), vec![1]));
+        assert!(exchange_record(2, 0, Vec::new(), vec![1]));
     }
 }

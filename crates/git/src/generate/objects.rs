@@ -154,7 +154,9 @@ impl Lister<'_, '_> {
     }
 
     fn add_changes(&mut self, changes: &CommitChanges) -> Result<()> {
-        if self.tracks_receiver_objects {
+        if changes.added.is_empty() {
+            return (self.keep_alive)();
+        } else if self.tracks_receiver_objects {
             for previous in changes.added.iter().filter_map(|change| change.previous) {
                 self.list.add_receiver_object(previous);
             }

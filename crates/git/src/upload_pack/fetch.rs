@@ -4,17 +4,28 @@ use refquorum_types::{ObjectId, RefTarget};
 
 use super::negotiation::is_ready;
 use super::refs::{ALL_REFS_PREFIX, HEAD};
-use super::shallow::{Deepen, ShallowUpdate, select_reachable};
-use super::{FetchResponse, ProtocolVersion, RefSelection, RefSnapshot};
+use super::shallow::{Deepen, ShallowUpdate, find_shortening_commit, select_reachable};
+use super::{FetchResponse, ListRecord, ProtocolVersion, RefSelection, RefSnapshot};
 use crate::advertisement::append_oid;
 use crate::generate::{PackSpecification, TypedOid, look_up_haves, look_up_wants, peel_to_commits};
-use crate::pkt_line::{encode_delimiter, encode_flush, encode_line, encode_packet};
+use crate::pkt_line::{
+    Band, encode_band, encode_delimiter, encode_error, encode_flush, encode_line, encode_packet,
+};
 use crate::{BYTES_PER_OID, Error, ObjectKind, ObjectReader, OidMap, OidSet, PackOptions, Result};
 
 const TAGS_PREFIX: &str = "refs/tags/";
 /// With more wants, one pass over the branches costs less than looking up each want in the store.
 const MAX_LOOKED_UP_WANT_COUNT: usize = 256;
 const MAX_CHEAP_OID_COUNT: usize = 32;
+/// Git ends a version 2 negotiation with its first request that has this many new haves, even if it has more.
+const FINAL_HAVE_COUNT: usize = 256;
+const ACKNOWLEDGMENTS_PACKET: &[u8] = b"0014acknowledgments\n";
+const SHALLOW_INFO_PACKET: &[u8] = b"0011shallow-info\n";
+const PACKFILE_PACKET: &[u8] = b"000dpackfile\n";
+/// The start of each packet of less than 256 bytes.
+const SHORT_PACKET_PREFIX: &[u8] = b"00";
+/// An `ERR` packet with a message of this length is shorter than 256 bytes.
+const MAX_LATE_ERROR_LENGTH: usize = 240;
 
 /// How a v0 client expects common commits to be acknowledged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -84,13 +95,45 @@ impl FetchRequest {
         &self.wants
     }
 
-    pub fn get_version(&self) -> ProtocolVersion {
-        self.version
+    /// Returns whether this is the version 0 request that asks only for the shallow list.
+    pub(super) fn is_shallow_list_request(&self) -> bool {
+        !self.has_negotiation
     }
 
-    /// Returns whether this is the version 0 request that asks only for the shallow list.
-    pub fn is_shallow_list_request(&self) -> bool {
-        !self.has_negotiation
+    /// Returns whether the response can have a [`ListRecord`], which must be exchanged before it is sent.
+    pub fn needs_list_record(&self) -> bool {
+        let has_excluded_refs = !self.deepen.excluded_names.is_empty();
+        self.version == ProtocolVersion::V0
+            && !self.shallow_oids.is_empty()
+            && (self.deepen.is_infinite() || self.deepen.extends_boundary() || has_excluded_refs)
+            && (self.is_shallow_list_request() || self.can_send_pack())
+    }
+
+    /// Returns the bytes that start the response whatever the repository holds.
+    pub fn get_response_prefix(&self) -> &'static [u8] {
+        match self.version {
+            ProtocolVersion::V0 if self.has_negotiation || self.deepen.is_requested() => SHORT_PACKET_PREFIX,
+            ProtocolVersion::V2 if !self.is_done => ACKNOWLEDGMENTS_PACKET,
+            _ if !self.can_send_pack() => b"",
+            _ if self.has_shallow_info() => SHALLOW_INFO_PACKET,
+            _ => PACKFILE_PACKET,
+        }
+    }
+
+    /// Returns a response that starts with [`Self::get_response_prefix`] and reports a failure.
+    pub fn encode_late_error(&self, message: &str) -> Vec<u8> {
+        let (prefix, message) =
+            (self.get_response_prefix(), &message[..message.floor_char_boundary(MAX_LATE_ERROR_LENGTH)]);
+        let mut output = if prefix == SHORT_PACKET_PREFIX { Vec::new() } else { prefix.to_vec() };
+        match prefix {
+            PACKFILE_PACKET => encode_band(&mut output, Band::Fatal, format!("{message}\n").as_bytes()),
+            _ => encode_error(&mut output, message),
+        }
+        output
+    }
+
+    fn has_shallow_info(&self) -> bool {
+        self.deepen.is_requested() || !self.shallow_oids.is_empty()
     }
 
     /// Returns the shallow commits of the client if the pack must extend each that is stored, even if no ref reaches it.
@@ -100,27 +143,69 @@ impl FetchRequest {
     }
 
     /// `--deepen` extends the shallow commits that a ref reaches, because Git omits the unchanged refs from its wants.
-    /// A version 0 pack extends all of them, so that it covers the earlier list even if a ref has moved since.
     fn selects_shallow_by_refs(&self) -> bool {
         self.deepen.extends_boundary()
             && !self.shallow_oids.is_empty()
-            && (self.version == ProtocolVersion::V2 || self.is_shallow_list_request())
+            && (self.version == ProtocolVersion::V2 || self.is_shallow_list_request() || self.is_done)
     }
 
-    fn list_extended_commits(
+    fn compute_shallow_update(
         &self,
         reader: &ObjectReader<'_>,
         refs: &dyn RefSnapshot,
-        wants: &[ObjectId],
+        wants: &[TypedOid],
+        haves: &[TypedOid],
         client_shallow: &[ObjectId],
-    ) -> Result<Vec<ObjectId>> {
+    ) -> Result<ShallowUpdate> {
+        let excluded_commits = self.resolve_excluded_commits(reader, refs)?;
+        let (want_commits, have_commits) = (peel_to_commits(reader, wants)?, peel_to_commits(reader, haves)?);
+        // Each request of a version 0 fetch has other haves, and all must get the same list.
+        let final_haves = (self.version == ProtocolVersion::V2).then_some(&have_commits[..]);
+        let compute_update = |extended_commits: &[ObjectId]| {
+            self.deepen.compute_update(
+                reader,
+                &want_commits,
+                client_shallow,
+                extended_commits,
+                &excluded_commits,
+                final_haves,
+            )
+        };
         if !self.selects_shallow_by_refs() {
-            return Ok(client_shallow.into());
+            return compute_update(client_shallow);
         }
-        let mut oids = wants.to_vec();
+        let mut oids = want_commits.clone();
         refs.visit_refs(ALL_REFS_PREFIX, &mut |_, target| oids.push(target.peeled.unwrap_or(target.oid)));
         reader.charge_bytes(2 * BYTES_PER_OID * oids.len())?;
-        select_reachable(reader, client_shallow, &peel_to_commits(reader, &look_up_haves(reader, &oids)?)?)
+        let ref_commits = peel_to_commits(reader, &look_up_haves(reader, &oids)?)?;
+        let update = compute_update(&select_reachable(reader, client_shallow, &ref_commits)?)?;
+
+        // The client leaves its clone unchanged if the request for the pack fails.
+        let check_history = |tips: &[ObjectId], explanation: &str| {
+            find_shortening_commit(reader, &update.shallow, tips, client_shallow)?.map_or(Ok(()), |oid| {
+                Err(Error::InvalidRequest(format!("--deepen would make commit {oid} shallow, {explanation}")))
+            })
+        };
+        match self.version {
+            ProtocolVersion::V0 if self.has_negotiation => {
+                check_history(
+                    &have_commits,
+                    "which shortens a branch of the clone; use protocol version 2, or fetch that branch too",
+                )?;
+                // The pack extends each stored commit, so that it covers the earlier list even if a ref has moved since.
+                return compute_update(client_shallow);
+            }
+            // A negotiation that has run to its end repeats only stored haves in its last request.
+            ProtocolVersion::V2 if self.haves.len() >= FINAL_HAVE_COUNT && haves.len() < FINAL_HAVE_COUNT => {
+                check_history(
+                    &ref_commits,
+                    "which may shorten a branch that the client has not reported; repeat the fetch with \
+                     --negotiation-tip='refs/remotes/REMOTE/*'",
+                )?;
+            }
+            _ => {}
+        }
+        Ok(update)
     }
 
     /// Returns the oids to pin until the response ends. Some may not be stored, which is not an error here.
@@ -201,22 +286,12 @@ impl FetchRequest {
             client_shallow
                 .extend(stored_objects.filter(|(_, kind)| *kind == ObjectKind::Commit).map(|(oid, _)| oid));
             if self.deepen.is_requested() {
-                let excluded_commits = self.resolve_excluded_commits(reader, refs)?;
-                // Each request of a version 0 fetch has other haves, and all must get the same list.
-                let final_haves = (self.version == ProtocolVersion::V2)
-                    .then(|| peel_to_commits(reader, &haves))
-                    .transpose()?;
-                let want_commits = peel_to_commits(reader, &wants)?;
-                update = self.deepen.compute_update(
-                    reader,
-                    &want_commits,
-                    &client_shallow,
-                    &self.list_extended_commits(reader, refs, &want_commits, &client_shallow)?,
-                    &excluded_commits,
-                    final_haves.as_deref(),
-                )?;
+                update = self.compute_shallow_update(reader, refs, &wants, &haves, &client_shallow)?;
             }
         }
+        let has_record = self.needs_list_record() && (has_pack || self.is_shallow_list_request());
+        let list_record =
+            has_record.then(|| ListRecord::from_update(self, &update, &client_shallow)).flatten();
         let mut preamble = Vec::new();
         match self.version {
             ProtocolVersion::V0 => self.encode_v0_preamble(&mut preamble, &update, &haves, is_ready),
@@ -239,7 +314,7 @@ impl FetchRequest {
             };
             pack = Some(self.complete_specification(reader, refs, specification, update)?);
         }
-        Ok(FetchResponse { preamble, pack, uses_side_band: self.uses_side_band })
+        Ok(FetchResponse { list_record, preamble, pack, uses_side_band: self.uses_side_band })
     }
 
     fn look_up_all_wants(&self, reader: &ObjectReader<'_>, refs: &dyn RefSnapshot) -> Result<Vec<TypedOid>> {
@@ -331,7 +406,7 @@ impl FetchRequest {
         if self.is_done {
             return;
         }
-        encode_line(output, "acknowledgments");
+        output.extend_from_slice(ACKNOWLEDGMENTS_PACKET);
         if haves.is_empty() {
             encode_line(output, "NAK");
         }
@@ -345,12 +420,12 @@ impl FetchRequest {
     }
 
     fn encode_v2_pack_sections(&self, output: &mut Vec<u8>, update: &ShallowUpdate) {
-        if self.deepen.is_requested() || !self.shallow_oids.is_empty() {
-            encode_line(output, "shallow-info");
+        if self.has_shallow_info() {
+            output.extend_from_slice(SHALLOW_INFO_PACKET);
             encode_shallow_update(output, update);
             encode_delimiter(output);
         }
-        encode_line(output, "packfile");
+        output.extend_from_slice(PACKFILE_PACKET);
     }
 }
 

@@ -3,6 +3,7 @@
 //! Parse the body with [`parse_request`], take a snapshot of the refs that the request selects, and answer.
 
 mod fetch;
+mod list_record;
 mod negotiation;
 mod refs;
 mod request;
@@ -10,6 +11,7 @@ mod response;
 mod shallow;
 
 pub use fetch::FetchRequest;
+pub use list_record::ListRecord;
 pub use refs::{
     ListRefsRequest, RefSelection, RefSnapshot, encode_peeled_ref, encode_v0_advertisement,
     encode_v0_advertisement_start, encode_v0_ref, encode_v2_advertisement,

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 
+use super::ListRecord;
 use crate::generate::{PackSpecification, find_shared_pack, write_shared_pack};
 use crate::pkt_line::SideBandWriter;
 use crate::{ObjectReader, Result};
@@ -10,6 +11,8 @@ use crate::{ObjectReader, Result};
 const MAX_COPIED_PACK_SIZE: usize = 64 << 10;
 
 pub struct FetchResponse {
+    /// See [`super::FetchRequest::needs_list_record`].
+    pub list_record: Option<ListRecord>,
     /// The packets before the pack, or the whole response if there is no pack.
     pub(super) preamble: Vec<u8>,
     pub(super) pack: Option<PackSpecification>,

@@ -23,6 +23,8 @@ pub(super) struct ShallowUpdate {
     pub(super) shallow: Vec<ObjectId>,
     /// Shallow commits of the client whose parents are now sent.
     pub(super) unshallow: Vec<ObjectId>,
+    /// `min_time` or `excluded_names` have moved the boundary behind commits that the wants do not reach in the clone.
+    pub(super) extends_beyond_wants: bool,
 }
 
 impl Deepen {
@@ -39,7 +41,7 @@ impl Deepen {
     }
 
     /// A relative depth counts from `extended_commits`. `excluded_commits` are the values of `excluded_names`. `haves` is `None` if the client gets the update and the
-    /// pack in separate requests, which must compute the same update.
+    /// pack in separate requests.
     pub(super) fn compute_update(
         &self,
         reader: &ObjectReader<'_>,
@@ -51,6 +53,7 @@ impl Deepen {
     ) -> Result<ShallowUpdate> {
         let mut graph = CommitGraph::new(reader, &[]);
         let client_shallow_set: OidSet = client_shallow.iter().copied().collect();
+        let mut extends_beyond_wants = false;
         let (boundary, interior) = match self.depth {
             Some(INFINITE_DEPTH..) => (Vec::new(), client_shallow_set.clone()),
             Some(depth) if self.is_relative => {
@@ -71,18 +74,22 @@ impl Deepen {
                 };
                 // The other refs of the client can reach selected commits behind the boundary of the wants. Git's
                 // server also reports those that the client lacks, which a later fetch then fails to unshallow.
-                let mut starts = [wants, haves.unwrap_or_default()].concat();
-                // An excluded ref can move between two requests, and Git checks only what the wants reach in the pack.
-                if haves.is_some() || self.excluded_names.is_empty() {
-                    starts.extend_from_slice(client_shallow);
-                }
-                starts.retain(|oid| selected.contains(oid));
-                find_boundary(&mut graph, &starts, is_boundary)?
+                let mut find_from = |starts: &[ObjectId]| {
+                    let starts: Vec<_> =
+                        starts.iter().copied().filter(|oid| selected.contains(oid)).collect();
+                    find_boundary(&mut graph, &starts, is_boundary)
+                };
+                let reached_count = find_from(wants)?.1.len();
+                let (boundary, interior) =
+                    find_from(&[wants, haves.unwrap_or_default(), client_shallow].concat())?;
+                extends_beyond_wants = interior.len() > reached_count;
+                (boundary, interior)
             }
         };
         Ok(ShallowUpdate {
             shallow: boundary.into_iter().filter(|oid| !client_shallow_set.contains(oid)).collect(),
             unshallow: client_shallow.iter().copied().filter(|oid| interior.contains(oid)).collect(),
+            extends_beyond_wants,
         })
     }
 }
@@ -112,12 +119,40 @@ fn extend_boundary(
 ) -> Result<(Vec<ObjectId>, OidSet)> {
     let (mut boundary, interior) = find_boundary(graph, starts, |_, _, level| level > depth)?;
     if !boundary.is_empty() {
-        let is_shallow =
-            |graph: &CommitGraph<'_>, index, _| client_shallow.contains(&graph.get_node(index).oid);
-        let (_, complete_commits) = find_boundary(graph, tips, is_shallow)?;
+        let complete_commits = list_complete_commits(graph, tips, client_shallow)?;
         boundary.retain(|oid| !complete_commits.contains(oid));
     }
     Ok((boundary, interior))
+}
+
+/// Returns one of the `new_shallow` commits that would shorten the history of `tips` in the client.
+pub(super) fn find_shortening_commit(
+    reader: &ObjectReader<'_>,
+    new_shallow: &[ObjectId],
+    tips: &[ObjectId],
+    client_shallow: &[ObjectId],
+) -> Result<Option<ObjectId>> {
+    if new_shallow.is_empty() {
+        return Ok(None);
+    }
+    let mut graph = CommitGraph::new(reader, &[]);
+    let complete_commits =
+        list_complete_commits(&mut graph, tips, &client_shallow.iter().copied().collect())?;
+    let indexes = graph.add_nodes(new_shallow);
+    let mut nodes = indexes.iter().map(|index| graph.get_node(*index));
+    Ok(nodes
+        .find(|node| complete_commits.contains(&node.oid) && !node.parents.is_empty())
+        .map(|node| node.oid))
+}
+
+/// Returns the commits whose parents a client with `tips` has.
+fn list_complete_commits(
+    graph: &mut CommitGraph<'_>,
+    tips: &[ObjectId],
+    client_shallow: &OidSet,
+) -> Result<OidSet> {
+    let is_shallow = |graph: &CommitGraph<'_>, index, _| client_shallow.contains(&graph.get_node(index).oid);
+    Ok(find_boundary(graph, tips, is_shallow)?.1)
 }
 
 /// Walks breadth first from `starts`, at level 1, and returns the commits where it stops and those it passes.

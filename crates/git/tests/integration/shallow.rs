@@ -65,6 +65,31 @@ fn deepens_branches_of_different_depths_without_shortening_any() {
 }
 
 #[test]
+fn rejects_a_deepening_that_can_shorten_an_unchanged_branch() {
+    let negotiation_tip = "--negotiation-tip=refs/remotes/origin/*";
+    for (version, remedy) in [(0, "protocol version 2"), (2, "--negotiation-tip")] {
+        let ((origin, server), clone) = (start_origin(), GitDirectory::new());
+        add_commits(&origin, "topic", "from main~10", 9000, 1);
+        origin.run_git(&format!("push -q --mirror {}", server.url));
+        clone.run_git(&format!("clone -q --single-branch {} .", server.url));
+        clone.run_git("remote set-branches origin main topic");
+        clone.run_git("fetch -q --depth=1 origin topic");
+        // Git sends these haves before the tip of `main`.
+        add_commits(&clone, "local", "from main", 1000, if version == 2 { 600 } else { 1 });
+        add_commits(&origin, "topic", "from topic^0", 9100, 1);
+        origin.run_git(&format!("push -q --mirror {}", server.url));
+        let count_commits =
+            || ["main", "topic"].map(|name| clone.run_git(&format!("rev-list --count origin/{name}")));
+        let output = clone.try_git(&format!("-c protocol.version={version} fetch -q --deepen=3"), &[]);
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && error.contains(remedy), "version={version}, error={error}");
+        assert_eq!(count_commits(), ["30", "1"], "version={version}");
+        clone.run_git(&format!("-c protocol.version=2 fetch -q --deepen=3 {negotiation_tip}"));
+        assert_eq!(count_commits(), ["30", "22"], "version={version}");
+    }
+}
+
+#[test]
 fn deepens_an_unchanged_branch_beside_a_changed_one() {
     for version in [0, 2] {
         let ((origin, server), clone) = (start_origin(), GitDirectory::new());
@@ -111,6 +136,7 @@ fn moves_the_boundary_behind_a_merge_that_becomes_shallow() {
         (0, 1, &since[..], "10"),
         (2, 1, &since, "10"),
         (2, 20, &since, "10"),
+        (0, 1, "--shallow-exclude=old", "29"),
         (2, 1, "--shallow-exclude=old", "29"),
     ];
     for (version, depth, option, expected_count) in cases {

@@ -1,22 +1,20 @@
 //! `POST git-upload-pack`: `ls-refs` and `fetch`.
 
-use std::collections::HashSet;
 use std::io::Write;
 use std::sync::Arc;
 
 use http::{HeaderValue, StatusCode};
-use refquorum_cluster::{Error as ClusterError, Pin, RefSnapshot, Repository, Selector};
+use refquorum_cluster::{Error as ClusterError, RefSnapshot, Repository, Selector};
 use refquorum_git::pkt_line::{encode_error, encode_flush};
-use refquorum_git::upload_pack::{
-    FetchRequest, ListRefsRequest, ProtocolVersion, RefSelection, Request, parse_request,
-};
+use refquorum_git::upload_pack::{FetchRequest, ListRefsRequest, RefSelection, Request, parse_request};
 use refquorum_git::{Error as GitError, Reservation, ShortagePolicy};
 use refquorum_transport::Body;
 use refquorum_transport::body::create_full_body;
-use refquorum_types::{ObjectId, RefName, RefTarget};
+use refquorum_types::{RefName, RefTarget};
 use smallvec::SmallVec;
 
 use super::haves::record_received_tip;
+use super::keepalive::wait_with_keepalives;
 use super::{FetchRefs, get_protocol_version};
 use crate::call::Call;
 use crate::error::{Error, Result};
@@ -89,9 +87,10 @@ async fn serve_fetch(call: &Call<'_>, repository: &Repository, request: FetchReq
     let selectors = build_selectors(repository, &request.get_ref_selection());
     let snapshot = repository.read_refs_for_fetch(selectors.into_iter().collect()).await?;
     let request = Arc::new(request);
+    // The wants need not reach the commits that `--unshallow` or `--deepen` extends, so this replica may have missed them.
     let mut shallow_pins = Vec::new();
     for oids in request.get_unshallowed_oids().chunks(MAX_UNSHALLOWED_CHUNK_LENGTH) {
-        shallow_pins.push(Box::pin(pin_unshallowed_commits(repository, &request, oids)).await?);
+        shallow_pins.push(Box::pin(repository.pin_retained_objects(oids)).await?);
     }
     let body = match generate_body(call, repository, request.clone(), snapshot).await {
         Err(Error::Cluster(ClusterError::Git(
@@ -105,23 +104,6 @@ async fn serve_fetch(call: &Call<'_>, repository: &Repository, request: FetchReq
         result => result,
     };
     Ok(build_response(StatusCode::OK, RESULT_TYPE, body?))
-}
-
-/// Gets the commits that `--unshallow` or `--deepen` extends. The wants need not reach them, so this replica may have missed them.
-async fn pin_unshallowed_commits(
-    repository: &Repository,
-    request: &FetchRequest,
-    oids: &[ObjectId],
-) -> Result<Pin> {
-    let pin = repository.pin_retained_objects(oids).await?;
-    if request.is_shallow_list_request() {
-        let absent_oids: HashSet<_> = pin.get_missing().iter().collect();
-        let stored_oids: Vec<_> = oids.iter().copied().filter(|oid| !absent_oids.contains(oid)).collect();
-        repository.record_unshallowed(&stored_oids).await?;
-    } else if request.get_version() == ProtocolVersion::V0 && request.can_send_pack() {
-        repository.check_not_unshallowed(pin.get_missing()).await?;
-    }
-    Ok(pin)
 }
 
 async fn generate_body(
@@ -145,13 +127,28 @@ async fn generate_body(
     {
         return Ok(create_full_body(response));
     }
+    let prepare_response = {
+        let (request, repository) = (request.clone(), repository.clone());
+        move |reservation: &Reservation| {
+            let refs = FetchRefs { repository: &repository, snapshot: &snapshot };
+            Ok(request.prepare_response(&repository.get_reader().with_reservation(reservation), &refs)?)
+        }
+    };
+    let (tasks, mut prepared_response) = (&call.server.blocking_tasks, None);
+    if request.needs_list_record() {
+        let mut response = tasks.run_read_task(id, prepare_response.clone()).await?;
+        if let Some(record) = response.list_record.take() {
+            Box::pin(repository.exchange_list_record(record)).await?;
+        }
+        prepared_response = Some(response);
+    }
     let write_response = move |reservation: &Reservation, output: &mut dyn Write| {
-        let (_pin, reader) = (pin, repository.get_reader().with_reservation(reservation));
-        let refs = FetchRefs { repository: &repository, snapshot: &snapshot };
-        Ok(request.prepare_response(&reader, &refs)?.write_response(&reader, output)?)
+        let (_pin, response) = (pin, prepared_response.map_or_else(|| prepare_response(reservation), Ok)?);
+        Ok(response.write_response(&repository.get_reader().with_reservation(reservation), output)?)
     };
     if !is_cheap {
-        return call.server.blocking_tasks.stream_output(id, call.request_id.as_str(), write_response).await;
+        let body = tasks.start_output_task(id, call.request_id.as_str(), write_response).await?;
+        return wait_with_keepalives(body, request, call.request_id.as_str()).await;
     }
     let mut output = Vec::with_capacity(256);
     write_response(

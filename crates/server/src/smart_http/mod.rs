@@ -3,6 +3,7 @@
 pub(crate) mod advertisement;
 pub(crate) mod fetch;
 mod haves;
+mod keepalive;
 pub(crate) mod push;
 mod upload;
 

@@ -7,7 +7,7 @@
 use std::collections::HashSet;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures_util::{FutureExt, stream};
@@ -23,6 +23,7 @@ use refquorum_transport::body::box_body;
 use refquorum_types::{NodeId, RefName, RepositoryName};
 use tokio::sync::Notify;
 
+use super::keepalive::KEEPALIVE_INTERVAL;
 use super::upload::{CommandSection, Upload};
 use crate::body::RequestBody;
 use crate::call::{Call, Origin, confirm_answer};
@@ -35,7 +36,6 @@ use crate::route::{RepositoryRoute, Route};
 
 const RESULT_TYPE: HeaderValue = HeaderValue::from_static("application/x-git-receive-pack-result");
 const TAGS_PREFIX: &str = "refs/tags/";
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// A failure of the whole push has its complete reason only in the first line.
 const MAX_REPEATED_REASON_LENGTH: usize = 128;
 /// A smaller report fits into the buffer of its connection.
