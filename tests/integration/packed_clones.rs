@@ -2,6 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use refquorum_git::pack::{EntryType, read_entry_header};
+
+use crate::harness::pack::FORMAT;
 use crate::harness::*;
 use crate::packing::{SMALL_PACKS, list_packs};
 
@@ -24,7 +27,21 @@ fn check_clones(remote: &Remote, local: &GitRepository, scope_option: &str, revi
         let (missing, extra) = (&expected - &actual, &actual - &expected);
         assert!(actual == expected, "{scope_option} {filter}: missing={missing:?}, extra={extra:?}");
         assert_contains(&clone.run_git(&["count-objects", "-v"]), &format!("in-pack: {}\n", expected.len()));
+        assert_eq!(count_ref_deltas(&clone), 0, "{scope_option} {filter}");
     }
+}
+
+/// gitoxide 0.85 and go-git 5.14 fail at a ref delta whose base is in the same pack.
+fn count_ref_deltas(clone: &GitRepository) -> usize {
+    let mut files = std::fs::read_dir(clone.get_path().join("objects/pack")).unwrap();
+    let pack_file = files.next().unwrap().unwrap().path().with_extension("pack");
+    let (index, pack) = (std::fs::read(pack_file.with_extension("idx")), std::fs::read(pack_file).unwrap());
+    let listing = String::from_utf8(clone.run_git_with_input(&["show-index"], &index.unwrap())).unwrap();
+    let is_ref_delta = |line: &&str| {
+        let offset: usize = line.split(' ').next().unwrap().parse().unwrap();
+        matches!(read_entry_header(&mut &pack[offset..], FORMAT).unwrap().0, EntryType::RefDelta { .. })
+    };
+    listing.lines().filter(is_ref_delta).count()
 }
 
 #[test]

@@ -1,9 +1,11 @@
 //! Starts a full, blobless or treeless clone with copies of the ranges of the history packs.
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 
-use refquorum_types::ObjectId;
+use refquorum_types::{ObjectFormat, ObjectId};
 
+use super::range_copy::{CopiedEntries, EntryLocation};
 use super::writer::PackOutput;
 use super::{PackPrefix, PackSpecification, TypedOid, peel_to_commits};
 use crate::memory::PeakSize;
@@ -15,6 +17,8 @@ pub(super) struct HistoryPrefix {
     history: Arc<dyn PackedHistory>,
     segment_count: usize,
     kinds: Vec<ObjectKind>,
+    format: ObjectFormat,
+    copied_entries: OnceCell<CopiedEntries>,
 }
 
 impl HistoryPrefix {
@@ -31,10 +35,17 @@ impl HistoryPrefix {
         };
         let Some(history) = reader.source.get_packed_history()? else { return Ok(None) };
         let want_commits = peel_to_commits(reader, wants)?;
-        let mut prefix = Self { segment_count: history.get_segments().len(), history, kinds };
+        let mut prefix = Self {
+            segment_count: history.get_segments().len(),
+            history,
+            kinds,
+            format: reader.get_object_format(),
+            copied_entries: OnceCell::new(),
+        };
         while let Some(last) = prefix.history.get_segments()[..prefix.segment_count].last() {
             let haves = prefix.list_boundary(reader, want_commits.clone(), output)?;
             if haves.iter().any(|(oid, _)| *oid == last.tip) {
+                reader.charge_bytes(size_of::<EntryLocation>() * prefix.count_objects())?;
                 return Ok(Some((
                     prefix,
                     PackSpecification { haves, has_exact_boundary: true, ..specification.clone() },
@@ -88,8 +99,13 @@ impl PackPrefix for HistoryPrefix {
     }
 
     fn copy_entries(&self, output: &mut PackOutput<'_>) -> Result<()> {
-        self.iterate_ranges().try_for_each(|(index, kind)| {
-            self.history.copy_range(index, kind, &mut |chunk| output.write_bytes(chunk))
-        })
+        let entries =
+            CopiedEntries::copy_ranges(&*self.history, self.format, self.segment_count, &self.kinds, output)?;
+        self.copied_entries.get_or_init(|| entries);
+        Ok(())
+    }
+
+    fn find_offset(&self, oid: &ObjectId) -> Result<Option<u64>> {
+        self.copied_entries.get().map_or(Ok(None), |entries| entries.find_offset(&*self.history, oid))
     }
 }

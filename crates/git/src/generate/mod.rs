@@ -17,6 +17,7 @@ mod history_prefix;
 mod inventory;
 mod objects;
 mod peer;
+mod range_copy;
 mod sharing;
 mod writer;
 
@@ -84,6 +85,11 @@ trait PackPrefix {
     fn has_object(&self, oid: &ObjectId) -> Result<bool>;
 
     fn copy_entries(&self, output: &mut PackOutput<'_>) -> Result<()>;
+
+    /// Returns the offset at which [`Self::copy_entries`] has written `oid`, if that is known.
+    fn find_offset(&self, _oid: &ObjectId) -> Result<Option<u64>> {
+        Ok(None)
+    }
 }
 
 /// Writes a pack of what `wants` reach and `haves` do not. Unknown haves are ignored; the caller pins both lists.

@@ -124,7 +124,7 @@ enum WriteState {
     },
 }
 
-/// A base that the receiver can resolve. `offset` is `None` outside the listed objects.
+/// A base that the receiver can resolve. `offset` is `None` if a delta must name it by its oid.
 #[derive(Clone, Copy)]
 struct UsableBase {
     offset: Option<u64>,
@@ -194,6 +194,14 @@ impl EntryWriter<'_, '_> {
         Ok(match index.map(|index| self.states[index]) {
             Some(WriteState::Written { offset, depth }) => Some(UsableBase { offset: Some(offset), depth }),
             Some(_) => None,
+            // Some clients that request offset deltas cannot resolve a ref delta against an entry of the same pack.
+            None if self.format == EntryFormat::Git
+                && self.options.use_offset_deltas
+                && self.list.base.is_some() =>
+            {
+                let offset = self.list.base.map_or(Ok(None), |prefix| prefix.find_offset(oid))?;
+                offset.map(|offset| UsableBase { offset: Some(offset), depth: 0 })
+            }
             None => {
                 // With a prefix, the receiver's objects are those of that prefix.
                 let allows_receiver_bases = (self.list.base.is_some() || self.options.use_thin_pack)

@@ -53,6 +53,13 @@ pub trait PackedHistory: Send + Sync {
     /// Returns the index of the segment that has `oid`, and its entry there.
     fn find_entry(&self, oid: &ObjectId) -> io::Result<Option<(usize, StoredEntry)>>;
 
+    /// Passes each entry of one segment to `visit_entry`, in any order.
+    fn visit_entries(
+        &self,
+        segment_index: usize,
+        visit_entry: &mut dyn FnMut(&StoredEntry) -> Result<()>,
+    ) -> Result<()>;
+
     /// Passes the pack entries of one range to `consume_chunk`. Each chunk has passed its checksum.
     fn copy_range(
         &self,

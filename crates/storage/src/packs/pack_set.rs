@@ -175,6 +175,14 @@ impl PackedHistory for PackSet {
         Ok(self.find_oldest_entry(oid, self.segments.len())?.map(|found| (found.pack_index, found.entry)))
     }
 
+    fn visit_entries(
+        &self,
+        segment_index: usize,
+        visit_entry: &mut dyn FnMut(&StoredEntry) -> refquorum_git::Result<()>,
+    ) -> refquorum_git::Result<()> {
+        self.iterate_entries(segment_index).try_for_each(|found| visit_entry(&found?.entry))
+    }
+
     fn copy_range(
         &self,
         segment_index: usize,

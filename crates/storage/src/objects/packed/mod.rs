@@ -40,6 +40,14 @@ impl PackedHistory for HistorySnapshot {
         self.packs.find_entry(oid)
     }
 
+    fn visit_entries(
+        &self,
+        segment_index: usize,
+        visit_entry: &mut dyn FnMut(&StoredEntry) -> refquorum_git::Result<()>,
+    ) -> refquorum_git::Result<()> {
+        self.packs.visit_entries(segment_index, visit_entry)
+    }
+
     fn copy_range(
         &self,
         segment_index: usize,
