@@ -32,8 +32,8 @@ fn accepts_a_delta_whose_stored_base_is_a_delta_on_its_result() {
     assert!(repository.source.list_corrupt_objects().is_empty());
 }
 
-/// Removes each object when it is read.
-struct CollectedSource(MemorySource);
+/// Removes each object when it is read. The flag tells whether that read succeeds.
+struct CollectedSource(MemorySource, bool);
 
 impl EntrySource for CollectedSource {
     fn get_object_format(&self) -> ObjectFormat {
@@ -44,9 +44,11 @@ impl EntrySource for CollectedSource {
         self.0.find_entry(oid)
     }
 
-    fn read_entry(&self, entry: &StoredEntry, _: u64, _: &mut [u8]) -> io::Result<()> {
+    fn read_entry(&self, entry: &StoredEntry, start: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let result =
+            if self.1 { self.0.read_entry(entry, start, buffer) } else { Err(STALE_ENTRY_ERROR_KIND.into()) };
         self.0.remove_object(&entry.oid);
-        Err(STALE_ENTRY_ERROR_KIND.into())
+        result
     }
 
     fn report_corruption(&self, _: &StoredEntry) {}
@@ -56,7 +58,7 @@ impl EntrySource for CollectedSource {
 fn returns_the_pack_if_its_base_is_collected_during_the_read() {
     for size in [10, MAX_BUFFERED_OBJECT_SIZE as usize + 1] {
         let (source, cache, base) =
-            (CollectedSource(MemorySource::new(SHA1)), ObjectCache::new(1 << 20), vec![0; size]);
+            (CollectedSource(MemorySource::new(SHA1), false), ObjectCache::new(1 << 20), vec![0; size]);
         let base_oid = source.0.insert_object(Blob, &base).unwrap();
         let (data, reader) =
             (create_thin_pack(&base, b"* text\n"), ObjectReader::new(&source, &cache, CacheKey(0)));
@@ -64,6 +66,18 @@ fn returns_the_pack_if_its_base_is_collected_during_the_read() {
             try_index_pack(PackData::Memory(data.into()), &reader, &Limits::default(), &mut |_| Ok(()));
         assert_eq!(result.unwrap().err().map(|pack| pack.missing_oid), Some(base_oid), "size={size}");
     }
+}
+
+#[test]
+fn names_the_base_that_is_collected_after_its_delta_is_resolved() {
+    // The base is too large for the cache, and the check of `.gitattributes` resolves the delta again.
+    let (source, cache, base) =
+        (CollectedSource(MemorySource::new(SHA1), true), ObjectCache::new(1 << 20), vec![b'\n'; 300_000]);
+    let base_oid = source.0.insert_object(Blob, &base).unwrap();
+    let (data, reader) =
+        (create_thin_pack(&base, b"* text\n"), ObjectReader::new(&source, &cache, CacheKey(0)));
+    let result = try_index_pack(PackData::Memory(data.into()), &reader, &Limits::default(), &mut |_| Ok(()));
+    assert_eq!(result.unwrap().err().map(|pack| pack.absent_oids), Some(vec![base_oid]));
 }
 
 #[test]

@@ -309,6 +309,16 @@ mod tests {
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn proposes_a_stored_commit_only_once_a_majority_has_it() {
+        check_copies_precede_proposal(false).await;
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn proposes_a_small_pack_only_once_a_majority_has_its_parent() {
+        check_copies_precede_proposal(true).await;
+    }
+
+    /// Points a ref to a commit that only the coordinator stores, or with `pushes_child` to a new child of it.
+    async fn check_copies_precede_proposal(pushes_child: bool) {
         let nodes = TestNode::start_cluster().await;
         let (repositories, name) =
             (&nodes[0].cluster.repositories, RepositoryName::parse_str("a/b").unwrap());
@@ -341,8 +351,14 @@ mod tests {
             };
             permits.extend(std::iter::from_fn(take_permit));
         }
-        let updates = [RefUpdate { name: branch, old_oid: None, new_oid: Some(commit.oid) }];
-        let mut update = std::pin::pin!(repository.update_refs(&updates, true, None));
+        let child =
+            build_commit(&repository.get_reader(), &CommitRequest { parent: Some(commit.oid), ..request });
+        let (new_oid, pack) = match child.unwrap() {
+            child if pushes_child => (child.oid, Some(PackData::Memory(child.pack))),
+            _ => (commit.oid, None),
+        };
+        let updates = [RefUpdate { name: branch, old_oid: None, new_oid: Some(new_oid) }];
+        let mut update = std::pin::pin!(repository.update_refs(&updates, true, pack));
         tokio::time::timeout(Duration::from_secs(1), &mut update)
             .await
             .expect_err("the update waits for the copies");
