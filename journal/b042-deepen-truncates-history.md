@@ -10,8 +10,19 @@
   showed that this cuts the deeper of two fetched branches. In version 0, keeping every descendant of a shallow commit made a clone with old tags
   fetch nearly the whole history. Counting only from what the wants reach skipped unchanged branches, which Git does not want
   (`deepens_an_unchanged_branch_beside_a_changed_one`, `unreachable_objects::deepens_a_branch_that_is_deleted_between_two_requests`).
-- **Cost:** The negotiation runs to its end. Each `--deepen` reads all refs, and a stored shallow commit that none reaches causes a walk of the whole history. In version 0,
-  a branch that is not requested can still be shortened, as by stock Git: the boundary is sent before the haves.
+- **Cost:** The negotiation runs to its end. Each `--deepen` reads all refs, and a stored shallow commit that none reaches causes a walk of the whole history.
 - **Tests:** `shallow::deepens_only_from_shallow_commits_that_the_wants_reach`, `deepens_branches_of_different_depths_without_shortening_any` and
   `adds_exactly_the_requested_generations_behind_each_shallow_commit` in `refquorum-git`, and `git_differential`.
-- **Still open:** Git ends its haves after 256 that the server lacks, so an unchanged branch behind them can be shortened. Expected failure: `clients/deepen_shortens_branch_behind_local_commits`.
+
+## Branches that the server learns of too late, or never
+
+- **Symptom:** An unchanged branch was still shortened in version 0, whose boundary precedes the haves, and behind hundreds of local commits, after which Git ends its haves.
+- **Stock Git 2.47.3** cuts `main` from 20 commits to 13 in that scenario and exits with 0, in both versions, with 6 local commits and with 600.
+- **Fix:** The request for the pack fails with the remedy, and Git leaves the clone unchanged. Version 0 checks the listed boundary against the haves.
+  If the haves are cut short, both versions check it against all refs.
+- **Rejected attempts:** Considered only. Without any acknowledgment Git sends all haves, but a stateless server then forgets them. Omitting each doubtful
+  boundary would send the whole history.
+- **Cost:** Such a fetch fails even if the client has none of those refs. The pack request of version 0 reads all refs too.
+- **Tests:** `shallow::rejects_a_deepening_that_can_shorten_an_unchanged_branch` in `refquorum-git`. `git_differential` now protects every ref in version 0 too, and repeats a rejected fetch in version 2.
+- **Still open:** In version 2, Git also ends its haves after about 500 refs that the server has. That request looks like a complete negotiation, and an error would
+  stop the deepening of every such clone. A branch behind those refs can be shortened, as by stock Git.

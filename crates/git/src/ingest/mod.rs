@@ -185,7 +185,12 @@ fn validate_pack(
                     return validate_pack(data, reader, limits, false, pin_prerequisites);
                 }
             }
-            Ok(Err(IncompletePack::new(data, oid, table)))
+            // A delta of the pack is unreadable if its stored base has been collected since it was resolved.
+            let find_base = |oid: &ObjectId| Some(table.entries.find_entry(oid)?.header.delta?.base);
+            let chain =
+                std::iter::successors(Some(oid), find_base).take(usize::from(limits.max_delta_depth) + 1);
+            let missing_oid = chain.last().unwrap_or(oid);
+            Ok(Err(IncompletePack::new(data, missing_oid, table)))
         }
         Err(error) => Err(error),
     }

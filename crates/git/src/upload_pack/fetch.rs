@@ -17,7 +17,7 @@ const TAGS_PREFIX: &str = "refs/tags/";
 /// With more wants, one pass over the branches costs less than looking up each want in the store.
 const MAX_LOOKED_UP_WANT_COUNT: usize = 256;
 const MAX_CHEAP_OID_COUNT: usize = 32;
-/// Git ends a version 2 negotiation with its first request that has this many new haves, even if it has more.
+/// After an acknowledgment, Git ends its negotiation once this many haves have got none, even if it has more.
 const FINAL_HAVE_COUNT: usize = 256;
 const ACKNOWLEDGMENTS_PACKET: &[u8] = b"0014acknowledgments\n";
 const SHALLOW_INFO_PACKET: &[u8] = b"0011shallow-info\n";
@@ -144,9 +144,12 @@ impl FetchRequest {
 
     /// `--deepen` extends the shallow commits that a ref reaches, because Git omits the unchanged refs from its wants.
     fn selects_shallow_by_refs(&self) -> bool {
+        // The other rounds of version 0 only repeat the list, which the client ignores.
+        let is_checked_round =
+            self.is_shallow_list_request() || self.is_done || self.haves.len() >= FINAL_HAVE_COUNT;
         self.deepen.extends_boundary()
             && !self.shallow_oids.is_empty()
-            && (self.version == ProtocolVersion::V2 || self.is_shallow_list_request() || self.is_done)
+            && (self.version == ProtocolVersion::V2 || is_checked_round)
     }
 
     fn compute_shallow_update(
@@ -186,26 +189,33 @@ impl FetchRequest {
                 Err(Error::InvalidRequest(format!("--deepen would make commit {oid} shallow, {explanation}")))
             })
         };
+        if self.may_omit_haves(haves.len()) {
+            check_history(
+                &ref_commits,
+                "which may shorten a branch that the client has not reported; repeat the fetch with \
+                 --negotiation-tip='refs/remotes/REMOTE/*'",
+            )?;
+        }
+        if self.version == ProtocolVersion::V2 || self.is_shallow_list_request() {
+            return Ok(update);
+        }
+        check_history(
+            &have_commits,
+            "which shortens a branch of the clone; use protocol version 2, or fetch that branch too",
+        )?;
+        // The pack extends each stored commit, so that it covers the earlier list even if a ref has moved since.
+        compute_update(client_shallow)
+    }
+
+    /// Returns whether Git ends its negotiation with this round because of commits that the repository lacks.
+    fn may_omit_haves(&self, stored_count: usize) -> bool {
         match self.version {
-            ProtocolVersion::V0 if self.has_negotiation => {
-                check_history(
-                    &have_commits,
-                    "which shortens a branch of the clone; use protocol version 2, or fetch that branch too",
-                )?;
-                // The pack extends each stored commit, so that it covers the earlier list even if a ref has moved since.
-                return compute_update(client_shallow);
+            ProtocolVersion::V0 => {
+                !self.is_done && stored_count > 0 && self.haves.len() - stored_count >= FINAL_HAVE_COUNT
             }
             // A negotiation that has run to its end repeats only stored haves in its last request.
-            ProtocolVersion::V2 if self.haves.len() >= FINAL_HAVE_COUNT && haves.len() < FINAL_HAVE_COUNT => {
-                check_history(
-                    &ref_commits,
-                    "which may shorten a branch that the client has not reported; repeat the fetch with \
-                     --negotiation-tip='refs/remotes/REMOTE/*'",
-                )?;
-            }
-            _ => {}
+            ProtocolVersion::V2 => self.haves.len() >= FINAL_HAVE_COUNT && stored_count < FINAL_HAVE_COUNT,
         }
-        Ok(update)
     }
 
     /// Returns the oids to pin until the response ends. Some may not be stored, which is not an error here.

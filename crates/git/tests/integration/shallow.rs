@@ -67,7 +67,9 @@ fn deepens_branches_of_different_depths_without_shortening_any() {
 #[test]
 fn rejects_a_deepening_that_can_shorten_an_unchanged_branch() {
     let negotiation_tip = "--negotiation-tip=refs/remotes/origin/*";
-    for (version, remedy) in [(0, "protocol version 2"), (2, "--negotiation-tip")] {
+    for (version, local_count, remedy) in
+        [(0, 1, "protocol version 2"), (0, 600, "--negotiation-tip"), (2, 600, "--negotiation-tip")]
+    {
         let ((origin, server), clone) = (start_origin(), GitDirectory::new());
         add_commits(&origin, "topic", "from main~10", 9000, 1);
         origin.run_git(&format!("push -q --mirror {}", server.url));
@@ -75,7 +77,7 @@ fn rejects_a_deepening_that_can_shorten_an_unchanged_branch() {
         clone.run_git("remote set-branches origin main topic");
         clone.run_git("fetch -q --depth=1 origin topic");
         // Git sends these haves before the tip of `main`.
-        add_commits(&clone, "local", "from main", 1000, if version == 2 { 600 } else { 1 });
+        add_commits(&clone, "local", "from main", 1000, local_count);
         add_commits(&origin, "topic", "from topic^0", 9100, 1);
         origin.run_git(&format!("push -q --mirror {}", server.url));
         let count_commits =

@@ -132,6 +132,8 @@ struct Push<'a> {
     pins: Vec<Pin>,
     /// The settings under which a pack was stored without a barrier, so that they may have been outdated.
     assumed_settings: Option<MutableSettings>,
+    /// The stored commits that the attachment links to.
+    parent_oids: Vec<ObjectId>,
     pushed_pack: Option<Arc<PushedPack>>,
 }
 
@@ -235,6 +237,7 @@ impl<'a> Push<'a> {
             turn: None,
             pins: Vec::new(),
             assumed_settings: None,
+            parent_oids: Vec::new(),
             pushed_pack: None,
         };
         let mut seen_names = HashSet::default();
@@ -382,9 +385,12 @@ impl<'a> Push<'a> {
             Box::pin(self.audit_new_values()).await?;
         }
         // Objects that came with an earlier request may be on this replica only.
-        if attachment.as_ref().is_none_or(Bytes::is_empty) {
-            Box::pin(self.replicate_new_values()).await?;
-        }
+        let stored_oids = match attachment.as_ref().is_none_or(Bytes::is_empty) {
+            true => self.list_oids(|command| &command.new),
+            false if self.commands.is_empty() => Vec::new(),
+            false => std::mem::take(&mut self.parent_oids),
+        };
+        Box::pin(self.replicate_new_values(stored_oids)).await?;
         self.commit_commands(attachment.unwrap_or_default()).await?;
         if let Some(share) = share.filter(|_| !self.commands.is_empty()) {
             share.record_commit(Instant::now());
@@ -392,11 +398,10 @@ impl<'a> Push<'a> {
         Ok(())
     }
 
-    /// Copies to a majority those of the new values that are not evidently committed already.
-    async fn replicate_new_values(&self) -> Result<()> {
+    /// Copies to a majority those of `wants` that are not evidently committed already.
+    async fn replicate_new_values(&self, mut wants: Vec<ObjectId>) -> Result<()> {
         let Repository { repositories, handle, .. } = self.repository;
-        let (mut wants, mut haves) =
-            (self.list_oids(|command| &command.new), self.list_oids(|command| &command.expected));
+        let mut haves = self.list_oids(|command| &command.expected);
         let mut known_oids: HashSet<_> = haves.iter().copied().chain(list_common_tips(handle)).collect();
         // The replicas request a pushed pack by all of its new values.
         if self.pushed_pack.is_none() {

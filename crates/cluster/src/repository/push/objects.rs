@@ -39,6 +39,8 @@ struct StoredPack {
     pin: Pin,
     /// The attachment of the Accept, if the pack is small.
     attachment: Option<Bytes>,
+    /// The commits among the prerequisites of `attachment`.
+    parent_oids: Vec<ObjectId>,
     pushed_pack: Option<Arc<PushedPack>>,
 }
 
@@ -83,11 +85,17 @@ impl Repository {
         }
         let attachment =
             if pack.manifest.entries.is_empty() { Some(Bytes::new()) } else { encode_attachment(&pack) };
+        let mut parent_oids = Vec::new();
+        for oid in pack.manifest.prerequisites.iter().filter(|_| attachment.is_some()) {
+            let header = reader.find_header(oid)?;
+            parent_oids
+                .extend(header.is_some_and(|header| header.kind == ObjectKind::Commit).then_some(*oid));
+        }
         let pushed_pack =
             self.repositories.transfer.pushed_packs.register_pack(&self.handle.id, &pack, new_oids)?;
         let _permit = self.handle.transfer.gate.acquire_permit()?;
         match self.handle.objects.insert_pushed_pack(pack, self.get_settings().max_stored_size) {
-            Ok(pin) => Ok(Ok(StoredPack { pin, attachment, pushed_pack })),
+            Ok(pin) => Ok(Ok(StoredPack { pin, attachment, parent_oids, pushed_pack })),
             Err(InsertError::SizeLimit { size, limit }) => {
                 Err(GitError::LimitExceeded { name: MAX_STORED_SIZE_NAME, limit, actual: size })
             }
@@ -136,12 +144,12 @@ impl Push<'_> {
                 result => (inline_result, self.assumed_settings) = (result?.ok(), Some(settings)),
             }
         }
-        let StoredPack { pin, attachment, pushed_pack } = match inline_result {
+        let StoredPack { pin, attachment, parent_oids, pushed_pack } = match inline_result {
             Some(stored) => stored,
             None => Box::pin(self.complete_and_store_pack(data)).await?,
         };
         self.pins.push(pin);
-        self.pushed_pack = pushed_pack;
+        (self.parent_oids, self.pushed_pack) = (parent_oids, pushed_pack);
         Ok(attachment)
     }
 
