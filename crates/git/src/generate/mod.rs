@@ -17,6 +17,7 @@ mod history_prefix;
 mod inventory;
 mod objects;
 mod peer;
+mod range_copy;
 mod sharing;
 mod writer;
 
@@ -24,7 +25,7 @@ use std::io::Write;
 
 pub(crate) use base_cache::BasePackCache;
 pub use base_cache::BasePackOptions;
-pub(crate) use changes::CommitChanges;
+pub(crate) use changes::{CommitChanges, load_changes};
 pub(crate) use commits::CommitGraph;
 pub(crate) use entries::{EntryVariant, LoadedEntry, cache_stored_entry};
 pub use filter::Filter;
@@ -84,6 +85,11 @@ trait PackPrefix {
     fn has_object(&self, oid: &ObjectId) -> Result<bool>;
 
     fn copy_entries(&self, output: &mut PackOutput<'_>) -> Result<()>;
+
+    /// Returns the offset at which [`Self::copy_entries`] has written `oid`, if that is known.
+    fn find_offset(&self, _oid: &ObjectId) -> Result<Option<u64>> {
+        Ok(None)
+    }
 }
 
 /// Writes a pack of what `wants` reach and `haves` do not. Unknown haves are ignored; the caller pins both lists.
