@@ -199,8 +199,10 @@ impl PeerNetwork for EndpointHandle {
     fn enqueue_frame(&self, to: NodeId, frame: Frame) -> bool {
         !self.0.is_silent(to) && {
             let link = &self.0.links.lock()[&to];
-            link.connection.as_ref().is_some_and(|connection| connection.route.sample_loss())
-                || link.send_message(Message::Frame(frame))
+            let is_lost = |Connection { route, .. }: &Connection| {
+                route.sample_loss() || route.matches_loss_filter(&frame.header)
+            };
+            link.connection.as_ref().is_some_and(is_lost) || link.send_message(Message::Frame(frame))
         }
     }
 

@@ -8,7 +8,10 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use refquorum_types::NodeId;
+use refquorum_replication::Message;
+use refquorum_types::encoding::decode_prefix;
+use refquorum_types::{Epoch, NodeId, RepositoryId};
+use serde::Deserialize;
 
 pub use self::endpoint::{Endpoint, EndpointHandle};
 use crate::executor::is_process_alive;
@@ -29,6 +32,17 @@ pub struct Conditions {
     pub long_delay_probability: f64,
 }
 
+/// Returns whether the message from the first node to the second is lost.
+pub type LossFilter = Box<dyn Fn(NodeId, NodeId, &Message) -> bool + Send>;
+
+/// The first fields of a frame's header.
+#[derive(Deserialize)]
+struct EnvelopePrefix {
+    _repository: RepositoryId,
+    _epoch: Epoch,
+    message: Message,
+}
+
 #[derive(Default)]
 pub struct Network {
     pub conditions: Mutex<Conditions>,
@@ -36,6 +50,7 @@ pub struct Network {
     pub blocked_links: Mutex<BTreeSet<(NodeId, NodeId)>>,
     /// Requests with such a path are not sent, neither from nor to the node.
     pub blocked_requests: Mutex<Vec<(NodeId, &'static str)>>,
+    pub loss_filter: Mutex<Option<LossFilter>>,
     /// The port of each node that has left port 1. A process reads the addresses at its start.
     pub ports: Mutex<BTreeMap<NodeId, u16>>,
     listeners: Mutex<BTreeMap<NodeId, Weak<Endpoint>>>,
@@ -81,6 +96,13 @@ impl Route {
 
     fn sample_loss(&self) -> bool {
         sample_bool(self.network.conditions.lock().loss_probability)
+    }
+
+    fn matches_loss_filter(&self, header: &[u8]) -> bool {
+        self.network.loss_filter.lock().as_ref().is_some_and(|is_lost| {
+            let (envelope, _): (EnvelopePrefix, _) = decode_prefix(header).expect("a frame has an envelope");
+            is_lost(self.sender, self.receiver, &envelope.message)
+        })
     }
 
     /// Waits for the end of a partition, as TCP does, and returns false if the connection fails first.

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod declarations;
+mod purges;
 mod recovery;
 mod seats;
 

@@ -83,6 +83,28 @@ fn source_that_reboots_during_the_recovery_keeps_its_data() {
 }
 
 #[test]
+fn excluded_node_is_not_ready_before_it_has_the_map_of_the_recovery() {
+    run_sequence(&[], 2, async |simulation| {
+        let machine = simulation.get_machine("east-1");
+        simulation.record_losses(&simulation.machines, true);
+        machine.kill_process();
+        simulation.erase_machines(&["east-2", "west-1"]);
+        simulation.start_nodes(&FOUNDER_NAMES[1..]);
+        sleep(REACTION_TIME).await;
+        simulation.run_recovery("west-2", &["east-1"]).await;
+        sleep(REACTION_TIME).await;
+        *simulation.network.blocked_requests.lock() =
+            ["/offer-state", "/fetch-state"].map(|path| (machine.node, path)).into();
+        machine.start_process(false);
+        sleep(REACTION_TIME).await;
+        let readiness = run_command(machine, async |cluster| Ok(cluster.context.is_ready()));
+        assert!(!readiness.await.unwrap());
+        simulation.network.blocked_requests.lock().clear();
+        Ok(())
+    });
+}
+
+#[test]
 fn node_that_returns_after_a_recovery_saves_its_excluded_refs() {
     run_sequence(&[], 2, async |simulation| {
         let oid = simulation.leave_last_push_on_east_1().await?;

@@ -1,0 +1,165 @@
+//! Purges of the history while replicas miss selected messages. The check of the history judges the listings.
+
+use futures_util::future::join;
+use refquorum_cluster::{Error, RefUpdate};
+use refquorum_replication::Message;
+use refquorum_types::RefName;
+
+use super::*;
+
+const BARRIER_TIME: Duration = Duration::from_millis(150);
+const PROPAGATION_TIME: Duration = Duration::from_secs(1);
+
+impl Simulation {
+    fn set_loss_filter(&self, is_lost: impl Fn(&str, &str, &Message) -> bool + Send + 'static) {
+        let get_name = |node| FOUNDER_NAMES.into_iter().find(|name| NodeId::from_name(name) == node).unwrap();
+        *self.network.loss_filter.lock() =
+            Some(Box::new(move |sender, receiver, message| is_lost(get_name(sender), get_name(receiver), message)));
+    }
+
+    fn clear_loss_filter(&self) {
+        self.network.loss_filter.lock().take();
+    }
+
+    /// Unlike `push_commit`, it sends no read of the branch.
+    async fn push_without_read(&self, node: &str) -> Result<(), Violation> {
+        let build_push = || self.workload.build_push(REPOSITORY, &REF_NAMES[..1], true);
+        let response = self.repeat_until_answered(self.get_machine(node), build_push).await?;
+        assert!(response.is_success(), "{response:?}");
+        Ok(())
+    }
+
+    /// Leaves `node` a held ballot for the branch, and every node the cached name.
+    async fn prepare_branch(&self, node: &str) -> Result<String, Violation> {
+        for name in FOUNDER_NAMES {
+            self.read_branch(name, REPOSITORY).await?;
+        }
+        let oid = self.push_commit(node, REPOSITORY, true).await?;
+        sleep(PROPAGATION_TIME).await;
+        Ok(oid)
+    }
+
+    async fn read_histories(&self, nodes: &[&str]) -> Result<Vec<Response>, Violation> {
+        let mut responses = Vec::new();
+        for node in nodes {
+            let request = Request::ReadHistory { ref_name: REF_NAMES[0].into() };
+            responses.push(self.send_request(node, REPOSITORY, request).await?);
+        }
+        Ok(responses)
+    }
+}
+
+#[test]
+fn update_whose_accept_is_delayed_beyond_a_purge_keeps_its_entry() {
+    run_sequence(&[], 1, async |simulation| {
+        simulation.prepare_branch("west-2").await?;
+        simulation.set_loss_filter(|sender, _, message| sender == "west-2" && !matches!(message, Message::Barrier(_)));
+        let purge_history = async {
+            sleep(BARRIER_TIME).await;
+            simulation.set_loss_filter(|sender, receiver, _| [sender, receiver].contains(&"west-2"));
+            simulation.send_request("east-1", REPOSITORY, Request::CollectGarbage).await?;
+            simulation.read_branch("east-1", REPOSITORY).await?;
+            // far-1 applies the update, but receives only the Accept that the acceptors refuse.
+            simulation.set_loss_filter(|sender, receiver, message| match message {
+                Message::Accept { vote, .. } => receiver == "far-1" && vote.accept_time.unwrap().purge_count > 0,
+                Message::Barrier(_) | Message::BarrierReply(_) => [sender, receiver].contains(&"west-2"),
+                _ => false,
+            });
+            Ok(())
+        };
+        let push = simulation.workload.build_push(REPOSITORY, &REF_NAMES[..1], true);
+        let push = simulation.send_call(simulation.get_machine("west-2"), Call { is_spooled: false, ..push });
+        join(push, purge_history).await.1?;
+        sleep(PROPAGATION_TIME).await;
+        simulation.clear_loss_filter();
+        simulation.read_histories(&FOUNDER_NAMES).await.map(drop)
+    });
+}
+
+#[test]
+fn recovered_vote_does_not_restore_a_purged_change() {
+    run_sequence(&[], 1, async |simulation| {
+        simulation.prepare_branch("east-1").await?;
+        // Only east-1 learns that its update has committed.
+        simulation.set_loss_filter(|sender, _, message| {
+            sender == "east-1"
+                && matches!(message, Message::Commit { .. } | Message::BarrierReply(_) | Message::Promise(_))
+        });
+        simulation.push_without_read("east-1").await?;
+        simulation.send_request("east-1", REPOSITORY, Request::CollectGarbage).await?;
+        simulation.get_machine("east-1").kill_process();
+        simulation.clear_loss_filter();
+        simulation.read_histories(&FOUNDER_NAMES[1..]).await.map(drop)
+    });
+}
+
+#[test]
+fn purge_count_survives_restarts_of_its_voters() {
+    const VOTER_NAMES: [&str; 3] = ["east-1", "east-2", "west-1"];
+    run_sequence(&[], 1, async |simulation| {
+        simulation.prepare_branch("west-2").await?;
+        // Only east-1 learns that the horizon has committed, unless a read of another voter settles it.
+        simulation.set_loss_filter(|sender, receiver, message| {
+            !VOTER_NAMES.contains(&receiver) || (sender == "east-1" && matches!(message, Message::Commit { .. }))
+        });
+        simulation.send_request("east-1", REPOSITORY, Request::CollectGarbage).await?;
+        simulation.apply_to_machines(&VOTER_NAMES, Machine::kill_process);
+        simulation.set_loss_filter(|sender, _, message| {
+            sender == "east-2" && matches!(message, Message::Prepare { .. })
+        });
+        simulation.start_nodes(&["east-2"]);
+        simulation.push_without_read("west-2").await?;
+        simulation.clear_loss_filter();
+        simulation.settle_cluster().await?;
+        simulation.read_histories(&FOUNDER_NAMES).await.map(drop)
+    });
+}
+
+#[test]
+fn failed_vote_keeps_no_value_beyond_a_purge_with_a_retention() {
+    const PUSH_DURATION: Duration = Duration::from_secs(5);
+    run_sequence(&[], 1, async |simulation| {
+        // The check of the history knows only purges with a retention of 0.
+        simulation.recorder.borrow_mut().end_period();
+        let oid = simulation.prepare_branch("west-2").await?;
+        let name = RefName::from_trusted(REF_NAMES[0]);
+        let deletion = RefUpdate { name, old_oid: oid.parse().ok(), new_oid: None };
+        let slow_push = run_command(simulation.get_machine("west-2"), async move |cluster| {
+            let name = RepositoryName::parse_str(REPOSITORY).unwrap();
+            let mut repository = cluster.repositories.open_repository(&name, 0).await?;
+            repository.confirm_all_refs().await?;
+            sleep(PUSH_DURATION).await;
+            let result = repository.update_refs(&[deletion], true, None).await;
+            assert!(matches!(result, Err(Error::OutcomeUnknown(_))), "{result:?}");
+            Ok(())
+        });
+        let replace_value = async {
+            sleep(BARRIER_TIME).await;
+            simulation.set_loss_filter(|sender, receiver, _| [sender, receiver].contains(&"west-2"));
+            simulation.push_without_read("east-1").await?;
+            simulation.push_without_read("east-1").await.map(|()| Instant::now())
+        };
+        let (result, replaced_at) = join(slow_push, replace_value).await;
+        result.unwrap();
+        let horizon = replaced_at? + PROPAGATION_TIME;
+        simulation.clear_loss_filter();
+
+        // The horizon lies between the replacements and the failed vote.
+        let collect_garbage = async |node| {
+            let retention = horizon.elapsed();
+            let collection = run_command(simulation.get_machine(node), async move |cluster| {
+                let name = RepositoryName::parse_str(REPOSITORY).unwrap();
+                cluster.repositories.open_repository(&name, 0).await?.collect_garbage(Some(retention)).await
+            });
+            collection.await.unwrap();
+        };
+        for node in FOUNDER_NAMES.into_iter().filter(|node| *node != "west-2").chain(["west-2"]) {
+            collect_garbage(node).await;
+            assert_eq!(simulation.read_histories(&["west-2"]).await?, [Response::Values(Vec::new())]);
+        }
+        let fetch = Request::Fetch { ref_name: REF_NAMES[0].into(), oid };
+        let response = simulation.send_request("west-2", REPOSITORY, fetch).await?;
+        assert!(matches!(response, Response::Rejected(..)), "{response:?}");
+        Ok(())
+    });
+}
