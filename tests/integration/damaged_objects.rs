@@ -205,12 +205,8 @@ fn node_with_a_damaged_excluded_object_saves_its_other_refs_and_rejoins() {
     remote.wait_for_refs(WEST_1);
 
     cluster.restart_nodes(&[EAST_1]);
-    let find_entry = |path: std::path::PathBuf| Some(path.read_dir().ok()?.next()?.unwrap().path());
-    let find_bundle = || find_entry(find_entry(cluster.get_node(EAST_1).data_directory.join("excluded"))?);
-    // The node can be ready by its old map before it learns of the recovery.
-    wait_until("the bundle is saved", || find_bundle().is_some());
-    cluster.wait_until_ready(EAST_1, TIMEOUT).unwrap();
-    let path = find_bundle().unwrap();
+    let find_entry = |path: &std::path::Path| path.read_dir().unwrap().next().unwrap().unwrap().path();
+    let path = find_entry(&find_entry(&cluster.get_node(EAST_1).data_directory.join("excluded")));
     let heads = GitRepository::create_empty().run_git(&["bundle", "list-heads", path.to_str().unwrap()]);
     assert_eq!(oids.map(|oid| heads.contains(&oid)), [false, true], "{heads}");
 }

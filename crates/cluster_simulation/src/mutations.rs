@@ -75,7 +75,7 @@ pub const MUTATIONS: &[Mutation] = &[
         expectation: Unsafe,
         substitutions: &[[
             "cluster/repository/history/listing",
-            "own_page.is_contiguous(request.end_version)",
+            "own_page.is_contiguous(request.end_version, horizon)",
             "!own_page.entries.is_empty()",
         ]],
     },

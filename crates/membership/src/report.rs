@@ -27,6 +27,9 @@ pub struct Report {
     pub receiver_mark: Option<Mark>,
     #[serde(with = "refquorum_types::added_field")]
     lineage: Vec<u64>,
+    /// The hash of the receiver's seats in the sender's map.
+    #[serde(with = "refquorum_types::added_field")]
+    receiver_seat_hash: u64,
 }
 
 impl Report {
@@ -56,7 +59,12 @@ pub trait PeerObserver {
 }
 
 impl View {
-    pub fn build_report(&self, sender_mark: Option<Mark>, receiver_mark: Option<Mark>) -> Report {
+    pub fn build_report(
+        &self,
+        receiver: NodeId,
+        sender_mark: Option<Mark>,
+        receiver_mark: Option<Mark>,
+    ) -> Report {
         let nonvoting_sets = [&self.joining_groups, &self.preparing_groups, &self.prepared_groups];
         Report {
             cluster_id: self.state.map.as_ref().map(|map| map.cluster_id),
@@ -74,7 +82,16 @@ impl View {
             sender_mark: sender_mark.filter(|_| self.can_vote()),
             receiver_mark,
             lineage: self.state.map.as_ref().map(|map| map.lineage.clone()).unwrap_or_default(),
+            receiver_seat_hash: self.get_seat_hash(receiver),
         }
+    }
+
+    /// Returns whether a reachable peer has a later map in which this node has other seats, or other occupancies of them.
+    pub fn has_outdated_seats(&self, peers: &impl PeerObserver) -> bool {
+        let (version, own_hash) = (self.state.get_map_version(), self.get_seat_hash(self.node_id));
+        let is_later =
+            |report: &Report| report.map_version > version && report.receiver_seat_hash != own_hash;
+        self.state.map.iter().flat_map(|map| &map.nodes).any(|node| peers.test_peer(node.id, is_later))
     }
 
     /// `contains_mark` tells whether the data directory has everything that it had when a mark was taken.

@@ -103,7 +103,7 @@ impl View {
         if members.first() != Some(&self.node_id) || !absent_members.iter().all(is_lost) {
             return None;
         }
-        let own_report = self.build_report(None, None);
+        let own_report = self.build_report(self.node_id, None, None);
         let test_member = |node, predicate: &dyn Fn(&crate::Report) -> bool| match node == self.node_id {
             true => predicate(&own_report),
             false => peers.test_peer(node, predicate),

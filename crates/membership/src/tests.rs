@@ -27,7 +27,7 @@ struct Cluster {
 impl PeerObserver for Cluster {
     fn test_peer(&self, node: NodeId, predicate: impl FnOnce(&Report) -> bool) -> bool {
         let name = self.get_name(node);
-        !self.stopped_names.contains(name) && predicate(&self.build_view(name).build_report(None, None))
+        !self.stopped_names.contains(name) && predicate(&self.build_view(name).build_report(node, None, None))
     }
 }
 
@@ -407,7 +407,7 @@ fn independent_recoveries_of_one_backup_refuse_each_other() {
         assert!(receiver.is_voting("b"));
         Arc::make_mut(&mut sender.get_state("a").revocations).version = u64::MAX;
         assert!(!receiver.states["b"].needs_update(&sender.states["a"].build_update(u64::MAX, 0).unwrap()));
-        let report = sender.build_view("a").build_report(None, None);
+        let report = sender.build_view("a").build_report(NodeId::from_name("b"), None, None);
         assert_eq!(receiver.build_view("b").classify_report(&report, |_| true), ReportClass::ForeignCluster);
     }
 }

@@ -1,6 +1,8 @@
 //! The immutable snapshot of the state that requests read.
 
-use refquorum_placement::Move;
+use std::collections::BTreeMap;
+
+use refquorum_placement::{ClusterMap, Move};
 use refquorum_types::{Epoch, Group, GroupId, NodeId, RepositoryId};
 
 use crate::{GroupSet, Phase, SYSTEM_GROUP, State};
@@ -23,6 +25,22 @@ pub struct View {
     /// The groups in which this node is the destination of a pending move, before and after its first pass.
     pub preparing_groups: GroupSet,
     pub prepared_groups: GroupSet,
+    seat_hashes: BTreeMap<NodeId, u64>,
+}
+
+/// Returns for each occupant a hash of its groups, and of the epochs in which it began to occupy their seats.
+fn compute_seat_hashes(map: &ClusterMap) -> BTreeMap<NodeId, u64> {
+    const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+    let mut hashes = BTreeMap::new();
+    for (id, group) in map.iterate_groups() {
+        for seat in &group.seats {
+            let hash: &mut u64 = hashes.entry(seat.node).or_default();
+            for number in [u64::from(id.0), seat.since_epoch.0] {
+                *hash = (hash.rotate_left(23) ^ !number).wrapping_mul(MULTIPLIER);
+            }
+        }
+    }
+    hashes
 }
 
 impl View {
@@ -47,6 +65,7 @@ impl View {
             released_groups: GroupSet::default(),
             preparing_groups: GroupSet::default(),
             prepared_groups: GroupSet::default(),
+            seat_hashes: map.as_deref().map(compute_seat_hashes).unwrap_or_default(),
         };
         map.iter().flat_map(|map| map.iterate_groups()).for_each(|(group, _)| view.classify_group(group));
         view
@@ -70,6 +89,10 @@ impl View {
             (None, _) => return,
         };
         groups.insert_group(group);
+    }
+
+    pub(crate) fn get_seat_hash(&self, node: NodeId) -> u64 {
+        self.seat_hashes.get(&node).copied().unwrap_or_default()
     }
 
     /// Returns whether the node votes in the seats that it has finished copying.

@@ -36,7 +36,8 @@ fn find_violation(
         // The write has taken effect after the start of every read that returned its old value.
         let old_value = update.old_oid.as_deref().map(|oid| (update.name.as_str(), oid));
         let old_value = old_value.filter(|value| history.find_only_writer(*value).is_some());
-        let read_start = old_value.and_then(|value| history.read_times.get(&value)).map_or(0, |times| times.1);
+        let read_start =
+            old_value.and_then(|value| history.read_times.get(&value)).map_or(0, |times| times.1);
         collections.iter().any(|collection| {
             collection.start < operation.end
                 && (collection.response.is_indefinite() || write.start.max(read_start) < collection.end)

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::Divergences;
 use crate::context::{read_metadata, write_metadata};
-use crate::repository::history::entries::{HISTORY_PREFIX, build_key_prefix, decode_entry};
+use crate::repository::history::entries::{HISTORY_PREFIX, build_key_prefix, decode_entry, decode_name};
 use crate::rpc::{Rpc, RpcResult, Service};
 
 const COMPLETION_KEY: &[u8] = b"has_compared_histories";
@@ -31,9 +31,7 @@ struct Change {
 fn decode_change(key: &[u8], value: &[u8]) -> io::Result<Option<Change>> {
     let entry = decode_entry(key, value)?;
     let Some(oid) = entry.next_oid.flatten() else { return Ok(None) };
-    let name = key[HISTORY_PREFIX.len()..].split(|byte| *byte == 0).next().unwrap_or_default();
-    let name = RefName::from_trusted(str::from_utf8(name).map_err(io::Error::other)?);
-    Ok(Some(Change { name, version: entry.version + 1, oid }))
+    Ok(Some(Change { name: decode_name(key)?, version: entry.version + 1, oid }))
 }
 
 /// Returns the next changes after the key `cursor`, and advances it. Only the end has an empty result.

@@ -251,7 +251,8 @@ impl MembershipDriver {
                 let entry = decode_entry(&key, &value)?;
                 let local = storage.get_state(&repository, &key)?.map(|value| decode_entry(&key, &value));
                 let is_preferred = |local: HistoryEntry| {
-                    entry.get_priority() > local.get_priority() && !entry.contradicts_entry(&local)
+                    (horizon.is_purged(&local) || entry.get_priority() > local.get_priority())
+                        && !entry.contradicts_entry(&local)
                 };
                 if !horizon.is_purged(&entry) && local.transpose()?.is_none_or(is_preferred) {
                     new_entries.push((key, value, entry));

@@ -96,7 +96,7 @@ impl Membership {
         let view = self.view.load();
         let is_checked = self.peers.get_report_class(receiver) == Some(ReportClass::Consistent);
         let own_mark = is_checked.then(|| self.marks.get_mark(view.state.identity.storage_id));
-        view.build_report(own_mark, self.peers.marks.lock().get(&receiver).copied())
+        view.build_report(receiver, own_mark, self.peers.marks.lock().get(&receiver).copied())
     }
 }
 

@@ -55,12 +55,14 @@ impl NodeContext {
         own_id.into_iter().chain(self.list_responsive_replicas(group))
     }
 
-    /// Returns whether the node votes in every seat that it holds, and reaches a majority of each group.
+    /// Returns whether the node votes in every seat that it holds by the latest reported map, and reaches a majority of each group.
     pub fn is_ready(&self) -> bool {
         let view = self.membership.view.load_full();
         view.can_vote()
             && view.joining_groups.is_empty()
             && view.voting_groups.iterate_groups().all(|group| self.reaches_majority(group))
+            // The reports that have counted towards a majority precede this check.
+            && !view.has_outdated_seats(self)
     }
 
     pub(crate) fn is_node_responsive(&self, node: NodeId) -> bool {

@@ -79,6 +79,7 @@ impl Collector {
         retention: Option<Duration>,
         mode: CollectionMode,
     ) -> io::Result<u64> {
+        self.prune_failed_votes(&handle.id).await?;
         let (collector, retention) =
             (self.clone(), retention.unwrap_or_default().max(self.context.config.retention));
         let collect = move || {

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use super::catalog::{ROOT_NAME, is_deletion_marker};
 use super::collection::{CollectionMode, Collector, PIN_TIMEOUT};
-use super::history::{HORIZON_NAME, Horizon};
+use super::history::{FindAbsentEntries, HORIZON_NAME, Horizon};
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::BlockingPool;
 use crate::membership::{build_bundle_directory, list_quarantine_directories};
@@ -100,6 +100,7 @@ impl Service for Collector {
 
     fn add_routes(self: &Arc<Self>, router: &mut Router) {
         router.add_rpc::<EraseGarbage>(self);
+        router.add_rpc::<FindAbsentEntries>(self);
     }
 }
 

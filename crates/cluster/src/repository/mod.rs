@@ -76,6 +76,7 @@ impl Service for Repositories {
         router.add_rpc::<listing::ListNames>(self);
         router.add_rpc::<history::FindObjects>(self);
         router.add_rpc::<history::ListEntries>(self);
+        router.add_rpc::<history::ReadDurably>(self);
     }
 }
 

@@ -13,8 +13,9 @@ const PROPAGATION_TIME: Duration = Duration::from_secs(1);
 impl Simulation {
     fn set_loss_filter(&self, is_lost: impl Fn(&str, &str, &Message) -> bool + Send + 'static) {
         let get_name = |node| FOUNDER_NAMES.into_iter().find(|name| NodeId::from_name(name) == node).unwrap();
-        *self.network.loss_filter.lock() =
-            Some(Box::new(move |sender, receiver, message| is_lost(get_name(sender), get_name(receiver), message)));
+        *self.network.loss_filter.lock() = Some(Box::new(move |sender, receiver, message| {
+            is_lost(get_name(sender), get_name(receiver), message)
+        }));
     }
 
     fn clear_loss_filter(&self) {
@@ -53,7 +54,9 @@ impl Simulation {
 fn update_whose_accept_is_delayed_beyond_a_purge_keeps_its_entry() {
     run_sequence(&[], 1, async |simulation| {
         simulation.prepare_branch("west-2").await?;
-        simulation.set_loss_filter(|sender, _, message| sender == "west-2" && !matches!(message, Message::Barrier(_)));
+        simulation.set_loss_filter(|sender, _, message| {
+            sender == "west-2" && !matches!(message, Message::Barrier(_))
+        });
         let purge_history = async {
             sleep(BARRIER_TIME).await;
             simulation.set_loss_filter(|sender, receiver, _| [sender, receiver].contains(&"west-2"));
@@ -61,7 +64,9 @@ fn update_whose_accept_is_delayed_beyond_a_purge_keeps_its_entry() {
             simulation.read_branch("east-1", REPOSITORY).await?;
             // far-1 applies the update, but receives only the Accept that the acceptors refuse.
             simulation.set_loss_filter(|sender, receiver, message| match message {
-                Message::Accept { vote, .. } => receiver == "far-1" && vote.accept_time.unwrap().purge_count > 0,
+                Message::Accept { vote, .. } => {
+                    receiver == "far-1" && vote.accept_time.unwrap().purge_count > 0
+                }
                 Message::Barrier(_) | Message::BarrierReply(_) => [sender, receiver].contains(&"west-2"),
                 _ => false,
             });
@@ -100,7 +105,8 @@ fn purge_count_survives_restarts_of_its_voters() {
         simulation.prepare_branch("west-2").await?;
         // Only east-1 learns that the horizon has committed, unless a read of another voter settles it.
         simulation.set_loss_filter(|sender, receiver, message| {
-            !VOTER_NAMES.contains(&receiver) || (sender == "east-1" && matches!(message, Message::Commit { .. }))
+            !VOTER_NAMES.contains(&receiver)
+                || (sender == "east-1" && matches!(message, Message::Commit { .. }))
         });
         simulation.send_request("east-1", REPOSITORY, Request::CollectGarbage).await?;
         simulation.apply_to_machines(&VOTER_NAMES, Machine::kill_process);
@@ -135,7 +141,12 @@ fn failed_vote_keeps_no_value_beyond_a_purge_with_a_retention() {
         });
         let replace_value = async {
             sleep(BARRIER_TIME).await;
-            simulation.set_loss_filter(|sender, receiver, _| [sender, receiver].contains(&"west-2"));
+            // west-2 completes its barriers, but cannot merge the new values.
+            simulation.network.blocked_requests.lock().push((NodeId::from_name("west-2"), "/pack"));
+            simulation.set_loss_filter(|sender, receiver, message| {
+                [sender, receiver].contains(&"west-2")
+                    && !matches!(message, Message::Barrier(_) | Message::BarrierReply(_))
+            });
             simulation.push_without_read("east-1").await?;
             simulation.push_without_read("east-1").await.map(|()| Instant::now())
         };
@@ -143,6 +154,7 @@ fn failed_vote_keeps_no_value_beyond_a_purge_with_a_retention() {
         result.unwrap();
         let horizon = replaced_at? + PROPAGATION_TIME;
         simulation.clear_loss_filter();
+        simulation.network.blocked_requests.lock().clear();
 
         // The horizon lies between the replacements and the failed vote.
         let collect_garbage = async |node| {

@@ -64,6 +64,11 @@ impl HistoryEntry {
         self.next_oid.flatten().zip(other.next_oid.flatten()).is_some_and(|(own, other)| own != other)
     }
 
+    /// Returns whether the time is that of a vote, which may have failed. The entry of a resolution has its own time.
+    pub fn is_dated_by_vote(&self) -> bool {
+        self.new_oid.is_none() && self.transaction_time.is_some_and(|time| time != self.time)
+    }
+
     pub fn get_change_time(&self) -> SystemTime {
         self.transaction_time.unwrap_or(self.time)
     }
@@ -102,6 +107,11 @@ pub(crate) fn build_end_key(key: &[u8]) -> Vec<u8> {
 pub(crate) fn encode_entry(entry: &HistoryEntry) -> Vec<u8> {
     let HistoryEntry { oid, time, transaction_time, new_oid, purge_count, .. } = *entry;
     encode_value(&StoredEntry { oid, time, transaction_time, new_oid, purge_count })
+}
+
+pub(crate) fn decode_name(key: &[u8]) -> io::Result<RefName> {
+    let name = key[HISTORY_PREFIX.len()..].split(|byte| *byte == 0).next().unwrap_or_default();
+    Ok(RefName::from_trusted(str::from_utf8(name).map_err(io::Error::other)?))
 }
 
 pub(crate) fn decode_entry(key: &[u8], value: &[u8]) -> io::Result<HistoryEntry> {

@@ -127,18 +127,20 @@ impl Rpc for ListEntries {
 }
 
 impl EntryPage {
-    /// Returns whether the page has the applied change of every version in its range.
-    fn is_contiguous(&self, end_version: u64) -> bool {
-        let exact_entries = self.entries.iter().filter(|entry| entry.new_oid.is_some());
+    /// Returns whether the page has the applied change of every version in its range. A purged entry does not count,
+    /// because a replica that has missed a later Accept of the transaction dates it too early.
+    fn is_contiguous(&self, end_version: u64, horizon: Horizon) -> bool {
+        let exact_entries =
+            self.entries.iter().filter(|entry| entry.new_oid.is_some() && !horizon.is_purged(entry));
         exact_entries.map(|entry| entry.version).eq((self.start_version..end_version).rev())
     }
 
-    /// Returns the entry with the highest priority of each version, in the range that all `pages` cover.
-    fn merge_pages(pages: Vec<Self>) -> Self {
+    /// Returns the unpurged entry with the highest priority of each version, in the range that all `pages` cover.
+    fn merge_pages(pages: Vec<Self>, horizon: Horizon) -> Self {
         let start_version = pages.iter().map(|page| page.start_version).max().unwrap_or(0);
-        let horizon = pages.iter().map(|page| page.horizon).fold(Horizon::default(), Horizon::merge_horizon);
+        let horizon = pages.iter().map(|page| page.horizon).fold(horizon, Horizon::merge_horizon);
         let mut entries: Vec<_> = pages.into_iter().flat_map(|page| page.entries).collect();
-        entries.retain(|entry| entry.version >= start_version);
+        entries.retain(|entry| entry.version >= start_version && !horizon.is_purged(entry));
         entries.sort_by_key(|entry| Reverse((entry.version, entry.get_priority())));
         entries.dedup_by_key(|entry| entry.version);
         Self { entries, start_version, horizon }
@@ -191,7 +193,7 @@ impl Repository {
             ListEntries { repository, name: name.clone(), end_version: cursor.version, limit: change_count };
         let (mut entries, mut changes) = (Vec::new(), Vec::new());
         while changes.len() < change_count && request.end_version > 0 {
-            let page = self.read_majority_page(&request).await?;
+            let page = self.read_majority_page(&request, horizon).await?;
             let now = context.estimate_cluster_time();
             horizon = horizon.merge_horizon(page.horizon);
             entries.extend(page.entries);
@@ -212,9 +214,9 @@ impl Repository {
     }
 
     /// Merges the pages of three voters, unless this replica has a contiguous one.
-    async fn read_majority_page(&self, request: &ListEntries) -> Result<EntryPage> {
+    async fn read_majority_page(&self, request: &ListEntries, horizon: Horizon) -> Result<EntryPage> {
         let own_page = request.read_page(&self.repositories, &self.handle).await?;
-        if own_page.is_contiguous(request.end_version) {
+        if own_page.is_contiguous(request.end_version, horizon) {
             return Ok(own_page);
         }
         let responses = self.repositories.call_voters(self.handle.id.group, request.clone());
@@ -227,7 +229,15 @@ impl Repository {
             )));
         }
         self.repositories.replicas.open_voting_replica(&self.handle.id).await.map_err(|_| Error::Moved)?;
-        Ok(EntryPage::merge_pages(pages.into_iter().map(|(_, page)| page).collect()))
+        let mut page = EntryPage::merge_pages(pages.into_iter().map(|(_, page)| page).collect(), horizon);
+        let collector = &self.repositories.collector;
+        if collector.has_recent_purge(page.horizon) {
+            let entries = page.entries.iter().map(|entry| (request.name.clone(), entry.clone())).collect();
+            for (_, failed) in collector.select_failed_votes(&self.handle.id, entries).await {
+                page.entries.retain(|entry| entry.version != failed.version);
+            }
+        }
+        Ok(page)
     }
 }
 

@@ -2,7 +2,9 @@
 //! deletion can be undone. Three seats hold each of them; see `docs/history.md`.
 
 pub(crate) mod entries;
+mod failed_votes;
 mod listing;
+mod majority_read;
 mod objects;
 mod purge;
 #[cfg(test)]
@@ -19,8 +21,10 @@ use refquorum_types::{GroupId, NodeId, RefName};
 
 use self::entries::{HistoryEntry, build_key, encode_entry};
 pub(crate) use self::entries::{is_expired, prune_history};
+pub(super) use self::failed_votes::FindAbsentEntries;
 pub(super) use self::listing::ListEntries;
 pub use self::listing::{HistoryCursor, HistoryPage, RefChange};
+pub(super) use self::majority_read::ReadDurably;
 pub(super) use self::objects::{FindObjects, SearchScope};
 pub(crate) use self::purge::{HORIZON_NAME, Horizon, KnownPurgeCount};
 use super::Repositories;

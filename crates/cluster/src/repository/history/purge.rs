@@ -159,11 +159,16 @@ impl Repository {
     /// Reads all refs. Then makes every replica, also a future one, discard the values that refs lost more than
     /// `retention` ago, and with `is_erasure` complete an erasure.
     pub(crate) async fn purge_history(&self, retention: Option<Duration>, is_erasure: bool) -> Result<()> {
-        let (context, replicas) = (&self.repositories.context, &self.repositories.replicas);
+        let context = &self.repositories.context;
+        let retention = retention.filter(|retention| *retention < context.config.retention);
+        if retention.is_some() {
+            self.confirm_local_root().await?;
+            // Every Prepare that follows the new horizon then finds the earlier updates applied.
+            self.read_on_majority().await?;
+        }
         let snapshot =
             self.run_read(smallvec![Selector::Prefix("".into())], &[], ReadOptions::WAITING).await?;
         let mut min_horizon = Horizon::from_registers(&snapshot.0);
-        let retention = retention.filter(|retention| *retention < context.config.retention);
         if retention == Some(Duration::ZERO) {
             // Acceptors compare with the known count, which can exceed that of the register.
             min_horizon.purge_count = min_horizon.purge_count.max(self.handle.purge_count.get_count());
@@ -179,14 +184,9 @@ impl Repository {
         }
         self.raise_horizon(min_horizon, is_erasure).await?;
         if retention == Some(Duration::ZERO) {
-            // The barrier carries the purge count to a majority, which then refuses the Accepts with a lower one.
-            let read = replicas.read_registers(
-                &self.handle,
-                smallvec![Selector::Prefix(HORIZON_NAME.into())],
-                ReadOptions::WAITING,
-                Vec::new(),
-            );
-            read.await
+            // A majority then refuses the Accepts with a lower count, also after restarts.
+            self.read_on_majority()
+                .await
                 .map_err(|error| Error::OutcomeUnknown(format!("the history is purged, but {error}")))?;
         }
         Ok(())
