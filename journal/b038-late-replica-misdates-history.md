@@ -10,7 +10,7 @@ Found by an independent tester (a model).
 - **Regression.** Times alone also failed for a retention of 0: a failed vote of a cut-off replica was dated after the purge, and so was an update through a node with a wrong clock and a stalled measurement. That retention now purges by a count; see `purges_a_change_that_is_dated_after_the_purge`.
 - **Regression.** A replica could learn a count from a peer, and be the only source of a recovery that lost the register's write. Entries then had a higher count than the register, and the next erasure kept them. The count now has 128 bits and starts with the epoch; see `purges_an_entry_whose_count_exceeds_that_of_the_register`. A reset of the count in memory would miss the entries from before the recovery.
 - **Incomplete fix.** A lagging replica with a held ballot voted for a stale update with a count that it had just learned, which restored a purged value. An Accept now has the count from before its Prepare, which costs one Prepare per held ballot and purge; see `prepares_a_new_ballot_after_a_peer_reports_a_purge`. A tester (a model) found both.
-- **Limit.** With a retention above 0, such a vote or measurement still keeps a value for longer, by the duration of the push or the stall.
+- **Further defects.** [purge-count.md](purge-count.md) has those that the simulation found, and the failed vote under a retention above 0.
 - **Limit.** A misdated entry of format 3 cannot be recognized, because writes of a directory leave gaps in the versions too. It expires, or a retention of 0 purges it.
 - **Cost.** Added fields in votes and entries (disk format 4).
 - **Test.** `history_purges::purge_covers_updates_that_replicas_apply_late`, `history_omits_a_change_across_expired_entries`; `joins_no_entries_across_a_gap`.
