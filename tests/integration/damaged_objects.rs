@@ -81,16 +81,19 @@ fn damaged_object_of_a_rejected_push_never_counts_in_a_vote() {
     GitRepository::clone_remote(&["--mirror", &remote.get_url(WEST_1)]).check_objects();
 }
 
-#[test]
-fn recovery_reverts_only_the_refs_that_no_source_can_read() {
-    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
-    let (remote, contents) = (cluster.create_remote(), [(); 4].map(|()| generate_random_bytes(2000)));
-    let first_oid = push_content(&remote, MAIN, None, &contents[0]);
-    let second_oid = push_content(&remote, MAIN, Some(&first_oid), &contents[1]);
-    let side_oid = push_content(&remote, SIDE, None, &contents[2]);
-    let intact_oid = push_content(&remote, "refs/heads/intact", None, &contents[3]);
-    remote.wait_until_converged(EAST_1);
-    stop_and_damage_node(&cluster, &[&contents[1], &contents[2]]);
+fn recover_groups(cluster: &TestCluster, request: &Value) -> Value {
+    let mut report = Value::Null;
+    wait_until("the recovery lists the group", || {
+        report =
+            serde_json::from_str(&cluster.call_api(EAST_1, "POST", "cluster/recover", request).text).unwrap();
+        report["groups"][0].is_object()
+    });
+    report
+}
+
+/// Damages `contents` on east-1, erases the other nodes, and recovers the group without the repository.
+fn leave_only_damaged_source(cluster: &TestCluster, contents: &[&[u8]]) {
+    stop_and_damage_node(cluster, contents);
     cluster.erase_nodes(&NODES[1..]);
     NODES.iter().for_each(|node_name| cluster.start_node(node_name).unwrap());
     wait_until("east-1 listens", || cluster.send_request(EAST_1, "GET", "/readyz", &[], &[]).is_ok());
@@ -101,25 +104,51 @@ fn recovery_reverts_only_the_refs_that_no_source_can_read() {
     }
 
     // Only the copies of the first recovery reveal the damage.
-    let recover_groups = |accepts_data_loss: bool| {
-        let mut report = Value::Null;
-        wait_until("the recovery lists the group", || {
-            let request = json!({"accept_data_loss": accepts_data_loss});
-            report =
-                serde_json::from_str(&cluster.call_api(EAST_1, "POST", "cluster/recover", &request).text)
-                    .unwrap();
-            report["groups"][0].is_object()
-        });
-        report
-    };
-    recover_groups(true);
+    recover_groups(cluster, &json!({"accept_data_loss": true}));
     wait_until("the other nodes have skipped the repository", || {
         NODES[1..]
             .iter()
             .all(|node_name| cluster.read_node_status(EAST_1, node_name)["missing_repository_count"] == 1)
     });
+}
+
+#[test]
+fn recovery_reverts_a_whole_push_only_if_the_operator_selects_that() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let (remote, contents) = (cluster.create_remote(), [(); 3].map(|()| generate_random_bytes(2000)));
+    let base_oid = push_content(&remote, MAIN, None, &contents[0]);
+    let intact_oid = push_content(&remote, "refs/heads/intact", None, &contents[1]);
+    let (lost_oid, _, pack) = build_commit(&contents[2], None);
+    let commands = [(MAIN, Some(&*base_oid), Some(&*intact_oid)), (SIDE, None, Some(&*lost_oid))];
+    assert_contains(&remote.send_raw_push(EAST_1, "atomic", &commands, &pack), "ok refs/");
+    remote.wait_until_converged(EAST_1);
+    leave_only_damaged_source(&cluster, &[&contents[2]]);
+
+    wait_until("the recovery demands a choice", || {
+        let response =
+            cluster.call_api(EAST_1, "POST", "cluster/recover", &json!({"accept_data_loss": true}));
+        assert_ne!(response.status, 200, "{}", response.text);
+        response.text.contains("also wrote refs/heads/main")
+    });
+    let report = recover_groups(&cluster, &json!({"accept_data_loss": true, "related_refs": "revert"}));
+    assert_eq!(report["related_refs"][0]["previous_oid"], base_oid);
+    cluster.wait_until_settled(EAST_1);
+    remote.wait_until_converged(EAST_1);
+    remote.assert_refs(&[("refs/heads/intact", &intact_oid), (MAIN, &base_oid)]);
+}
+
+#[test]
+fn recovery_reverts_only_the_refs_that_no_source_can_read() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let (remote, contents) = (cluster.create_remote(), [(); 4].map(|()| generate_random_bytes(2000)));
+    let first_oid = push_content(&remote, MAIN, None, &contents[0]);
+    let second_oid = push_content(&remote, MAIN, Some(&first_oid), &contents[1]);
+    let side_oid = push_content(&remote, SIDE, None, &contents[2]);
+    let intact_oid = push_content(&remote, "refs/heads/intact", None, &contents[3]);
+    remote.wait_until_converged(EAST_1);
+    leave_only_damaged_source(&cluster, &[&contents[1], &contents[2]]);
     for accepts_data_loss in [false, true] {
-        let report = recover_groups(accepts_data_loss);
+        let report = recover_groups(&cluster, &json!({"accept_data_loss": accepts_data_loss}));
         let describe_ref = |entry: &Value| json!([entry["name"], entry["oid"], entry["readable_oid"]]);
         let actual: Vec<_> =
             report["unreadable_refs"].as_array().into_iter().flatten().map(describe_ref).collect();

@@ -59,6 +59,10 @@ pub(crate) fn run_divergence_command(
                 let names = Vec::<String>::deserialize(&response[key])?;
                 lines.extend(names.iter().map(|name| format!("{label} {name}, part of a discarded push")));
             }
+            let names = Vec::<String>::deserialize(&response["conflicting_refs"])?;
+            lines.extend(
+                names.iter().map(|name| format!("deleted {name}, whose name conflicts with another ref")),
+            );
             output.print_result(&response, lines.join("\n"))
         }
     }

@@ -17,6 +17,9 @@ const WARNING: &str = "Acknowledged updates that none of the sources has are los
 const UNREADABLE_WARNING: &str = "These values reach an object that is damaged on every source. Each ref returns to its \
     latest readable value or is deleted, and the objects that only the unreadable values reach are removed.";
 
+const RELATED_WARNING: &str = "These readable values are from pushes that the reversions undo. Pass --related-refs \
+    revert if those pushes were atomic, or else --related-refs keep.";
+
 const DECLARATION_CONDITION: &str = "No acknowledged update is lost if, in each group, the members that are declared \
     lost, that have an empty disk and that were restored from an older image total at most two.";
 
@@ -38,6 +41,9 @@ pub struct RecoveryArguments {
     /// Confirm that acknowledged updates may be lost. Without it, the command only lists the groups
     #[arg(long)]
     accept_data_loss: bool,
+    /// Keep or revert the other refs of a push with an unreadable value. Required if there are any
+    #[arg(long, value_name = "ACTION", value_parser = ["keep", "revert"])]
+    related_refs: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -45,6 +51,17 @@ struct RecoveryReport {
     map_version: Option<u64>,
     groups: Vec<RecoveredGroup>,
     unreadable_refs: Vec<UnreadableRef>,
+    related_refs: Vec<RelatedRef>,
+}
+
+#[derive(Deserialize)]
+struct RelatedRef {
+    repository: Option<String>,
+    name: String,
+    node: String,
+    oid: Option<String>,
+    previous_oid: Option<String>,
+    is_revertible: bool,
 }
 
 #[derive(Deserialize)]
@@ -77,10 +94,14 @@ pub(crate) fn declare_node_lost(
 }
 
 pub(crate) fn recover_groups(client: &Client, output: Output, arguments: &RecoveryArguments) -> Result<()> {
-    let request = json!({"lost_nodes": arguments.lost_nodes, "accept_data_loss": arguments.accept_data_loss});
+    let request = json!({
+        "lost_nodes": arguments.lost_nodes, "accept_data_loss": arguments.accept_data_loss,
+        "related_refs": arguments.related_refs,
+    });
     // The sources verify every object of a damaged repository.
     let response: Value = client.call_api_with_timeout(Method::POST, "cluster/recover", &request, None)?;
-    let RecoveryReport { map_version, groups, unreadable_refs } = RecoveryReport::deserialize(&response)?;
+    let RecoveryReport { map_version, groups, unreadable_refs, related_refs } =
+        RecoveryReport::deserialize(&response)?;
     if groups.is_empty() {
         return output
             .print_result(&response, "every group has at least three intact replicas; nothing was changed");
@@ -107,6 +128,20 @@ pub(crate) fn recover_groups(client: &Client, output: Output, arguments: &Recove
             });
         let refs = format_table(["REPOSITORY", "REF", "SOURCE", "UNREADABLE VALUE", "READABLE VALUE"], rows);
         table = format!("{table}\n\n{refs}\n\n{UNREADABLE_WARNING}");
+    }
+    if !related_refs.is_empty() {
+        let rows = related_refs.into_iter().map(
+            |RelatedRef { repository, name, node, oid, previous_oid, is_revertible }| {
+                let previous =
+                    previous_oid.unwrap_or(if is_revertible { "none" } else { "(not revertible)" }.into());
+                [repository.unwrap_or("(deleted)".into()), name, node, oid.unwrap_or("none".into()), previous]
+            },
+        );
+        let refs = format_table(["REPOSITORY", "RELATED REF", "SOURCE", "VALUE", "PREVIOUS VALUE"], rows);
+        table = format!("{table}\n\n{refs}");
+        if arguments.related_refs.is_none() {
+            table = format!("{table}\n\n{RELATED_WARNING}");
+        }
     }
     output.print_result(&response, format_args!("{table}\n\n{WARNING}"))?;
     let Some(map_version) = map_version else {

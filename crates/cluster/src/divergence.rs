@@ -3,6 +3,9 @@
 mod history_comparison;
 mod names;
 mod previous_values;
+mod replaced_pushes;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -45,7 +48,7 @@ pub struct DivergedReplica {
     pub value: Option<String>,
 }
 
-/// What a resolution does with the refs that a discarded transaction wrote together with a diverged one. No register
+/// What a resolution or recovery does with the other refs of a transaction that it discards for one ref. No register
 /// shows whether its client asked for atomicity, so only the operator can choose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -54,12 +57,14 @@ pub enum RelatedRefsAction {
     Revert,
 }
 
-/// The result of [`RelatedRefsAction::Revert`].
+/// The refs that a resolution has changed or kept besides the diverged ones.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct ResolutionReport {
     pub reverted_refs: Vec<RefName>,
     /// These keep the value of that update, because no replica retains the previous one.
     pub unreverted_refs: Vec<RefName>,
+    /// These are deleted, or stay deleted, because another ref is their directory or lies in it.
+    pub conflicting_refs: Vec<RefName>,
 }
 
 pub struct Divergences {
@@ -77,6 +82,9 @@ impl Service for Divergences {
         router.add_rpc::<ResolveDivergence>(self);
         router.add_rpc::<history_comparison::CompareChanges>(self);
         router.add_rpc::<previous_values::ReadChanges>(self);
+        router.add_rpc::<replaced_pushes::ListAdjacentWrites>(self);
+        router.add_rpc::<replaced_pushes::ListContradictions>(self);
+        router.add_rpc::<replaced_pushes::ReadEntries>(self);
     }
 }
 
@@ -188,7 +196,7 @@ impl Rpc for ResolveDivergence {
             );
         }
         let copies: Arc<[SeatCopy]> = copies.into();
-        let mut writes = service.list_discarded_writes(&handle, copies.clone()).await;
+        let mut writes = service.list_discarded_writes(&handle, &sources, copies.clone()).await?;
         let related_names: Vec<_> =
             writes.iter().filter(|write| has_history(&write.name)).map(|write| write.name.as_str()).collect();
         match self.related_refs {
@@ -260,14 +268,22 @@ impl Divergences {
     }
 
     async fn list_discarded_writes(
-        &self,
+        self: &Arc<Self>,
         handle: &Arc<ReplicaHandle>,
+        sources: &[NodeId],
         copies: Arc<[SeatCopy]>,
-    ) -> Vec<DiscardedWrite> {
-        let weight = copies.iter().map(|copy| copy.registers.len()).sum();
-        self.replicas
-            .call_replica(handle, weight, move |replica| replica.list_discarded_writes(&copies))
-            .await
+    ) -> RpcResult<Vec<DiscardedWrite>> {
+        let (weight, task_copies) = (copies.iter().map(|copy| copy.registers.len()).sum(), copies.clone());
+        let preview = self
+            .replicas
+            .call_replica(handle, weight, move |replica| replica.preview_resolution(&task_copies));
+        let known_writes = self.find_replaced_pushes(&handle.id, sources, &preview.await).await?;
+        Ok(self
+            .replicas
+            .call_replica(handle, weight, move |replica| {
+                replica.list_discarded_writes(&copies, &known_writes)
+            })
+            .await)
     }
 
     async fn store_resolution(
@@ -297,10 +313,17 @@ impl Divergences {
             self.replicas
                 .call_replica(handle, weight, move |replica| replica.resolve_divergence(&copies, &values))
         };
-        while let Err(wants) = try_resolution().await {
+        let deleted_names = loop {
+            let wants = match try_resolution().await {
+                Ok(deleted_names) => break deleted_names,
+                Err(wants) => wants,
+            };
             let source = sources.next().ok_or("cannot fetch the objects of the other replicas")?;
             pins.extend(self.replicas.fetch_objects(handle, *source, wants, Vec::new(), false).await);
-        }
+        };
+        report.reverted_refs.retain(|name| !deleted_names.contains(name));
+        report.unreverted_refs.retain(|name| !deleted_names.contains(name));
+        report.conflicting_refs.extend(deleted_names);
         let storage = &self.get_context().storage;
         storage.wait_until_indexed(storage.get_last_position()).await;
         Ok(report)

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use refquorum_cluster::{Cluster, ClusterStatus, Error, NodeCommand, Result};
+use refquorum_cluster::{Cluster, ClusterStatus, Error, NodeCommand, RelatedRefsAction, Result};
 use refquorum_simulation::Violation;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -120,7 +120,10 @@ impl Simulation {
         for accepts_data_loss in [false, true] {
             let lost_nodes = lost_nodes.clone();
             let recover = async move |cluster: Arc<Cluster>| {
-                cluster.membership.recover_groups(&lost_nodes, accepts_data_loss).await
+                cluster
+                    .membership
+                    .recover_groups(&lost_nodes, accepts_data_loss, Some(RelatedRefsAction::Revert))
+                    .await
             };
             let result = run_command(&machine, recover).await;
             tracing::info!(node = machine.name, accepts_data_loss, ?result, "cluster recover");

@@ -36,6 +36,14 @@ pub struct DiscardedWrite {
     pub own_value: Option<Option<Value>>,
 }
 
+/// A write that the host's history attributes to a discarded transaction.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KnownWrite {
+    pub name: RefName,
+    pub version: u64,
+    pub oid: Option<ObjectId>,
+}
+
 impl Divergence {
     pub(crate) fn get_era(&self) -> u64 {
         self.version >> ERA_SHIFT
@@ -111,29 +119,42 @@ impl<H: Host> Replica<H> {
 
     /// Ends a divergence. `copies` are from at least two other voters, each taken after
     /// [`Self::report_divergence`]. The names that have diverged keep this replica's values, those in
-    /// `previous_values` get these, and all others get the newest. The error is
-    /// that of [`Self::import_seat_copies`].
+    /// `previous_values` get these, and all others get the newest. Returns the refs that the directory/file rule
+    /// deletes. The error is that of [`Self::import_seat_copies`].
     pub fn resolve_divergence(
         &mut self,
         copies: &[SeatCopy],
         previous_values: &BTreeMap<RefName, Option<Value>>,
-    ) -> Result<(), Vec<ObjectId>> {
+    ) -> Result<BTreeSet<RefName>, Vec<ObjectId>> {
         self.run_step(|replica| {
-            let Some(divergence) = replica.divergence.clone() else { return Ok(()) };
-            let mut registers =
-                replica.compute_resolution(&divergence, copies, previous_values).collect_registers();
+            let Some(divergence) = replica.divergence.clone() else { return Ok(BTreeSet::new()) };
+            let (resolved, deleted_names) = replica.compute_resolution(&divergence, copies, previous_values);
+            let mut registers = resolved.collect_registers();
             replica.committed.registers.retain_newer(&mut registers);
             let oids: Vec<_> = registers.iter().filter_map(|(_, register)| register.get_oid()).collect();
             if !replica.host.touch_objects(&oids) {
                 return Err(oids);
             }
             replica.change_registers(registers, None);
-            Ok(())
+            Ok(deleted_names)
         })
     }
 
-    /// Returns the other writes of the transactions that a resolution discards, if they are the last of a diverged name.
-    pub fn list_discarded_writes(&self, copies: &[SeatCopy]) -> Vec<DiscardedWrite> {
+    /// Returns the registers that [`Self::resolve_divergence`] would store without `previous_values`.
+    pub fn preview_resolution(&mut self, copies: &[SeatCopy]) -> Registers {
+        match self.divergence.clone() {
+            Some(divergence) => self.compute_resolution(&divergence, copies, &BTreeMap::new()).0,
+            None => self.committed.registers.clone(),
+        }
+    }
+
+    /// Returns the other writes of the transactions that a resolution discards: those that are the last of a diverged
+    /// name, and those of `known_writes` that are still the last of their names.
+    pub fn list_discarded_writes(
+        &self,
+        copies: &[SeatCopy],
+        known_writes: &[KnownWrite],
+    ) -> Vec<DiscardedWrite> {
         let Some(divergence) = &self.divergence else { return Vec::new() };
         let (own, (mut merged, votes)) = (&self.committed.registers, self.combine_seat_copies(copies));
         if divergence.is_resolved_in(&merged) {
@@ -159,7 +180,17 @@ impl<H: Host> Replica<H> {
         };
         let copied = copies.iter().flat_map(|copy| &copy.registers).map(|(name, register)| (name, register));
         let discarded = copied.chain(merged.iterate_prefix("")).filter(is_discarded);
-        let ids: BTreeSet<_> = discarded.map(|(_, register)| register.transaction).collect();
+        let find_known_register = |KnownWrite { name, version, oid }: &KnownWrite| {
+            let register = merged.get_register(name.as_str())?;
+            let has_version =
+                register.version == *version || (register.version > *version && is_lifted(name, register));
+            (has_version && register.get_oid() == *oid && !min_versions.contains_key(name))
+                .then_some(register)
+        };
+        let registers = discarded
+            .map(|(_, register)| register)
+            .chain(known_writes.iter().filter_map(find_known_register));
+        let ids: BTreeSet<_> = registers.map(|register| register.transaction).collect();
         let describe_write = |(name, register): (&RefName, &Register)| {
             let is_merged = own.get_register(name.as_str()).is_some_and(|own| ids.contains(&own.transaction));
             let own_value = (!is_merged).then(|| own.get_value(name.as_str()).cloned());
@@ -179,10 +210,10 @@ impl<H: Host> Replica<H> {
         divergence: &Divergence,
         copies: &[SeatCopy],
         previous_values: &BTreeMap<RefName, Option<Value>>,
-    ) -> Registers {
+    ) -> (Registers, BTreeSet<RefName>) {
         let (mut merged, votes) = self.combine_seat_copies(copies);
         if divergence.is_resolved_in(&merged) {
-            return merged;
+            return (merged, BTreeSet::new());
         }
         let all_votes = copies.iter().flat_map(|copy| &copy.votes).chain(&votes);
         let versions = merged.iterate_prefix("").map(|(_, register)| register.version);
@@ -216,14 +247,14 @@ impl<H: Host> Replica<H> {
             .chain(values.keys())
             .map(RefName::as_str)
             .filter(is_ref);
-        let deleted_names: Vec<_> = refs
+        let deleted_names: BTreeSet<_> = refs
             .flat_map(|name| {
                 let directories = iterate_ancestors(name).filter(is_ref);
                 directories.map(move |directory| if has_ref(own, name) { directory } else { name })
             })
             .map(RefName::from_trusted)
             .collect();
-        values.extend(deleted_names.into_iter().map(|name| (name, None)));
+        values.extend(deleted_names.iter().map(|name| (name.clone(), None)));
 
         let transaction = Transaction {
             id: self.allocate_transaction_id(),
@@ -233,7 +264,7 @@ impl<H: Host> Replica<H> {
             removes_descendants: false,
         };
         merged.merge_registers(transaction.compute_changes(&merged));
-        merged
+        (merged, deleted_names)
     }
 
     pub(crate) fn record_divergence(&mut self, divergence: Divergence) {

@@ -41,7 +41,7 @@ mod weight;
 
 pub use ballot::{Ballot, BallotClock, Priority};
 pub use command::{Authorization, Command, Guard, Rejection, UpdateOutcome, UpdateRequest};
-pub use divergence::{DiscardedWrite, Divergence};
+pub use divergence::{DiscardedWrite, Divergence, KnownWrite};
 pub use host::{Cursor, FetchKind, FetchRequest, Host, Record, StoredState, Timestamp};
 pub use message::{AcceptTime, Message, Vote};
 pub use reader::{ReadError, Selector};

@@ -198,7 +198,7 @@ impl Registers {
     }
 
     /// Takes the higher version of each register, for a snapshot that is not stored.
-    pub(crate) fn merge_registers(&mut self, mut registers: Vec<(RefName, Register)>) {
+    pub fn merge_registers(&mut self, mut registers: Vec<(RefName, Register)>) {
         self.retain_newer(&mut registers);
         self.insert_registers(registers, Sequence::default, |_, _, _| {});
     }

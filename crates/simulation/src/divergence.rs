@@ -170,7 +170,7 @@ impl Simulation {
         self.start_node(KEPT_NODE);
         self.set_message_filter(|_| Delivery::Deliver);
         let copies = [1, 2].map(|node| self.call_replica(node, |replica| replica.export_seat_copy()));
-        let writes = self.call_replica(KEPT_NODE, |replica| replica.list_discarded_writes(&copies));
+        let writes = self.call_replica(KEPT_NODE, |replica| replica.list_discarded_writes(&copies, &[]));
         let values = writes.into_iter().filter_map(|write| Some((write.name, write.own_value?))).collect();
         while let Err(oids) =
             self.call_replica(KEPT_NODE, |replica| replica.resolve_divergence(&copies, &values))
@@ -222,7 +222,7 @@ impl Simulation {
 
         // Without the directory register, the first push itself has written the diverged version.
         for (copy, expected) in [(copy, vec![companion_name]), (purged_copy, vec![])] {
-            let writes = self.call_replica(KEPT_NODE, |replica| replica.list_discarded_writes(&[copy]));
+            let writes = self.call_replica(KEPT_NODE, |replica| replica.list_discarded_writes(&[copy], &[]));
             let actual: Vec<_> = writes.into_iter().map(|write| write.name).collect();
             if actual != expected {
                 return Err(Violation(format!(

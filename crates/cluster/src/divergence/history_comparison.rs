@@ -52,7 +52,8 @@ fn scan_changes(
     }
 }
 
-/// Makes the receiver report a divergence if its history has another value for one of the versions.
+/// Makes the receiver report a divergence if its history has another value for one of the versions. The response
+/// has the name and version of each such change.
 ///
 /// Both nodes must vote in the epoch. A node that a recovery has excluded has versions that were used again.
 #[derive(Serialize, Deserialize)]
@@ -61,34 +62,34 @@ pub(super) struct CompareChanges(RepositoryId, Vec<Change>, Epoch);
 impl Rpc for CompareChanges {
     const PATH: &'static str = "/compare-changes";
     type Service = Divergences;
-    type Response = ();
+    type Response = Vec<(RefName, u64)>;
 
-    async fn execute(self, service: &Arc<Divergences>, _caller: NodeId) -> RpcResult<()> {
+    async fn execute(self, service: &Arc<Divergences>, _caller: NodeId) -> RpcResult<Self::Response> {
         if service.get_voting_epoch(&self.0) != Some(self.2) {
             return Err(format!("this node does not vote in epoch={:?}", self.2).into());
         }
         let (storage, repository) = (service.get_context().storage.clone(), self.0.clone());
-        let find_divergence = move || -> io::Result<_> {
-            let mut divergence = None;
+        let find_contradictions = move || -> io::Result<_> {
+            let mut contradictions = Vec::new();
             for Change { name, version, oid } in self.1 {
                 let key = [&build_key_prefix(&name)[..], &(!version).to_be_bytes()].concat();
                 let Some(value) = storage.get_state(&repository, &key)? else { continue };
                 if let Some(own) = decode_change(&key, &value)?.filter(|own| own.oid != oid) {
                     tracing::error!(?repository, %name, version, %own.oid, %oid, "a ref had two values at one version");
-                    let transactions = [TransactionId { proposer: 0, counter: 0 }; 2];
-                    divergence.get_or_insert(Divergence { name, version, transactions });
+                    contradictions.push((name, version));
                 }
             }
-            Ok(divergence)
+            Ok(contradictions)
         };
-        let Some(divergence) = service.get_context().run_blocking(find_divergence).await? else {
-            return Ok(());
-        };
+        let contradictions = service.get_context().run_blocking(find_contradictions).await?;
+        let Some((name, version)) = contradictions.first().cloned() else { return Ok(contradictions) };
+        let divergence =
+            Divergence { name, version, transactions: [TransactionId { proposer: 0, counter: 0 }; 2] };
         let handle = service.replicas.open_voting_replica(&self.0).await?;
         service.replicas.call_replica(&handle, 0, |replica| replica.report_divergence(divergence)).await;
         let storage = &service.get_context().storage;
         storage.wait_until_indexed(storage.get_last_position()).await;
-        Ok(())
+        Ok(contradictions)
     }
 }
 
@@ -154,18 +155,24 @@ impl Divergences {
         }
     }
 
-    async fn send_changes(self: &Arc<Self>, repository: &RepositoryId, peer: NodeId) -> RpcResult<()> {
-        let (context, mut cursor) = (self.get_context(), None);
+    /// Returns the names and versions for which `peer` has another value.
+    pub(super) async fn send_changes(
+        self: &Arc<Self>,
+        repository: &RepositoryId,
+        peer: NodeId,
+    ) -> RpcResult<Vec<(RefName, u64)>> {
+        let (context, mut cursor, mut contradictions) = (self.get_context(), None, Vec::new());
         let epoch = self.get_voting_epoch(repository);
         loop {
             let (storage, id) = (context.storage.clone(), repository.clone());
             let scan_page = move || scan_changes(&storage, &id, &mut cursor).map(|changes| (changes, cursor));
             let (changes, next_cursor) = context.run_blocking(scan_page).await?;
             if changes.is_empty() {
-                return Ok(());
+                return Ok(contradictions);
             }
             let epoch = epoch.ok_or("this node does not vote in the group")?;
-            self.call_node(peer, CompareChanges(repository.clone(), changes, epoch)).await?;
+            contradictions
+                .extend(self.call_node(peer, CompareChanges(repository.clone(), changes, epoch)).await?);
             cursor = next_cursor;
         }
     }

@@ -15,6 +15,7 @@ mod recovery;
 mod registration;
 pub(crate) mod relays;
 mod restart;
+mod reverted_values;
 mod revocation;
 mod seat_copy;
 mod seat_export;
@@ -47,7 +48,7 @@ use peers::Peers;
 pub use recovery::RecoveryReport;
 use registration::RegistrationQueue;
 use state::QueuedEdit;
-pub use unreadable_refs::UnreadableRef;
+pub use unreadable_refs::{RelatedRef, UnreadableRef};
 
 use crate::NodeContext;
 use crate::object_transfer::ObjectTransfer;

@@ -10,9 +10,10 @@ use refquorum_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::administration::find_node;
-use super::{MembershipDriver, UnreadableRef};
+use super::unreadable_refs::DamageReport;
+use super::{MembershipDriver, RelatedRef, UnreadableRef};
 use crate::rpc::{Rpc, RpcResult, Service};
-use crate::{Error, Result};
+use crate::{Error, RelatedRefsAction, Result};
 
 #[derive(Debug, Serialize)]
 pub struct RecoveryReport {
@@ -21,6 +22,7 @@ pub struct RecoveryReport {
     /// The groups with fewer than three intact replicas.
     pub groups: Vec<RecoveredGroup>,
     pub unreadable_refs: Vec<UnreadableRef>,
+    pub related_refs: Vec<RelatedRef>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,22 +74,34 @@ impl MembershipDriver {
         self: &Arc<Self>,
         lost_node_names: &[String],
         accepts_data_loss: bool,
+        action: Option<RelatedRefsAction>,
     ) -> Result<RecoveryReport> {
         let (context, mut generation) = (&self.context, self.context.environment.generate_random());
         let (mut map, mut plan) =
             self.plan_recovery(lost_node_names, accepts_data_loss.then_some(generation)).await?;
-        let unreadable_refs = (self.check_recovery_sources(&plan, accepts_data_loss).await)
+        let damage = (self.check_recovery_sources(&plan, accepts_data_loss, action).await)
             .map_err(|error| Error::NoQuorum(format!("cannot verify the objects of a source: {error}")))?;
-        if unreadable_refs.is_some() {
+        if damage.is_some() {
             // The check can take long enough for a source to restart. An image from before its changes must not pass as
             // a source, so the nodes record another generation.
             generation = context.environment.generate_random();
             (map, plan) =
                 self.plan_recovery(lost_node_names, accepts_data_loss.then_some(generation)).await?;
         }
-        let (groups, unreadable_refs) = (plan.describe_groups(), unreadable_refs.unwrap_or_default());
+        let (groups, DamageReport { unreadable_refs, related_refs }) =
+            (plan.describe_groups(), damage.unwrap_or_default());
+        if accepts_data_loss
+            && action.is_none()
+            && let Some(first) = related_refs.first()
+        {
+            return Err(Error::InvalidRequest(format!(
+                "a push with an unreadable value also wrote {}, and the command without --accept-data-loss lists all such \
+                 refs; pass --related-refs revert if those pushes were atomic, or else --related-refs keep",
+                first.name
+            )));
+        }
         if !accepts_data_loss || groups.is_empty() {
-            return Ok(RecoveryReport { map_version: None, groups, unreadable_refs });
+            return Ok(RecoveryReport { map_version: None, groups, unreadable_refs, related_refs });
         }
         let map_version = if plan.bypasses_register() {
             let map = Arc::new(plan.edit_map(&map, generation)?);
@@ -104,6 +118,6 @@ impl MembershipDriver {
             map_version,
             "recovering groups; acknowledged updates may be lost"
         );
-        Ok(RecoveryReport { map_version: Some(map_version), groups, unreadable_refs })
+        Ok(RecoveryReport { map_version: Some(map_version), groups, unreadable_refs, related_refs })
     }
 }

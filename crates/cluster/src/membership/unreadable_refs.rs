@@ -2,21 +2,22 @@
 //!
 //! A source takes back only its own registers, so the merge prefers any readable value of another source.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use refquorum_membership::RecoveryPlan;
-use refquorum_replication::{Register, Registers, Value};
+use refquorum_replication::{Register, Value};
 use refquorum_storage::{StateBatch, Storage};
 use refquorum_types::{NodeId, ObjectId, RefName, RepositoryId, iterate_ancestors};
 use serde::{Deserialize, Serialize};
 
 use super::MembershipDriver;
+use super::reverted_values::{Findings, Reversions};
+use crate::RelatedRefsAction;
 use crate::replica_host::ReplicaHandle;
 use crate::repository::catalog::find_stored_name;
-use crate::repository::history::entries::{HISTORY_PREFIX, HistoryEntry, build_key_prefix, decode_entry};
+use crate::repository::history::entries::{HISTORY_PREFIX, HistoryEntry, decode_entry};
 use crate::rpc::{Rpc, RpcResult, Service};
 
 /// A value that the source `node` holds, and that no source can read.
@@ -29,6 +30,26 @@ pub struct UnreadableRef {
     pub oid: String,
     /// The latest earlier value that `node` can read.
     pub readable_oid: Option<String>,
+}
+
+/// A readable value that the source `node` holds, and whose push a reversion undoes for another ref.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RelatedRef {
+    /// `None` for a deleted repository.
+    pub repository: Option<String>,
+    pub name: RefName,
+    pub node: String,
+    /// `None` if that push has deleted the ref.
+    pub oid: Option<String>,
+    pub previous_oid: Option<String>,
+    /// `false` if the history lacks the previous value, or if that would break the directory/file rule.
+    pub is_revertible: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct DamageReport {
+    pub unreadable_refs: Vec<UnreadableRef>,
+    pub related_refs: Vec<RelatedRef>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -66,13 +87,14 @@ pub(super) struct CheckRefs {
     repository: RepositoryId,
     peers: Vec<NodeId>,
     should_revert: bool,
+    related_refs: Option<RelatedRefsAction>,
 }
 
 impl Rpc for CheckRefs {
     const PATH: &'static str = "/check-refs";
     const TIMEOUT: Duration = Duration::from_hours(2);
     type Service = MembershipDriver;
-    type Response = Vec<UnreadableRef>;
+    type Response = DamageReport;
 
     async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Self::Response> {
         let (context, handle) = (&driver.context, driver.replicas.open_replica(&self.repository).await?);
@@ -86,27 +108,42 @@ impl Rpc for CheckRefs {
                 break findings;
             }
         };
-        if self.should_revert {
-            driver.revert_refs(&handle, &self.peers, &findings).await?;
+        let mut reversions = findings.select_reversions(self.related_refs == Some(RelatedRefsAction::Revert));
+        let (repository, node) = (
+            find_stored_name(&context.storage, &handle.id)?.map(|name| name.to_string()),
+            &context.config.name,
+        );
+        let get_oid = |entry: Option<&HistoryEntry>| Some(entry?.oid?.to_string());
+        let mut report = DamageReport::default();
+        for (name, entry) in findings.select_reversions(true) {
+            let (repository, node, oid) = (repository.clone(), node.clone(), findings.get_oid(name));
+            match oid.filter(|_| findings.is_lost(oid)) {
+                Some(oid) => {
+                    let (oid, readable_oid) = (oid.to_string(), get_oid(reversions[name]));
+                    report.unreadable_refs.push(UnreadableRef {
+                        repository,
+                        name: name.clone(),
+                        node,
+                        oid,
+                        readable_oid,
+                    });
+                }
+                None => report.related_refs.push(RelatedRef {
+                    repository,
+                    name: name.clone(),
+                    node,
+                    oid: oid.map(|oid| oid.to_string()),
+                    previous_oid: get_oid(entry),
+                    is_revertible: entry.is_some(),
+                }),
+            }
         }
-        let repository = find_stored_name(&context.storage, &handle.id)?.map(|name| name.to_string());
-        let describe_ref = |(name, oid): (&RefName, ObjectId)| UnreadableRef {
-            repository: repository.clone(),
-            name: name.clone(),
-            node: context.config.name.clone(),
-            oid: oid.to_string(),
-            readable_oid: findings.find_readable_entry(name).and_then(|entry| Some(entry.oid?.to_string())),
-        };
-        Ok(findings.iterate_unreadable_refs().map(describe_ref).collect())
+        if self.should_revert {
+            reversions.retain(|name, entry| entry.is_some() || findings.is_lost(findings.get_oid(name)));
+            driver.revert_refs(&handle, &self.peers, &findings, reversions).await?;
+        }
+        Ok(report)
     }
-}
-
-struct Findings {
-    registers: Registers,
-    /// Sorted by key, which lists the newest entry of a ref first.
-    history: Vec<(Vec<u8>, HistoryEntry)>,
-    /// The values of registers, votes and history entries that cannot be read.
-    lost_oids: BTreeSet<ObjectId>,
 }
 
 impl Findings {
@@ -129,37 +166,21 @@ impl Findings {
         })
     }
 
-    fn iterate_unreadable_refs(&self) -> impl Iterator<Item = (&RefName, ObjectId)> {
-        let refs = self
-            .registers
-            .iterate_prefix("")
-            .filter_map(|(name, register)| Some((name, register.get_oid()?)));
-        refs.filter(|(_, oid)| self.lost_oids.contains(oid))
-    }
-
-    fn is_lost(&self, entry: &HistoryEntry) -> bool {
-        entry.oid.is_some_and(|oid| self.lost_oids.contains(&oid))
-    }
-
-    fn iterate_entries(&self, name: &RefName) -> impl Iterator<Item = &(Vec<u8>, HistoryEntry)> {
-        let prefix = build_key_prefix(name);
-        let start = self.history.partition_point(|(key, _)| *key < prefix);
-        self.history[start..].iter().take_while(move |(key, _)| key.starts_with(&prefix))
-    }
-
-    fn find_readable_entry(&self, name: &RefName) -> Option<&HistoryEntry> {
-        self.iterate_entries(name).map(|(_, entry)| entry).find(|entry| !self.is_lost(entry))
+    fn get_oid(&self, name: &RefName) -> Option<ObjectId> {
+        self.registers.get_register(name.as_str())?.get_oid()
     }
 }
 
 impl MembershipDriver {
     /// Lists the unreadable refs of the repositories that have no majority and a known damaged object. With
-    /// `should_revert`, the sources then forget those values. Returns `None` if there is no such repository.
+    /// `should_revert`, the sources then forget those values, unless they have related refs and `related_refs` is
+    /// `None`. Returns `None` if there is no such repository.
     pub(super) async fn check_recovery_sources(
         self: &Arc<Self>,
         plan: &RecoveryPlan,
         should_revert: bool,
-    ) -> RpcResult<Option<Vec<UnreadableRef>>> {
+        related_refs: Option<RelatedRefsAction>,
+    ) -> RpcResult<Option<DamageReport>> {
         let mut checks = Vec::new();
         for node in plan.list_source_nodes() {
             for repository in self.call_node(node, ListDamagedRepositories).await? {
@@ -167,27 +188,34 @@ impl MembershipDriver {
                 checks.extend(peers.remove(&node).then_some((node, repository, peers)));
             }
         }
-        let mut unreadable_refs = Vec::new();
+        let mut report = DamageReport::default();
         // The first pass lets each source repair what another one needs from it. The sources run one at a time,
         // because each compares its reversions with the registers of the others.
         for should_revert in [false, should_revert].into_iter().take(1 + usize::from(should_revert)) {
-            unreadable_refs.clear();
+            if related_refs.is_none() && !report.related_refs.is_empty() {
+                break;
+            }
+            report = DamageReport::default();
             for (node, repository, peers) in checks.iter().cloned() {
-                let request = CheckRefs { repository, peers: peers.into_iter().collect(), should_revert };
-                unreadable_refs.extend(self.call_node(node, request).await?);
+                let request =
+                    CheckRefs { repository, peers: peers.into_iter().collect(), should_revert, related_refs };
+                let source_report = self.call_node(node, request).await?;
+                report.unreadable_refs.extend(source_report.unreadable_refs);
+                report.related_refs.extend(source_report.related_refs);
             }
         }
-        Ok((!checks.is_empty()).then_some(unreadable_refs))
+        Ok((!checks.is_empty()).then_some(report))
     }
 
-    /// Returns each unreadable ref to its latest readable value, and deletes the unreadable votes and history.
+    /// Returns each ref of `selection` to its earlier value, and deletes the unreadable votes and history.
     async fn revert_refs(
         self: &Arc<Self>,
         handle: &Arc<ReplicaHandle>,
         peers: &[NodeId],
         findings: &Findings,
+        selection: Reversions<'_>,
     ) -> RpcResult<()> {
-        let names: Vec<_> = findings.iterate_unreadable_refs().map(|(name, _)| name.clone()).collect();
+        let names: Vec<_> = selection.keys().copied().cloned().collect();
         let mut peer_versions = vec![0; names.len()];
         for &peer in peers {
             let versions = self.call_node(peer, ReadVersions(handle.id.clone(), names.clone())).await?;
@@ -196,15 +224,14 @@ impl MembershipDriver {
         let (registers, mut batch, mut reversions) = (&findings.registers, StateBatch::new(), Vec::new());
         for (name, peer_version) in names.into_iter().zip(peer_versions) {
             let ancestors = iterate_ancestors(name.as_str()).map(|ancestor| registers.get_version(ancestor));
-            let entry = findings.find_readable_entry(&name);
+            let entry = selection[&name];
             let version = ancestors.chain(entry.map(|entry| entry.version)).max().unwrap_or(0);
             // The history lacks the transaction of `version`, so a peer's register of it would look diverged.
             let register = match entry.filter(|_| peer_version < version) {
                 Some(entry) => {
                     let reader = self.transfer.build_reader(&handle.transfer);
                     let target = entry.oid.map(|oid| reader.peel_object(&oid)).transpose()?;
-                    let own =
-                        registers.get_register(name.as_str()).expect("an unreadable ref has a register");
+                    let own = registers.get_register(name.as_str()).expect("a reverted ref has a register");
                     Some(Register { version, value: target.map(|(_, target)| Value::Object(target)), ..*own })
                 }
                 None => None,
@@ -213,10 +240,10 @@ impl MembershipDriver {
             let later_entries =
                 findings.iterate_entries(&name).filter(|(_, entry)| entry.version >= end_version);
             later_entries.for_each(|(key, _)| batch.delete_key(key));
-            tracing::warn!(repository = ?handle.id, %name, ?register, "reverting a ref that no source can read");
+            tracing::warn!(repository = ?handle.id, %name, ?register, "reverting a ref for a value that no source can read");
             reversions.push((name, register));
         }
-        let lost_entries = findings.history.iter().filter(|(_, entry)| findings.is_lost(entry));
+        let lost_entries = findings.history.iter().filter(|(_, entry)| findings.is_lost(entry.oid));
         lost_entries.for_each(|(key, _)| batch.delete_key(key));
         let (storage, lost_oids) =
             (&self.context.storage, Vec::from_iter(findings.lost_oids.iter().copied()));

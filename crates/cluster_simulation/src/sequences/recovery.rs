@@ -15,7 +15,7 @@ impl Simulation {
     async fn run_recovery(&self, coordinator: &str, lost_names: &'static [&str]) {
         let recovery = run_command(self.get_machine(coordinator), async |cluster| {
             let lost_names: Vec<_> = lost_names.iter().map(ToString::to_string).collect();
-            cluster.membership.recover_groups(&lost_names, true).await
+            cluster.membership.recover_groups(&lost_names, true, None).await
         });
         assert!(recovery.await.unwrap().map_version.is_some());
     }

@@ -32,6 +32,9 @@ struct RecoveryRequest {
     /// Confirms that acknowledged updates may be lost. Without it, nothing changes.
     #[serde(default)]
     accept_data_loss: bool,
+    /// `keep` or `revert`. Required with `accept_data_loss` if the report has `related_refs`.
+    #[schema(value_type = Option<String>)]
+    related_refs: Option<refquorum_cluster::RelatedRefsAction>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -108,8 +111,12 @@ pub(crate) async fn recover_groups(call: &Call<'_>) -> Result<Response> {
     if request.accept_data_loss {
         call.check_signature()?;
     }
-    let report =
-        call.server.cluster.membership.recover_groups(&request.lost_nodes, request.accept_data_loss).await?;
+    let report = call
+        .server
+        .cluster
+        .membership
+        .recover_groups(&request.lost_nodes, request.accept_data_loss, request.related_refs)
+        .await?;
     Ok(build_json_response(StatusCode::OK, &report))
 }
 

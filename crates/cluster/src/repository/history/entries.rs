@@ -79,9 +79,16 @@ impl HistoryEntry {
     }
 
     /// Of the entries of one version, that with the highest priority counts. A failed vote can precede the
-    /// replacement by any time, and a replica can learn of it at any later time.
+    /// replacement by any time, and a replica can learn of it at any later time. The resolution of a divergence
+    /// must not hide the change that version 0.1.0 has recorded for the other side.
     pub fn get_priority(&self) -> impl Ord + use<> {
-        (self.new_oid.is_some(), self.purge_count, self.transaction_time, Reverse(self.time))
+        (
+            self.new_oid.is_some(),
+            self.next_oid.is_some(),
+            self.purge_count,
+            self.transaction_time,
+            Reverse(self.time),
+        )
     }
 }
 

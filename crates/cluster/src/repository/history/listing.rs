@@ -136,14 +136,22 @@ impl EntryPage {
     }
 
     /// Returns the unpurged entry with the highest priority of each version, in the range that all `pages` cover.
+    /// A version of a divergence has one for each side.
     fn merge_pages(pages: Vec<Self>, horizon: Horizon) -> Self {
         let start_version = pages.iter().map(|page| page.start_version).max().unwrap_or(0);
         let horizon = pages.iter().map(|page| page.horizon).fold(horizon, Horizon::merge_horizon);
         let mut entries: Vec<_> = pages.into_iter().flat_map(|page| page.entries).collect();
         entries.retain(|entry| entry.version >= start_version && !horizon.is_purged(entry));
         entries.sort_by_key(|entry| Reverse((entry.version, entry.get_priority())));
-        entries.dedup_by_key(|entry| entry.version);
-        Self { entries, start_version, horizon }
+        let mut merged = Vec::<HistoryEntry>::new();
+        for entry in entries {
+            let mut same_version = merged.iter().rev().take_while(|other| other.version == entry.version);
+            if same_version.all(|other| other.contradicts_entry(&entry)) {
+                merged.push(entry);
+            }
+        }
+        merged.chunk_by_mut(|left, right| left.version == right.version).for_each(<[_]>::reverse);
+        Self { entries: merged, start_version, horizon }
     }
 }
 
@@ -158,9 +166,14 @@ fn is_listed(entry: &HistoryEntry, horizon: Horizon, now: SystemTime, retention:
 fn list_changes(entries: &[HistoryEntry], mut new_oid: Option<ObjectId>) -> Vec<(u64, RefChange)> {
     let mut changes = Vec::new();
     for (index, entry) in entries.iter().enumerate() {
-        let older_entry = entries.get(index + 1).filter(|_| entry.next_oid.is_some());
+        let mut older_entries = entries[index..].iter().skip_while(|other| other.version == entry.version);
+        // After a divergence, only the entry itself shows which of the two values it has replaced.
+        let older_entry = older_entries.next().filter(|older_entry| {
+            entry.next_oid.is_some()
+                && older_entries.next().is_none_or(|other| other.version < older_entry.version)
+        });
         let old_oid = older_entry.and_then(|older_entry| older_entry.next_oid).unwrap_or(entry.oid);
-        new_oid = entry.new_oid.unwrap_or(new_oid);
+        new_oid = entry.next_oid.flatten().or(entry.new_oid.unwrap_or(new_oid));
         if old_oid != new_oid {
             changes.push((entry.version, RefChange { old_oid, new_oid, time: entry.get_change_time() }));
         }
@@ -200,8 +213,11 @@ impl Repository {
             entries.retain(|entry| is_listed(entry, horizon, now, context.config.retention));
             (changes, request.end_version) = (list_changes(&entries, cursor.oid), page.start_version);
         }
-        let has_next_page = changes.len() > limit;
-        changes.truncate(limit);
+        // A cursor cannot separate the changes of one version.
+        let is_continuation = |index: usize| index > 0 && changes[index].0 == changes[index - 1].0;
+        let length = (limit..changes.len()).find(|index| !is_continuation(*index)).unwrap_or(changes.len());
+        let has_next_page = changes.len() > length || request.end_version > 0;
+        changes.truncate(length);
         let last_change = changes.last().filter(|_| has_next_page);
         Ok(HistoryPage {
             next_cursor: last_change.map(|(version, change)| HistoryCursor {
