@@ -8,10 +8,16 @@
 - **First attempt:** the comparison alone lost a race. The merge after an unverified start replaced each entry with the earliest of its version, so it
   now keeps a contradicting one. A cluster that has merged under format 3 may have lost that proof.
 - **Regression on the way:** a node that a recovery had excluded sent its obsolete history, and stopped a healthy repository. Both nodes must now vote in one epoch.
-- **Still open:** the repository answers C until the comparison reaches it. The history after the resolution lists one value for that version, so it can
-  show a change from A to C.
-- **No fix:** an entry of 0.1.0 has no transaction id, has a guessed version for a deletion, and looks the same for an applied update as for a catch-up
-  over several. A pair with a deletion or with different versions therefore leaves entries that a correct run also leaves, and an expired pair leaves none.
+- **False change:** a listing kept one entry per version and joined it to the next, so it showed A to C. It now keeps the entries of both sides, and takes the
+  new value from the entry itself. The entry of a resolution no longer hides one of 0.1.0. A rebuilt seat stores only one side, because the two share a key.
+- **Not changed:** the repository answers C until the comparison reaches it. C is the latest acknowledged value, and the resolution keeps it. A refusal until
+  then would stop every repository of 0.1.0 while one node is down.
+- **No fix, because a correct run leaves the same entries:** an entry of 0.1.0 has no transaction id, and looks the same for an applied update as for a catch-up.
+  - One side sets A at version 2, and the other deletes the ref and later creates it again. A replica that misses A and its deletion, and merges after a tombstone
+    purge, also records a deletion at version 2, because 0.1.0 guessed that version.
+  - One side sets A at version 2, and the other B at version 5, so three replicas record the old value as B's predecessor. They also do so if A was correctly replaced
+    by B, two of them lagged, and the third was restored afterwards. Only unsynchronized clocks tell these runs apart.
+  - An expired pair leaves no entry.
 - **Cost:** one scan of each node's history. A repository with such a pair is refused until an operator resolves it.
-- **Tests:** `divergence::finds_a_divergence_that_a_later_version_has_replaced`, and for the receiver's epoch check
+- **Tests:** `divergence::tests::lists_the_changes_of_both_sides_and_joins_none_across_them` in `crates/cluster`, `divergence::finds_a_divergence_that_a_later_version_has_replaced`, and for the receiver's epoch check
   `history_comparison::tests::compares_only_changes_from_the_voting_epoch`.
