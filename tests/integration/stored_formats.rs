@@ -146,26 +146,26 @@ fn assert_observations(cluster: &TestCluster, fixture: &str, node_names: &[&str]
 
 #[test]
 fn opens_a_cluster_of_format_2_that_crashed_during_a_move() {
-    check_crash_fixture("format-2-crash", 1);
+    check_crash_fixture("format-2-crash");
 }
 
 #[test]
 fn opens_a_cluster_of_format_3_that_crashed_during_a_move() {
-    check_crash_fixture("format-3-crash", 1);
+    check_crash_fixture("format-3-crash");
 }
 
 #[test]
 fn opens_a_cluster_of_format_4_that_crashed_during_a_move() {
-    check_crash_fixture("format-4-crash", 0);
+    check_crash_fixture("format-4-crash");
 }
 
-fn check_crash_fixture(fixture: &str, upgrade_count: usize) {
+fn check_crash_fixture(fixture: &str) {
     let cluster = start_six_nodes(fixture);
     extract_crash_fixture(&cluster, fixture);
     cluster.restart_nodes(&CRASHED_NODES);
     assert_observations(&cluster, fixture, &CRASHED_NODES);
     for node_name in CRASHED_NODES {
-        assert_eq!(cluster.read_log(node_name).matches("upgraded the disk format").count(), upgrade_count);
+        assert_eq!(cluster.read_log(node_name).matches("upgraded the disk format").count(), 1);
     }
 }
 
