@@ -35,4 +35,5 @@ pub use object_transfer::repair::wait_for_index_damage;
 pub use proxy::*;
 pub use refquorum_replication::Selector;
 pub use refquorum_storage::Pin;
+pub use replica_host::revocation::WriterToken;
 pub use repository::*;

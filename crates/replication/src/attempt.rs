@@ -149,7 +149,13 @@ impl<H: Host> Replica<H> {
             }
             Goal::Update { request: UpdateRequest { fixed_transaction: Some(fixed), .. }, .. }
             | Goal::Delegated(fixed) => (fixed.get_status(registers) == Status::Ready).then(|| fixed.clone()),
-            Goal::Update { request, .. } => Some(Arc::new(request.build_transaction(id, registers))),
+            Goal::Update { request, .. } => {
+                let transaction = Arc::new(request.build_transaction(id, registers));
+                if let Some(latest) = &request.latest_transaction {
+                    *latest.lock().expect("no holder of the lock panics") = Some(transaction.clone());
+                }
+                Some(transaction)
+            }
             Goal::Settle(transaction, _) => build_no_op(&transaction.writes[0].name),
             Goal::Purge(name) => build_no_op(name),
             Goal::Hold => None,

@@ -39,6 +39,9 @@ pub struct UpdateRequest {
     /// The result of [`Self::build_transaction`], if the update may commit only as that transaction.
     /// Whoever knows it can learn the outcome from [`Replica::start_settlement`](crate::Replica::start_settlement).
     pub fixed_transaction: Option<Arc<Transaction>>,
+    /// Without a `fixed_transaction`, receives each transaction of the update before it is sent. Only the latest
+    /// one can commit, so its settlement tells an `Unknown` outcome.
+    pub latest_transaction: Option<Arc<std::sync::Mutex<Option<Arc<Transaction>>>>>,
     /// Evaluated directly before a transaction is first sent. If it fails, the outcome is `Superseded`.
     pub authorization: Option<Authorization>,
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use http::header::AUTHORIZATION;
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Request, StatusCode};
-use refquorum_cluster::Error as ClusterError;
+use refquorum_cluster::{Error as ClusterError, WriterToken};
 use refquorum_git::upload_pack::ProtocolVersion;
 use refquorum_transport::Body;
 use refquorum_types::RepositoryName;
@@ -187,7 +187,11 @@ async fn serve_call(call: &Call<'_>, route: Route<'_>, name: Option<RepositoryNa
                 let is_batched = is_read && attempt_index == 0;
                 serve_repository_route(call, name, route, is_batched).await
             }
-            (Route::Admin(route), _) => Box::pin(serve_admin_route(call, route)).await,
+            (Route::Admin(route), _) => {
+                let token =
+                    WriterToken { id: call.claims.get_id(), expires_at: call.claims.get_expiry_time() };
+                token.authorize_writes(Box::pin(serve_admin_route(call, route))).await
+            }
             _ => unreachable!("the other routes have returned"),
         };
         match result {

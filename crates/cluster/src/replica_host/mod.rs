@@ -52,7 +52,7 @@ impl Service for ReplicaHost {
         router.add_route(large_messages::LARGE_MESSAGE_PATH, self, Self::receive_large_message);
         router.add_rpc::<objects::PullObjects>(self);
         router.add_rpc::<register::ReadRegister>(self);
-        router.add_rpc::<register::SwapRegister>(self);
+        router.add_rpc::<register::AuthorizedSwap>(self);
         router.add_rpc::<revocation::CheckToken>(self);
     }
 }

@@ -8,7 +8,9 @@ use refquorum_types::{Epoch, GroupId, NodeId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 
+use super::revocation::WriterToken;
 use super::{ReadOptions, ReplicaHost};
+use crate::repository::claims::{Claim, Claims};
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::{Error, Result};
 
@@ -72,32 +74,59 @@ pub(crate) enum SwapOutcome {
     NotVoter,
     Refused,
     Unknown,
+    Revoked,
 }
 
-impl Rpc for SwapRegister {
+/// A swap on behalf of the client that has `token`, or without one, of a node.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct AuthorizedSwap {
+    swap: SwapRegister,
+    token: Option<WriterToken>,
+}
+
+impl Rpc for AuthorizedSwap {
     const PATH: &'static str = "/swap-register";
     const TIMEOUT: std::time::Duration = std::time::Duration::from_mins(5);
     type Service = ReplicaHost;
     type Response = SwapOutcome;
 
     async fn execute(self, replicas: &Arc<ReplicaHost>, _caller: NodeId) -> RpcResult<SwapOutcome> {
-        let is_voter = || replicas.context.membership.get_voting_group(self.repository.group).is_some();
+        let (Self { swap, token }, context) = (self, replicas.context.clone());
+        let is_voter = || replicas.context.membership.get_voting_group(swap.repository.group).is_some();
         if !is_voter() {
             return Ok(SwapOutcome::NotVoter);
         }
-        let handle = replicas.open_replica(&self.repository).await?;
-        let swap = self.clone();
+        let handle = replicas.open_replica(&swap.repository).await?;
+        let is_token_valid =
+            move || token.is_none_or(|token| !context.is_token_revoked(token.id, token.expires_at));
+        let latest_transaction = Arc::new(std::sync::Mutex::default());
         let request = UpdateRequest {
-            is_exclusive: handle.get_registers().iterate_prefix(&format!("{}/", self.name)).next().is_some(),
+            is_exclusive: handle.get_registers().iterate_prefix(&format!("{}/", swap.name)).next().is_some(),
             commands: vec![Command {
-                name: self.name,
-                expected: self.expected.map(Value::Data),
-                new: self.new.map(Value::Data),
+                name: swap.name.clone(),
+                expected: swap.expected.clone().map(Value::Data),
+                new: swap.new.clone().map(Value::Data),
             }],
-            removes_descendants: self.removes_descendants,
+            removes_descendants: swap.removes_descendants,
+            latest_transaction: Some(latest_transaction.clone()),
+            authorization: token.map(|_| replicas.build_authorization(&handle, is_token_valid.clone())),
             ..UpdateRequest::default()
         };
-        Ok(match replicas.update_registers(&handle, request).await {
+        let mut outcome = match token.is_none() || replicas.confirm_revocations(&handle).await.is_ok() {
+            true => replicas.update_registers(&handle, request).await,
+            false => UpdateOutcome::Refused,
+        };
+        let transaction = latest_transaction.lock().expect("no holder of the lock panics").take();
+        if let Some(transaction) = transaction.filter(|_| outcome == UpdateOutcome::Unknown && !is_voter()) {
+            let claim = Claim { repository: swap.repository.clone(), transaction };
+            let claims = Arc::new(Claims::new(replicas.clone()));
+            outcome = match Box::pin(claims.settle_claim(&claim, replicas.context.node_id)).await {
+                Ok(true) => UpdateOutcome::Committed,
+                Ok(false) => return Ok(SwapOutcome::NotVoter),
+                Err(_) => UpdateOutcome::Unknown,
+            };
+        }
+        Ok(match outcome {
             UpdateOutcome::Committed if replicas.context.membership.writes_bypassed_map(&swap) => {
                 SwapOutcome::Unknown
             }
@@ -106,6 +135,7 @@ impl Rpc for SwapRegister {
                 [(_, Rejection::SizeLimit { .. })] => SwapOutcome::Refused,
                 _ => SwapOutcome::Stale,
             },
+            UpdateOutcome::Superseded if !is_token_valid() => SwapOutcome::Revoked,
             UpdateOutcome::Refused if !is_voter() => SwapOutcome::NotVoter,
             UpdateOutcome::Refused | UpdateOutcome::Superseded => SwapOutcome::Refused,
             UpdateOutcome::Unknown => SwapOutcome::Unknown,
@@ -140,13 +170,16 @@ impl ReplicaHost {
         Err(self.context.build_no_quorum_error(NO_REPLICA_MESSAGE))
     }
 
-    /// Returns whether the register held the expected value.
-    pub(crate) async fn swap_register(self: &Arc<Self>, request: SwapRegister) -> Result<bool> {
-        for node in self.context.list_coordinators(request.repository.group) {
+    /// Returns whether the register held the expected value. Within [`WriterToken::authorize_writes`], it fails if
+    /// that token is revoked before the swap is proposed.
+    pub(crate) async fn swap_register(self: &Arc<Self>, swap: SwapRegister) -> Result<bool> {
+        let request = AuthorizedSwap { swap, token: WriterToken::get_current() };
+        for node in self.context.list_coordinators(request.swap.repository.group) {
             match self.call_node(node, request.clone()).await {
                 Ok(SwapOutcome::Swapped) => return Ok(true),
                 Ok(SwapOutcome::Stale) => return Ok(false),
                 Ok(SwapOutcome::NotVoter) => {}
+                Ok(SwapOutcome::Revoked) => return Err(Error::RevokedToken),
                 Ok(SwapOutcome::Refused) => {
                     return Err(self.context.build_no_quorum_error(Error::describe_refused_update()));
                 }

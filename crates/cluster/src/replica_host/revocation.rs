@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use refquorum_replication::{ReadError, Timestamp};
+use refquorum_replication::{Authorization, ReadError, Timestamp};
 use refquorum_types::{GroupId, NodeId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
@@ -25,6 +25,28 @@ use crate::{Error, Result};
 pub(crate) const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(2);
 /// How long a read waits for a revocation list that its barrier has revealed.
 const ADOPTION_TIMEOUT: Duration = Duration::from_secs(1);
+
+tokio::task_local! {
+    static WRITER_TOKEN: WriterToken;
+}
+
+/// The token of a request that writes the catalog or a system register, possibly in several steps.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct WriterToken {
+    pub id: u128,
+    pub expires_at: u64,
+}
+
+impl WriterToken {
+    /// Runs `request`. The replica that coordinates one of its swaps proposes it only if the token is not revoked.
+    pub async fn authorize_writes<T>(self, request: impl Future<Output = T>) -> T {
+        WRITER_TOKEN.scope(self, request).await
+    }
+
+    pub(super) fn get_current() -> Option<Self> {
+        WRITER_TOKEN.try_with(|token| *token).ok()
+    }
+}
 
 /// Times at which barriers of one group began, in milliseconds since the start of the node.
 #[derive(Default)]
@@ -127,8 +149,18 @@ impl ReplicaHost {
         Ok(())
     }
 
+    /// Repeats `is_token_valid` after the replica's own waits for a lock and a ballot.
+    pub(crate) fn build_authorization(
+        self: &Arc<Self>,
+        handle: &ReplicaHandle,
+        is_token_valid: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Authorization {
+        let (replicas, confirmation) = (self.clone(), handle.confirmation.clone());
+        Authorization(Arc::new(move || !replicas.lacks_revocations(&confirmation) && is_token_valid()))
+    }
+
     /// Returns whether a peer has announced a list that may have been acknowledged without this node.
-    pub(crate) fn lacks_revocations(&self, confirmation: &Confirmation) -> bool {
+    fn lacks_revocations(&self, confirmation: &Confirmation) -> bool {
         self.revocations.announced_version.load(Acquire) > self.context.membership.get_revocation_version()
             && Duration::from_millis(confirmation.valid_until.load(Acquire))
                 <= self.context.started_at.elapsed()

@@ -42,20 +42,21 @@ impl Repository {
 
     /// Repeats the check after the replica's own waits for a lock and a ballot.
     pub(super) fn build_authorization(&self) -> Option<Authorization> {
-        let (check, replicas) = (self.token_check.clone()?, self.repositories.replicas.clone());
-        let confirmation = self.handle.confirmation.clone();
-        Some(Authorization(Arc::new(move || !replicas.lacks_revocations(&confirmation) && check().is_ok())))
+        let check = self.token_check.clone()?;
+        Some(self.repositories.replicas.build_authorization(&self.handle, move || check().is_ok()))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use refquorum_replication::{Command, UpdateOutcome, UpdateRequest, Value};
     use refquorum_types::{ObjectFormat, RefName};
 
     use super::*;
-    use crate::RepositorySettings;
     use crate::test_node::TestNode;
+    use crate::{NodeCommand, RepositorySettings, WriterToken};
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn proposes_nothing_without_the_authorization() {
@@ -81,5 +82,31 @@ mod tests {
             };
             assert_eq!(repositories.replicas.update_registers(&repository.handle, request).await, expected);
         }
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn proposes_no_later_step_of_a_request_after_the_revocation() {
+        let nodes = TestNode::start_cluster().await;
+        let (cluster, token) = (&nodes[0].cluster, WriterToken { id: 1, expires_at: u64::MAX });
+        let (repositories, name) = (&cluster.repositories, RepositoryName::parse_str("a/b").unwrap());
+        let default_branch = RefName::from_trusted("refs/heads/main");
+        let settings = RepositorySettings { default_branch, object_format: ObjectFormat::Sha1 };
+        let run_steps = async {
+            repositories.create_repository(&name, settings).await.unwrap();
+            let mut repository = repositories.open_repository(&name, 0).await.unwrap();
+            nodes[1].cluster.membership.revoke_token(token.id, token.expires_at).await.unwrap();
+            repository.set_token_check(Arc::new(|| Err(Error::RevokedToken)));
+            [
+                repository.collect_garbage(Some(Duration::ZERO)).await.map(drop),
+                repositories.delete_repository(&name).await,
+                cluster.membership.change_node("e", NodeCommand::Replace).await.map(drop),
+            ]
+        };
+        let results = token.authorize_writes(run_steps).await;
+        assert!(
+            results.iter().all(|result| matches!(result, Err(Error::RevokedToken))),
+            "results={results:?}"
+        );
+        repositories.find_repository(&name).await.unwrap();
     }
 }

@@ -128,3 +128,36 @@ fn node_that_was_removed_with_a_foreign_disk_joins_with_an_empty_one() {
         Ok(())
     });
 }
+
+#[test]
+fn drain_leaves_no_outcome_of_a_catalog_write_unknown() {
+    run_sequence(&["east-3"], 2, async |simulation| {
+        let is_running = std::cell::Cell::new(true);
+        let run_client = async |client_index: usize| {
+            for index in (0..).take_while(|_| is_running.get()) {
+                let [name, new_name] =
+                    ["old", "new"].map(|stem| format!("simulation/{stem}-{client_index}-{index}"));
+                let creation = Request::CreateRepository { default_branch: REF_NAMES[0].into() };
+                for request in [creation, Request::RenameRepository { new_name }] {
+                    let response = simulation
+                        .send_call(simulation.get_machine("east-1"), Call::new(&name, request))
+                        .await;
+                    assert!(!matches!(response, Response::Unknown(_)), "name={name}, response={response:?}");
+                    if !response.is_success() {
+                        sleep(Duration::from_millis(50)).await;
+                        break;
+                    }
+                }
+            }
+        };
+        let drain_node = async {
+            simulation.change_node_through("west-1", "east-1", NodeCommand::Drain).await;
+            let result = simulation
+                .wait_for_status("west-1", "the cluster is settled", |status| status.is_settled)
+                .await;
+            is_running.set(false);
+            result.map(drop)
+        };
+        futures_util::future::join(drain_node, futures_util::future::join_all((0..3).map(run_client))).await.0
+    });
+}

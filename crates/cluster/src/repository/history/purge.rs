@@ -204,7 +204,14 @@ impl Repository {
             }
             let (name, new) = (RefName::from_trusted(HORIZON_NAME), Some(Value::Data(horizon.encode_data())));
             let commands = vec![Command { name, expected, new }];
-            let request = UpdateRequest { commands, ignores_size_limit: true, ..UpdateRequest::default() };
+            self.check_token().await?;
+            let authorization = self.build_authorization();
+            let request = UpdateRequest {
+                commands,
+                ignores_size_limit: true,
+                authorization,
+                ..UpdateRequest::default()
+            };
             match replicas.update_registers(&self.handle, request).await {
                 UpdateOutcome::Committed => return Ok(()),
                 UpdateOutcome::Rejected(_) | UpdateOutcome::Superseded => {}
