@@ -224,6 +224,30 @@ fn recovery_keeps_the_order_of_the_repositories_that_were_deleted_under_one_name
 }
 
 #[test]
+fn deleted_repository_stays_reachable_if_a_recovery_loses_a_later_deletion() {
+    run_sequence(&SECOND_NODE_SET, 2, async |simulation| {
+        let (name, mut repositories) = (simulation.find_free_name("stack", 0).await?, Vec::new());
+        for (index, group) in [0, 1, 0].into_iter().enumerate() {
+            let old_name = simulation.create_repository_in_group(&format!("deleted-{index}"), group).await;
+            repositories.push((simulation.push_commit("east-1", &old_name, true).await?, old_name));
+        }
+        let node_names = simulation.create_images_of_group_1().await;
+        for (_, old_name) in &repositories {
+            simulation.rename_repository(old_name, &name).await?;
+            simulation.send_request("east-1", &name, Request::DeleteRepository).await?;
+        }
+        simulation.recover_from_images(&node_names, &[]).await;
+        simulation.repair_cluster().await?;
+        for (oid, old_name) in [&repositories[2], &repositories[0]] {
+            simulation.send_request("east-1", &name, Request::UndeleteRepository).await?;
+            simulation.assert_branch(&name, Some(oid)).await?;
+            simulation.rename_repository(&name, old_name).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn purge_and_undeletion_wait_for_the_check_of_the_names() {
     for is_purge in [true, false] {
         run_sequence(&SECOND_NODE_SET, 2, async move |simulation| {

@@ -75,7 +75,9 @@ fn is_affected(view: &View, repository: &RepositoryId, copy: &SeatCopy) -> bool 
         values.filter_map(|(_, value)| find_record(repository, &Root::decode_register(value.as_ref()).ok()?));
     records.any(|record| {
         let groups = [repository.group, map.get_group_for_name(&record.entry.name)];
-        groups.iter().any(|group| map.recoveries.contains_key(group))
+        // A deleted repository is reached through those that were deleted later, which can be in any group.
+        record.state == RepositoryState::Retained
+            || groups.iter().any(|group| map.recoveries.contains_key(group))
     })
 }
 
@@ -211,7 +213,7 @@ impl Repositories {
     }
 
     /// Returns the name of `record`, unless that would displace another repository, live or deleted. `last_deleted` is
-    /// the predecessor under that name. Returns `None` if a concurrent repair has made the repository reachable.
+    /// the predecessor under that name. Returns `None` if the repository has become reachable without a rename.
     async fn select_name(&self, record: &RootRecord) -> Result<Option<(RepositoryName, FreeName)>> {
         let CatalogEntry { name, predecessor, .. } = &record.entry;
         match self.prepare_entry_replacement(name).await {
@@ -231,10 +233,35 @@ impl Repositories {
             Err(Error::RepositoryExists(_)) => {}
             Err(error) => return Err(error),
         }
-        if self.is_reachable_by_name(record, &mut Vec::new()).await? {
+        if self.is_reachable_by_name(record, &mut Vec::new()).await?
+            || (record.state == RepositoryState::Retained && self.link_into_stack(&record.entry).await?)
+        {
             return Ok(None);
         }
         let name = build_substitute_name(&record.entry);
         Ok(Some((name.clone(), self.prepare_entry_replacement(&name).await?)))
+    }
+
+    /// Makes the deleted repository of `entry` the predecessor of one in the stack of its name, in place of one of its
+    /// own predecessors or of one whose deletion is lost. Returns whether the stack has it afterwards.
+    async fn link_into_stack(&self, entry: &CatalogEntry) -> Result<bool> {
+        let CatalogEntry { name, repository, predecessor, .. } = entry;
+        let top =
+            self.resolve_name(name).await?.and_then(|resolution| resolution.get_last_deleted().cloned());
+        let mut stack = self.read_deleted_chain(name, top).await?;
+        if stack.iter().any(|(root, _)| root.repository == *repository) {
+            return Ok(true);
+        }
+        let own_chain = self.read_deleted_chain(name, predecessor.clone()).await?;
+        let own_ids: BTreeSet<_> = own_chain.iter().map(|(root, _)| &root.repository).collect();
+        stack.retain(|(root, _)| !own_ids.contains(&root.repository));
+        let Some((root, mut successor)) = stack.pop() else { return Ok(false) };
+        if successor.entry.predecessor.replace(repository.clone()).is_none() {
+            return Ok(false);
+        }
+        match self.swap_record(&root, successor).await? {
+            true => Ok(true),
+            false => Err(build_contention_error(name)),
+        }
     }
 }
