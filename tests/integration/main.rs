@@ -53,6 +53,7 @@ mod push;
 mod push_answers;
 mod recovery;
 mod request_resources;
+mod restored_revocations;
 mod revocation;
 mod rolling_restart;
 mod seat_copies;

@@ -32,25 +32,26 @@ fn is_prunable(expires_at: u64, now: u64) -> bool {
 
 impl Revocations {
     /// Returns the list that replaces this one in the register, or `None` if that needs no change. It includes
-    /// `adopted` and `token`, an id with its expiry time, and omits the entries that have expired at `now`.
+    /// `adopted` and `tokens`, ids with their expiry times, and omits the entries that have expired at `now`.
     /// Its version exceeds `bypass_version`, so that no version from before a bypass of the register is used again.
     pub fn build_next_version(
         &self,
         adopted: &Self,
-        token: Option<(u128, u64)>,
+        tokens: impl IntoIterator<Item = (u128, u64)>,
         now: u64,
         bypass_version: u64,
     ) -> Result<Option<Self>> {
-        let token = token.filter(|(id, time)| self.expiry_times.get(id).is_none_or(|stored| stored < time));
+        let is_new = |(id, time): &(u128, u64)| self.expiry_times.get(id).is_none_or(|stored| stored < time);
+        let tokens: Vec<_> = tokens.into_iter().filter(is_new).collect();
         let merged = self.merge_list(adopted);
         let is_flag_outdated = adopted.has_uncommitted_entries && adopted.version >= self.version;
-        if token.is_none() && merged.is_none() && !self.has_uncommitted_entries && !is_flag_outdated {
+        if tokens.is_empty() && merged.is_none() && !self.has_uncommitted_entries && !is_flag_outdated {
             return Ok(None);
         }
         let Self { mut expiry_times, pruned_until, .. } = merged.unwrap_or_else(|| self.clone());
         let pruned_entries = expiry_times.extract_if(.., |_, time| is_prunable(*time, now));
         let pruned_until = pruned_entries.map(|(_, time)| time).fold(pruned_until, u64::max);
-        if let Some((id, expires_at)) = token {
+        for (id, expires_at) in tokens {
             expiry_times.entry(id).and_modify(|time| *time = expires_at.max(*time)).or_insert(expires_at);
             if expiry_times.len() > MAX_REVOCATION_COUNT {
                 return Err(MembershipError::Invalid(format!(
@@ -62,9 +63,9 @@ impl Revocations {
         Ok(Some(Self { version, expiry_times, pruned_until, ..Self::default() }))
     }
 
-    /// Returns a list that adds one token to the list of the node that adopts it.
-    pub fn from_token(id: u128, expires_at: u64) -> Self {
-        Self { expiry_times: [(id, expires_at)].into(), ..Self::default() }
+    /// Returns a list that adds `tokens` to the list of the node that adopts it.
+    pub fn from_tokens(tokens: &[(u128, u64)]) -> Self {
+        Self { expiry_times: tokens.iter().copied().collect(), ..Self::default() }
     }
 
     /// Returns the union under the version of this list, or `None` if `other` adds nothing.
@@ -85,6 +86,11 @@ impl Revocations {
             has_uncommitted_entries: true,
             unknown_fields: UnknownFields::default(),
         })
+    }
+
+    /// Returns the id and the expiry time of each entry.
+    pub fn list_tokens(&self) -> Vec<(u128, u64)> {
+        self.expiry_times.iter().map(|(id, time)| (*id, *time)).collect()
     }
 
     /// `expires_at` is the Unix time at which the token expires.

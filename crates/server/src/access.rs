@@ -70,6 +70,7 @@ impl Call<'_> {
             AdminRoute::ListAllRepositories
             | AdminRoute::ListRepositories { .. }
             | AdminRoute::RevokeToken
+            | AdminRoute::ListRevocations
             | AdminRoute::DrainNode(_)
             | AdminRoute::ReplaceNode(_)
             | AdminRoute::ActivateNode(_)

@@ -281,6 +281,7 @@ async fn serve_admin_route(call: &Call<'_>, route: AdminRoute<'_>) -> Result<Res
         AdminRoute::ListUnclonableRefs(name) => audit::list_unclonable_refs(call, name).await,
         AdminRoute::CollectGarbage(name) => repositories::collect_garbage(call, name).await,
         AdminRoute::RevokeToken => tokens::revoke_token(call).await,
+        AdminRoute::ListRevocations => tokens::list_revocations(call).await,
         AdminRoute::DescribeCluster => cluster::describe_cluster(call).await,
         AdminRoute::DrainNode(name) => cluster::drain_node(call, name).await,
         AdminRoute::ReplaceNode(name) => cluster::replace_node(call, name).await,

@@ -42,6 +42,7 @@ pub(crate) enum AdminRoute<'a> {
     CollectGarbage(&'a str),
     ListUnclonableRefs(&'a str),
     RevokeToken,
+    ListRevocations,
     DescribeCluster,
     DrainNode(&'a str),
     ReplaceNode(&'a str),
@@ -132,6 +133,7 @@ impl<'a> Route<'a> {
                     | AdminRoute::ListUnclonableRefs(_)
                     | AdminRoute::DescribeCluster
                     | AdminRoute::ListDivergences
+                    | AdminRoute::ListRevocations
             ),
             Self::Repository(_, route) => {
                 matches!(route, RepositoryRoute::UpdateRefs | RepositoryRoute::CreateCommit)
@@ -261,6 +263,7 @@ fn find_api_route<'a>(method: &str, path: &'a str) -> Option<Route<'a>> {
         ("GET", ("repos", "")) if path == "repos" => Some(Route::Admin(AdminRoute::ListAllRepositories)),
         ("GET", ("repos", owner)) => Some(Route::Admin(AdminRoute::ListRepositories { owner })),
         ("POST", ("tokens", "")) => Some(Route::Admin(AdminRoute::IssueToken)),
+        ("GET", ("tokens", "revocations")) => Some(Route::Admin(AdminRoute::ListRevocations)),
         ("POST", ("tokens", "revoke")) => Some(Route::Admin(AdminRoute::RevokeToken)),
         (_, ("cluster", rest)) => find_cluster_route(method, rest).map(Route::Admin),
         ("GET", ("openapi.json", "")) => Some(Route::Public(PublicRoute::OpenApi)),

@@ -17,6 +17,7 @@ use super::TransferArguments;
 use super::export_files::{ExportFiles, Metadata, compute_checksum};
 use super::git::{GitCommand, RefListing, list_source_refs};
 use super::import::{DestinationArguments, Import};
+use super::revocations::{export_revocations, restore_revocations};
 use super::source::Source;
 use crate::bulk::{Outcome, Selection};
 use crate::client::{Client, RepositoryDescription, allow_missing_repository, is_missing_repository};
@@ -93,7 +94,7 @@ pub(crate) fn export_repositories(
         let Some((name, _)) = pending_ids.first_key_value() else { break };
         ensure!(listing_count < MAX_LISTING_COUNT, "{name} has no export, because it is renamed repeatedly");
     }
-    result
+    result.and(export_revocations(client, export_directory))
 }
 
 /// The export of the repository that has `name`.
@@ -260,6 +261,8 @@ pub(crate) fn restore_repositories(
     names.retain(|(name, _)| {
         selectors.is_empty() || selectors.iter().any(|selector| selector.matches_name(name))
     });
+    // No revoked token may see a restored repository.
+    restore_revocations(client, export_directory)?;
     let restore_repository = |(name, file_name): &(RepositoryName, RepositoryName), bar: &ProgressBar| {
         let files = ExportFiles::new(export_directory, file_name);
         let metadata = files.read_metadata()?;

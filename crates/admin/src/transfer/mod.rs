@@ -5,6 +5,7 @@ mod export_files;
 mod git;
 pub(crate) mod import;
 mod push;
+mod revocations;
 mod source;
 mod upload;
 

@@ -20,14 +20,27 @@ impl MembershipDriver {
     /// Revokes the token `id`, which expires at the Unix time `expires_at`. After a success, no node serves a
     /// new request with it. After an unknown outcome, call [`Self::keep_revocation`].
     pub async fn revoke_token(self: &Arc<Self>, id: u128, expires_at: u64) -> Result<()> {
-        let version = self.commit_revocations(Some((id, expires_at))).await?;
+        self.revoke_tokens(&[(id, expires_at)]).await
+    }
+
+    /// Like [`Self::revoke_token`], for several ids with their expiry times.
+    pub async fn revoke_tokens(self: &Arc<Self>, tokens: &[(u128, u64)]) -> Result<()> {
+        let version = self.commit_revocations(tokens).await?;
         self.wait_until_enforced(version).await
     }
 
-    /// Durably adds a token to this node's list, from which it is committed once a majority is reachable.
-    pub async fn keep_revocation(self: &Arc<Self>, id: u128, expires_at: u64) {
+    /// Returns the id and the expiry time of each unexpired token whose revocation was acknowledged before the call.
+    pub async fn list_revoked_tokens(self: &Arc<Self>) -> Result<Vec<(u128, u64)>> {
+        let adopted = self.context.membership.view.load().state.revocations.clone();
+        let read =
+            self.update_system_register(REVOCATION_REGISTER, adopted, |list| list.version, |_| Ok(None));
+        Ok(read.await?.list_tokens())
+    }
+
+    /// Durably adds `tokens` to this node's list, from which it is committed once a majority is reachable.
+    pub async fn keep_revocation(self: &Arc<Self>, tokens: &[(u128, u64)]) {
         let own_update = self.context.membership.view.load().state.build_update(u64::MAX, u64::MAX);
-        let revocations = Some(Arc::new(Revocations::from_token(id, expires_at)));
+        let revocations = Some(Arc::new(Revocations::from_tokens(tokens)));
         self.adopt_update(StateUpdate { revocations, ..own_update.unwrap_or_default() }).await;
     }
 
@@ -40,15 +53,15 @@ impl MembershipDriver {
                 .wait_for(|()| membership.view.load().state.revocations.has_uncommitted_entries)
                 .await
                 .ok();
-            if let Err(error) = self.commit_revocations(None).await {
+            if let Err(error) = self.commit_revocations(&[]).await {
                 tracing::debug!(%error, "cannot commit the merged revocation list");
             }
             tokio::time::sleep(COMMIT_RETRY_INTERVAL).await;
         }
     }
 
-    /// Adds this node's entries and `token` to the register, broadcasts the list, and returns its version.
-    async fn commit_revocations(self: &Arc<Self>, token: Option<(u128, u64)>) -> Result<u64> {
+    /// Adds this node's entries and `tokens` to the register, broadcasts the list, and returns its version.
+    async fn commit_revocations(self: &Arc<Self>, tokens: &[(u128, u64)]) -> Result<u64> {
         let adopted = self.context.membership.view.load().state.revocations.clone();
         let now = self
             .context
@@ -57,8 +70,9 @@ impl MembershipDriver {
             .unwrap_or_default()
             .as_secs();
         let bypass_version = self.context.require_map()?.bypass_version;
-        let edit_list =
-            |list: &Revocations| Ok(list.build_next_version(&adopted, token, now, bypass_version)?);
+        let edit_list = |list: &Revocations| {
+            Ok(list.build_next_version(&adopted, tokens.iter().copied(), now, bypass_version)?)
+        };
         let revocations = self
             .update_system_register(REVOCATION_REGISTER, adopted.clone(), |list| list.version, edit_list)
             .await?;

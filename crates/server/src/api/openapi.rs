@@ -35,6 +35,7 @@ use crate::response::{ErrorResponse, JSON_TYPE, Response, build_ok_response};
         commits::create_commit,
         tokens::issue_token,
         tokens::revoke_token,
+        tokens::list_revocations,
         cluster::describe_cluster,
         cluster::drain_node,
         cluster::replace_node,

@@ -78,7 +78,30 @@ pub(crate) async fn issue_token(call: &Call<'_>) -> Result<Response> {
     Ok(build_json_response(StatusCode::CREATED, &token))
 }
 
-/// Has either `token` or `id`.
+#[derive(Deserialize, Serialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Revocation {
+    id: String,
+    expires_at: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+struct RevocationList {
+    revocations: Vec<Revocation>,
+}
+
+/// List the revoked tokens. Those that have expired may be omitted. Needs an admin token.
+#[utoipa::path(get, path = "/tokens/revocations", responses(
+    (status = 200, description = "Sorted by id", body = RevocationList),
+))]
+pub(crate) async fn list_revocations(call: &Call<'_>) -> Result<Response> {
+    let tokens = call.server.cluster.membership.list_revoked_tokens().await?.into_iter();
+    let revocations =
+        tokens.map(|(id, expires_at)| Revocation { id: format!("{id:032x}"), expires_at }).collect();
+    Ok(build_json_response(StatusCode::OK, &RevocationList { revocations }))
+}
+
+/// Has one of `token`, `id` and `revocations`.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct RevocationRequest {
@@ -86,6 +109,8 @@ struct RevocationRequest {
     id: Option<String>,
     /// With `id`: the token's `expires_at`, after which the revocation is forgotten. Without it, it never is.
     expires_at: Option<u64>,
+    /// Several tokens, as `GET /tokens/revocations` lists them.
+    revocations: Option<Vec<Revocation>>,
 }
 
 /// Revoke a token. Needs an admin token.
@@ -93,31 +118,37 @@ struct RevocationRequest {
     (status = 204, description = "Durable on a majority of every group. No node serves the token"),
 ))]
 pub(crate) async fn revoke_token(call: &Call<'_>) -> Result<Response> {
-    let (id, expires_at) = parse_revocation(call).await?;
-    call.server.cluster.membership.revoke_token(id, expires_at).await?;
+    call.server.cluster.membership.revoke_tokens(&parse_revocation(call).await?).await?;
     Ok(build_empty_response())
 }
 
 /// Makes a revocation with an unknown outcome take effect, even if the node that was to propose it has stopped.
 pub(crate) async fn keep_revocation(call: &Call<'_>) {
-    if let Ok((id, expires_at)) = parse_revocation(call).await {
-        call.server.cluster.membership.keep_revocation(id, expires_at).await;
+    if let Ok(tokens) = parse_revocation(call).await {
+        call.server.cluster.membership.keep_revocation(&tokens).await;
     }
 }
 
-/// Returns the id and the expiry time of the token to revoke.
-async fn parse_revocation(call: &Call<'_>) -> Result<(u128, u64)> {
-    Ok(match call.parse_json().await? {
-        RevocationRequest { token: Some(token), id: None, expires_at: None } => {
+/// Returns the id and the expiry time of each token to revoke.
+async fn parse_revocation(call: &Call<'_>) -> Result<Vec<(u128, u64)>> {
+    let parse_entry = |Revocation { id, expires_at }| {
+        let id = u128::from_str_radix(&id, 16).ok().filter(|_| id.len() == 32);
+        Ok((id.ok_or_else(|| Error::from_invalid("id is not 32 hexadecimal digits"))?, expires_at))
+    };
+    match call.parse_json().await? {
+        RevocationRequest { token: Some(token), id: None, expires_at: None, revocations: None } => {
             let claims = call.server.tokens.decode_token(token.trim());
             let claims = claims.ok_or_else(|| Error::from_invalid("token is not signed by a current key"))?;
-            (claims.get_id(), claims.get_expiry_time())
+            Ok(vec![(claims.get_id(), claims.get_expiry_time())])
         }
-        RevocationRequest { token: None, id: Some(id), expires_at } => {
-            let id = u128::from_str_radix(&id, 16).ok().filter(|_| id.len() == 32);
-            let id = id.ok_or_else(|| Error::from_invalid("id is not 32 hexadecimal digits"))?;
-            (id, expires_at.unwrap_or(u64::MAX))
+        RevocationRequest { token: None, id: Some(id), expires_at, revocations: None } => {
+            Ok(vec![parse_entry(Revocation { id, expires_at: expires_at.unwrap_or(u64::MAX) })?])
         }
-        _ => return Err(Error::from_invalid("expected either token, or id with an optional expires_at")),
-    })
+        RevocationRequest { token: None, id: None, expires_at: None, revocations: Some(revocations) } => {
+            revocations.into_iter().map(parse_entry).collect()
+        }
+        _ => Err(Error::from_invalid(
+            "expected either token, or id with an optional expires_at, or revocations",
+        )),
+    }
 }

@@ -1,0 +1,55 @@
+//! Exports and restores the revocations, so that a new cluster with the same token key rejects the revoked tokens.
+
+use std::collections::HashSet;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use refquorum_config::{FileAccess, read_text, replace_file};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use ureq::http::Method;
+
+use crate::client::Client;
+
+/// In the export directory. No owner has such a name.
+const FILE_NAME: &str = "@revocations.json";
+const LIST_PATH: &str = "tokens/revocations";
+const MAX_BATCH_LENGTH: usize = 1000;
+
+#[derive(PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Revocation {
+    id: String,
+    expires_at: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct RevocationList {
+    revocations: Vec<Revocation>,
+}
+
+pub(super) fn export_revocations(client: &Client, export_directory: &Path) -> Result<()> {
+    let list: RevocationList = client.get_json(LIST_PATH).context("cannot list the revoked tokens")?;
+    let text = serde_json::to_string(&list)? + "\n";
+    Ok(replace_file(&export_directory.join(FILE_NAME), &text, FileAccess::Public)?)
+}
+
+/// Adds the exported revocations that the cluster lacks. The exports of releases up to 0.3.0 have none.
+pub(super) fn restore_revocations(client: &Client, export_directory: &Path) -> Result<()> {
+    let path = export_directory.join(FILE_NAME);
+    let restore_file = || -> Result<()> {
+        let RevocationList { mut revocations } = serde_json::from_str(&read_text(&path)?)?;
+        if !revocations.is_empty() {
+            let existing: HashSet<_> =
+                client.get_json::<RevocationList>(LIST_PATH)?.revocations.into_iter().collect();
+            revocations.retain(|revocation| !existing.contains(revocation));
+        }
+        for batch in revocations.chunks(MAX_BATCH_LENGTH) {
+            client.call_api::<Value>(Method::POST, "tokens/revoke", &json!({"revocations": batch}))?;
+        }
+        Ok(())
+    };
+    match path.try_exists()? {
+        true => restore_file().with_context(|| format!("cannot revoke the tokens in {}", path.display())),
+        false => Ok(()),
+    }
+}
