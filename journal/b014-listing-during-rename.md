@@ -4,7 +4,7 @@
 - **Symptom:** Empty listings of an owner with one repository.
 - **Cause:** The old name was invalid when it was checked, and the new one was not yet a candidate.
 - **Fix:** A listing follows each entry to the name in its root, and lists each repository once. It takes up to three rounds, until the versions of the entries show that it has read every value since its previous round. A rename keeps an old entry that an earlier rename wrote, so that a later round finds a repository that keeps moving.
-- **Second fix:** sorted pages still missed a repository that was renamed into an earlier page, or in each round while its old names were reused. `renamed=true` lists the roots that have a rename, in the order of the ids. A repository either has its first name throughout a sorted listing, or such a root throughout a later listing by id, so the two together are complete. It costs a scan of all ids on every node. Tests: `complete_listings::*`.
+- **Second fix:** sorted pages still missed a repository that was renamed into an earlier page, or in each round while its old names were reused. `renamed=true` lists the roots that have a rename, in the order of the ids. A repository either has its first name throughout a sorted listing, or such a root throughout a later listing by id, so the two together are complete. `repo list`, `verify` and `export` use both. It costs a scan of all ids on every node. Tests: `complete_listings::*`.
 - **Still open:** the sorted pages alone. They could show a repository whose new name precedes the cursor only under its old name, from a snapshot of all groups that lasts as long as the client pages. The catalog keeps no old versions and has no order between groups.
 - **Failed attempt:** Repeating until a round is provably complete refused every listing beside a client that created repositories under temporary names. A reviewer (a model) found that.
 - **Not chosen:** Following the root alone misses a rename that has already removed the old entry.

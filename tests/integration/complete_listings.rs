@@ -65,20 +65,24 @@ fn forward_request(cluster: &TestCluster, socket: TcpStream, inspect_request: im
 }
 
 #[test]
-fn exports_a_repository_that_is_renamed_into_an_earlier_page_of_every_listing() {
+fn exports_and_lists_a_repository_that_is_renamed_into_an_earlier_page_of_every_listing() {
     let (cluster, directory) = (TestCluster::get_shared(), create_directory());
     ["skipped/m", "skipped/z"].into_iter().for_each(|name| create_repository(&cluster, name));
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
-    let mut export =
-        create_command(&["repo", "export", ".", "skipped", "--url", &format!("http://{address}")]);
-    export.current_dir(&directory).env("REFQUORUM_TOKEN", &cluster.description.admin_token);
+    let run_command = |arguments: &[&str]| {
+        let mut command =
+            create_command(&[&["repo"], arguments, &["--url", &format!("http://{address}")]].concat());
+        expect_success(
+            command.current_dir(&directory).env("REFQUORUM_TOKEN", &cluster.description.admin_token),
+        )
+    };
     listener.set_nonblocking(true).unwrap();
     let mut name = "skipped/z".to_string();
     // Its name is in the last page while the first one is read, and in the first page afterwards.
     let mut move_repository = |request_line: &str| {
         let new_name = match request_line.strip_prefix("GET /api/v1/repos/skipped?") {
-            Some(query) if query.contains("start_after") => "skipped/a",
+            Some(query) if query.contains("start_after") || query.contains("renamed") => "skipped/a",
             Some(_) => "skipped/z",
             None => return,
         };
@@ -87,7 +91,13 @@ fn exports_a_repository_that_is_renamed_into_an_earlier_page_of_every_listing() 
         }
     };
     std::thread::scope(|scope| {
-        let process = scope.spawn(|| expect_success(&mut export));
+        let process = scope.spawn(|| {
+            run_command(&["export", ".", "skipped"]);
+            assert_eq!(
+                run_command(&["list", "skipped"]).lines().collect::<Vec<_>>(),
+                ["skipped/a", "skipped/m"]
+            );
+        });
         while !process.is_finished() {
             match listener.accept() {
                 Ok((socket, _)) => forward_request(&cluster, socket, &mut move_repository),

@@ -58,38 +58,19 @@ pub(crate) struct Selection {
 impl Selection {
     /// Returns the sorted names.
     pub fn list_names(&self, client: &Client) -> Result<Vec<RepositoryName>> {
-        let mut ids = self.list_owned_ids(client)?;
+        let mut ids = self.list_owned_ids(client)?.into_iter().collect();
         self.add_named_repositories(&mut ids)?;
         Ok(ids.into_keys().collect())
     }
 
     /// Returns the repositories that are selected by their owner, or all if there is no selector.
-    pub fn list_owned_ids(&self, client: &Client) -> Result<BTreeMap<RepositoryName, String>> {
-        if self.selectors.is_empty() {
-            return client.list_repository_ids(None);
+    pub fn list_owned_ids(&self, client: &Client) -> Result<Vec<(RepositoryName, String)>> {
+        let owners = self.selectors.iter().filter(|selector| matches!(selector, Selector::Owner(_)));
+        let owners: Vec<_> = owners.map(Selector::as_str).collect();
+        match owners.is_empty() && !self.selectors.is_empty() {
+            true => Ok(Vec::new()),
+            false => client.list_repository_ids(&owners),
         }
-        let mut ids = BTreeMap::new();
-        for selector in &self.selectors {
-            if let Selector::Owner(owner) = selector {
-                ids.extend(client.list_repository_ids(Some(owner))?);
-            }
-        }
-        Ok(ids)
-    }
-
-    /// Like [`Self::list_owned_ids`], but no rename can hide a repository. The later of two entries with one name or
-    /// id is the newer one.
-    pub fn list_all_owned_ids(&self, client: &Client) -> Result<Vec<(RepositoryName, String)>> {
-        let mut ids: Vec<_> = self.list_owned_ids(client)?.into_iter().collect();
-        let owners: Vec<_> =
-            self.selectors.iter().filter(|selector| matches!(selector, Selector::Owner(_))).collect();
-        if self.selectors.is_empty() || !owners.is_empty() {
-            let is_selected = |(name, _): &(RepositoryName, String)| {
-                owners.is_empty() || owners.iter().any(|owner| owner.matches_name(name))
-            };
-            ids.extend(client.list_renamed_ids()?.into_iter().filter(is_selected));
-        }
-        Ok(ids)
     }
 
     /// Adds the other selected names to the result of `list_owned_ids`, with an empty id. An owner without

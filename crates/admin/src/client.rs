@@ -1,6 +1,6 @@
 //! Calls the JSON API, and repeats a request on the next URL when that is safe.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -251,17 +251,33 @@ impl Client {
 
     /// Lists the repositories of `owner`, or with `None` all of them.
     pub fn list_repositories(&self, owner: Option<&str>) -> Result<Vec<RepositoryName>> {
-        Ok(self.list_repository_ids(owner)?.into_keys().collect())
+        let names: BTreeSet<_> =
+            self.list_repository_ids(owner.as_slice())?.into_iter().map(|(name, _)| name).collect();
+        Ok(names.into_iter().collect())
     }
 
-    pub fn list_repository_ids(&self, owner: Option<&str>) -> Result<BTreeMap<RepositoryName, String>> {
-        let path = owner.map_or("repos".into(), |owner| format!("repos/{owner}"));
-        Ok(self.read_repository_pages(&format!("{path}?limit={PAGE_SIZE}"))?.into_iter().collect())
-    }
-
-    /// Returns the name and id of each repository that was ever renamed. A name can occur with several ids.
-    pub fn list_renamed_ids(&self) -> Result<Vec<(RepositoryName, String)>> {
-        self.read_repository_pages(&format!("repos?renamed=true&limit={PAGE_SIZE}"))
+    /// Returns the name and id of each repository of `owners`, or without any, of all. No rename hides one. The later
+    /// of two entries with one name is the newer one. A diverged repository has an empty id.
+    pub fn list_repository_ids(&self, owners: &[&str]) -> Result<Vec<(RepositoryName, String)>> {
+        let build_path = |owner: Option<&&str>| {
+            format!("repos{}?limit={PAGE_SIZE}", owner.map_or(String::new(), |owner| format!("/{owner}")))
+        };
+        let mut entries = Vec::new();
+        for owner in owners.iter().map(Some).chain(owners.is_empty().then_some(None)) {
+            entries.extend(self.read_repository_pages(&build_path(owner))?);
+        }
+        // One listing covers several owners, because a rename can move a repository between them.
+        let path = build_path(owners.first().filter(|_| owners.len() == 1)) + "&renamed=true";
+        let is_selected = |(name, _): &(RepositoryName, String)| {
+            owners.is_empty()
+                || name.as_str().split_once('/').is_some_and(|(owner, _)| owners.contains(&owner))
+        };
+        entries.extend(self.read_repository_pages(&path)?.into_iter().filter(is_selected));
+        let mut seen_ids = HashSet::new();
+        entries.reverse();
+        entries.retain(|(_, id)| id.is_empty() || seen_ids.insert(id.clone()));
+        entries.reverse();
+        Ok(entries)
     }
 
     fn read_repository_pages(&self, first_path: &str) -> Result<Vec<(RepositoryName, String)>> {

@@ -55,7 +55,7 @@ pub(crate) fn export_repositories(
     arguments: &ExportArguments,
 ) -> Result<()> {
     let ExportArguments { export_directory, selection, transfer } = arguments;
-    let listing = selection.list_all_owned_ids(client)?;
+    let listing = selection.list_owned_ids(client)?;
     let mut required_ids: HashSet<_> = listing.iter().map(|(_, id)| id.clone()).collect();
     // A diverged repository has no id. The first pass reports it.
     required_ids.remove("");
@@ -88,7 +88,7 @@ pub(crate) fn export_repositories(
         if required_ids.is_subset(&covered_ids) {
             break;
         }
-        let listing = selection.list_all_owned_ids(client)?.into_iter();
+        let listing = selection.list_owned_ids(client)?.into_iter();
         pending_ids =
             listing.filter(|(_, id)| required_ids.contains(id) && !covered_ids.contains(id)).collect();
         let Some((name, _)) = pending_ids.first_key_value() else { break };

@@ -1,5 +1,7 @@
 //! Seat moves around nodes that are marked dead although they run.
 
+use futures_util::future::{join_all, join3};
+
 use super::*;
 
 #[test]
@@ -150,6 +152,14 @@ fn drain_leaves_no_outcome_of_a_catalog_write_unknown() {
                 }
             }
         };
+        let list_names = async |_| {
+            while is_running.get() {
+                let call = Call::new("simulation/absent", Request::ListRepository);
+                let response = simulation.send_call(simulation.get_machine("east-1"), call).await;
+                assert!(matches!(response, Response::Rejected(..)), "response={response:?}");
+                sleep(Duration::from_millis(5)).await;
+            }
+        };
         let drain_node = async {
             simulation.change_node_through("west-1", "east-1", NodeCommand::Drain).await;
             let result = simulation
@@ -158,6 +168,6 @@ fn drain_leaves_no_outcome_of_a_catalog_write_unknown() {
             is_running.set(false);
             result.map(drop)
         };
-        futures_util::future::join(drain_node, futures_util::future::join_all((0..3).map(run_client))).await.0
+        join3(drain_node, join_all((0..3).map(run_client)), join_all((0..2).map(list_names))).await.0
     });
 }

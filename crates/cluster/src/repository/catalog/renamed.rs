@@ -42,10 +42,11 @@ fn find_new_name(root: &Root) -> Option<&RepositoryName> {
     }
 }
 
-/// Returns whether the stored root, or a vote for it, has the result of a rename.
-fn is_candidate(storage: &Storage, repository: &RepositoryId) -> io::Result<bool> {
+/// Returns whether the stored root, or a vote for it, has the result of a rename that starts with `prefix`.
+fn is_candidate(storage: &Storage, repository: &RepositoryId, prefix: &str) -> io::Result<bool> {
     let has_new_name = |value: &Option<Value>| {
-        Root::decode_register(value.as_ref()).is_ok_and(|root| find_new_name(&root).is_some())
+        Root::decode_register(value.as_ref())
+            .is_ok_and(|root| find_new_name(&root).is_some_and(|name| name.as_str().starts_with(prefix)))
     };
     // The votes are read first, because a commit replaces a vote by the register.
     let votes = read_stored_votes(storage, repository)?;
@@ -57,6 +58,7 @@ fn is_candidate(storage: &Storage, repository: &RepositoryId) -> io::Result<bool
 /// Asks for the first repositories that are renamed by the receiver's stored state.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ScanRenamed {
+    prefix: String,
     start_after: Option<RepositoryId>,
 }
 
@@ -78,7 +80,7 @@ impl Rpc for ScanRenamed {
             let ids = storage.list_all_repositories(self.start_after.as_ref(), MAX_SCANNED_COUNT)?;
             let (last_id, mut candidates) = (ids.get(MAX_SCANNED_COUNT - 1).cloned(), Vec::new());
             for id in ids.into_iter().filter(|id| matches!(id.key, RepositoryKey::Git { .. })) {
-                candidates.extend(is_candidate(&storage, &id)?.then_some(id));
+                candidates.extend(is_candidate(&storage, &id, &self.prefix)?.then_some(id));
             }
             Ok(ScannedRange { candidates, last_id })
         };
@@ -104,7 +106,10 @@ impl Repositories {
         start_after: Option<RepositoryId>,
         limit: usize,
     ) -> Result<RenamedPage> {
-        let range = merge_ranges(self.query_all_groups(ScanRenamed { start_after }).await?, limit);
+        let range = merge_ranges(
+            self.query_all_groups(ScanRenamed { prefix: prefix.into(), start_after }).await?,
+            limit,
+        );
         let read_name = |id| async move {
             match self.read_root(&id).await {
                 Err(error) if error.is_divergence() => Ok(None),
