@@ -1,14 +1,20 @@
 //! Sends a request to all nodes, and waits for a majority of every placement group.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use refquorum_placement::ClusterMap;
 use refquorum_types::{Epoch, GroupId, QUORUM_SIZE};
+use tokio::time::Instant;
 
 use super::Repositories;
 use crate::Result;
 use crate::rpc::{Rpc, RpcResult, Service};
+
+const MAP_PROPAGATION_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// The groups for which a node answers as a voter, with their epochs, and its answer.
 pub(super) type GroupResponse<T> = (Vec<(GroupId, Epoch)>, T);
@@ -20,7 +26,34 @@ impl Repositories {
     where
         R: Rpc<Service = Self, Response = GroupResponse<T>> + Clone + Sync,
     {
-        let map = self.context.require_map()?;
+        let deadline = Instant::now() + MAP_PROPAGATION_TIMEOUT;
+        loop {
+            let map = self.context.require_map()?;
+            let (group, epochs) = match self.collect_responses(&map, &request).await {
+                Ok(values) => return Ok(values),
+                Err(shortage) => shortage,
+            };
+            // While a new map spreads, the voters of a group can be divided between two epochs.
+            let is_changing = epochs.iter().any(|epoch| *epoch != map.groups[group].epoch)
+                || self.context.require_map()?.version != map.version;
+            if !is_changing || Instant::now() >= deadline {
+                return Err(self.context.build_no_quorum_error(format!(
+                    "fewer than {QUORUM_SIZE} replicas of placement group {group} answered"
+                )));
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Fails with the index of a group without a majority, and the epochs of its responses.
+    async fn collect_responses<T: Send + 'static, R>(
+        self: &Arc<Self>,
+        map: &ClusterMap,
+        request: &R,
+    ) -> Result<Vec<T>, (usize, Vec<Epoch>)>
+    where
+        R: Rpc<Service = Self, Response = GroupResponse<T>> + Clone + Sync,
+    {
         let nodes =
             map.nodes.iter().map(|node| node.id).filter(|node| self.context.is_node_responsive(*node));
         let start_call = |node| {
@@ -35,11 +68,7 @@ impl Repositories {
             epochs.iter().any(|epoch| epochs.iter().filter(|other| *other == epoch).count() >= QUORUM_SIZE)
         };
         while let Some(group) = epochs.iter().position(|epochs| !has_majority(epochs)) {
-            let response = responses.next().await.ok_or_else(|| {
-                self.context.build_no_quorum_error(format!(
-                    "fewer than {QUORUM_SIZE} replicas of placement group {group} answered"
-                ))
-            })?;
+            let response = responses.next().await.ok_or_else(|| (group, epochs[group].clone()))?;
             if let Ok((groups, value)) = response {
                 groups.into_iter().for_each(|(group, epoch)| epochs[group.0 as usize].push(epoch));
                 values.push(value);
