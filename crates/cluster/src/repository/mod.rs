@@ -83,6 +83,7 @@ impl Service for Repositories {
         router.add_rpc::<receipt_archive::FindReceipt>(self);
         router.add_rpc::<history::FindObjects>(self);
         router.add_rpc::<history::ListEntries>(self);
+        router.add_rpc::<history::ReadDurably>(self);
     }
 }
 

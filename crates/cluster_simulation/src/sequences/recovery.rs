@@ -15,7 +15,7 @@ impl Simulation {
     async fn run_recovery(&self, coordinator: &str, lost_names: &'static [&str]) {
         let recovery = run_command(self.get_machine(coordinator), async |cluster| {
             let lost_names: Vec<_> = lost_names.iter().map(ToString::to_string).collect();
-            cluster.membership.recover_groups(&lost_names, true).await
+            cluster.membership.recover_groups(&lost_names, true, None).await
         });
         assert!(recovery.await.unwrap().map_version.is_some());
     }
@@ -79,6 +79,28 @@ fn source_that_reboots_during_the_recovery_keeps_its_data() {
         simulation.network.blocked_requests.lock().clear();
         simulation.settle_cluster().await?;
         simulation.assert_branch(REPOSITORY, Some(&oid)).await
+    });
+}
+
+#[test]
+fn excluded_node_is_not_ready_before_it_has_the_map_of_the_recovery() {
+    run_sequence(&[], 2, async |simulation| {
+        let machine = simulation.get_machine("east-1");
+        simulation.record_losses(&simulation.machines, true);
+        machine.kill_process();
+        simulation.erase_machines(&["east-2", "west-1"]);
+        simulation.start_nodes(&FOUNDER_NAMES[1..]);
+        sleep(REACTION_TIME).await;
+        simulation.run_recovery("west-2", &["east-1"]).await;
+        sleep(REACTION_TIME).await;
+        *simulation.network.blocked_requests.lock() =
+            ["/offer-state", "/fetch-state"].map(|path| (machine.node, path)).into();
+        machine.start_process(false);
+        sleep(REACTION_TIME).await;
+        let readiness = run_command(machine, async |cluster| Ok(cluster.context.is_ready()));
+        assert!(!readiness.await.unwrap());
+        simulation.network.blocked_requests.lock().clear();
+        Ok(())
     });
 }
 
@@ -215,6 +237,30 @@ fn recovery_keeps_the_order_of_the_repositories_that_were_deleted_under_one_name
         simulation.recover_from_images(&node_names, &[]).await;
         simulation.repair_cluster().await?;
         for (oid, old_name) in repositories.iter().rev() {
+            simulation.send_request("east-1", &name, Request::UndeleteRepository).await?;
+            simulation.assert_branch(&name, Some(oid)).await?;
+            simulation.rename_repository(&name, old_name).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn deleted_repository_stays_reachable_if_a_recovery_loses_a_later_deletion() {
+    run_sequence(&SECOND_NODE_SET, 2, async |simulation| {
+        let (name, mut repositories) = (simulation.find_free_name("stack", 0).await?, Vec::new());
+        for (index, group) in [0, 1, 0].into_iter().enumerate() {
+            let old_name = simulation.create_repository_in_group(&format!("deleted-{index}"), group).await;
+            repositories.push((simulation.push_commit("east-1", &old_name, true).await?, old_name));
+        }
+        let node_names = simulation.create_images_of_group_1().await;
+        for (_, old_name) in &repositories {
+            simulation.rename_repository(old_name, &name).await?;
+            simulation.send_request("east-1", &name, Request::DeleteRepository).await?;
+        }
+        simulation.recover_from_images(&node_names, &[]).await;
+        simulation.repair_cluster().await?;
+        for (oid, old_name) in [&repositories[2], &repositories[0]] {
             simulation.send_request("east-1", &name, Request::UndeleteRepository).await?;
             simulation.assert_branch(&name, Some(oid)).await?;
             simulation.rename_repository(&name, old_name).await?;

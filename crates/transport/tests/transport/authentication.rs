@@ -2,12 +2,18 @@
 
 use http_body_util::BodyExt;
 use refquorum_transport::body::{create_channel_body, create_empty_body};
-use refquorum_transport::{ConnectionKind, Credentials, Peer, Preamble, Transport, TransportOptions};
+use refquorum_transport::{
+    ConnectionKind, Credentials, PROTOCOL_VERSIONS, Peer, Preamble, Transport, TransportOptions,
+};
 use refquorum_types::NodeId;
 
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ClientConfig, RootCertStore};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio_rustls::TlsConnector;
 
-use crate::credentials::{Authority, build_connector};
+use crate::credentials::Authority;
 use crate::fixture::{Node, create_options, start_pair, wait_until};
 
 #[tokio::test]
@@ -130,4 +136,20 @@ async fn closes_the_connection_of_an_old_key_that_the_renewed_node_does_not_list
     }
     let end = tokio::time::timeout(std::time::Duration::from_secs(20), stream.read_u8()).await;
     assert!(matches!(end, Ok(Err(_))), "end={end:?}");
+}
+
+fn build_connector(credentials: &Credentials) -> TlsConnector {
+    let parse_certificate = |pem: &str| CertificateDer::from_pem_slice(pem.as_bytes()).unwrap();
+    let mut roots = RootCertStore::empty();
+    roots.add(parse_certificate(&credentials.ca_bundle_pem)).unwrap();
+    let key = PrivateKeyDer::from_pem_slice(credentials.private_key_pem.as_bytes()).unwrap();
+    let mut config =
+        ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(roots)
+            .with_client_auth_cert(vec![parse_certificate(&credentials.certificate_chain_pem)], key)
+            .unwrap();
+    config.alpn_protocols = vec![format!("refquorum/{}", PROTOCOL_VERSIONS.end()).into()];
+    std::sync::Arc::new(config).into()
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::HashSet;
 use refquorum_git::{
-    Error as GitError, IncompletePack, IndexedPack, Limits, ObjectKind, PackData, Reservation,
+    Auditor, Error as GitError, IncompletePack, IndexedPack, Limits, ObjectKind, PackData, Reservation,
     ShortagePolicy, try_index_pack,
 };
 use refquorum_replication::{Command, Value};
@@ -46,6 +46,8 @@ struct StoredPack {
     quota_permit: Option<QuotaPermit>,
     /// The attachment of the Accept, if the pack is small.
     attachment: Option<Bytes>,
+    /// The commits among the prerequisites of `attachment`.
+    parent_oids: Vec<ObjectId>,
     pushed_pack: Option<Arc<PushedPack>>,
 }
 
@@ -130,11 +132,17 @@ impl Repository {
         }
         let attachment =
             if pack.manifest.entries.is_empty() { Some(Bytes::new()) } else { encode_attachment(&pack) };
+        let mut parent_oids = Vec::new();
+        for oid in pack.manifest.prerequisites.iter().filter(|_| attachment.is_some()) {
+            let header = self.get_reader().find_header(oid)?;
+            parent_oids
+                .extend(header.is_some_and(|header| header.kind == ObjectKind::Commit).then_some(*oid));
+        }
         let pushed_pack =
             self.repositories.transfer.pushed_packs.register_pack(&self.handle.id, &pack, new_oids)?;
         let _permit = self.handle.transfer.gate.acquire_permit()?;
         match self.handle.objects.insert_pushed_pack(pack, self.get_settings().max_stored_size) {
-            Ok(pin) => Ok(StoredPack { pin, quota_permit, attachment, pushed_pack }),
+            Ok(pin) => Ok(StoredPack { pin, quota_permit, attachment, parent_oids, pushed_pack }),
             Err(InsertError::SizeLimit { size, limit }) => {
                 Err(GitError::LimitExceeded { name: MAX_STORED_SIZE_NAME, limit, actual: size })
             }
@@ -178,13 +186,13 @@ impl Push<'_> {
                 result => (inline_result, self.assumed_settings) = (result?, Some(settings)),
             }
         }
-        let StoredPack { pin, quota_permit, attachment, pushed_pack } = match inline_result {
+        let StoredPack { pin, quota_permit, attachment, parent_oids, pushed_pack } = match inline_result {
             Some(stored) => stored,
             None => Box::pin(self.complete_and_store_pack(data)).await?,
         };
         self.pins.push(pin);
         self.quota_permits.extend(quota_permit);
-        self.pushed_pack = pushed_pack;
+        (self.parent_oids, self.pushed_pack) = (parent_oids, pushed_pack);
         Ok(attachment)
     }
 
@@ -328,6 +336,33 @@ impl Push<'_> {
         self.fail_commands(failures);
         Ok(())
     }
+
+    /// Fails if the pinned new values reach an invalid object that neither the old values nor the default branch
+    /// reach. The validation of a pack assumes that stored objects are valid, and the audit covers only current refs.
+    pub(super) async fn audit_new_values(&self) -> Result<()> {
+        let repository = self.repository.clone();
+        let (mut new_oids, mut current_oids) =
+            (self.list_oids(|command| &command.new), self.list_oids(|command| &command.expected));
+        let head = repository.get_local_refs().get_ref(repository.get_default_branch().as_str());
+        current_oids.extend(head.map(|target| target.oid));
+        let mut known_oids: HashSet<_> = current_oids.iter().copied().collect();
+        new_oids.retain(|oid| known_oids.insert(*oid));
+        if new_oids.is_empty() {
+            return Ok(());
+        }
+        let (pin, context) =
+            (repository.pin_objects(current_oids.clone()).await?, &self.repository.repositories.context);
+        let missing_oids: HashSet<_> = pin.get_missing().iter().collect();
+        current_oids.retain(|oid| !missing_oids.contains(oid));
+        let reservation = context.memory_budget.create_reservation(ShortagePolicy::WaitOrFail);
+        reservation
+            .hold_while_small(repository.handle.admission.validation_threads.clone().acquire_owned().await);
+        let check_objects = move || {
+            let (_pin, reader) = (pin, repository.get_reader().with_reservation(&reservation));
+            Auditor::new(reader).check_added_objects(&new_oids, &current_oids)
+        };
+        Ok(context.run_blocking(check_objects).await?)
+    }
 }
 
 #[cfg(test)]
@@ -343,6 +378,16 @@ mod tests {
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn proposes_a_stored_commit_only_once_a_majority_has_it() {
+        check_copies_precede_proposal(false).await;
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn proposes_a_small_pack_only_once_a_majority_has_its_parent() {
+        check_copies_precede_proposal(true).await;
+    }
+
+    /// Points a ref to a commit that only the coordinator stores, or with `pushes_child` to a new child of it.
+    async fn check_copies_precede_proposal(pushes_child: bool) {
         let nodes = TestNode::start_cluster().await;
         let (repositories, name) =
             (&nodes[0].cluster.repositories, RepositoryName::parse_str("a/b").unwrap());
@@ -375,8 +420,14 @@ mod tests {
             };
             permits.extend(std::iter::from_fn(take_permit));
         }
-        let updates = [RefUpdate { name: branch, old_oid: None, new_oid: Some(commit.oid) }];
-        let mut update = std::pin::pin!(repository.update_refs(&updates, true, None));
+        let child =
+            build_commit(&repository.get_reader(), &CommitRequest { parent: Some(commit.oid), ..request });
+        let (new_oid, pack) = match child.unwrap() {
+            child if pushes_child => (child.oid, Some(PackData::Memory(child.pack))),
+            _ => (commit.oid, None),
+        };
+        let updates = [RefUpdate { name: branch, old_oid: None, new_oid: Some(new_oid) }];
+        let mut update = std::pin::pin!(repository.update_refs(&updates, true, pack));
         tokio::time::timeout(Duration::from_secs(1), &mut update)
             .await
             .expect_err("the update waits for the copies");
