@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use refquorum_config::{CertificateAuthority, NodeConfig};
-use refquorum_types::SEAT_COUNT;
+use refquorum_git::{ObjectKind, PackData, PackWriter, hash_object};
+use refquorum_types::{ObjectFormat, ObjectId, RefName, RepositoryName, SEAT_COUNT};
 use tempfile::TempDir;
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::{Cluster, initialize_node, request_founding};
+use crate::{Cluster, RefUpdate, Repository, RepositorySettings, initialize_node, request_founding};
 
 const CONDITION_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -72,6 +73,16 @@ impl TestNode {
         nodes
     }
 
+    /// Creates `owner/name` with the default branch `main`, and opens it on each of `nodes`.
+    pub async fn create_repository(nodes: &[Self]) -> Vec<Repository> {
+        let name = RepositoryName::parse_str("owner/name").unwrap();
+        let default_branch = RefName::from_trusted("refs/heads/main");
+        let settings = RepositorySettings { default_branch, object_format: ObjectFormat::Sha1 };
+        nodes[0].cluster.repositories.create_repository(&name, settings).await.unwrap();
+        let replicas = nodes.iter().map(|node| node.cluster.repositories.open_repository(&name, 0));
+        futures_util::future::try_join_all(replicas).await.unwrap()
+    }
+
     async fn start_founder(
         founders: Arc<Founders>,
         name: char,
@@ -116,4 +127,20 @@ pub(crate) async fn wait_until(description: &str, mut condition: impl FnMut() ->
         assert!(Instant::now() < deadline, "not true after {CONDITION_TIMEOUT:?}: {description}");
         tokio::time::sleep(Duration::from_millis(5)).await;
     }
+}
+
+/// Creates `name` with a blob of `size` random bytes, and returns its oid.
+pub(crate) async fn push_blob_to_ref(
+    repository: &Repository,
+    name: RefName,
+    size: usize,
+) -> crate::Result<ObjectId> {
+    let content: Vec<u8> = (0..size).map(|_| rand::random()).collect();
+    let oid = hash_object(ObjectFormat::Sha1, ObjectKind::Blob, &content).unwrap();
+    let mut writer = PackWriter::new(ObjectFormat::Sha1);
+    writer.add_object(ObjectKind::Blob, &content);
+    let pack = PackData::Memory(writer.finish_pack().unwrap().into());
+    let updates = [RefUpdate { name, old_oid: None, new_oid: Some(oid) }];
+    assert_eq!(repository.update_refs(&updates, true, Some(pack)).await?, [Ok(())]);
+    Ok(oid)
 }

@@ -1,7 +1,10 @@
 //! Updates of refs: checks, pack validation, replication of the objects, and the transaction.
 
 mod large_updates;
+#[cfg(test)]
+mod limit_tests;
 mod objects;
+mod quota_reservation;
 mod scope_limit;
 
 use std::sync::Arc;
@@ -22,7 +25,9 @@ use tokio::time::Instant;
 pub(super) use self::large_updates::MAX_LARGE_SIZE_IN_FLIGHT;
 use self::large_updates::{MAX_SMALL_SIZE, MAX_TRANSACTION_SIZE};
 pub use self::objects::MAX_INLINE_PACK_SIZE;
+pub(super) use self::quota_reservation::ReportPendingSize;
 use crate::admission::Turn;
+use crate::admission::quota::QuotaPermit;
 use crate::environment::BlockingPool;
 use crate::object_transfer::pushed_pack::PushedPack;
 use crate::replica_host::{Event, ReadOptions, list_common_tips};
@@ -130,6 +135,7 @@ struct Push<'a> {
     has_full_barrier: bool,
     turn: Option<Turn<'a>>,
     pins: Vec<Pin>,
+    quota_permits: Vec<QuotaPermit>,
     /// The settings under which a pack was stored without a barrier, so that they may have been outdated.
     assumed_settings: Option<MutableSettings>,
     /// The stored commits that the attachment links to.
@@ -187,19 +193,33 @@ impl Repository {
     }
 
     fn record_result(&self, name: &RefName, result: &Result<(), RefError>) {
-        let admission = &self.handle.admission;
+        let starvation = &self.handle.admission.starvation;
         match result {
-            Ok(()) => admission.record_win(name),
+            Ok(()) => starvation.record_win(name),
             Err(RefError::Stale { .. }) => {
-                admission.record_loss(name);
-                // A reservation with an advertisement is better timed, so this one comes later.
-                if admission.take_reservation(name, 2) {
-                    self.repositories
-                        .replicas
-                        .submit_events(&self.handle, [Event::HoldBallot(name.clone(), Priority::Reserved)]);
-                }
+                starvation.record_loss(name);
+                self.reserve_if_starved(name);
             }
             Err(_) => {}
+        }
+    }
+
+    /// Records that a client that may want to push `name` has been told its value.
+    pub fn record_push_advertisement(&self, name: &RefName, oid: ObjectId) {
+        self.handle.admission.starvation.record_advertisement(name, oid);
+        self.reserve_if_starved(name);
+    }
+
+    /// Records that a client of [`Self::record_push_advertisement`] has sent a push, of any ref.
+    pub fn record_push_request(&self, name: &RefName) {
+        self.handle.admission.starvation.record_push(name);
+    }
+
+    fn reserve_if_starved(&self, name: &RefName) {
+        if self.handle.admission.starvation.take_reservation(name) {
+            self.repositories
+                .replicas
+                .submit_events(&self.handle, [Event::HoldBallot(name.clone(), Priority::Reserved)]);
         }
     }
 }
@@ -236,6 +256,7 @@ impl<'a> Push<'a> {
             has_full_barrier: repository.has_full_barrier,
             turn: None,
             pins: Vec::new(),
+            quota_permits: Vec::new(),
             assumed_settings: None,
             parent_oids: Vec::new(),
             pushed_pack: None,
