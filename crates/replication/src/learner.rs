@@ -90,8 +90,8 @@ impl<H: Host> Replica<H> {
             _ if !pending.is_committed && pending.open_accept.is_none() => {}
             Status::Ahead => self.schedule_catch_up(),
             Status::Ready if !self.host.touch_objects(&transaction.collect_oids()) => {
-                if pending.is_committed {
-                    transaction.iterate_names().for_each(|name| self.host.report_unapplied_change(name));
+                for name in transaction.iterate_names().take_while(|_| pending.is_committed) {
+                    self.host.report_unapplied_change(name);
                 }
                 pending.lacks_objects = true;
                 self.catch_up.should_fetch_transactions = true;
