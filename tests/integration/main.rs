@@ -27,6 +27,7 @@ mod erasure_races;
 mod evicted_receipts;
 mod failures;
 mod fetch;
+mod follow_tags;
 mod git_differential;
 mod git_limits;
 mod guarantees;

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::Divergences;
 use crate::context::{read_metadata, write_metadata};
-use crate::repository::history::entries::{HISTORY_PREFIX, build_key_prefix, decode_entry};
+use crate::repository::history::entries::{HISTORY_PREFIX, build_key_prefix, decode_entry, decode_name};
 use crate::rpc::{Rpc, RpcResult, Service};
 
 const COMPLETION_KEY: &[u8] = b"has_compared_histories";
@@ -31,9 +31,7 @@ struct Change {
 fn decode_change(key: &[u8], value: &[u8]) -> io::Result<Option<Change>> {
     let entry = decode_entry(key, value)?;
     let Some(oid) = entry.next_oid.flatten() else { return Ok(None) };
-    let name = key[HISTORY_PREFIX.len()..].split(|byte| *byte == 0).next().unwrap_or_default();
-    let name = RefName::from_trusted(str::from_utf8(name).map_err(io::Error::other)?);
-    Ok(Some(Change { name, version: entry.version + 1, oid }))
+    Ok(Some(Change { name: decode_name(key)?, version: entry.version + 1, oid }))
 }
 
 /// Returns the next changes after the key `cursor`, and advances it. Only the end has an empty result.
@@ -54,7 +52,8 @@ fn scan_changes(
     }
 }
 
-/// Makes the receiver report a divergence if its history has another value for one of the versions.
+/// Makes the receiver report a divergence if its history has another value for one of the versions. The response
+/// has the name and version of each such change.
 ///
 /// Both nodes must vote in the epoch. A node that a recovery has excluded has versions that were used again.
 #[derive(Serialize, Deserialize)]
@@ -63,34 +62,34 @@ pub(super) struct CompareChanges(RepositoryId, Vec<Change>, Epoch);
 impl Rpc for CompareChanges {
     const PATH: &'static str = "/compare-changes";
     type Service = Divergences;
-    type Response = ();
+    type Response = Vec<(RefName, u64)>;
 
-    async fn execute(self, service: &Arc<Divergences>, _caller: NodeId) -> RpcResult<()> {
+    async fn execute(self, service: &Arc<Divergences>, _caller: NodeId) -> RpcResult<Self::Response> {
         if service.get_voting_epoch(&self.0) != Some(self.2) {
             return Err(format!("this node does not vote in epoch={:?}", self.2).into());
         }
         let (storage, repository) = (service.get_context().storage.clone(), self.0.clone());
-        let find_divergence = move || -> io::Result<_> {
-            let mut divergence = None;
+        let find_contradictions = move || -> io::Result<_> {
+            let mut contradictions = Vec::new();
             for Change { name, version, oid } in self.1 {
                 let key = [&build_key_prefix(&name)[..], &(!version).to_be_bytes()].concat();
                 let Some(value) = storage.get_state(&repository, &key)? else { continue };
                 if let Some(own) = decode_change(&key, &value)?.filter(|own| own.oid != oid) {
                     tracing::error!(?repository, %name, version, %own.oid, %oid, "a ref had two values at one version");
-                    let transactions = [TransactionId { proposer: 0, counter: 0 }; 2];
-                    divergence.get_or_insert(Divergence { name, version, transactions });
+                    contradictions.push((name, version));
                 }
             }
-            Ok(divergence)
+            Ok(contradictions)
         };
-        let Some(divergence) = service.get_context().run_blocking(find_divergence).await? else {
-            return Ok(());
-        };
+        let contradictions = service.get_context().run_blocking(find_contradictions).await?;
+        let Some((name, version)) = contradictions.first().cloned() else { return Ok(contradictions) };
+        let divergence =
+            Divergence { name, version, transactions: [TransactionId { proposer: 0, counter: 0 }; 2] };
         let handle = service.replicas.open_voting_replica(&self.0).await?;
         service.replicas.call_replica(&handle, 0, |replica| replica.report_divergence(divergence)).await;
         let storage = &service.get_context().storage;
         storage.wait_until_indexed(storage.get_last_position()).await;
-        Ok(())
+        Ok(contradictions)
     }
 }
 
@@ -156,18 +155,24 @@ impl Divergences {
         }
     }
 
-    async fn send_changes(self: &Arc<Self>, repository: &RepositoryId, peer: NodeId) -> RpcResult<()> {
-        let (context, mut cursor) = (self.get_context(), None);
+    /// Returns the names and versions for which `peer` has another value.
+    pub(super) async fn send_changes(
+        self: &Arc<Self>,
+        repository: &RepositoryId,
+        peer: NodeId,
+    ) -> RpcResult<Vec<(RefName, u64)>> {
+        let (context, mut cursor, mut contradictions) = (self.get_context(), None, Vec::new());
         let epoch = self.get_voting_epoch(repository);
         loop {
             let (storage, id) = (context.storage.clone(), repository.clone());
             let scan_page = move || scan_changes(&storage, &id, &mut cursor).map(|changes| (changes, cursor));
             let (changes, next_cursor) = context.run_blocking(scan_page).await?;
             if changes.is_empty() {
-                return Ok(());
+                return Ok(contradictions);
             }
             let epoch = epoch.ok_or("this node does not vote in the group")?;
-            self.call_node(peer, CompareChanges(repository.clone(), changes, epoch)).await?;
+            contradictions
+                .extend(self.call_node(peer, CompareChanges(repository.clone(), changes, epoch)).await?);
             cursor = next_cursor;
         }
     }

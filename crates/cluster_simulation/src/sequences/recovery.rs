@@ -15,7 +15,7 @@ impl Simulation {
     async fn run_recovery(&self, coordinator: &str, lost_names: &'static [&str]) {
         let recovery = run_command(self.get_machine(coordinator), async |cluster| {
             let lost_names: Vec<_> = lost_names.iter().map(ToString::to_string).collect();
-            cluster.membership.recover_groups(&lost_names, true).await
+            cluster.membership.recover_groups(&lost_names, true, None).await
         });
         assert!(recovery.await.unwrap().map_version.is_some());
     }
@@ -79,6 +79,28 @@ fn source_that_reboots_during_the_recovery_keeps_its_data() {
         simulation.network.blocked_requests.lock().clear();
         simulation.settle_cluster().await?;
         simulation.assert_branch(REPOSITORY, Some(&oid)).await
+    });
+}
+
+#[test]
+fn excluded_node_is_not_ready_before_it_has_the_map_of_the_recovery() {
+    run_sequence(&[], 2, async |simulation| {
+        let machine = simulation.get_machine("east-1");
+        simulation.record_losses(&simulation.machines, true);
+        machine.kill_process();
+        simulation.erase_machines(&["east-2", "west-1"]);
+        simulation.start_nodes(&FOUNDER_NAMES[1..]);
+        sleep(REACTION_TIME).await;
+        simulation.run_recovery("west-2", &["east-1"]).await;
+        sleep(REACTION_TIME).await;
+        *simulation.network.blocked_requests.lock() =
+            ["/offer-state", "/fetch-state"].map(|path| (machine.node, path)).into();
+        machine.start_process(false);
+        sleep(REACTION_TIME).await;
+        let readiness = run_command(machine, async |cluster| Ok(cluster.context.is_ready()));
+        assert!(!readiness.await.unwrap());
+        simulation.network.blocked_requests.lock().clear();
+        Ok(())
     });
 }
 
