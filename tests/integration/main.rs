@@ -53,6 +53,7 @@ mod proxy;
 mod push;
 mod push_answers;
 mod recovery;
+mod replica_states;
 mod request_resources;
 mod restored_revocations;
 mod revocation;

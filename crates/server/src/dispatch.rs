@@ -304,9 +304,15 @@ async fn serve_repository_route(
     route: RepositoryRoute<'_>,
     is_batched: bool,
 ) -> Result<Response> {
-    let repository = &*match is_batched {
-        true => ReadBatch::open_shared(call, name).await?,
-        false => ReadBatch::open_alone(call, name).await?,
+    let batch = match is_batched {
+        true => ReadBatch::open_shared(call, name).await,
+        false => ReadBatch::open_alone(call, name).await,
+    };
+    let repository = &*match batch {
+        Err(Error::Cluster(error)) if route == RepositoryRoute::ListReplicas && call.claims.is_admin() => {
+            return Box::pin(repositories::list_unopened_replicas(call, name, error)).await;
+        }
+        batch => batch?,
     };
     let result = match route {
         RepositoryRoute::ReadRef { name } => refs::read_ref(call, repository, name).await,

@@ -49,10 +49,18 @@ impl NodeContext {
         map.ok_or_else(|| Error::NoQuorum("this node has not joined the cluster yet".into()))
     }
 
-    /// Returns this node if it votes in `group`, then the responsive replicas.
+    /// Returns this node if it votes in `group`, then the responsive replicas. Without a majority, this node follows those
+    /// that report one.
     pub(crate) fn list_coordinators(&self, group: GroupId) -> impl Iterator<Item = NodeId> + use<> {
         let own_id = self.membership.get_voting_group(group).map(|_| self.node_id);
-        own_id.into_iter().chain(self.list_responsive_replicas(group))
+        let mut nodes = self.list_responsive_replicas(group);
+        let own_index = if nodes.len() + 1 >= QUORUM_SIZE {
+            0
+        } else {
+            nodes.iter().rposition(|node| self.reports_majority(*node, group)).map_or(0, |index| index + 1)
+        };
+        own_id.into_iter().for_each(|node| nodes.insert(own_index, node));
+        nodes.into_iter()
     }
 
     /// Returns whether the node votes in every seat that it holds by the latest reported map, and reaches a majority of each group.

@@ -55,6 +55,11 @@ impl PeerConnectivity {
         nodes.sort_by_key(|node| reports.get(node).map(rank_report).unwrap_or_default());
     }
 
+    /// Returns whether all nodes that this one reaches are equally able to serve a group.
+    pub fn is_uniform(&self) -> bool {
+        self.0.load().is_empty()
+    }
+
     pub async fn wait_for_stalled_disk(&self, node: NodeId) {
         loop {
             tokio::time::sleep(STALL_POLL_INTERVAL).await;
@@ -132,6 +137,13 @@ impl NodeContext {
         relays.sort_unstable();
         let relays: Vec<_> = relays.into_iter().map(|(.., node)| node).collect();
         if relays.is_empty() { Ok(()) } else { Err(Error::Elsewhere(relays)) }
+    }
+
+    /// Returns whether `peer`, which reaches other nodes than this one, reaches a majority of `group`.
+    pub(super) fn reports_majority(&self, peer: NodeId, group: GroupId) -> bool {
+        let (reports, view) = (self.peer_connectivity.0.load(), self.membership.view.load());
+        let report = reports.get(&peer).zip(view.get_group(group));
+        report.is_some_and(|(report, group)| !report.is_impaired() && report.reaches_majority(group))
     }
 
     /// Returns the responsive peers that reach a majority of `group`, nearest first, or none if this node does.

@@ -51,7 +51,7 @@ impl Service for ReplicaHost {
     fn add_routes(self: &Arc<Self>, router: &mut Router) {
         router.add_route(large_messages::LARGE_MESSAGE_PATH, self, Self::receive_large_message);
         router.add_rpc::<objects::PullObjects>(self);
-        router.add_rpc::<register::ReadRegister>(self);
+        router.add_rpc::<register::CoordinatedRead>(self);
         router.add_rpc::<register::AuthorizedSwap>(self);
         router.add_rpc::<revocation::CheckToken>(self);
     }

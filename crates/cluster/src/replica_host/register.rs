@@ -34,22 +34,33 @@ pub(crate) struct VersionedRegister {
     pub recovery_epoch: Option<Epoch>,
 }
 
-impl Rpc for ReadRegister {
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CoordinatedRead {
+    read: ReadRegister,
+    /// Unset while the caller has another voter to ask.
+    waits_while_lagging: bool,
+}
+
+impl Rpc for CoordinatedRead {
     const PATH: &'static str = "/read-register";
     type Service = ReplicaHost;
     type Response = Result<VersionedRegister, String>;
 
     async fn execute(self, replicas: &Arc<ReplicaHost>, _caller: NodeId) -> RpcResult<Self::Response> {
-        let handle = replicas.open_voting_replica(&self.repository).await?;
-        let result = replicas
-            .read_registers(&handle, smallvec![select_register(&self.name)], ReadOptions::WAITING, Vec::new())
-            .await;
-        if matches!(result, Err(ReadError::NotVoter)) {
-            return Err(ReadError::NotVoter.into());
-        }
+        let Self { read: ReadRegister { repository, name }, waits_while_lagging } = self;
+        let handle = replicas.open_voting_replica(&repository).await?;
+        let options = ReadOptions { waits_while_lagging, ..ReadOptions::WAITING };
+        let result = match replicas
+            .read_registers(&handle, smallvec![select_register(&name)], options, Vec::new())
+            .await
+        {
+            Err(error @ ReadError::NotVoter) => return Err(error.into()),
+            Err(error @ ReadError::Lagging) if !waits_while_lagging => return Err(error.into()),
+            result => result,
+        };
         let get_data = |registers: refquorum_replication::Registers| VersionedRegister {
-            value: registers.get_value(self.name.as_str()).and_then(Value::get_data).cloned(),
-            version: registers.get_version(self.name.as_str()),
+            value: registers.get_value(name.as_str()).and_then(Value::get_data).cloned(),
+            version: registers.get_version(name.as_str()),
             recovery_epoch: replicas.context.membership.get_recovery_epoch(),
         };
         Ok(result.map(get_data).map_err(|error| error.to_string()))
@@ -75,6 +86,8 @@ pub(crate) enum SwapOutcome {
     Refused,
     Unknown,
     Revoked,
+    /// Refused by a replica that is behind another one.
+    Lagging,
 }
 
 /// A swap on behalf of the client that has `token`, or without one, of a node.
@@ -137,13 +150,14 @@ impl Rpc for AuthorizedSwap {
             },
             UpdateOutcome::Superseded if !is_token_valid() => SwapOutcome::Revoked,
             UpdateOutcome::Refused if !is_voter() => SwapOutcome::NotVoter,
+            UpdateOutcome::Refused if !handle.list_ahead_peers().is_empty() => SwapOutcome::Lagging,
             UpdateOutcome::Refused | UpdateOutcome::Superseded => SwapOutcome::Refused,
             UpdateOutcome::Unknown => SwapOutcome::Unknown,
         })
     }
 }
 
-const NO_REPLICA_MESSAGE: &str = "no voting replica is reachable";
+const NO_REPLICA_MESSAGE: &str = "no current voting replica is reachable";
 
 impl ReplicaHost {
     pub(crate) async fn read_register(self: &Arc<Self>, request: ReadRegister) -> Result<Option<Bytes>> {
@@ -154,16 +168,22 @@ impl ReplicaHost {
         self: &Arc<Self>,
         request: ReadRegister,
     ) -> Result<VersionedRegister> {
-        self.call_coordinator(request.repository.group, request).await
+        let build_request = |is_last| CoordinatedRead { read: request.clone(), waits_while_lagging: is_last };
+        self.call_coordinator(request.repository.group, build_request).await
     }
 
-    /// Executes the read `request` on the first voter of `group` that answers.
-    pub(super) async fn call_coordinator<T, R>(self: &Arc<Self>, group: GroupId, request: R) -> Result<T>
+    /// Executes a read on the first voter of `group` that answers. `build_request` is told whether no voter follows.
+    pub(super) async fn call_coordinator<T, R>(
+        self: &Arc<Self>,
+        group: GroupId,
+        build_request: impl Fn(bool) -> R,
+    ) -> Result<T>
     where
-        R: Rpc<Service = Self, Response = Result<T, String>> + Clone + Sync,
+        R: Rpc<Service = Self, Response = Result<T, String>> + Sync,
     {
-        for node in self.context.list_coordinators(group) {
-            if let Ok(result) = self.call_node(node, request.clone()).await {
+        let mut nodes = self.context.list_coordinators(group).peekable();
+        while let Some(node) = nodes.next() {
+            if let Ok(result) = self.call_node(node, build_request(nodes.peek().is_none())).await {
                 return result.map_err(|cause| self.context.build_no_quorum_error(cause));
             }
         }
@@ -178,7 +198,7 @@ impl ReplicaHost {
             match self.call_node(node, request.clone()).await {
                 Ok(SwapOutcome::Swapped) => return Ok(true),
                 Ok(SwapOutcome::Stale) => return Ok(false),
-                Ok(SwapOutcome::NotVoter) => {}
+                Ok(SwapOutcome::NotVoter | SwapOutcome::Lagging) => {}
                 Ok(SwapOutcome::Revoked) => return Err(Error::RevokedToken),
                 Ok(SwapOutcome::Refused) => {
                     return Err(self.context.build_no_quorum_error(Error::describe_refused_update()));

@@ -180,8 +180,8 @@ impl ReplicaHost {
         token_id: u128,
         expires_at: u64,
     ) -> Result<()> {
-        match self.call_coordinator(repository.group, CheckToken { repository, token_id, expires_at }).await?
-        {
+        let request = CheckToken { repository, token_id, expires_at };
+        match self.call_coordinator(request.repository.group, |_| request.clone()).await? {
             true => Err(Error::RevokedToken),
             false => Ok(()),
         }

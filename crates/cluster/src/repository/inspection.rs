@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use refquorum_placement::Node;
-use refquorum_types::{NodeId, RepositoryId};
+use refquorum_types::{NodeId, RepositoryId, RepositoryName};
 use serde::{Deserialize, Serialize};
 
 use super::Repositories;
-use crate::Repository;
 use crate::rpc::{Rpc, RpcResult, Service};
+use crate::{Error, Repository, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -48,26 +48,43 @@ impl Rpc for InspectReplica {
 }
 
 impl Repository {
-    fn list_replica_nodes(&self) -> Vec<Node> {
-        let Some(map) = self.repositories.context.membership.get_map() else { return Vec::new() };
-        let seats = map.get_group(self.handle.id.group).into_iter().flat_map(|group| group.seats);
+    /// Returns the sorted names of the nodes that hold the repository.
+    pub fn list_replica_names(&self) -> Vec<String> {
+        self.repositories.list_replica_nodes(&self.handle.id).into_iter().map(|node| node.name).collect()
+    }
+
+    /// Asks each replica for its own state. This needs no majority.
+    pub async fn describe_replicas(&self) -> Vec<ReplicaDescription> {
+        self.repositories.describe_replicas(&self.handle.id).await
+    }
+}
+
+impl Repositories {
+    fn list_replica_nodes(&self, repository: &RepositoryId) -> Vec<Node> {
+        let Some(map) = self.context.membership.get_map() else { return Vec::new() };
+        let seats = map.get_group(repository.group).into_iter().flat_map(|group| group.seats);
         let mut nodes: Vec<Node> = seats.filter_map(|seat| map.get_node(seat.node).cloned()).collect();
         nodes.sort_by(|left, right| left.name.cmp(&right.name));
         nodes
     }
 
-    /// Returns the sorted names of the nodes that hold the repository.
-    pub fn list_replica_names(&self) -> Vec<String> {
-        self.list_replica_nodes().into_iter().map(|node| node.name).collect()
+    /// Like [`Repository::describe_replicas`], after opening `name` has failed with `error`. That of a renamed
+    /// repository can need the majorities of two groups. Returns `error` unless one of them is missing.
+    pub async fn describe_unopened_replicas(
+        self: &Arc<Self>,
+        name: &RepositoryName,
+        error: Error,
+    ) -> Result<Vec<ReplicaDescription>> {
+        if !matches!(error, Error::NoQuorum(_)) || error.is_divergence() {
+            return Err(error);
+        }
+        Ok(self.describe_replicas(&self.find_unconfirmed_repository(name).await.ok_or(error)?).await)
     }
 
-    /// Asks each replica for its own state. This needs no majority.
-    pub async fn describe_replicas(&self) -> Vec<ReplicaDescription> {
+    async fn describe_replicas(self: &Arc<Self>, repository: &RepositoryId) -> Vec<ReplicaDescription> {
         let describe_replica = |node: Node| async move {
-            let response = match self.repositories.context.is_node_responsive(node.id) {
-                true => {
-                    self.repositories.call_node(node.id, InspectReplica(self.handle.id.clone())).await.ok()
-                }
+            let response = match self.context.is_node_responsive(node.id) {
+                true => self.call_node(node.id, InspectReplica(repository.clone())).await.ok(),
                 false => None,
             };
             let (state, ref_digest) = response.unzip();
@@ -78,6 +95,6 @@ impl Repository {
                 ref_digest,
             }
         };
-        join_all(self.list_replica_nodes().into_iter().map(describe_replica)).await
+        join_all(self.list_replica_nodes(repository).into_iter().map(describe_replica)).await
     }
 }

@@ -1,6 +1,7 @@
 //! Scripted sequences of faults and commands that are too long for random schedules. The seed varies only the timing.
 
 mod addresses;
+mod catalog;
 mod declarations;
 mod purges;
 mod recovery;

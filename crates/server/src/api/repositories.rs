@@ -301,14 +301,27 @@ pub(crate) async fn list_replicas(repository: &Repository) -> Result<Response> {
     {
         return Err(ClusterError::Moved.into());
     }
+    Ok(build_replica_list(repository.describe_replicas().await))
+}
+
+/// Answers an admin's request for the replica states of `name`, whose opening has failed with `error`.
+pub(crate) async fn list_unopened_replicas(
+    call: &Call<'_>,
+    name: &RepositoryName,
+    error: ClusterError,
+) -> Result<Response> {
+    Ok(build_replica_list(call.server.cluster.repositories.describe_unopened_replicas(name, error).await?))
+}
+
+fn build_replica_list(replicas: Vec<ReplicaDescription>) -> Response {
     let convert_replica = |ReplicaDescription { node, site, state, ref_digest }| Replica {
         node,
         site,
         state,
         ref_digest: ref_digest.map(|digest| format!("{digest:032x}")),
     };
-    let replicas = repository.describe_replicas().await.into_iter().map(convert_replica).collect();
-    Ok(build_json_response(StatusCode::OK, &ReplicaList { replicas }))
+    let replicas = replicas.into_iter().map(convert_replica).collect();
+    build_json_response(StatusCode::OK, &ReplicaList { replicas })
 }
 
 #[derive(Deserialize, ToSchema)]

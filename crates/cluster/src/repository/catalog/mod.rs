@@ -102,15 +102,10 @@ impl Repositories {
         let mut known_entry =
             self.names.0.get(name).and_then(|(epoch, entry)| (epoch == recovery_epoch).then_some(entry));
         if known_entry.is_none() {
-            let catalog_id = self.get_catalog_id(name)?;
-            if self.context.membership.get_voting_group(catalog_id.group).is_some() {
-                let value = read_stored_value(&self.context.storage, &catalog_id, &ENTRY_NAME)?;
-                let bytes = value.as_ref().and_then(Value::get_data);
-                known_entry = bytes.map(|bytes| decode_value(bytes)).transpose()?.map(Arc::new);
-                known_entry
-                    .iter()
-                    .for_each(|entry| self.names.0.insert(name.clone(), (recovery_epoch, entry.clone())));
-            }
+            known_entry = self.read_stored_entry(name)?.map(Arc::new);
+            known_entry
+                .iter()
+                .for_each(|entry| self.names.0.insert(name.clone(), (recovery_epoch, entry.clone())));
         }
         if let Some(entry) = known_entry.filter(|_| !self.context.diverged_names.contains_name(name)) {
             match self.open_entry(entry, hop_count).await {
@@ -122,12 +117,42 @@ impl Repositories {
         }
         let name_group = self.get_catalog_id(name)?.group;
         self.context.check_connectivity(name_group, hop_count)?;
-        if hop_count == 0 && self.context.membership.get_voting_group(name_group).is_none() {
-            return Err(self.build_elsewhere_error(name_group));
+        // Only the called node can select a relay, so in a partial partition it must learn the repository's group.
+        let needs_group = hop_count == 0
+            && !self.context.peer_connectivity.is_uniform()
+            && self.context.reaches_majority(name_group);
+        let entry = if needs_group { self.read_entry(name).await? } else { None };
+        match entry.map(|entry| entry.repository.group).filter(|group| *group != name_group) {
+            Some(group) => self.context.check_connectivity(group, hop_count)?,
+            None if hop_count == 0 && self.context.membership.get_voting_group(name_group).is_none() => {
+                return Err(self.build_elsewhere_error(name_group));
+            }
+            None => {}
         }
         let entry = Arc::new(self.resolve_valid_name(name).await?.entry);
         self.names.0.insert(name.clone(), (recovery_epoch, entry.clone()));
         self.open_entry(entry, hop_count).await
+    }
+
+    /// Returns the entry in this node's index, if it votes for `name`. The entry may be outdated.
+    fn read_stored_entry(&self, name: &RepositoryName) -> Result<Option<CatalogEntry>> {
+        let catalog_id = self.get_catalog_id(name)?;
+        if self.context.membership.get_voting_group(catalog_id.group).is_none() {
+            return Ok(None);
+        }
+        let value = read_stored_value(&self.context.storage, &catalog_id, &ENTRY_NAME)?;
+        Ok(value.as_ref().and_then(Value::get_data).map(|bytes| decode_value(bytes)).transpose()?)
+    }
+
+    /// Returns the repository to which `name` last led, without the majority that would confirm it.
+    pub(super) async fn find_unconfirmed_repository(&self, name: &RepositoryName) -> Option<RepositoryId> {
+        let entry = match self.read_stored_entry(name).ok()? {
+            None if self.context.reaches_majority(self.get_catalog_id(name).ok()?.group) => {
+                self.read_entry(name).await.ok()?
+            }
+            entry => entry,
+        };
+        Some(entry?.repository)
     }
 
     async fn open_entry(self: &Arc<Self>, mut entry: Arc<CatalogEntry>, hop_count: u8) -> Result<Repository> {

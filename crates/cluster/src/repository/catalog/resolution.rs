@@ -1,7 +1,7 @@
 //! The reads and writes of entries and roots, of which each catalog operation consists.
 
 use bytes::Bytes;
-use refquorum_types::encoding::{decode_for_update, encode_value};
+use refquorum_types::encoding::{decode_for_update, decode_value, encode_value};
 use refquorum_types::{RepositoryId, RepositoryKey, RepositoryName};
 
 use super::records::{CatalogEntry, ENTRY_NAME, ROOT_NAME, RepositoryState, Root, RootRecord};
@@ -89,6 +89,12 @@ impl Repositories {
         let (bytes, _) = self.read_catalog_register(request).await?;
         let value = bytes.as_ref().map_or(Ok(Root::ABSENT), |bytes| decode_for_update(bytes))?;
         Ok(ObservedRoot { repository: repository.clone(), value, bytes })
+    }
+
+    /// Reads only the entry, which may be invalid.
+    pub(super) async fn read_entry(&self, name: &RepositoryName) -> Result<Option<CatalogEntry>> {
+        let request = ReadRegister { repository: self.get_catalog_id(name)?, name: ENTRY_NAME.clone() };
+        Ok(self.read_catalog_register(request).await?.0.map(|bytes| decode_value(&bytes)).transpose()?)
     }
 
     pub(super) async fn resolve_name(&self, name: &RepositoryName) -> Result<Option<Resolution>> {
