@@ -16,7 +16,7 @@ use crate::RepositorySettings;
 use crate::encoding::{decode_prefix, encode_value};
 use crate::environment::{PeerNetwork, SystemEnvironment};
 use crate::node::{Cluster, read_credentials};
-use crate::replica_host::register::{ReadRegister, SwapRegister};
+use crate::replica_host::register::{CoordinatedRead, ReadRegister, SwapRegister};
 use crate::rpc::Rpc;
 use crate::test_node::{TestNode, wait_until};
 
@@ -138,9 +138,9 @@ async fn commits_with_a_majority_of_two_releases() {
 async fn reports_an_unknown_request_as_not_executed() {
     let nodes = TestNode::start_cluster_with(start_node).await;
     let (context, peer) = (&nodes[0].cluster.context, NodeId::from_name("c"));
-    context.post_value(peer, ReadRegister::PATH, &(RepositoryId::SYSTEM, "map")).await.unwrap();
+    context.post_value(peer, CoordinatedRead::PATH, &(RepositoryId::SYSTEM, "map", true)).await.unwrap();
     let unknown_repository = (RepositoryId::SYSTEM.group, 99_u32);
-    for (path, expected) in [("/future", "unknown path"), (ReadRegister::PATH, "variant_index=99")] {
+    for (path, expected) in [("/future", "unknown path"), (CoordinatedRead::PATH, "variant_index=99")] {
         let error = context.post_value(peer, path, &(unknown_repository, "map")).await.unwrap_err();
         assert!(!error.may_have_been_sent() && error.to_string().contains(expected), "{error}");
     }
