@@ -1,4 +1,4 @@
-//! Duplicates of keyed commits that neither the register of receipts nor the ref's history has.
+//! Duplicates of keyed commits whose receipts a node could evict or expire.
 
 use serde_json::{Value, json};
 
@@ -56,4 +56,38 @@ fn answers_duplicates_from_a_rebuilt_replica_and_two_that_missed_the_commits() {
     cluster.wait_until_settled(WEST_1);
     cluster.kill_nodes(&[EAST_1, EAST_2]);
     assert_duplicates(&remote, WEST_2, &commits);
+}
+
+#[test]
+fn wrong_clock_of_a_starting_node_expires_no_receipt() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let remote = cluster.create_remote();
+    let build_request = |name: &str| {
+        let mut request = build_file_commit(name, None, name);
+        request["idempotency_key"] = json!("key");
+        request
+    };
+    let oid = remote.create_commit(EAST_1, &build_request(BRANCH));
+    remote.update_refs(EAST_1, &[(BRANCH, Some(&oid), None)]).expect_status(200);
+    remote.wait_until_converged(EAST_1);
+    let agent = remote.issue_token(&["refs/*"], 100 * 3600);
+    cluster.kill_nodes(&[WEST_1]);
+    cluster.partition_nodes(&[WEST_1]).unwrap();
+    let node = PreloadedNode::spawn_process(&cluster, WEST_1, 0);
+    node.set_clock_offset(48 * 3600);
+    wait_until("the node listens", || remote.try_get(WEST_1, "/replicas").is_some());
+    std::thread::scope(|scope| {
+        // The creation of a register of receipts deletes the expired ones of other refs.
+        let request = build_request("refs/heads/other");
+        scope.spawn(move || {
+            wait_until("the commit succeeds", || {
+                agent.call_api(WEST_1, "POST", "/commits", &request).status < 300
+            })
+        });
+        cluster.heal_partition().unwrap();
+    });
+    assert_eq!(
+        remote.call_api(EAST_1, "POST", "/commits", &build_request(BRANCH)).expect_json(200)["oid"],
+        oid
+    );
 }

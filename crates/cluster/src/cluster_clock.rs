@@ -9,11 +9,12 @@ use refquorum_types::{NodeId, QUORUM_SIZE, SEAT_COUNT};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::NodeContext;
 use crate::rpc::{Router, Rpc, RpcResult, Service};
+use crate::{NodeContext, Result};
 
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(5);
-const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const FIRST_MEASUREMENT_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(crate) struct ClusterClock {
@@ -82,7 +83,7 @@ impl NodeContext {
         Some(self.get_system_time().clamp(bounds.min_median + elapsed, bounds.max_median + elapsed))
     }
 
-    /// Like [`Self::get_cluster_time`], with the local clock as the default.
+    /// Like [`Self::get_cluster_time`], with the local clock as the default. A wrong result may only delay a deletion.
     pub(crate) fn estimate_cluster_time(&self) -> SystemTime {
         self.get_cluster_time().unwrap_or_else(|| self.get_system_time())
     }
@@ -117,14 +118,28 @@ impl NodeContext {
         true
     }
 
-    /// Attempts a measurement if there is none, or waits for the attempt of another caller.
-    pub(crate) async fn initialize_cluster_clock(self: &Arc<Self>) {
-        if self.cluster_clock.measurement.read().is_none() {
-            match self.cluster_clock.first_measurement_lock.try_lock() {
-                Ok(_guard) => _ = Box::pin(self.measure_clocks()).await,
-                Err(_) => drop(self.cluster_clock.first_measurement_lock.lock().await),
-            }
+    /// Like [`Self::get_cluster_time`], but waits for the first measurement, and fails if that does not succeed.
+    pub(crate) async fn require_cluster_time(self: &Arc<Self>) -> Result<SystemTime> {
+        if let Some(time) = self.get_cluster_time() {
+            return Ok(time);
         }
+        let wait_for_time = async {
+            let _guard = self.cluster_clock.first_measurement_lock.lock().await;
+            loop {
+                match self.get_cluster_time() {
+                    Some(time) => return time,
+                    None if self.measure_clocks().await => {}
+                    None => tokio::time::sleep(RETRY_INTERVAL).await,
+                }
+            }
+        };
+        let result = Box::pin(tokio::time::timeout(FIRST_MEASUREMENT_TIMEOUT, wait_for_time)).await;
+        result.map_err(|_| self.build_no_quorum_error("fewer than three nodes have reported their clocks"))
+    }
+
+    /// Until this holds, the node must date nothing that is replicated.
+    pub(crate) fn has_cluster_time(&self) -> bool {
+        self.cluster_clock.measurement.read().is_some()
     }
 
     pub(crate) async fn run_clock_measurements(self: Arc<Self>) {

@@ -115,6 +115,10 @@ impl ReplicaHost {
         handle.purge_count.raise_count(envelope.purge_count);
         let Envelope { epoch, message, revocation_version, erasure_count, .. } = envelope;
         self.observe_revocation_version(sender, revocation_version);
+        // Each Accept has the cluster time of its coordinator, and needs promises, which it requests again.
+        if matches!(message, Message::Promise(_)) && !self.context.has_cluster_time() {
+            return;
+        }
         let objects = if attachment.is_empty() {
             None
         } else if self.context.storage.is_overloaded() {

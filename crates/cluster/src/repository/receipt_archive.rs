@@ -179,7 +179,7 @@ mod tests {
     async fn prunes_only_expired_receipts_unless_the_repository_is_deleted() {
         let nodes = TestNode::start_cluster().await;
         let Repositories { context, collector, .. } = &*nodes[0].cluster.repositories;
-        context.initialize_cluster_clock().await;
+        context.require_cluster_time().await.unwrap();
         let key = RepositoryKey::Git { object_format: ObjectFormat::Sha1, serial: Default::default() };
         let (repository, now) = (RepositoryId { group: GroupId(0), key }, SystemTime::now());
         let (oid, mut batch) = (ObjectFormat::Sha1.to_hash_kind().null(), StateBatch::new());

@@ -178,8 +178,7 @@ impl Repository {
     ) -> Result<Result<Option<ObjectId>, RefError>> {
         let (context, oid) = (&self.repositories.context, update.new_oid.expect("the update is to a commit"));
         // This time also expires other receipts, so it must not depend on one clock.
-        context.initialize_cluster_clock().await;
-        let receipt = Receipt { digest, oid, tree, time: context.estimate_cluster_time() };
+        let receipt = Receipt { digest, oid, tree, time: context.require_cluster_time().await? };
         let (name, mut rejection) = (build_register_name(&update.name), None);
         loop {
             // The update fails unless the register of receipts is as in this snapshot.

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod catalog;
+mod clocks;
 mod declarations;
 mod purges;
 mod recovery;

@@ -207,7 +207,7 @@ impl Repository {
         let (mut entries, mut changes) = (Vec::new(), Vec::new());
         while changes.len() < change_count && request.end_version > 0 {
             let page = self.read_majority_page(&request, horizon).await?;
-            let now = context.estimate_cluster_time();
+            let now = context.require_cluster_time().await?;
             horizon = horizon.merge_horizon(page.horizon);
             entries.extend(page.entries);
             entries.retain(|entry| is_listed(entry, horizon, now, context.config.retention));

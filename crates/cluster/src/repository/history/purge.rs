@@ -177,9 +177,7 @@ impl Repository {
             min_horizon = min_horizon.advance_purge_count(group.epoch);
         } else if let Some(retention) = retention {
             context.measure_clocks().await;
-            let now = context.get_cluster_time().ok_or_else(|| {
-                context.build_no_quorum_error("fewer than three nodes have reported their clocks")
-            })?;
+            let now = context.require_cluster_time().await?;
             min_horizon = min_horizon.advance_times(now, retention);
         }
         self.raise_horizon(min_horizon, is_erasure).await?;
