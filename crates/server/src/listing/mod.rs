@@ -22,6 +22,7 @@ use crate::call::Call;
 use crate::error::Result;
 use crate::response::{Response, build_ok_response, build_response};
 use crate::smart_http::RepositoryCache;
+pub(crate) use segments::{EMPTY_BLOCK, GZIP_HEADER, store_body};
 
 /// A prefix with more refs is served from the cache.
 const MAX_UNCACHED_REF_COUNT: usize = 256;
@@ -66,7 +67,7 @@ pub(crate) fn encode_json_ref(output: &mut Vec<u8>, name: &str, target: &RefTarg
     write_fields().expect("writing to a Vec cannot fail");
 }
 
-fn accepts_gzip(headers: &HeaderMap) -> bool {
+pub(crate) fn accepts_gzip(headers: &HeaderMap) -> bool {
     let accepts_coding = |coding: &str| {
         let (name, weight) = coding.split_once(';').unwrap_or((coding, ""));
         let weight = weight.trim().strip_prefix("q=").and_then(|weight| weight.parse::<f32>().ok());

@@ -7,14 +7,18 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use flate2::{Compress, Compression, FlushCompress};
+use futures_util::{TryStreamExt, stream};
+use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Frame, SizeHint};
 use refquorum_git::Reservation;
 use refquorum_transport::Body;
-use refquorum_transport::body::box_body;
+use refquorum_transport::body::{BodyError, box_body};
 
 /// Level 1 has no dynamic Huffman codes, without which hexadecimal oids do not shrink.
 const COMPRESSION_LEVEL: u32 = 2;
-const GZIP_HEADER: &[u8] = &[0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
+pub(crate) const GZIP_HEADER: &[u8] = &[0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
+/// An empty stored block.
+pub(crate) const EMPTY_BLOCK: &[u8] = &[0, 0, 0, 0xff, 0xff];
 /// An empty stored block with the final bit set.
 const FINAL_BLOCK: &[u8] = &[1, 0, 0, 0xff, 0xff];
 
@@ -88,10 +92,28 @@ pub(super) fn join_segments(
     }
     if encoding == Encoding::Gzip {
         parts.push_front(Bytes::from_static(GZIP_HEADER));
-        let trailer = [FINAL_BLOCK, &checksum.finalize().to_le_bytes(), &(decoded_size as u32).to_le_bytes()];
-        parts.push_back(trailer.concat().into());
+        parts.push_back(encode_trailer(checksum, decoded_size));
     }
     box_body(PartsBody { parts, _reservation: reservation })
+}
+
+fn encode_trailer(checksum: crc32fast::Hasher, decoded_size: usize) -> Bytes {
+    [FINAL_BLOCK, &checksum.finalize().to_le_bytes(), &(decoded_size as u32).to_le_bytes()].concat().into()
+}
+
+/// Returns what follows [`GZIP_HEADER`] in a gzip member that has `body` without compression.
+pub(crate) fn store_body(body: Body) -> Body {
+    let initial_state = (body.into_data_stream(), crc32fast::Hasher::new(), 0);
+    let parts = stream::try_unfold(Some(initial_state), async |state| {
+        let Some((mut chunks, mut checksum, decoded_size)) = state else { return Ok::<_, BodyError>(None) };
+        let Some(chunk) = chunks.try_next().await? else {
+            return Ok(Some((encode_trailer(checksum, decoded_size), None)));
+        };
+        let segment = Segment::store_bytes(Encoding::Gzip, chunk.into());
+        checksum.combine(&segment.checksum);
+        Ok(Some((segment.data, Some((chunks, checksum, decoded_size + segment.decoded_size)))))
+    });
+    box_body(StreamBody::new(parts.map_ok(Frame::data)))
 }
 
 /// A body of known length, so that the parts are written without chunk framing and without a copy.

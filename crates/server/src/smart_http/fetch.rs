@@ -1,28 +1,31 @@
 //! `POST git-upload-pack`: `ls-refs` and `fetch`.
 
+use std::collections::HashSet;
 use std::io::Write;
 use std::sync::Arc;
 
 use http::{HeaderValue, StatusCode};
-use refquorum_cluster::{Error as ClusterError, RefSnapshot, Repository, Selector};
+use refquorum_cluster::{Error as ClusterError, Pin, RefSnapshot, Repository, Selector};
 use refquorum_git::pkt_line::{encode_error, encode_flush};
-use refquorum_git::upload_pack::{FetchRequest, ListRefsRequest, RefSelection, Request, parse_request};
+use refquorum_git::upload_pack::{
+    FetchRequest, FetchResponse, ListRefsRequest, RefSelection, Request, parse_request,
+};
 use refquorum_git::{Error as GitError, Reservation, ShortagePolicy};
 use refquorum_transport::Body;
-use refquorum_transport::body::create_full_body;
 use refquorum_types::{RefName, RefTarget};
 use smallvec::SmallVec;
 
 use super::haves::record_received_tip;
 use super::keepalive::wait_with_keepalives;
 use super::{FetchRefs, get_protocol_version};
-use crate::call::Call;
+use crate::call::{Call, RequestId};
 use crate::error::{Error, Result};
 use crate::listing::{LineFormat, ListingWriter};
+use crate::node::Server;
 use crate::read_batch::ReadBatch;
 use crate::response::{Response, build_ok_response, build_response};
 
-const RESULT_TYPE: HeaderValue = HeaderValue::from_static("application/x-git-upload-pack-result");
+pub(super) const RESULT_TYPE: HeaderValue = HeaderValue::from_static("application/x-git-upload-pack-result");
 /// A request that names more refs and prefixes reads all refs.
 const MAX_SELECTOR_COUNT: usize = 64;
 /// The key of a cached pack can cover every tag. With more tags, a blocking thread computes it.
@@ -92,68 +95,104 @@ async fn serve_fetch(call: &Call<'_>, repository: &Repository, request: FetchReq
     for oids in request.get_unshallowed_oids().chunks(MAX_UNSHALLOWED_CHUNK_LENGTH) {
         shallow_pins.push(Box::pin(repository.pin_retained_objects(oids)).await?);
     }
-    let body = match generate_body(call, repository, request.clone(), snapshot).await {
+    match generate_response(call, repository, request.clone(), snapshot).await {
         Err(Error::Cluster(ClusterError::Git(
             GitError::UnknownWant { .. } | GitError::MissingObject { .. },
         ))) => {
             // The listing may have come from another replica, with values that this one has missed.
             let snapshot = repository.read_all_refs().await?;
             let _pin = Box::pin(repository.pin_retained_objects(request.get_wants())).await?;
-            generate_body(call, repository, request, snapshot).await
+            generate_response(call, repository, request, snapshot).await
         }
         result => result,
-    };
-    Ok(build_response(StatusCode::OK, RESULT_TYPE, body?))
+    }
 }
 
-async fn generate_body(
+/// The inputs of one response, which a blocking thread can own.
+struct FetchTask {
+    repository: Repository,
+    request: Arc<FetchRequest>,
+    snapshot: RefSnapshot,
+    _pin: Pin,
+}
+
+impl FetchTask {
+    fn prepare_response(&self, reservation: &Reservation) -> Result<FetchResponse> {
+        let refs = FetchRefs { repository: &self.repository, snapshot: &self.snapshot };
+        Ok(self
+            .request
+            .prepare_response(&self.repository.get_reader().with_reservation(reservation), &refs)?)
+    }
+
+    /// Prepares the response too, unless `response` is given.
+    fn write_response(
+        &self,
+        response: Option<FetchResponse>,
+        reservation: &Reservation,
+        output: &mut dyn Write,
+    ) -> Result<()> {
+        let response = response.map_or_else(|| self.prepare_response(reservation), Ok)?;
+        Ok(response.write_response(&self.repository.get_reader().with_reservation(reservation), output)?)
+    }
+
+    /// Exchanges the list record of the response before its first byte.
+    async fn generate_recorded_body(
+        self: Arc<Self>,
+        server: Arc<Server>,
+        request_id: RequestId,
+    ) -> Result<Body> {
+        let (tasks, id, task) = (&server.blocking_tasks, self.repository.get_id().clone(), self.clone());
+        let mut response =
+            tasks.run_read_task(&id, move |reservation| task.prepare_response(reservation)).await?;
+        if let Some(record) = response.list_record.take() {
+            self.repository.exchange_list_record(record).await?;
+        }
+        let write_response = move |reservation: &Reservation, output: &mut dyn Write| {
+            self.write_response(Some(response), reservation, output)
+        };
+        tasks.stream_output(&id, request_id.as_str(), write_response).await
+    }
+}
+
+async fn generate_response(
     call: &Call<'_>,
     repository: &Repository,
     request: Arc<FetchRequest>,
     snapshot: RefSnapshot,
-) -> Result<Body> {
-    let (pin_oids, is_cheap) = {
-        let refs = FetchRefs { repository, snapshot: &snapshot };
-        record_received_tip(call, &request, &refs);
-        (request.list_pin_oids(&refs), request.is_cheap())
-    };
-    let (pin, id, repository) =
-        (repository.pin_objects(pin_oids).await?, repository.get_id(), repository.clone());
+) -> Result<Response> {
+    let refs = FetchRefs { repository, snapshot: &snapshot };
+    record_received_tip(call, &request, &refs);
+    let (pin, is_cheap) = (repository.pin_objects(request.list_pin_oids(&refs)).await?, request.is_cheap());
     // The handover to a blocking thread and back costs more than the rest of a small fetch.
     if !is_cheap
         && snapshot.iterate_prefix("refs/tags/").nth(MAX_INLINE_TAG_COUNT).is_none()
-        && let refs = (FetchRefs { repository: &repository, snapshot: &snapshot })
         && let Some(response) = request.find_cached_response(&repository.get_reader(), &refs)
     {
-        return Ok(create_full_body(response));
+        return Ok(build_ok_response(RESULT_TYPE, response));
     }
-    let prepare_response = {
-        let (request, repository) = (request.clone(), repository.clone());
-        move |reservation: &Reservation| {
-            let refs = FetchRefs { repository: &repository, snapshot: &snapshot };
-            Ok(request.prepare_response(&repository.get_reader().with_reservation(reservation), &refs)?)
-        }
+    let missing_oids: HashSet<_> = pin.get_missing().iter().collect();
+    let lacks_want = request.get_wants().iter().any(|oid| missing_oids.contains(oid));
+    let task = FetchTask { repository: repository.clone(), request: request.clone(), snapshot, _pin: pin };
+    if is_cheap {
+        let reservation = call.server.budgets.request_memory.create_reservation(ShortagePolicy::Fail);
+        let mut output = Vec::with_capacity(256);
+        task.write_response(None, &reservation, &mut output)?;
+        return Ok(build_ok_response(RESULT_TYPE, output));
+    }
+    let body = if request.needs_list_record() {
+        Box::pin(Arc::new(task).generate_recorded_body(call.server.clone(), call.request_id))
+    } else {
+        let write_response = move |reservation: &Reservation, output: &mut dyn Write| {
+            task.write_response(None, reservation, output)
+        };
+        call.server
+            .blocking_tasks
+            .start_output_task(repository.get_id(), call.request_id.as_str(), write_response)
+            .await?
     };
-    let (tasks, mut prepared_response) = (&call.server.blocking_tasks, None);
-    if request.needs_list_record() {
-        let mut response = tasks.run_read_task(id, prepare_response.clone()).await?;
-        if let Some(record) = response.list_record.take() {
-            Box::pin(repository.exchange_list_record(record)).await?;
-        }
-        prepared_response = Some(response);
+    match lacks_want {
+        // The caller must get the error, however late, because a peer may have the object.
+        true => Ok(build_response(StatusCode::OK, RESULT_TYPE, body.await?)),
+        false => wait_with_keepalives(body, request, &call.head.headers, call.request_id).await,
     }
-    let write_response = move |reservation: &Reservation, output: &mut dyn Write| {
-        let (_pin, response) = (pin, prepared_response.map_or_else(|| prepare_response(reservation), Ok)?);
-        Ok(response.write_response(&repository.get_reader().with_reservation(reservation), output)?)
-    };
-    if !is_cheap {
-        let body = tasks.start_output_task(id, call.request_id.as_str(), write_response).await?;
-        return wait_with_keepalives(body, request, call.request_id.as_str()).await;
-    }
-    let mut output = Vec::with_capacity(256);
-    write_response(
-        &call.server.budgets.request_memory.create_reservation(ShortagePolicy::Fail),
-        &mut output,
-    )?;
-    Ok(create_full_body(output))
 }

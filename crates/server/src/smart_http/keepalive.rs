@@ -1,7 +1,7 @@
 //! Keeps the connection of a fetch active while the server walks the history.
 //!
-//! The protocol has no empty packet before the pack. The first bytes of the response follow from the request, though,
-//! so they are sent one at a time.
+//! The protocol has no empty packet before the pack. A client that accepts gzip, as Git does, gets empty deflate
+//! blocks instead. Any other gets the first bytes of the response, which follow from the request, one at a time.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +9,8 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use futures_util::future::BoxFuture;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use http::header::CONTENT_ENCODING;
+use http::{HeaderMap, HeaderValue, StatusCode};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
 use refquorum_git::upload_pack::FetchRequest;
@@ -16,40 +18,56 @@ use refquorum_transport::Body;
 use refquorum_transport::body::{box_body, create_full_body};
 use tokio::time::timeout;
 
+use super::fetch::RESULT_TYPE;
+use crate::call::RequestId;
 use crate::error::Result;
+use crate::listing::{EMPTY_BLOCK, GZIP_HEADER, accepts_gzip, store_body};
+use crate::response::{Response, build_response};
 
 pub(super) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Returns `body`, the response to `request`. If that takes longer than [`KEEPALIVE_INTERVAL`], the result starts
-/// early, and reports an error in a packet.
+/// Returns the response to `request` that has `body`. If that takes longer than [`KEEPALIVE_INTERVAL`], the response
+/// starts early, and reports an error in a packet.
 pub(super) async fn wait_with_keepalives(
     mut body: BoxFuture<'static, Result<Body>>,
     request: Arc<FetchRequest>,
-    request_id: &str,
-) -> Result<Body> {
+    headers: &HeaderMap,
+    request_id: RequestId,
+) -> Result<Response> {
     if let Ok(result) = timeout(KEEPALIVE_INTERVAL, &mut body).await {
-        return result;
+        return Ok(build_response(StatusCode::OK, RESULT_TYPE, result?));
     }
-    let (prefix, request_id) = (request.get_response_prefix(), request_id.to_owned());
+    let (prefix, uses_gzip) = (request.get_response_prefix(), accepts_gzip(headers));
+    let get_keepalive = move |index| match index {
+        _ if !uses_gzip => prefix.get(index..=index),
+        0 => Some(GZIP_HEADER),
+        _ => Some(EMPTY_BLOCK),
+    };
     let body: BoxFuture<'static, Body> = Box::pin(async move {
         body.await.unwrap_or_else(|error| {
-            error.log_error(&request_id);
+            error.log_error(request_id.as_str());
             create_full_body(request.encode_late_error(&error.format_report_reason()))
         })
     });
     let parts = stream::unfold(Some((body, 0)), move |state| async move {
-        let (mut body, sent_length) = state?;
-        let ready_body = match sent_length {
-            _ if sent_length == prefix.len() => Some((&mut body).await),
-            0 => None,
-            _ => timeout(KEEPALIVE_INTERVAL, &mut body).await.ok(),
+        let (mut body, sent_count) = state?;
+        let ready_body = match get_keepalive(sent_count) {
+            None => Ok((&mut body).await),
+            Some(keepalive) if sent_count == 0 => Err(keepalive),
+            Some(keepalive) => timeout(KEEPALIVE_INTERVAL, &mut body).await.map_err(|_| keepalive),
         };
         Some(match ready_body {
-            Some(body) => (skip_bytes(body, sent_length), None),
-            None => (create_full_body(&prefix[sent_length..=sent_length]), Some((body, sent_length + 1))),
+            Ok(body) if uses_gzip => (store_body(body), None),
+            Ok(body) => (skip_bytes(body, sent_count), None),
+            Err(keepalive) => (create_full_body(keepalive), Some((body, sent_count + 1))),
         })
     });
-    Ok(box_body(StreamBody::new(parts.flat_map(BodyExt::into_data_stream).map_ok(Frame::data))))
+    let body = box_body(StreamBody::new(parts.flat_map(BodyExt::into_data_stream).map_ok(Frame::data)));
+    let mut response = build_response(StatusCode::OK, RESULT_TYPE, body);
+    if uses_gzip {
+        response.headers_mut().insert(CONTENT_ENCODING, HeaderValue::from_static("gzip"));
+    }
+    Ok(response)
 }
 
 fn skip_bytes(body: Body, mut byte_count: usize) -> Body {
@@ -65,6 +83,10 @@ fn skip_bytes(body: Body, mut byte_count: usize) -> Body {
 
 #[cfg(test)]
 mod tests {
+    use std::io::read_to_string;
+
+    use flate2::read::GzDecoder;
+    use http::header::ACCEPT_ENCODING;
     use refquorum_git::upload_pack::{ProtocolVersion, Request, parse_request};
     use refquorum_types::ObjectFormat;
     use tokio::time::{Instant, sleep};
@@ -85,7 +107,9 @@ mod tests {
             (ProtocolVersion::V0, &v0_request, 12, Some("0000"), "0000"),
             (ProtocolVersion::V0, &v0_request, 12, None, "0016ERR overloaded: a\n"),
         ];
-        for (version, request, delay_seconds, response, expected) in cases {
+        let cases = cases.into_iter().flat_map(|case| [(case, "identity"), (case, "gzip")]);
+        for ((version, request, max_plain_seconds, response, expected), encoding) in cases {
+            let delay_seconds = if encoding == "gzip" { 1000 } else { max_plain_seconds };
             let Ok(Request::Fetch(request)) = parse_request(version, ObjectFormat::Sha1, request.as_bytes())
             else {
                 panic!("request={request} is no fetch");
@@ -95,7 +119,9 @@ mod tests {
                 response.map(create_full_body).ok_or_else(|| Error::from_overload("a"))
             });
             let (mut received_at, mut actual) = (Instant::now(), Vec::new());
-            let mut body = wait_with_keepalives(body, Arc::new(request), "id").await.unwrap();
+            let headers = HeaderMap::from_iter([(ACCEPT_ENCODING, HeaderValue::from_static(encoding))]);
+            let response = wait_with_keepalives(body, Arc::new(request), &headers, RequestId::generate_new());
+            let (head, mut body) = response.await.unwrap().into_parts();
             while let Some(frame) = body.frame().await {
                 assert!(
                     received_at.elapsed() <= KEEPALIVE_INTERVAL,
@@ -104,7 +130,11 @@ mod tests {
                 actual.extend(frame.unwrap().into_data().unwrap());
                 received_at = Instant::now();
             }
-            assert_eq!(String::from_utf8(actual).unwrap(), expected);
+            let actual = match head.headers.contains_key(CONTENT_ENCODING) {
+                true => read_to_string(GzDecoder::new(&actual[..])),
+                false => read_to_string(&actual[..]),
+            };
+            assert_eq!(actual.unwrap(), expected, "encoding={encoding}");
         }
     }
 }
