@@ -1,10 +1,10 @@
-# B124: `git push --follow-tags` failed with a ref-scoped token
+# B124: `git push --follow-tags` fails with a ref-scoped token (open)
 
 - **Finder:** an independent tester (a model).
-- **Symptom:** `permission denied` for a tag that the repository already had. With `--atomic`, the branch was not pushed.
+- **Symptom:** `permission denied` for a tag that the repository already has. With `--atomic`, the branch is not pushed.
 - **Cause:** The advertisement omits the refs outside the token's scope, so Git sends a creation for each annotated tag.
-- **Fix:** Such a creation is `ok` if a read after a barrier shows that annotated tag with the same oid. Nothing is written. The result is that of
-  an advertisement with the tag, except that Git prints `[new tag]`. The creation of a ref that the token may write is compared as before.
-- **Rejected attempts:** Considered only. Advertising the tags would make every push of every agent as large as the list of tags.
-- **Cost:** One barrier for a push with such a command.
-- **Test:** `follow_tags::follows_existing_tags_with_a_scoped_token`.
+- **Reverted attempt:** Such a creation was answered `ok`, without a write, if the tag already had that oid. The push then worked, but an update whose
+  old value does not match must be rejected, and a token writes only the refs of its scope. Those promises outrank this one.
+- **Rejected:** Advertising the tags. The request does not show the option, so every advertisement would grow with the tags, although its cost must not depend on other refs.
+- **Kept:** The rejection names the remedies (`follow_tags::names_the_remedies_for_a_followed_tag_outside_the_scope`).
+- **Test:** the expected failure `known/follow_tags_fails_with_scoped_token`.

@@ -273,6 +273,60 @@ fn git_configuration_neither_hides_nor_adds_refs() {
 }
 
 #[test]
+fn git_configuration_neither_redirects_nor_fails_a_backup() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let tree = local.resolve_revision(&format!("{}^{{tree}}", local.commit_file("file", "1")));
+    let commit = format!("tree {tree}\nauthor A 1 +0000\ncommitter A <a@b> 1 +0000\n\nNo email\n");
+    let oid = local
+        .run_git_with_input(&["hash-object", "-tcommit", "-w", "--literally", "--stdin"], commit.as_bytes());
+    local.run_git(&["update-ref", MAIN, str::from_utf8(&oid).unwrap().trim()]);
+    local.run_git(&["push", &remote.get_url(EAST_1), "main"]);
+    let config_file = directory.path().join("gitconfig");
+    fs::write(&config_file, "[transfer]\nfsckObjects = true\n[url \"/mirror/\"]\ninsteadOf = http://\n")
+        .unwrap();
+    let run_configured = |command: &mut Command| {
+        let variables = [("COUNT", "1"), ("KEY_0", "url./mirror/.insteadOf"), ("VALUE_0", "http:")];
+        command.envs(variables.map(|(name, value)| (format!("GIT_CONFIG_{name}"), value)));
+        expect_success(command.env("GIT_CONFIG_GLOBAL", &config_file));
+    };
+    run_configured(&mut create_repo_command(&cluster, &directory, &format!("export . {}", remote.name)));
+    assert_eq!(restore_refs(&cluster, &directory, &remote.name), local.list_refs());
+    let (bundle, url) = (
+        directory.path().join(format!("{}.bundle", remote.name)),
+        format!("file://{}", local.get_path().display()),
+    );
+    run_configured(&mut create_import(&cluster, "checked/bundle", bundle));
+    run_configured(&mut create_import(&cluster, "checked/url", url));
+}
+
+#[test]
+fn interrupted_restore_resumes_with_the_limit_and_an_ambiguous_default_branch() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    let remote = cluster.create_remote();
+    remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "content"));
+    let settings = json!({"max_stored_size": 1 << 30, "default_branch": "refs/heads/refs/heads/main"});
+    remote.call_api(EAST_1, "PATCH", "", &settings).expect_status(200);
+    expect_success(&mut create_repo_command(&cluster, &directory, &format!("export . {}", remote.name)));
+    let refs = remote.list_refs(EAST_1);
+    let bundle = directory.path().join(format!("{}.bundle", remote.name));
+    cluster.run_admin(&format!("repo purge {}", remote.name));
+
+    // The first run fails at its push, and the test completes that push.
+    let mut restore = create_repo_command(&cluster, &directory, "restore .");
+    let hook_directory = create_directory();
+    wrap_git(&mut restore, hook_directory.path(), "[ \"$1\" = pack-objects ] && exit 1");
+    expect_failure(&mut restore);
+    let clone = GitRepository::clone_remote(&["--mirror", bundle.to_str().unwrap()]);
+    clone.run_git(&["push", &remote.get_url(EAST_1), "refs/heads/main:refs/heads/main"]);
+    assert_eq!(remote.list_refs(EAST_1), refs);
+    expect_success(&mut create_repo_command(&cluster, &directory, "restore ."));
+    let description = remote.send_get(EAST_1, "").expect_json(200);
+    assert_eq!(description["max_stored_size"], 1 << 30);
+    assert_eq!(description["default_branch"], "refs/heads/main");
+}
+
+#[test]
 fn import_selects_the_documented_default_branch_and_reports_another() {
     let (cluster, directory, local) =
         (TestCluster::get_shared(), create_directory(), GitRepository::create_empty());

@@ -43,9 +43,13 @@ fn push_content_through(
 
 /// Stops east-1, so that no replay of its log restores the data files, and inverts a byte of each of `contents`.
 fn stop_and_damage_node(cluster: &TestCluster, contents: &[&[u8]]) {
-    let node = cluster.get_node(EAST_1);
+    stop_and_damage_named_node(cluster, EAST_1, contents);
+}
+
+fn stop_and_damage_named_node(cluster: &TestCluster, node_name: &str, contents: &[&[u8]]) {
+    let node = cluster.get_node(node_name);
     send_signal(node.pid.unwrap(), "TERM");
-    cluster.wait_until_stopped(EAST_1);
+    cluster.wait_until_stopped(node_name);
     for content in contents {
         let mut paths =
             fs::read_dir(node.data_directory.join("data")).unwrap().map(|entry| entry.unwrap().path());
@@ -238,4 +242,21 @@ fn node_with_a_damaged_excluded_object_saves_its_other_refs_and_rejoins() {
     let path = find_entry(&find_entry(&cluster.get_node(EAST_1).data_directory.join("excluded")));
     let heads = GitRepository::create_empty().run_git(&["bundle", "list-heads", path.to_str().unwrap()]);
     assert_eq!(oids.map(|oid| heads.contains(&oid)), [false, true], "{heads}");
+}
+
+#[test]
+fn verification_reports_a_damaged_blob_that_no_peer_can_supply() {
+    let cluster = TestCluster::start_private(&[]);
+    let (remote, content) = (cluster.create_remote(), generate_random_bytes(4000));
+    push_content(&remote, MAIN, None, &content);
+    remote.wait_until_converged(EAST_1);
+    let create_command = || cluster.create_admin_command(&format!("repo verify --objects {}", remote.name));
+    expect_success(&mut create_command());
+    NODES.iter().for_each(|node_name| stop_and_damage_named_node(&cluster, node_name, &[&content]));
+    cluster.restart_nodes(&NODES);
+    wait_until("the verification reports the damage", || {
+        let output = create_command().output().unwrap();
+        assert!(!output.status.success(), "{output:?}");
+        format!("{output:?}").contains("refs/heads/main: it reaches an object that is damaged")
+    });
 }

@@ -3,26 +3,18 @@
 use crate::harness::*;
 
 #[test]
-fn follows_existing_tags_with_a_scoped_token() {
+fn names_the_remedies_for_a_followed_tag_outside_the_scope() {
     let cluster = TestCluster::get_shared();
     let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
     local.commit_file("file", "base");
     local.run_git(&["tag", "--annotate", "--message=Release", "v1"]);
     local.run_git(&["push", &remote.get_url(EAST_1), "main", "v1"]);
+    local.run_git(&["config", "push.followTags", "true"]);
     let url = remote.issue_token(&["refs/heads/agent"], 600).get_url(WEST_1);
-    for option in ["--no-atomic", "--atomic"] {
-        let oid = local.commit_file("file", option);
-        local.run_git(&["push", "--follow-tags", option, &url, "main:agent"]);
-        assert_eq!(remote.read_ref(EAST_1, "refs/heads/agent"), Some(oid));
-    }
-
-    let expected_refs = remote.list_refs(EAST_1);
-    local.commit_file("file", "rejected");
-    for name in ["v2", "v1"] {
-        local.run_git(&["tag", "--force", "--annotate", "--message=Changed", name]);
-        let output = local.run_failing_git(&["push", "--follow-tags", "--atomic", &url, "main:agent"]);
-        assert_contains(&output, &format!("the token cannot write refs/tags/{name}"));
-        assert!(!output.contains("[new tag]"), "{output}");
-    }
-    assert_eq!(remote.list_refs(EAST_1), expected_refs);
+    let output = local.run_failing_git(&["push", "--atomic", &url, "main:agent"]);
+    assert_contains(&output, "cannot write refs/tags/v1; push with --no-follow-tags, or add a pattern");
+    local.run_git(&["push", "--atomic", "--no-follow-tags", &url, "main:agent"]);
+    local.commit_file("file", "changed");
+    let url = remote.issue_token(&["refs/heads/agent", "refs/tags/*"], 600).get_url(WEST_1);
+    local.run_git(&["push", "--atomic", &url, "main:agent"]);
 }

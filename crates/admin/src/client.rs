@@ -231,6 +231,11 @@ impl Client {
         self.call_api(Method::PUT, &format!("repos/{name}"), &serde_json::to_value(settings)?)
     }
 
+    pub fn set_size_limit(&self, name: &RepositoryName, max_stored_size: Option<u64>) -> Result<Value> {
+        let request = serde_json::json!({"max_stored_size": max_stored_size});
+        self.call_api(Method::PATCH, &format!("repos/{name}"), &request)
+    }
+
     pub fn find_description(&self, name: &RepositoryName) -> Result<Option<RepositoryDescription>> {
         allow_missing_repository(self.get_json(&format!("repos/{name}")))
     }

@@ -21,7 +21,7 @@ pub struct VerifyArguments {
     /// How long the replicas of one repository may take to agree
     #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = humantime::parse_duration)]
     timeout: Duration,
-    /// Check all reachable commits, trees and tags even if an earlier audit had no finding
+    /// Check all reachable objects and their hashes, even if an earlier audit had no finding
     #[arg(long)]
     objects: bool,
     #[command(flatten)]

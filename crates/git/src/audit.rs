@@ -3,12 +3,16 @@
 use bytes::Bytes;
 use refquorum_types::ObjectId;
 
+use crate::error::check_limit;
 use crate::generate::{CommitGraph, load_changes, look_up_haves, look_up_wants, peel_to_commits};
 use crate::ingest::{
     Links, MAX_TREE_DEPTH, SpecialFile, TreeGraph, check_object, check_special_file, iterate_trees,
 };
 use crate::reachability::RecentTrees;
 use crate::{BYTES_PER_OID, Error, ObjectKind, ObjectReader, OidMap, Result};
+
+/// Checking the changes of a commit costs about as much as this many steps of a walk.
+const WALK_STEPS_PER_CHECK: u64 = 16;
 
 /// Checks what refs reach. An object that several of them reach is checked once.
 pub struct Auditor<'a> {
@@ -29,7 +33,21 @@ struct Frame {
     unchecked_links: Vec<(ObjectId, ObjectKind)>,
 }
 
+/// Moves a defect from `result` into `defect`, which keeps the first.
+fn record_defect<T>(result: Result<T>, defect: &mut Option<Error>) -> Result<Option<T>> {
+    match result {
+        Err(error @ (Error::InvalidObject { .. } | Error::LimitExceeded { .. })) => {
+            defect.get_or_insert(error);
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}
+
 impl<'a> Auditor<'a> {
+    /// The `name` of the [`Error::LimitExceeded`] for the `max_commit_count` of [`Self::check_added_objects`].
+    pub const COMMIT_LIMIT_NAME: &'static str = "max_commit_count";
+
     pub fn new(reader: ObjectReader<'a>) -> Self {
         let (results, defects, tree_graph, valid_files, valid_trees) = Default::default();
         Self { reader, results, defects, tree_graph, valid_files, valid_trees }
@@ -70,38 +88,54 @@ impl<'a> Auditor<'a> {
         Ok(Some(&self.defects[defect_index as usize]))
     }
 
-    /// Fails if the pinned `new_oids` reach a defective commit or tree that the pinned `current_oids` do not.
-    /// It reads only the commits between them, and the trees that those change.
-    pub fn check_added_objects(mut self, new_oids: &[ObjectId], current_oids: &[ObjectId]) -> Result<()> {
-        let (reader, mut new_commits) = (&{ self.reader }, Vec::new());
+    /// Checks the commits and trees that the pinned `new_oids` reach and the pinned `current_oids` do not, and maybe
+    /// some others. It fails for a tree that is too deep, which breaks every fetch, and returns any other defect.
+    /// It fails with [`Self::COMMIT_LIMIT_NAME`] instead of checking more than `max_commit_count` commits.
+    pub fn check_added_objects(
+        mut self,
+        new_oids: &[ObjectId],
+        current_oids: &[ObjectId],
+        max_commit_count: u64,
+    ) -> Result<Option<Error>> {
+        let (reader, mut new_commits, mut defect) = (&{ self.reader }, Vec::new(), None);
         for (oid, kind) in look_up_wants(reader, new_oids, |_| None)? {
             match reader.peel_tags(oid, kind, |_| {})? {
                 (commit, ObjectKind::Commit) => new_commits.push(commit),
-                (tree, ObjectKind::Tree) => self.check_whole_tree(tree)?,
+                (tree, ObjectKind::Tree) => {
+                    self.tree_graph.check_depth(reader, tree, MAX_TREE_DEPTH, &mut |_| Ok(()))?;
+                    record_defect(self.check_whole_tree(tree), &mut defect)?;
+                }
                 _ => {}
             }
         }
         let current_commits = peel_to_commits(reader, &look_up_haves(reader, current_oids)?)?;
-        let mut graph = CommitGraph::new(reader, &[]);
-        // Parents come first, so the previous version of each tree is valid.
-        for index in graph.select_commits(&new_commits, &current_commits, None, &mut || Ok(()))? {
-            self.check_changes(graph.get_node(index).oid)?;
+        let (mut graph, mut step_count) = (CommitGraph::new(reader, &[]), 0);
+        let mut count_step = || {
+            step_count += 1;
+            check_limit(Self::COMMIT_LIMIT_NAME, max_commit_count, step_count / WALK_STEPS_PER_CHECK)
+        };
+        let indexes = graph.select_commits(&new_commits, &current_commits, None, &mut count_step)?;
+        check_limit(Self::COMMIT_LIMIT_NAME, max_commit_count, indexes.len() as u64)?;
+        // Parents come first, so the previous version of each tree is within the depth limit.
+        for index in indexes {
+            self.check_changes(graph.get_node(index).oid, &mut defect)?;
         }
-        Ok(())
+        Ok(defect)
     }
 
-    fn check_changes(&mut self, commit: ObjectId) -> Result<()> {
+    fn check_changes(&mut self, commit: ObjectId, defect: &mut Option<Error>) -> Result<()> {
         let (reader, kind) = (&{ self.reader }, ObjectKind::Commit);
-        self.check_data(commit, kind, &reader.load_data(&commit, kind)?, &[])?;
+        record_defect(self.check_data(commit, kind, &reader.load_data(&commit, kind)?, &[]), defect)?;
         let changes = load_changes(reader, &commit)?;
         for change in changes.added.iter().filter(|change| change.kind == ObjectKind::Tree) {
             let Some(previous) = change.previous else {
-                self.check_whole_tree(change.oid)?;
+                record_defect(self.check_whole_tree(change.oid), defect)?;
                 continue;
             };
             let (data, previous_data) =
                 (reader.load_data(&change.oid, change.kind)?, reader.load_data(&previous, change.kind)?);
-            let links = self.check_data(change.oid, change.kind, &data, &previous_data)?;
+            let result = self.check_data(change.oid, change.kind, &data, &previous_data);
+            let Some(links) = record_defect(result, defect)? else { continue };
             self.tree_graph.add_new_tree(change.oid, Some(previous), iterate_trees(&links.added));
             self.tree_graph.add_stored_tree(previous, MAX_TREE_DEPTH);
             iterate_trees(&links.removed).for_each(|tree| self.tree_graph.add_stored_link(previous, tree));

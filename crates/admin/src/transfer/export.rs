@@ -9,14 +9,12 @@ use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use refquorum_types::RepositoryName;
-use serde_json::{Value, json};
 use tempfile::{TempDir, TempPath};
-use ureq::http::Method;
 
 use super::TransferArguments;
 use super::export_files::{ExportFiles, Metadata, compute_checksum};
 use super::git::{GitCommand, RefListing, list_source_refs};
-use super::import::{DestinationArguments, Import};
+use super::import::{DestinationArguments, Import, PENDING_SIZE_LIMIT};
 use super::revocations::{export_revocations, restore_revocations};
 use super::source::Source;
 use crate::bulk::{Outcome, Selection};
@@ -266,7 +264,8 @@ pub(crate) fn restore_repositories(
     let restore_repository = |(name, file_name): &(RepositoryName, RepositoryName), bar: &ProgressBar| {
         let files = ExportFiles::new(export_directory, file_name);
         let metadata = files.read_metadata()?;
-        let import = Import { client, name, destination, bar };
+        let import =
+            Import { client, name, destination, bar, precedes_limit: metadata.max_stored_size.is_some() };
         let outcome = match metadata.has_bundle {
             true => import
                 .import_source(&Source::from_path(files.find_bundle(&metadata)?)?, Some(metadata.settings)),
@@ -277,11 +276,12 @@ pub(crate) fn restore_repositories(
         // Older exports have no id, and do not record the limit.
         if metadata.id.is_some() && limit != metadata.max_stored_size {
             ensure!(
-                destination.overwrite || (outcome.status == "imported" && limit.is_none()),
+                destination.overwrite
+                    || limit == Some(PENDING_SIZE_LIMIT)
+                    || (outcome.status == "imported" && limit.is_none()),
                 "the refs are restored, but max_stored_size differs from the export: pass --overwrite to replace it"
             );
-            let request = json!({"max_stored_size": metadata.max_stored_size});
-            client.call_api::<Value>(Method::PATCH, &format!("repos/{name}"), &request)?;
+            client.set_size_limit(name, metadata.max_stored_size)?;
             return Ok(Outcome { status: "imported", ..outcome });
         }
         Ok(outcome)

@@ -37,7 +37,9 @@ const LOCAL_UPLOAD_PACK_OPTION: &str =
 pub(super) struct GitCommand {
     command: Command,
     subcommand: &'static str,
-    setting_count: usize,
+    settings: Vec<(String, String)>,
+    /// Whether the files and variables with the operator's Git configuration are ignored.
+    is_isolated: bool,
     /// Holds the files for standard input and output, which can be as large as a repository.
     temporary_directory: PathBuf,
 }
@@ -50,11 +52,11 @@ impl GitCommand {
             command.env_remove(name);
         }
         command.envs([("GIT_TERMINAL_PROMPT", "0"), ("LC_ALL", "C"), ("GIT_NO_REPLACE_OBJECTS", "1")]);
-        let inherited_count = std::env::var("GIT_CONFIG_COUNT").ok().and_then(|count| count.parse().ok());
         Self {
             command,
             subcommand,
-            setting_count: inherited_count.unwrap_or(0),
+            settings: Vec::new(),
+            is_isolated: false,
             temporary_directory: std::env::temp_dir(),
         }
         .with_setting("core.hooksPath", "/dev/null")
@@ -71,16 +73,28 @@ impl GitCommand {
         )
         .with_setting("init.defaultBranch", UNKNOWN_BRANCH)
         .with_setting("transfer.bundleURI", "false")
+        // The cluster has its own checks, which accept some objects that Git's reject.
+        .with_setting("fetch.fsckObjects", "false")
     }
 
     pub fn with_setting(mut self, key: &str, value: &str) -> Self {
-        let index = self.setting_count;
-        self.setting_count += 1;
-        self.command
-            .env(format!("GIT_CONFIG_KEY_{index}"), key)
-            .env(format!("GIT_CONFIG_VALUE_{index}"), value);
-        self.command.env("GIT_CONFIG_COUNT", self.setting_count.to_string());
+        self.settings.push((key.into(), value.into()));
         self
+    }
+
+    fn apply_settings(&mut self) {
+        let inherited_count = std::env::var("GIT_CONFIG_COUNT").ok().and_then(|count| count.parse().ok());
+        let first_index = inherited_count.filter(|_| !self.is_isolated).unwrap_or(0);
+        for (index, (key, value)) in (first_index..).zip(&self.settings) {
+            self.command
+                .env(format!("GIT_CONFIG_KEY_{index}"), key)
+                .env(format!("GIT_CONFIG_VALUE_{index}"), value);
+        }
+        self.command.env("GIT_CONFIG_COUNT", (first_index + self.settings.len()).to_string());
+        if self.is_isolated {
+            self.command.envs([("GIT_CONFIG_GLOBAL", "/dev/null"), ("GIT_CONFIG_NOSYSTEM", "1")]);
+            self.command.env_remove("GIT_CONFIG_PARAMETERS").env_remove("GIT_CONFIG");
+        }
     }
 
     /// Git would send the header to the target of a redirect too, so this disables redirects.
@@ -95,10 +109,10 @@ impl GitCommand {
         self
     }
 
-    /// Runs the command in a temporary clone, without the operator's configuration files.
+    /// Runs the command in a temporary clone, without the operator's configuration.
     pub fn with_repository(mut self, git_directory: &Path) -> Self {
         self.command.env("GIT_DIR", git_directory);
-        self.command.envs([("GIT_CONFIG_GLOBAL", "/dev/null"), ("GIT_CONFIG_NOSYSTEM", "1")]);
+        self.is_isolated = true;
         self.temporary_directory = git_directory.into();
         self
     }
@@ -111,8 +125,9 @@ impl GitCommand {
         Ok(self)
     }
 
-    /// Appends the location of `source` as an argument.
-    pub fn with_source(self, source: &Source) -> Self {
+    /// Appends the location of `source` as an argument. Only a named one may need the operator's configuration.
+    pub fn with_source(mut self, source: &Source) -> Self {
+        self.is_isolated |= source.is_internal;
         let url = &source.location;
         match (&source.authorization, &source.user_name) {
             (Some(authorization), _) => self.with_authorization(url, authorization),
@@ -132,8 +147,10 @@ impl GitCommand {
         .with_argument(url)
     }
 
-    /// Appends `url`, which is a repository in the client's cluster, as an argument.
+    /// Appends `url`, which is a repository in the client's cluster, as an argument. The operator's configuration could
+    /// replace it by a mirror.
     pub fn with_cluster_url(mut self, client: &Client, url: &str) -> Self {
+        self.is_isolated = true;
         self.command.env_remove("GIT_SSL_NO_VERIFY");
         if let Some(ca_file) = &client.ca_file {
             self.command.env("GIT_SSL_CAINFO", ca_file);
@@ -147,6 +164,7 @@ impl GitCommand {
 
     /// Returns standard output in a temporary file, and shows Git's progress as the message of `bar`.
     pub fn write_output(mut self, bar: &ProgressBar) -> Result<File> {
+        self.apply_settings();
         let mut output_file = tempfile::tempfile_in(&self.temporary_directory)?;
         self.command.stdout(output_file.try_clone()?).stderr(Stdio::piped());
         let mut child = self.command.spawn().context("cannot run git")?;

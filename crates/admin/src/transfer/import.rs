@@ -17,6 +17,9 @@ use crate::client::{Client, RefMap, RepositoryDescription, RepositorySettings};
 use crate::output::Output;
 use crate::repository::parse_object_format;
 
+/// Limits nothing, but tells an interrupted restore from a repository whose limit was removed after its restore.
+pub(super) const PENDING_SIZE_LIMIT: u64 = i64::MAX as u64;
+
 #[derive(clap::Args)]
 pub struct ImportArguments {
     #[arg(value_name = "OWNER/NAME", value_parser = RepositoryName::parse_str)]
@@ -50,6 +53,8 @@ pub(super) struct Import<'a> {
     pub name: &'a RepositoryName,
     pub destination: &'a DestinationArguments,
     pub bar: &'a ProgressBar,
+    /// The caller sets a size limit afterwards, so an empty repository without one first gets [`PENDING_SIZE_LIMIT`].
+    pub precedes_limit: bool,
 }
 
 pub(crate) fn import_repositories(
@@ -68,7 +73,9 @@ pub(crate) fn import_repositories(
         output,
         &entries,
         |(name, _)| name,
-        |(name, source), bar| Import { client, name, destination, bar }.import_source(source, None),
+        |(name, source), bar| {
+            Import { client, name, destination, bar, precedes_limit: false }.import_source(source, None)
+        },
     )
 }
 
@@ -134,6 +141,9 @@ impl Import<'_> {
             let remote_refs = client.list_refs(name)?;
             self.check_remote_refs(&remote_refs, &listing.refs)?;
             let description: RepositoryDescription = client.get_json(&format!("repos/{name}"))?;
+            if self.precedes_limit && remote_refs.is_empty() && description.max_stored_size.is_none() {
+                client.set_size_limit(name, Some(PENDING_SIZE_LIMIT))?;
+            }
             has_changed |= remote_refs != listing.refs || description.settings != *settings;
             let push = Push { client, url, name, object_format, clone, bar };
             Upload { push, remote_refs, remote_default_branch: description.settings.default_branch }
@@ -178,7 +188,10 @@ impl Import<'_> {
     fn prepare_destination(&self, settings: &RepositorySettings) -> Result<bool> {
         let Some(existing) = self.client.find_description(self.name)?.map(|description| description.settings)
         else {
-            return self.client.create_repository(self.name, settings).map(|_| true);
+            // The cluster would strip a prefix `refs/heads/` of the short name.
+            let default_branch = format!("refs/heads/{}", settings.default_branch);
+            let settings = RepositorySettings { default_branch, ..*settings };
+            return self.client.create_repository(self.name, &settings).map(|_| true);
         };
         ensure!(
             existing.object_format == settings.object_format,

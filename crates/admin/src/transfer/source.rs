@@ -17,13 +17,15 @@ pub(super) struct Source {
     pub authorization: Option<String>,
     /// The user name of a URL that had no password.
     pub user_name: Option<String>,
+    /// The source is a file of an export or a temporary clone, and not one that the operator has named.
+    pub is_internal: bool,
 }
 
 impl Source {
     pub fn from_path(path: &Path) -> Result<Self> {
         let location = std::path::absolute(path)?.into_os_string().into_string();
         let location = location.ok().with_context(|| format!("path {} is not UTF-8", path.display()))?;
-        Ok(Self { location, authorization: None, user_name: None })
+        Ok(Self { location, authorization: None, user_name: None, is_internal: true })
     }
 
     pub fn is_bundle(&self) -> bool {
@@ -33,11 +35,16 @@ impl Source {
     /// Resolves a relative path against `base_directory`. As for Git, a colon before any slash marks a URL.
     pub fn parse_str(text: &str, base_directory: &Path) -> Result<Self> {
         if !text.split('/').next().is_some_and(|start| start.contains(':')) {
-            return Self::from_path(&base_directory.join(text));
+            return Ok(Self { is_internal: false, ..Self::from_path(&base_directory.join(text))? });
         }
         let is_http = |scheme: &str| ["http", "https"].iter().any(|name| scheme.eq_ignore_ascii_case(name));
         let Some((scheme, rest)) = text.split_once("://").filter(|(scheme, _)| is_http(scheme)) else {
-            return Ok(Self { location: text.into(), authorization: None, user_name: None });
+            return Ok(Self {
+                location: text.into(),
+                authorization: None,
+                user_name: None,
+                is_internal: false,
+            });
         };
         let scheme = scheme.to_ascii_lowercase();
         let authority = &rest[..rest.find('/').unwrap_or(rest.len())];
@@ -47,17 +54,32 @@ impl Source {
                 !rest.contains('@'),
                 "a URL has '@' in its path: write '/' in a password as %2F, or '@' as %40"
             );
-            return Ok(Self { location: format!("{scheme}://{rest}"), authorization: None, user_name: None });
+            return Ok(Self {
+                location: format!("{scheme}://{rest}"),
+                authorization: None,
+                user_name: None,
+                is_internal: false,
+            });
         };
         let location = format!("{scheme}://{}", &rest[credentials.len() + 1..]);
         let Some((user, password)) = credentials.split_once(':') else {
             let user_name = percent_decode_str(credentials).decode_utf8_lossy();
             ensure!(!user_name.contains(char::is_control), "a URL has a control character in its user name");
-            return Ok(Self { location, authorization: None, user_name: Some(user_name.into()) });
+            return Ok(Self {
+                location,
+                authorization: None,
+                user_name: Some(user_name.into()),
+                is_internal: false,
+            });
         };
         let pair: Vec<u8> =
             percent_decode_str(user).chain([b':']).chain(percent_decode_str(password)).collect();
-        Ok(Self { location, authorization: Some(format!("Basic {}", BASE64.encode(pair))), user_name: None })
+        Ok(Self {
+            location,
+            authorization: Some(format!("Basic {}", BASE64.encode(pair))),
+            user_name: None,
+            is_internal: false,
+        })
     }
 }
 

@@ -8,9 +8,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashSet;
 use refquorum_git::{Auditor, CacheKey, ObjectCache, ObjectReader, Reservation, ShortagePolicy};
 use refquorum_storage::Storage;
-use refquorum_types::{ObjectId, RefName, RepositoryId, RepositoryKey};
+use refquorum_types::{ObjectId, RefName, RefTarget, RepositoryId, RepositoryKey};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -68,6 +69,43 @@ impl Repository {
             Some(value) if value[..] == [AUDIT_VERSION] => Ok(Vec::new()),
             _ => self.audit_refs().await,
         }
+    }
+
+    /// Needs no audit if a stored finding is still current.
+    pub(super) async fn has_unclonable_ref(&self) -> Result<bool> {
+        let value = self.repositories.context.storage.get_metadata(&build_findings_key(&self.handle.id))?;
+        let findings: Vec<UnclonableRef> =
+            value.map(|value| decode_value(&value)).transpose()?.unwrap_or_default();
+        let refs = self.get_local_refs();
+        let is_current = |finding: &UnclonableRef| {
+            refs.get_ref(finding.name.as_str()).is_some_and(|target| target.oid == finding.oid)
+        };
+        Ok(findings.iter().any(is_current) || !self.list_unclonable_refs().await?.is_empty())
+    }
+
+    /// Verifies the hash of every object that the current refs reach, and returns the first 100 refs with a damaged one.
+    /// These findings are not stored, because a repair ends them without a change of the ref.
+    pub async fn list_damaged_refs(&self) -> Result<Vec<UnclonableRef>> {
+        let (refs, objects) = (self.read_all_refs().await?, self.handle.objects.clone());
+        let find_refs = move || {
+            let mut oids: Vec<_> = refs.iterate_prefix("refs/").map(|(_, target)| target.oid).collect();
+            let pin = objects.pin_objects(&oids)?;
+            // The audit reports an absent value, unless it has been replaced and collected.
+            let missing_oids: HashSet<_> = pin.get_missing().iter().collect();
+            oids.retain(|oid| !missing_oids.contains(oid));
+            let unreadable_oids: HashSet<_> = objects.list_unreadable_roots(&oids)?.into_iter().collect();
+            let damaged_refs =
+                refs.iterate_prefix("refs/").filter(|(_, target)| unreadable_oids.contains(&target.oid));
+            let build_finding = |(name, target): (&RefName, RefTarget)| {
+                UnclonableRef {
+                name: name.clone(),
+                oid: target.oid,
+                reason: "it reaches an object that is damaged on the called replica, until a peer supplies an intact copy".into(),
+            }
+            };
+            Ok(damaged_refs.take(MAX_FINDING_COUNT).map(build_finding).collect())
+        };
+        self.repositories.context.run_blocking(find_refs).await
     }
 
     /// Reads every commit, tree and tag that the current refs reach, and returns the first 100 findings.
@@ -206,7 +244,7 @@ async fn run_paced_step(repository: &RepositoryId, step: impl Future<Output = Re
 mod tests {
     use refquorum_replication::{Register, Sequence, StoredRegister, TransactionId, Value};
     use refquorum_storage::StateBatch;
-    use refquorum_types::{GroupId, ObjectFormat, RefTarget};
+    use refquorum_types::{GroupId, ObjectFormat};
 
     use super::*;
     use crate::test_node::TestNode;

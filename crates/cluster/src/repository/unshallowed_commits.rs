@@ -26,15 +26,16 @@ const RECORD_LIFETIME: Duration = Duration::from_secs(600);
 const MINORITY_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_TABLE_SIZE: usize = 32 << 20;
 /// The memory of a record without its bits.
-const RECORD_OVERHEAD: usize = 128;
+const RECORD_OVERHEAD: usize = 320;
 
 #[derive(Default)]
 pub(crate) struct UnshallowedCommits(Mutex<RecordTable>);
 
 #[derive(Default)]
 struct RecordTable {
-    /// The union of the listed bits, and their expiry, for the hashes of a repository and a request.
-    records: HashMap<(u64, u64), (Vec<u64>, Instant)>,
+    /// For the hashes of a repository and a request, the bits of each list with their own expiry, so that a retry does
+    /// not renew the list with which it conflicts.
+    records: HashMap<(u64, u64), HashMap<Vec<u64>, Instant>>,
     /// The sum of [`measure_record`].
     size: usize,
     /// Until its expiry, each bit counts as listed in a repository whose records have been evicted.
@@ -56,17 +57,23 @@ impl RecordTable {
     fn exchange_record(&mut self, request: &ExchangeUnshallowed) -> bool {
         let ListRecord { request_hash, listed_bits, conflict_bits } = &request.record;
         let (key, now) = ((request.repository_hash, *request_hash), Instant::now());
-        let record = self.records.get(&key).filter(|(_, expiry)| now < *expiry);
-        let earlier_bits = record.map_or(&[][..], |(bits, _)| bits);
+        let lists = self.records.get(&key).into_iter().flatten();
+        let mut earlier_lists = lists.filter(|(_, expiry)| now < **expiry).map(|(bits, _)| bits);
         let is_evicted = self.eviction_expiries.get(&key.0).is_some_and(|expiry| now < *expiry);
-        let has_conflict = is_evicted && !conflict_bits.is_empty()
-            || earlier_bits.iter().zip(conflict_bits).any(|(listed, conflict)| listed & conflict != 0);
-        if !listed_bits.is_empty() {
-            let mut bits = listed_bits.clone();
-            bits.iter_mut().zip(earlier_bits).for_each(|(word, earlier)| *word |= earlier);
-            self.size += measure_record(&bits);
-            let replaced = self.records.insert(key, (bits, now + RECORD_LIFETIME));
-            self.size -= replaced.map_or(0, |(bits, _)| measure_record(&bits));
+        let has_conflict = !conflict_bits.is_empty()
+            && (is_evicted
+                || earlier_lists.any(|bits| {
+                    bits.iter().zip(conflict_bits).any(|(listed, conflict)| listed & conflict != 0)
+                }));
+        if !listed_bits.is_empty()
+            && self
+                .records
+                .entry(key)
+                .or_default()
+                .insert(listed_bits.clone(), now + RECORD_LIFETIME)
+                .is_none()
+        {
+            self.size += measure_record(listed_bits);
             if self.size > MAX_TABLE_SIZE {
                 self.evict_records(now);
             }
@@ -76,11 +83,15 @@ impl RecordTable {
 
     /// Frees half of the table: the expired records, and then those of the repositories that take the most.
     fn evict_records(&mut self, now: Instant) {
-        self.records.retain(|_, (_, expiry)| now < *expiry);
+        self.records.retain(|_, lists| {
+            lists.retain(|_, expiry| now < *expiry);
+            !lists.is_empty()
+        });
         self.eviction_expiries.retain(|_, expiry| now < *expiry);
         let mut sizes = HashMap::<u64, usize>::default();
-        for ((repository_hash, _), (bits, _)) in &self.records {
-            *sizes.entry(*repository_hash).or_default() += measure_record(bits);
+        for ((repository_hash, _), lists) in &self.records {
+            *sizes.entry(*repository_hash).or_default() +=
+                lists.keys().map(|bits| measure_record(bits)).sum::<usize>();
         }
         self.size = sizes.values().sum();
         let mut sorted_sizes = Vec::from_iter(sizes.clone());
@@ -137,6 +148,19 @@ impl Repository {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn expires_a_list_although_its_request_is_repeated() {
+        let mut table = RecordTable::default();
+        for (listed_word, expected) in [(0b11, true), (0b01, true), (0b01, false)] {
+            let record =
+                ListRecord { request_hash: 0, listed_bits: vec![listed_word], conflict_bits: Vec::new() };
+            table.exchange_record(&ExchangeUnshallowed { repository_hash: 0, record });
+            let record = ListRecord { conflict_bits: vec![0b10], ..ListRecord::default() };
+            assert_eq!(table.exchange_record(&ExchangeUnshallowed { repository_hash: 0, record }), expected);
+            tokio::time::advance(RECORD_LIFETIME * 2 / 3).await;
+        }
+    }
 
     #[test]
     fn evicts_only_the_repository_that_fills_the_table() {

@@ -104,6 +104,28 @@ fn uses_its_own_copy_of_a_base_that_is_collected_before_the_pin() {
 }
 
 #[test]
+fn audits_only_a_bounded_number_of_added_commits_and_continues_after_a_defect() {
+    let (repository, signature) = (Repository::new(SHA1), create_signature());
+    let insert_object = |kind, data: &[u8]| repository.source.insert_object(kind, data).unwrap();
+    let insert_tree = |name, oid| insert_object(Tree, &create_tree(&[(FileMode::TREE, name, oid)]));
+    let insert_commit = |tree, parents: &[ObjectId]| {
+        insert_object(Commit, &encode_commit(&tree, parents, &signature, &signature, b"\n"))
+    };
+    let check_objects = |new_oid, current_oids: &[ObjectId], max_count| {
+        let result =
+            Auditor::new(repository.get_reader()).check_added_objects(&[new_oid], current_oids, max_count);
+        result.map(|defect| defect.is_some()).map_err(|error| error.to_string())
+    };
+    let empty_tree = insert_object(Tree, b"");
+    let invalid = insert_commit(insert_tree(".git", empty_tree), &[insert_commit(empty_tree, &[])]);
+    let deep = insert_commit((0..2049).fold(empty_tree, |tree, _| insert_tree("a", tree)), &[invalid]);
+    assert_eq!(check_objects(invalid, &[], 2), Ok(true));
+    assert_eq!(check_objects(invalid, &[], 1), Err("2 exceeds the limit max_commit_count=1".into()));
+    assert_eq!(check_objects(insert_commit(empty_tree, &[invalid]), &[invalid], 1), Ok(false));
+    assert_eq!(check_objects(deep, &[], 3), Err("2049 exceeds the limit max_tree_depth=2048".into()));
+}
+
+#[test]
 fn checks_gitmodules_in_linear_time() {
     let content = format!("[submodule \"{}\"]\n{}", "a".repeat(1_800_000), "k\n".repeat(900_000));
     let (sender, receiver) = std::sync::mpsc::channel();

@@ -24,13 +24,17 @@ struct UnclonableRef {
 
 /// List the refs whose names or objects a push could no longer create. Needs an admin token.
 #[utoipa::path(get, path = "/repos/{owner}/{name}/unclonable-refs", params(
-    ("audit" = Option<bool>, Query, description = "Read all reachable commits, trees and tags even if \
+    ("audit" = Option<bool>, Query, description = "Read all reachable objects and verify their hashes, even if \
         the called replica has already found the repository clonable"),
 ), responses((status = 200, description = "The refs", body = UnclonableRefList)))]
 pub(crate) async fn list_unclonable_refs(call: &Call<'_>, name: &str) -> Result<Response> {
     let repository = call.open_called_replica(&parse_repository_name(name)?).await?;
     let findings = match call.parse_parameter("audit")?.unwrap_or_default() {
-        true => repository.audit_refs().await?,
+        true => match repository.list_damaged_refs().await? {
+            findings if findings.is_empty() => repository.audit_refs().await?,
+            // The audit may fail to read those objects.
+            findings => findings,
+        },
         false => repository.list_unclonable_refs().await?,
     };
     let convert_finding = |refquorum_cluster::UnclonableRef { name, oid, reason }| UnclonableRef {

@@ -14,7 +14,7 @@ use futures_util::{FutureExt, stream};
 use http::{HeaderValue, StatusCode};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
-use refquorum_cluster::{Error as ClusterError, Forwarded, RefError, RefUpdate, Repository, Selector};
+use refquorum_cluster::{Error as ClusterError, Forwarded, RefError, RefUpdate, Repository};
 use refquorum_git::ShortagePolicy;
 use refquorum_git::pkt_line::KEEPALIVE_PACKET;
 use refquorum_git::receive_pack::{Capabilities, Command, PushRequest, encode_fatal_message, encode_report};
@@ -35,7 +35,8 @@ use crate::response::{Response, build_ok_response, build_response, disable_keep_
 use crate::route::{RepositoryRoute, Route};
 
 const RESULT_TYPE: HeaderValue = HeaderValue::from_static("application/x-git-receive-pack-result");
-const TAGS_PREFIX: &str = "refs/tags/";
+/// The advertisement omits the tags outside the token's scope, so Git also sends those that are up to date.
+const TAG_REMEDY: &str = "; push with --no-follow-tags, or add a pattern for the tags to the token";
 /// A failure of the whole push has its complete reason only in the first line.
 const MAX_REPEATED_REASON_LENGTH: usize = 128;
 /// A smaller report fits into the buffer of its connection.
@@ -239,35 +240,16 @@ async fn apply_commands(
     request: &PushRequest,
     upload: &mut Upload,
 ) -> Result<Vec<CommandResult>> {
-    let is_hidden_tag_creation = |command: &Command| {
-        let is_hidden = |name| !call.claims.get_write_scope().has_match(name);
-        command.old_oid.is_none()
-            && str::from_utf8(&command.name)
-                .is_ok_and(|name| name.starts_with(TAGS_PREFIX) && is_hidden(name))
-    };
-    let tags = match request.commands.iter().any(is_hidden_tag_creation) {
-        true => Some(Box::pin(repository.read_refs([Selector::Prefix(TAGS_PREFIX.into())])).await?),
-        false => None,
-    };
-    // `git push --follow-tags` creates each annotated tag that the advertisement omits. Git would have sent no command
-    // for one that is up to date.
-    let is_up_to_date = |command: &Command| {
-        let target = tags
-            .as_ref()
-            .filter(|_| is_hidden_tag_creation(command))
-            .and_then(|tags| tags.get_ref(str::from_utf8(&command.name).ok()?));
-        target.is_some_and(|target| target.peeled.is_some() && Some(target.oid) == command.new_oid)
-    };
     let mut updates = Vec::with_capacity(request.commands.len());
     let mut add_update = |command: &Command| {
         let name = RefName::parse_bytes(&command.name)
             .map_err(|error| format!("invalid ref name: {}", error.reason))?;
-        call.claims.check_write(&name).map_err(|error| error.to_string())?;
+        let remedy = if name.as_str().starts_with("refs/tags/") { TAG_REMEDY } else { "" };
+        call.claims.check_write(&name).map_err(|error| format!("{error}{remedy}"))?;
         updates.push(RefUpdate { name, old_oid: command.old_oid, new_oid: command.new_oid });
         Ok(())
     };
-    let commands = request.commands.iter().filter(|command| !is_up_to_date(command));
-    let mut results: Vec<CommandResult> = commands.map(&mut add_update).collect();
+    let mut results: Vec<CommandResult> = request.commands.iter().map(&mut add_update).collect();
     let is_atomic = request.capabilities.atomic;
     let update_results = if updates.is_empty() || (is_atomic && updates.len() < results.len()) {
         vec![Err(RefError::AtomicFailure); updates.len()]
@@ -278,13 +260,7 @@ async fn apply_commands(
     for (result, update_result) in results.iter_mut().filter(|result| result.is_ok()).zip(update_results) {
         *result = update_result.map_err(|error| error.to_string());
     }
-    let tag_result = match is_atomic && results.iter().any(Result::is_err) {
-        true => Err(RefError::AtomicFailure.to_string()),
-        false => Ok(()),
-    };
-    let mut results = results.into_iter();
-    let get_result = |command| if is_up_to_date(command) { Some(tag_result.clone()) } else { results.next() };
-    Ok(request.commands.iter().filter_map(get_result).collect())
+    Ok(results)
 }
 
 async fn forward_push(

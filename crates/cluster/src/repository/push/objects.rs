@@ -34,6 +34,10 @@ const INDEX_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_REVALIDATION_COUNT: usize = 4;
 /// Bounds the oids of one request to the peers.
 const MAX_REQUESTED_OID_COUNT: usize = 1 << 16;
+/// The audit of an update reads all refs rather than check more commits than this, and than that costs.
+const MIN_AUDITED_COMMIT_COUNT: u64 = 64;
+/// Checking one commit costs about as much as reading the commits of this many refs.
+const REFS_PER_AUDITED_COMMIT: u64 = 16;
 
 struct StoredPack {
     pin: Pin,
@@ -276,29 +280,57 @@ impl Push<'_> {
         Ok(())
     }
 
-    /// Fails if the pinned new values reach an invalid object that neither the old values nor the default branch
-    /// reach. The validation of a pack assumes that stored objects are valid, and the audit covers only current refs.
-    pub(super) async fn audit_new_values(&self) -> Result<()> {
-        let repository = self.repository.clone();
-        let (mut new_oids, mut current_oids) =
-            (self.list_oids(|command| &command.new), self.list_oids(|command| &command.expected));
-        let head = repository.get_local_refs().get_ref(repository.get_default_branch().as_str());
+    /// Fails if the pinned new values would add a too-deep tree, or make a clonable repository unclonable. The validation
+    /// of a pack assumes that stored objects are valid, and the audit covers only current refs.
+    pub(super) async fn audit_new_values(&mut self) -> Result<()> {
+        let Repository { handle, .. } = self.repository;
+        let head = self.repository.get_local_refs().get_ref(self.repository.get_default_branch().as_str());
+        let mut current_oids = self.list_oids(|command| &command.expected);
         current_oids.extend(head.map(|target| target.oid));
-        let mut known_oids: HashSet<_> = current_oids.iter().copied().collect();
-        new_oids.retain(|oid| known_oids.insert(*oid));
+        let ref_count = handle.get_registers().count_registers() as u64;
+        let max_commit_count = MIN_AUDITED_COMMIT_COUNT.max(ref_count / REFS_PER_AUDITED_COMMIT);
+        let defect = match self.check_added_objects(current_oids, Some(max_commit_count)).await {
+            // The new values probably continue another ref.
+            Err(Error::Git(GitError::LimitExceeded { name: Auditor::COMMIT_LIMIT_NAME, .. })) => {
+                if !self.has_full_barrier {
+                    self.run_barrier(true).await?;
+                }
+                let refs = self.repository.get_local_refs();
+                let list_oids = move || refs.iterate_prefix("refs/").map(|(_, target)| target.oid).collect();
+                let current_oids = self.repository.repositories.context.run_blocking(list_oids).await;
+                self.check_added_objects(current_oids, None).await?
+            }
+            result => result?,
+        };
+        match defect {
+            Some(defect) if !self.repository.has_unclonable_ref().await? => Err(defect.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// See [`Auditor::check_added_objects`]. Only a check without `max_commit_count` waits for a validation thread.
+    async fn check_added_objects(
+        &self,
+        mut current_oids: Vec<ObjectId>,
+        max_commit_count: Option<u64>,
+    ) -> Result<Option<GitError>> {
+        let (repository, new_oids) = (self.repository.clone(), self.list_oids(|command| &command.new));
         if new_oids.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
         let (pin, context) =
             (repository.pin_objects(current_oids.clone()).await?, &self.repository.repositories.context);
-        let missing_oids: HashSet<_> = pin.get_missing().iter().collect();
-        current_oids.retain(|oid| !missing_oids.contains(oid));
         let reservation = context.memory_budget.create_reservation(ShortagePolicy::WaitOrFail);
-        reservation
-            .hold_while_small(repository.handle.admission.validation_threads.clone().acquire_owned().await);
+        if max_commit_count.is_none() {
+            reservation.hold_while_small(
+                repository.handle.admission.validation_threads.clone().acquire_owned().await,
+            );
+        }
         let check_objects = move || {
-            let (_pin, reader) = (pin, repository.get_reader().with_reservation(&reservation));
-            Auditor::new(reader).check_added_objects(&new_oids, &current_oids)
+            let missing_oids: HashSet<_> = pin.get_missing().iter().collect();
+            current_oids.retain(|oid| !missing_oids.contains(oid));
+            let auditor = Auditor::new(repository.get_reader().with_reservation(&reservation));
+            auditor.check_added_objects(&new_oids, &current_oids, max_commit_count.unwrap_or(u64::MAX))
         };
         Ok(context.run_blocking(check_objects).await?)
     }
