@@ -19,6 +19,7 @@
 - **Symptom:** An unchanged branch was still shortened in version 0, whose boundary precedes the haves, and behind hundreds of local commits, after which Git ends its haves.
 - **Stock Git 2.47.3** cuts `main` from 20 commits to 13 in that scenario and exits with 0, in both versions, with 6 local commits and with 600.
 - **Fix:** The request for the pack fails with the remedy, and Git leaves the clone unchanged. Version 0 checks the listed boundary against the haves.
+  If a ref has gone since the list, the record of B148 tells whether its commit was listed (`unreachable_objects::shortens_no_branch_if_another_is_deleted_between_two_requests`).
   If the haves are cut short, both versions check it against all refs.
 - **Rejected attempts:** Considered only. Without any acknowledgment Git sends all haves, but a stateless server then forgets them. Omitting each doubtful
   boundary would send the whole history.

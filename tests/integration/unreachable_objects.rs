@@ -119,6 +119,26 @@ fn deepens_a_branch_that_is_deleted_between_two_requests() {
 }
 
 #[test]
+fn shortens_no_branch_if_another_is_deleted_between_two_requests() {
+    let cluster = TestCluster::get_shared();
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let url = remote.get_url(EAST_1);
+    (0..6).for_each(|index| _ = local.commit_file("file", index.to_string()));
+    local.run_git(&["checkout", "-b", "topic", "main~2"]);
+    local.commit_file("file", "topic");
+    local.run_git(&["checkout", "--orphan", "other"]);
+    local.commit_file("file", "other");
+    local.run_git(&["push", "--all", &url]);
+    let clone = GitRepository::clone_remote(&["--single-branch", &url]);
+    clone.run_git(&["remote", "set-branches", "origin", "*"]);
+    clone.run_git(&["fetch", "--depth=1", "origin", "topic"]);
+    let output = fetch_through_two_nodes(&remote, &clone, "--deepen=2", || {
+        _ = local.run_git(&["push", &url, ":topic"])
+    });
+    assert_eq!(clone.count_commits("origin/main"), 6, "{output:?}");
+}
+
+#[test]
 fn deepens_after_the_collection_of_a_commit_that_an_earlier_fetch_sent() {
     let cluster = TestCluster::get_shared();
     let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());

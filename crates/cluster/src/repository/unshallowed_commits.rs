@@ -136,7 +136,7 @@ impl Repository {
         }
         if has_conflict {
             return Err(Error::Overloaded(format!(
-                "a shallow commit of the client was removed or an excluded ref has moved during a fetch; retry in {} s \
+                "a collection or an update of a ref has invalidated the shallow list of a fetch; retry in {} s \
                  or use protocol version 2",
                 RECORD_LIFETIME.as_secs()
             )));

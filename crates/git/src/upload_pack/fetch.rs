@@ -199,12 +199,17 @@ impl FetchRequest {
         if self.version == ProtocolVersion::V2 || self.is_shallow_list_request() {
             return Ok(update);
         }
-        check_history(
-            &have_commits,
-            "which shortens a branch of the clone; use protocol version 2, or fetch that branch too",
-        )?;
+        check_history(&have_commits, "which shortens a branch of the clone; use protocol version 2")?;
         // The pack extends each stored commit, so that it covers the earlier list even if a ref has moved since.
-        compute_update(client_shallow)
+        let mut pack_update = compute_update(client_shallow)?;
+        if pack_update.shallow != update.shallow
+            && find_shortening_commit(reader, &pack_update.shallow, &have_commits, client_shallow)?.is_some()
+        {
+            let checked_commits: OidSet = update.unshallow.into_iter().collect();
+            pack_update.conflicting_commits =
+                client_shallow.iter().copied().filter(|oid| !checked_commits.contains(oid)).collect();
+        }
+        Ok(pack_update)
     }
 
     /// Returns whether Git ends its negotiation with this round because of commits that the repository lacks.

@@ -14,7 +14,7 @@ use crate::OidSet;
 /// A pack must not be sent if its `conflict_bits` intersect the `listed_bits` of a list with the same `request_hash`.
 ///
 /// For `--unshallow` and `--deepen`, a bit stands for one shallow commit of the client, which the list unshallows and
-/// the repository may lose. For `--shallow-exclude`, the bits are a hash of the list, which changes if the ref moves.
+/// the repository or its refs may lose. For `--shallow-exclude`, the bits are a hash of the list, which changes if the ref moves.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ListRecord {
     pub request_hash: u64,
@@ -43,7 +43,11 @@ impl ListRecord {
         let hash_update = || hash_lists([&sort_oids(&update.shallow), &sort_oids(&update.unshallow)], "");
         match (request.is_shallow_list_request(), excluded_names.is_empty()) {
             (true, true) => record.listed_bits = build_bitmap(&update.unshallow, true),
-            (false, true) => record.conflict_bits = build_bitmap(stored_commits, false),
+            (false, true) => {
+                let absent_bits: Vec<u64> = build_bitmap(stored_commits, false);
+                let words = absent_bits.into_iter().zip(build_bitmap(&update.conflicting_commits, true));
+                record.conflict_bits = words.map(|(absent, conflicting)| absent | conflicting).collect();
+            }
             // The client itself detects a pack that lacks something that the wants reach.
             (true, false) if !update.extends_beyond_wants => {}
             (true, false) => record.listed_bits = vec![hash_update(), !hash_update()],

@@ -25,6 +25,8 @@ pub(super) struct ShallowUpdate {
     pub(super) unshallow: Vec<ObjectId>,
     /// `min_time` or `excluded_names` have moved the boundary behind commits that the wants do not reach in the clone.
     pub(super) extends_beyond_wants: bool,
+    /// Shallow commits of the client that no ref reaches now, if extending them would shorten one of its branches.
+    pub(super) conflicting_commits: Vec<ObjectId>,
 }
 
 impl Deepen {
@@ -90,6 +92,7 @@ impl Deepen {
             shallow: boundary.into_iter().filter(|oid| !client_shallow_set.contains(oid)).collect(),
             unshallow: client_shallow.iter().copied().filter(|oid| interior.contains(oid)).collect(),
             extends_beyond_wants,
+            conflicting_commits: Vec::new(),
         })
     }
 }
