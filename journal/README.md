@@ -46,6 +46,7 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [Placement](placement.md)
 - [Checking the guarantees from outside](promise-check.md)
 - [The outcome of a proxied write](proxied-writes.md)
+- [The purge count had no check in a simulation](purge-count.md)
 - [Push capacity of one repository](push-capacity.md)
 - [`.have` lines of a push advertisement](push-haves.md)
 - [Small pushes beside clones and large pushes](push-interference.md)
@@ -53,11 +54,13 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [Round trips of a push](push-round-trips.md)
 - [Two membership tests that raced with the cluster](racing-membership-tests.md)
 - [Read capacity and overload](read-capacity.md)
+- [An excluded node was ready on its old map](readiness-on-an-old-map.md)
 - [A complete ref history without work on the push path](ref-history.md)
 - [The speed and feature work that was taken back](refused-speed-work.md)
 - [Review of the tests that 0.2.0 relaxed](relaxed-tests.md)
 - [A node that was removed with a foreign disk could not join again](removed-foreign-node.md)
 - [Threads around a hot replica](replica-threading.md)
+- [A restore made revoked tokens valid again](restored-revocations.md)
 - [A replica that returns](returning-replicas.md)
 - [Ending access at a revocation](revocation.md)
 - [Detecting a restored disk](rollback-detection.md)
@@ -111,7 +114,7 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B32: a reboot hid a rollback from the peers' marks](b032-reboot-hides-rollback.md)
 - [B33: a resumed memory snapshot votes with forgotten state (open)](b033-resumed-memory-snapshot.md)
 - [B34: a later version hid a divergence](b034-later-version-hides-divergence.md)
-- [B35: a resolution left half of an atomic push (open in part)](b035-resolution-keeps-half-of-atomic-push.md)
+- [B35: a resolution left half of an atomic push](b035-resolution-keeps-half-of-atomic-push.md)
 - [B36: one clock set the history horizon](b036-purge-by-one-clock.md)
 - [B37: one clock expired history](b037-expiry-by-one-clock.md)
 - [B38: a late replica misdated history](b038-late-replica-misdates-history.md)
@@ -125,6 +128,7 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B46: an erasure aborted a clone of reachable objects](b046-erasure-aborts-clone.md)
 - [B47: Packing made a large file unfetchable under a small memory budget](b047-packed-delta-exceeds-budget.md)
 - [B48: A repository within the ref limit could not be cloned](b048-clone-of-many-refs.md)
+- [B49: an update made a too-deep tree of 0.1.0 reachable again](b049-commit-on-deep-tree.md)
 - [B50: an ambiguous branch name replaced a good backup](b050-ambiguous-ref-in-bundle.md)
 - [B51: backup files were keyed by name, and replaced in two steps](b051-backup-files-keyed-by-name.md)
 - [B52: a truncated bundle stayed `unchanged`](b052-truncated-bundle.md)
@@ -132,7 +136,7 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B54: a successful export could not be restored](b054-export-cannot-be-restored.md)
 - [B55: Git's configuration changed imports and exports](b055-git-configuration-changes-transfers.md)
 - [B56: a rejected `--overwrite` had already deleted refs](b056-overwrite-deletes-first.md)
-- [B57: imports and restores got settings wrong (open in part)](b057-import-settings.md)
+- [B57: imports and restores got settings wrong](b057-import-settings.md)
 - [B58: `repo verify` passed an unclonable repository](b058-verify-passes-unclonable-repository.md)
 - [B59: a waiting write committed after its token's revocation](b059-waiting-write-after-revocation.md)
 - [B60: a revoked admin token ran a recovery, and recoveries undid revocations](b060-revoked-token-recovers.md)
@@ -167,6 +171,7 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B90: one lost connection stopped a replica's catch-up](b090-lost-connection.md)
 - [B91: a paused coordinator blocked a repository](b091-stopped-coordinator-blocks-repository.md)
 - [B92: two lagging replicas proxied to each other](b092-lagging-replicas-proxy-to-each-other.md)
+- [B93: One connection reset marked an intact repository as missing](b093-connection-reset-marks-repository-missing.md)
 - [B94: single deletions filled the reserve](b094-deletions-fill-reserve.md)
 - [B95: ref updates fill a full replica (open)](b095-ref-updates-fill-replica.md)
 - [B97: a full replica did not vote after a reboot (partly fixed)](b097-full-replica-after-reboot.md)
@@ -184,13 +189,19 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B109: SIGTERM cut off the responses that other nodes proxied](b109-sigterm-truncates-proxied-responses.md)
 - [B110: A rolling restart gave catalog writes an unknown outcome](b110-restart-makes-outcome-unknown.md)
 - [B111: an update to objects that only its coordinator had got 504](b111-unreplicated-objects.md)
+- [B112: The first request to a large idle repository was refused](b112-idle-repository-is-refused.md)
 - [B113: catalog requests were not relayed](b113-catalog-request-is-not-relayed.md)
 - [B114: a long poll stayed on a replica without a majority](b114-long-poll-misses-change.md)
 - [B115: a proxied long poll restarted its wait](b115-long-poll-restarts-its-wait.md)
 - [B116: SIGTERM did not end a proxied long poll](b116-shutdown-ignores-proxied-long-poll.md)
+- [B117: `git push` from the far site never won a contended ref](b117-far-site-never-wins.md)
 - [B118: Slow downloads caused refused pushes](b118-downloads-refuse-pushes.md)
 - [B119: deleting refs did not lift the ref limit](b119-deleted-refs-keep-limit-reached.md)
+- [B120: Concurrent requests exceeded `max_stored_size` and a scope's limit](b120-concurrent-requests-exceed-limits.md)
 - [B121: a steady slow reader was cut off](b121-steady-slow-reader.md)
+- [B122: gitoxide 0.85 and go-git 5.14 could not clone a packed repository](b122-ref-deltas-in-clones.md)
+- [B123: a long history walk sent no keepalive](b123-keepalive-during-history-walk.md)
+- [B124: `git push --follow-tags` fails with a ref-scoped token (open)](b124-follow-tags.md)
 - [B125: Two answers differed from those of stock Git](b125-protocol-answers.md)
 - [B126: ordinary names, URLs and list lines were refused or misread](b126-ordinary-input.md)
 - [B127: `init` upgraded the disk format of a member](b127-init-upgrades-format.md)
@@ -212,6 +223,17 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B144: a recovery that was repeated after the upgrade discarded the newest copy](b144-repeated-recovery-after-upgrade.md)
 - [B145: an erasure skipped the destination of a cancelled move](b145-erasure-skips-cancelled-move.md)
 - [B146: an upgrade during a seat copy left the replica without its history](b146-upgrade-during-seat-copy.md)
-- [B147: a purge during the check of names misses repositories (open)](b147-purge-during-name-check.md)
-- [B148: a version 0 `--deepen` is refused after a collection (open)](b148-deepen-refused-after-collection.md)
+- [B147: a purge during the check of names missed repositories](b147-purge-during-name-check.md)
+- [B148: a version 0 `--deepen` was refused after a collection](b148-deepen-refused-after-collection.md)
 - [B149: libcurl sends a JSON write again (open)](b149-curl-resends-json-write.md)
+- [B152: A long poll waited for the objects of a push](b152-long-poll-waits-for-objects.md)
+- [B153: a steady slow reader was cut off behind the load balancers](b153-slow-reader-behind-balancer.md)
+- [B154: A stopped coordinator of a large transaction blocked its repository](b154-stopped-coordinator-blocks-repository.md)
+- [B155: one impaired replica failed catalog requests of healthy nodes](b155-impaired-coordinator-fails-catalog.md)
+- [B156: the reboot of one node failed listings of repositories](b156-reboot-fails-listing.md)
+- [B157: Git's configuration still changed an export](b157-git-configuration-changes-export.md)
+- [B158: a restore did not resume at the size limit, and changed one default branch](b158-restore-mishandles-settings.md)
+- [B160: the replica states of a renamed repository needed a majority](b160-replica-states-need-majority.md)
+- [B161: The rotation of the peer CA truncated proxied downloads](b161-ca-rotation-aborts-transfers.md)
+- [B162: `repo verify --objects` passed a repository with a damaged blob](b162-verify-passes-damaged-blob.md)
+- [B164: a restarted node dated replicated data by its own clock](b164-local-clock-before-first-measurement.md)

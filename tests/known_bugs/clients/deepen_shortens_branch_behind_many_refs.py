@@ -1,10 +1,10 @@
 """In protocol version 2, `git fetch --deepen=3` exits with 0 and cuts `origin/main` from 20 commits to 13.
 
-Trigger: the clone has all of `main`, and `feature` at depth 1. It also has 600 newer commits that the server lacks, as
-from a second remote. `feature` moves, and `main` does not, so Git wants only `feature`. Git ends the negotiation after
-256 unacknowledged haves, before it has sent the tip of `main`.
+Trigger: the clone has all of `main`, `feature` at depth 1, and 600 newer branches of the repository with unrelated commits.
+`feature` moves, and `main` does not, so Git wants only `feature`. Git ends the negotiation with its first request of 256 new
+haves, before it has sent the tip of `main`. Stock Git's server shortens `main` too.
 Expected: no branch gets shorter.
-With --control, the clone has 6 such commits.
+With --control, the repository has 6 such branches.
 """
 
 import subprocess
@@ -12,7 +12,7 @@ import sys
 
 from support import Cluster, Verdict, run_test
 
-LOCAL_COMMIT_COUNT = 6 if "--control" in sys.argv[2:] else 600
+BRANCH_COUNT = 6 if "--control" in sys.argv[2:] else 600
 
 
 def test_deepen(cluster: Cluster) -> Verdict:
@@ -39,7 +39,11 @@ def test_deepen(cluster: Cluster) -> Verdict:
     run_git(".", "clone", "--single-branch", url, "clone")
     run_git("clone", "remote", "set-branches", "origin", "*")
     run_git("clone", "fetch", "--depth=1", "origin", "feature")
-    create_commits("clone", "local", "main", LOCAL_COMMIT_COUNT, 1000)
+    template = "commit refs/heads/topic-%d\ncommitter A <a@example.com> %d +0000\ndata 0\n\n"
+    commands = "".join(template % (index, 1700001000 + index) for index in range(BRANCH_COUNT))
+    subprocess.run(["git", "-C", str(cluster.root_directory / "source"), "fast-import", "--quiet"], input=commands, text=True, check=True)
+    run_git("source", "push", "--all", url)
+    run_git("clone", "fetch")
     create_commits("source", "feature", "feature", 1, 9100)
     run_git("source", "push", url, "feature")
     previous_count = run_git("clone", "rev-list", "--count", "origin/main")

@@ -1,12 +1,13 @@
-"""After a divergence that a later update had replaced, the history lists a change that never happened.
+"""B34 remains if release 0.1.0 has run with all nodes after the divergence: the history lists A>C and omits B>C.
 
-Needs REFQUORUM_TEST_OLD_BINARY.
-Trigger: on release 0.1.0, one majority commits main=A. After an image is restored, another majority commits main=B and
-main=C. The cluster is upgraded, and the divergence is resolved with --keep west-2, of the second majority.
+Needs REFQUORUM_TEST_OLD_BINARY and known_support.
+Trigger: as known/history_of_divergence_has_false_change, but east-2 and west-1 return and catch up before the upgrade.
+After the resolution, west-2 and far-1 stop, so that each listing combines the same three replicas.
 Expected: the history of every node has the acknowledged change from B to C.
-Actual: a node that has the entry of A lists a change from A to C in its place, and omits B.
-With --control the first majority commits nothing.
+With --control these nodes return only with the upgrade.
 """
+
+import time
 
 from known_support import (
     IS_CONTROL, MAIN, REPOSITORY, THREAD_OPTIONS, call_until_answered, create_commit, run_admin, start_old_release,
@@ -28,13 +29,20 @@ def test_history(cluster: Cluster) -> Verdict:
     base_oid = create_commit(cluster, "east-1", MAIN, None, "base")
     first_oid, second_oid, third_oid = (create_commit(cluster, "east-1", f"refs/heads/{name}", None, name) for name in "abc")
     second_writes = [[(MAIN, base_oid, second_oid)], [(MAIN, second_oid, third_oid)]]
-    write_through_two_majorities(cluster, [] if IS_CONTROL else [[(MAIN, base_oid, first_oid)]], second_writes)
+    write_through_two_majorities(cluster, [[(MAIN, base_oid, first_oid)]], second_writes)
+    if not IS_CONTROL:
+        cluster.start_nodes(["east-2", "west-1"])
+        time.sleep(4)
+        for node in NODES:
+            cluster.call_api(node, "GET", f"repos/{REPOSITORY}/refs")
     upgrade_cluster(cluster)
-    assert IS_CONTROL or wait_until(lambda: resolve_divergence(cluster), 90), "no divergence was found and resolved"
+    assert wait_until(lambda: resolve_divergence(cluster), 90), "no divergence was found and resolved"
 
     labels = {None: "absent", base_oid: "base", first_oid: "A", second_oid: "B", third_oid: "C"}
     histories = {}
-    for node in NODES:
+    time.sleep(2)
+    cluster.kill_nodes(NODES[3:])
+    for node in NODES[:3]:
         status, body = call_until_answered(cluster, node, "GET", f"repos/{REPOSITORY}/history/{MAIN}")
         assert status == 200, f"history through {node}: status={status}, body={body}"
         histories[node] = [f"{labels[change['old_oid']]}>{labels[change['new_oid']]}" for change in body["changes"]]
