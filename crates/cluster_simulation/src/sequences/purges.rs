@@ -175,3 +175,32 @@ fn failed_vote_keeps_no_value_beyond_a_purge_with_a_retention() {
         Ok(())
     });
 }
+
+#[test]
+fn empty_node_serves_no_erased_object_of_a_restored_source() {
+    run_sequence(&[], 1, async |simulation| {
+        // Two of three seeds pack this many objects.
+        for _ in 0..8 {
+            simulation.push_commit("east-1", REPOSITORY, false).await?;
+        }
+        let oid = simulation.push_commit("east-1", REPOSITORY, false).await?;
+        sleep(REACTION_TIME).await;
+        // Of equally near members, that with the lowest id is the first source.
+        let near_machines = ["east-2", "west-1", "west-2"].map(|name| simulation.get_machine(name));
+        let restored_machine = near_machines.into_iter().min_by_key(|machine| machine.node).unwrap();
+        restored_machine.create_image();
+        simulation.push_commit("east-1", REPOSITORY, true).await?;
+        let build_erasure = || Call { erases_bytes: true, ..Call::new(REPOSITORY, Request::CollectGarbage) };
+        simulation.repeat_until_answered(simulation.get_machine("east-1"), build_erasure).await?;
+
+        simulation.apply_to_machines(&FOUNDER_NAMES, Machine::cut_power);
+        simulation.erase_machines(&["east-1"]);
+        restored_machine.restore_random_image(Scope::WholeMachine);
+        simulation.start_nodes(&FOUNDER_NAMES);
+        simulation.wait_for_status("far-1", "east-1 votes", |status| is_voting(status, "east-1")).await?;
+        let fetch = Call::new(REPOSITORY, Request::Fetch { ref_name: REF_NAMES[0].into(), oid });
+        let response = simulation.send_call(simulation.get_machine("east-1"), fetch).await;
+        assert!(!response.is_success(), "{response:?}");
+        Ok(())
+    });
+}
