@@ -131,7 +131,8 @@ impl RestartPlan {
                 Some((*node, inventory.find_mergeable(&self.base, SYSTEM_GROUP)?))
             })
             .collect();
-        if self.members.len() >= QUORUM_SIZE && has_sufficient_data(&self.base, SYSTEM_GROUP, &holders) {
+        if self.members.len() >= QUORUM_SIZE && has_sufficient_data(&self.base, SYSTEM_GROUP, &holders, None)
+        {
             return Ok(());
         }
         Err(MembershipError::Invalid(format!(

@@ -87,26 +87,21 @@ impl Sources {
         let Some(map) = &view.state.map else { return false };
         let nodes = self.claims.iter().map(|(node, _)| *node);
         let own = view.state.get_mergeable_occupancy(self.group).filter(|_| self.role == SourceRole::Member);
-        let holders: BTreeMap<NodeId, &Occupancy> = (nodes
-            .clone()
-            .zip(occupancies.iter().map(Option::as_ref)))
-        .chain([(view.node_id, own)])
-        .filter_map(|(node, occupancy)| Some((node, occupancy?)))
-        .filter(|(_, occupancy)| {
-            repository.is_none_or(|id| match self.role {
-                SourceRole::Member => occupancy.has_repository(id),
-                SourceRole::Voter | SourceRole::Predecessor => !occupancy.missing_repositories.contains(id),
-            })
-        })
-        .collect();
+        let holders: BTreeMap<NodeId, &Occupancy> =
+            (nodes.clone().zip(occupancies.iter().map(Option::as_ref)))
+                .chain([(view.node_id, own)])
+                .filter_map(|(node, occupancy)| Some((node, occupancy?)))
+                .collect();
+        let is_complete =
+            |held: &&&Occupancy| repository.is_none_or(|id| !held.missing_repositories.contains(id));
         match self.role {
-            SourceRole::Voter => holders.len() >= QUORUM_SIZE,
-            SourceRole::Predecessor => !holders.is_empty(),
+            SourceRole::Voter => holders.values().filter(is_complete).count() >= QUORUM_SIZE,
+            SourceRole::Predecessor => holders.values().any(|held| is_complete(&held)),
             SourceRole::Member => {
                 // The map may have changed since the selection.
                 let is_heard = |member| member == view.node_id || nodes.clone().any(|node| node == member);
                 map.list_members(self.group).difference(&map.lost_nodes).copied().all(is_heard)
-                    && has_sufficient_data(map, self.group, &holders)
+                    && has_sufficient_data(map, self.group, &holders, repository)
             }
         }
     }
@@ -133,16 +128,26 @@ pub(crate) fn count_intact_seats(
     counted_nodes.len()
 }
 
-/// Returns whether `holders` have three intact replicas, or all the data from which a recovery starts.
+/// Returns whether `holders` have three intact replicas, or all the data from which a recovery starts. With `None`,
+/// that applies to every repository that is missing nowhere.
 pub(crate) fn has_sufficient_data(
     map: &ClusterMap,
     group: GroupId,
     holders: &BTreeMap<NodeId, &Occupancy>,
+    repository: Option<&RepositoryId>,
 ) -> bool {
-    let has_input =
-        |node| holders.get(node).is_some_and(|held| held.is_intact() || held.phase == Phase::RecoverySource);
+    let has_repository = |held: &Occupancy| repository.is_none_or(|id| held.has_repository(id));
+    let has_input = |node| {
+        holders.get(node).is_some_and(|held| {
+            held.phase == Phase::RecoverySource
+                || (held.is_intact() && has_repository(held))
+                || repository.is_some_and(|id| held.has_recovery_input(id))
+        })
+    };
+    let mut replicas = holders.clone();
+    replicas.retain(|_, held| has_repository(held));
     let recovery_sources = map.recoveries.get(&group).and_then(|recovery| recovery.sources.as_ref());
-    count_intact_seats(map, group, holders) >= QUORUM_SIZE
+    count_intact_seats(map, group, &replicas) >= QUORUM_SIZE
         || recovery_sources.is_some_and(|sources| sources.keys().all(has_input))
 }
 

@@ -58,6 +58,9 @@ pub struct Occupancy {
     /// A version of the map that names `storage_id`, or 0.
     #[serde(with = "refquorum_types::added_field")]
     pub map_version: u64,
+    /// Those of `missing_repositories` whose data is still an input of the recovery, but no intact replica.
+    #[serde(with = "refquorum_types::added_field")]
+    pub input_repositories: BTreeSet<RepositoryId>,
 }
 
 impl Occupancy {
@@ -72,7 +75,14 @@ impl Occupancy {
             unmerged_repositories,
             seat_index,
             map_version: 0,
+            input_repositories: BTreeSet::new(),
         }
+    }
+
+    /// Returns whether this data of `repository` is an input of the recovery that no merge has completed.
+    pub fn has_recovery_input(&self, repository: &RepositoryId) -> bool {
+        self.phase == Phase::RecoverySource
+            || (self.is_intact() && self.input_repositories.contains(repository))
     }
 
     /// Returns whether a merge from all members may count this data for `repository`.

@@ -120,7 +120,7 @@ fn get_version(copy: &SeatCopy, name: &RefName) -> u64 {
     names.filter_map(|name| Some(find_register(copy, name)?.version)).max().unwrap_or(0)
 }
 
-fn get_horizon((handle, copies): Snapshots<'_>) -> Horizon {
+pub(super) fn get_horizon((handle, copies): Snapshots<'_>) -> Horizon {
     let values = copies.iter().map(|copy| find_register(copy, HORIZON_NAME)?.value.as_ref());
     values
         .map(Horizon::from_value)

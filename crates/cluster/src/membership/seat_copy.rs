@@ -296,6 +296,17 @@ impl<'a> SeatCopier<'a> {
         missing_repositories.insert(repository.clone());
         if self.driver.context.membership.view.load().has_intact_replica(&repository) {
             self.task.result.unmerged_repositories.insert(repository);
+        } else if self
+            .driver
+            .context
+            .membership
+            .view
+            .load()
+            .state
+            .get_mergeable_occupancy(repository.group)
+            .is_some_and(|own| own.has_recovery_input(&repository))
+        {
+            self.task.result.input_repositories.insert(repository);
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ use refquorum_storage::Pin;
 use refquorum_types::{NodeId, ObjectId, RepositoryId};
 
 use super::MembershipDriver;
+use super::history_copy::get_horizon;
 use super::seat_export::ExportPacks;
 use crate::object_transfer::division::remove_duplicates;
 use crate::object_transfer::fetch::{Boundary, PackRequest, Purpose};
@@ -79,7 +80,7 @@ impl Importer<'_> {
             }
         }
         let repositories: Vec<_> = complete_imports.iter().map(|import| import.handle.id.clone()).collect();
-        if let Err(error) = self.finish_imports(complete_imports).await {
+        if let Err(error) = self.finish_imports(complete_imports, Vec::new()).await {
             tracing::debug!(%error, "importing the repositories of a batch one by one");
             remaining_repositories.extend(repositories);
         }
@@ -106,7 +107,7 @@ impl Importer<'_> {
                 }
             }
             if import.pin.is_complete() {
-                return self.finish_imports(vec![import]).await;
+                return self.finish_imports(vec![import], pins).await;
             }
             result?;
             pins.push(import.pin);
@@ -144,7 +145,8 @@ impl Importer<'_> {
     async fn copy_packs(&self, import: &mut Import) -> RpcResult<Option<Pin>> {
         let (transfer, target) = (&self.driver.transfer, &import.handle.transfer);
         let purpose = Purpose::Copy { is_throttled: self.is_throttled };
-        let pin = transfer.copy_packs(target, self.sources.claims[0].0, purpose).await.unwrap_or_else(|error| {
+        let erasure_count = get_horizon((&import.handle, &import.copies)).erasure_count;
+        let pin = transfer.copy_packs(target, self.sources.claims[0].0, erasure_count, purpose).await.unwrap_or_else(|error| {
             tracing::info!(repository = ?import.handle.id, %error, "cannot copy all packs; fetching their objects");
             None
         });
@@ -167,12 +169,12 @@ impl Importer<'_> {
         Ok(())
     }
 
-    async fn finish_imports(&self, imports: Vec<Import>) -> RpcResult<()> {
+    /// `pins` keep the copied objects until the history and the registers do.
+    async fn finish_imports(&self, imports: Vec<Import>, pins: Vec<Pin>) -> RpcResult<()> {
         let snapshots: Vec<_> = imports.iter().map(|import| (&import.handle, &import.copies[..])).collect();
         self.driver.copy_history(&self.sources.claims, &snapshots, self.is_incremental).await?;
         self.driver.copy_receipts(&self.sources.claims, &snapshots, self.is_incremental).await?;
-        let handles = imports.iter().map(|import| import.handle.clone());
-        let old_handles: Vec<_> = handles.filter(|handle| !handle.get_registers().is_empty()).collect();
+        let handles: Vec<_> = imports.iter().map(|import| import.handle.clone()).collect();
         let (replicas, kind) = (self.driver.replicas.clone(), self.kind);
         let import_copies = move |Import { handle, mut copies, wants, pin: _pin }| {
             handle.objects.trace_damage(&wants)?;
@@ -184,8 +186,10 @@ impl Importer<'_> {
             RpcResult::Ok(())
         };
         self.driver.context.run_blocking(move || imports.into_iter().try_for_each(import_copies)).await?;
+        // The collection would wait for a pin of an unreachable object.
+        drop(pins);
         let collector = Arc::new(Collector::new(self.driver.replicas.clone()));
-        for handle in old_handles {
+        for handle in handles {
             collector.collect_after_import(&handle).await?;
         }
         Ok(())

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::fetch::Purpose;
 use super::{ObjectTransfer, TransferTarget};
 use crate::environment::TaskHandle;
+use crate::repository::erasure::read_collected_count;
 use crate::rpc::{Rpc, RpcResult, Service, read_value};
 
 pub(super) const PACK_FILES_PATH: &str = "/pack-files";
@@ -19,9 +20,10 @@ const MAX_PARALLEL_PACK_COUNT: usize = 4;
 /// A replica that has more than 1 in this many of the offered objects fetches only what it lacks.
 const LOCAL_SHARE_DIVISOR: u64 = 4;
 
-/// A change of the files' format needs a new path.
+/// A change of the files' format needs a new path. Packs have unreachable objects too, so a replica offers none until it
+/// has collected for the erasure count.
 #[derive(Serialize, Deserialize)]
-pub(super) struct OfferPacks(RepositoryId);
+pub(super) struct OfferPacks(RepositoryId, u64);
 
 impl Rpc for OfferPacks {
     const PATH: &'static str = "/offer-packs";
@@ -29,6 +31,9 @@ impl Rpc for OfferPacks {
     type Response = Vec<OfferedPack>;
 
     async fn execute(self, transfer: &Arc<ObjectTransfer>, _caller: NodeId) -> RpcResult<Self::Response> {
+        if read_collected_count(&transfer.context.storage, &self.0)? < self.1 {
+            return Ok(Vec::new());
+        }
         let objects = transfer.context.storage.open_objects(&self.0);
         Ok(transfer.context.run_blocking(move || objects.offer_packs()).await?)
     }
@@ -40,6 +45,7 @@ impl ObjectTransfer {
         self: &Arc<Self>,
         target: &Arc<TransferTarget>,
         source: NodeId,
+        erasure_count: u64,
         purpose: Purpose,
     ) -> RpcResult<Option<Pin>> {
         let (storage, local) = (self.context.storage.clone(), target.clone());
@@ -50,7 +56,7 @@ impl ObjectTransfer {
         let Some(local_count) = self.context.run_blocking(count_unpacked_objects).await? else {
             return Ok(None);
         };
-        let offers = self.call_node(source, OfferPacks(target.id.clone())).await?;
+        let offers = self.call_node(source, OfferPacks(target.id.clone(), erasure_count)).await?;
         if local_count * LOCAL_SHARE_DIVISOR >= offers.iter().map(OfferedPack::count_objects).sum() {
             return Ok(None);
         }

@@ -11,7 +11,7 @@ use futures_util::future::join_all;
 use refquorum_git::CacheKey;
 use refquorum_placement::{ClusterMap, Node};
 use refquorum_replication::{Register, Selector};
-use refquorum_storage::StateBatch;
+use refquorum_storage::{StateBatch, Storage};
 use refquorum_transport::RequestError;
 use refquorum_types::{GroupId, NodeId, ObjectId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,15 @@ pub(crate) fn update_insertion_gate(gate: &InsertionGate, name: &RefName, regist
     } else if *name == *ROOT_NAME {
         gate.set_deleted(is_deletion_marker(name, register.value.as_ref()));
     }
+}
+
+fn read_stored_count(storage: &Storage, repository: &RepositoryId, key: &[u8]) -> io::Result<u64> {
+    storage.get_state(repository, key)?.map_or(Ok(0), |bytes| decode_value(&bytes))
+}
+
+/// Returns the erasure count up to which the replica has removed the objects.
+pub(crate) fn read_collected_count(storage: &Storage, repository: &RepositoryId) -> io::Result<u64> {
+    read_stored_count(storage, repository, COLLECTED_COUNT_KEY)
 }
 
 /// What one replica did in an erasure.
@@ -296,7 +305,7 @@ impl Collector {
     }
 
     fn read_count(&self, repository: &RepositoryId, key: &[u8]) -> io::Result<u64> {
-        self.context.storage.get_state(repository, key)?.map_or(Ok(0), |bytes| decode_value(&bytes))
+        read_stored_count(&self.context.storage, repository, key)
     }
 
     /// Writes no key on a node that has removed the repository's group.
@@ -329,14 +338,14 @@ impl Collector {
         Ok(true)
     }
 
-    /// Removes the objects of erasures that a restored disk has missed. It follows an import of the voters'
+    /// Removes the objects of erasures that a restored disk or an interrupted copy has missed. It follows an import of the voters'
     /// snapshots, so that the node serves none of these objects once it votes.
     pub(crate) async fn collect_after_import(
         self: &Arc<Self>,
         handle: &Arc<ReplicaHandle>,
     ) -> io::Result<()> {
         let erasure_count = handle.transfer.gate.get_erasure_count();
-        if self.read_count(&handle.id, COLLECTED_COUNT_KEY)? < erasure_count {
+        if erasure_count > 0 && self.read_count(&handle.id, COLLECTED_COUNT_KEY)? < erasure_count {
             let _guard = handle.erasure_lock.lock().await;
             self.collect_for_erasure(handle, None, erasure_count).await?;
         }

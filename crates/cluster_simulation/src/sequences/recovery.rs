@@ -83,6 +83,27 @@ fn source_that_reboots_during_the_recovery_keeps_its_data() {
 }
 
 #[test]
+fn source_whose_own_merge_fails_once_remains_an_input_of_the_recovery() {
+    run_sequence(&[], 1, async |simulation| {
+        let oid = simulation.leave_last_push_on_east_1().await?;
+        simulation.start_nodes(&["east-1"]);
+        sleep(REACTION_TIME).await;
+        simulation.network.blocked_requests.lock().push((NodeId::from_name("east-1"), "/export-history"));
+        simulation.run_recovery("west-2", &[]).await;
+        let has_skipped_repository = |status: &ClusterStatus| {
+            find_node(status, "west-2")
+                .report
+                .as_ref()
+                .is_some_and(|report| report.missing_repository_count > 0)
+        };
+        simulation.wait_for_status("west-2", "west-2 skips the repository", has_skipped_repository).await?;
+        simulation.network.blocked_requests.lock().clear();
+        simulation.wait_for_status("west-2", "the cluster is settled", |status| status.is_settled).await?;
+        simulation.assert_branch(REPOSITORY, Some(&oid)).await
+    });
+}
+
+#[test]
 fn excluded_node_is_not_ready_before_it_has_the_map_of_the_recovery() {
     run_sequence(&[], 2, async |simulation| {
         let machine = simulation.get_machine("east-1");

@@ -1,0 +1,9 @@
+# B150: an empty node copied an erased secret from a restored disk
+
+- **Finder:** an independent tester (a model).
+- **Symptom:** after a power loss with one empty and one restored disk, the rebuilt node served an erased secret until its background collection.
+- **Cause:** a source offered its pack files whatever its erasure count, and only a replica that had registers before collected after its import.
+- **Fix:** a source offers no pack until it has collected for the erasure count of the copy's snapshots. Every import collects for a count that it has not completed.
+  The second rule alone would miss a replica that has completed the erasure and then copies packs.
+- **Cost:** a rebuild collects each repository that was ever erased before it votes, instead of afterwards. A field in one peer request.
+- **Test:** `sequences::purges::empty_node_serves_no_erased_object_of_a_restored_source` in the whole-node simulation.
