@@ -10,6 +10,7 @@
 - **Regression on the way:** a node that a recovery had excluded sent its obsolete history, and stopped a healthy repository. Both nodes must now vote in one epoch.
 - **False change:** a listing kept one entry per version and joined it to the next, so it showed A to C. It now keeps the entries of both sides, and takes the
   new value from the entry itself. The entry of a resolution no longer hides one of 0.1.0. A rebuilt seat stores only one side, because the two share a key.
+- **Still open:** a listing from three replicas that all have only the discarded side still shows A to C. It would have to read the whole history to see that B is no earlier value.
 - **Not changed:** the repository answers C until the comparison reaches it. C is the latest acknowledged value, and the resolution keeps it. A refusal until
   then would stop every repository of 0.1.0 while one node is down.
 - **No fix, because a correct run leaves the same entries:** an entry of 0.1.0 has no transaction id, and looks the same for an applied update as for a catch-up.

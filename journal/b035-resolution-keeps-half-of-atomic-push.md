@@ -8,6 +8,8 @@
 - **Replaced ref:** if a later update has replaced the diverged ref, no register has the discarded transaction's id. The resolution now compares all histories, follows
   the kept value back to find the discarded side, and takes the entries with that version that are adjacent in time, within 250 µs, on every replica of that side. 0.1.0 wrote
   the entries of one transaction in one loop. An unrelated update with the same version can pass only if all those replicas applied both at once, and a pause inside the loop hides a ref.
+- **Regression on the way:** when both sides reached one value, the earliest entry selected the wrong side, as a reviewer (a model) showed. A push now counts as discarded only
+  if the kept node's own entry leads to the value. Otherwise the refs are `ambiguous_refs`, and stay; see `reverts_no_ref_unless_the_side_of_the_kept_node_leads_to_the_resolved_value`.
 - **First attempt:** taking those refs from the kept node is not enough. If version 0.1.0 ran on after the fault, it has merged them into every replica.
   Their previous values then come from its history entries, which also preserves an update that preceded the discarded one.
 - **No fix:** once those entries have expired, no disk has the previous value. The ref keeps its value, and the command says so. With a replaced ref, nothing then shows the push.

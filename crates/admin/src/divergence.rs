@@ -63,6 +63,12 @@ pub(crate) fn run_divergence_command(
             lines.extend(
                 names.iter().map(|name| format!("deleted {name}, whose name conflicts with another ref")),
             );
+            let names = Vec::<String>::deserialize(&response["ambiguous_refs"])?;
+            lines.extend(
+                names
+                    .iter()
+                    .map(|name| format!("kept {name}, whose push may be discarded; check its history")),
+            );
             output.print_result(&response, lines.join("\n"))
         }
     }

@@ -77,6 +77,7 @@ struct UnreadableRef {
 struct RecoveredGroup {
     intact_replica_count: usize,
     sources: Vec<String>,
+    absent_repository_count: usize,
 }
 
 pub(crate) fn declare_node_lost(
@@ -115,6 +116,10 @@ pub(crate) fn recover_groups(client: &Client, output: Output, arguments: &Recove
         [group_count.to_string(), intact_count.to_string(), sources]
     });
     let mut table = format_table(["GROUPS", "INTACT REPLICAS", "SOURCES"], rows);
+    if let count @ 1.. = groups.iter().map(|group| group.absent_repository_count).sum::<usize>() {
+        table =
+            format!("{table}\n\nNo source has a copy of {count} repositories, which lose all their refs.");
+    }
     if !unreadable_refs.is_empty() {
         let rows =
             unreadable_refs.into_iter().map(|UnreadableRef { repository, name, node, oid, readable_oid }| {

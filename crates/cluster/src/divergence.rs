@@ -65,6 +65,8 @@ pub struct ResolutionReport {
     pub unreverted_refs: Vec<RefName>,
     /// These are deleted, or stay deleted, because another ref is their directory or lies in it.
     pub conflicting_refs: Vec<RefName>,
+    /// These keep their values, because the history does not show which of two contradicting pushes is discarded.
+    pub ambiguous_refs: Vec<RefName>,
 }
 
 pub struct Divergences {
@@ -196,7 +198,8 @@ impl Rpc for ResolveDivergence {
             );
         }
         let copies: Arc<[SeatCopy]> = copies.into();
-        let mut writes = service.list_discarded_writes(&handle, &sources, copies.clone()).await?;
+        let (mut writes, ambiguous_refs) =
+            service.list_discarded_writes(&handle, &sources, copies.clone()).await?;
         let related_names: Vec<_> =
             writes.iter().filter(|write| has_history(&write.name)).map(|write| write.name.as_str()).collect();
         match self.related_refs {
@@ -211,7 +214,7 @@ impl Rpc for ResolveDivergence {
         }
         let report = service.store_resolution(&handle, &sources, copies, writes).await?;
         service.wait_for_majority(&handle).await?;
-        Ok(Ok(report))
+        Ok(Ok(ResolutionReport { ambiguous_refs, ..report }))
     }
 }
 
@@ -267,23 +270,28 @@ impl Divergences {
         }
     }
 
+    /// Also returns the names of [`ResolutionReport::ambiguous_refs`].
     async fn list_discarded_writes(
         self: &Arc<Self>,
         handle: &Arc<ReplicaHandle>,
         sources: &[NodeId],
         copies: Arc<[SeatCopy]>,
-    ) -> RpcResult<Vec<DiscardedWrite>> {
+    ) -> RpcResult<(Vec<DiscardedWrite>, Vec<RefName>)> {
         let (weight, task_copies) = (copies.iter().map(|copy| copy.registers.len()).sum(), copies.clone());
         let preview = self
             .replicas
             .call_replica(handle, weight, move |replica| replica.preview_resolution(&task_copies));
-        let known_writes = self.find_replaced_pushes(&handle.id, sources, &preview.await).await?;
-        Ok(self
-            .replicas
-            .call_replica(handle, weight, move |replica| {
-                replica.list_discarded_writes(&copies, &known_writes)
-            })
-            .await)
+        let related = self.find_replaced_pushes(&handle.id, sources, &preview.await).await?;
+        let lists = self.replicas.call_replica(handle, weight, move |replica| {
+            [related.discarded, related.ambiguous]
+                .map(|writes| replica.list_discarded_writes(&copies, &writes))
+        });
+        let [discarded, candidates] = lists.await;
+        let discarded_names: BTreeSet<_> = discarded.iter().map(|write| &write.name).collect();
+        let names = candidates.into_iter().map(|write| write.name);
+        let ambiguous_names =
+            names.filter(|name| has_history(name) && !discarded_names.contains(name)).collect();
+        Ok((discarded, ambiguous_names))
     }
 
     async fn store_resolution(

@@ -54,6 +54,8 @@ pub struct RecoveredGroup {
     pub intact_replica_count: usize,
     /// The nodes whose data is merged. Without any, the group restarts empty.
     pub sources: Vec<String>,
+    /// The repositories that the sources have failed to copy, and of which they have no earlier data.
+    pub absent_repository_count: usize,
 }
 
 /// The answers of the reachable nodes, under the map of the node that asked.
@@ -161,6 +163,12 @@ impl ClusterInventory {
 impl RecoveryPlan {
     pub fn describe_groups(&self) -> Vec<RecoveredGroup> {
         let describe_group = |(group, sources): (&GroupId, &BTreeMap<NodeId, u64>)| {
+            let holders = sources.keys().map(|node| &self.cluster.inventories[node].occupancies[group]);
+            let mut absent_repositories: BTreeSet<_> =
+                holders.clone().flat_map(|held| &held.missing_repositories).collect();
+            absent_repositories.retain(|id| {
+                !holders.clone().any(|held| held.has_repository(id) || held.has_recovery_input(id))
+            });
             let mut sources: Vec<_> =
                 sources.keys().map(|node| self.cluster.map.get_node_name(*node)).collect();
             sources.sort();
@@ -168,6 +176,7 @@ impl RecoveryPlan {
                 group: group.0,
                 intact_replica_count: self.cluster.count_intact_replicas(*group),
                 sources,
+                absent_repository_count: absent_repositories.len(),
             }
         };
         self.sources.iter().map(describe_group).collect()

@@ -323,6 +323,24 @@ fn voter_is_no_source_of_a_repository_that_it_lacks() {
 }
 
 #[test]
+fn recovery_counts_the_repositories_that_no_source_has() {
+    let mut cluster = Cluster::create_cluster();
+    let count_absent_repositories = |cluster: &Cluster| {
+        let inventories =
+            FOUNDERS.map(|name| (NodeId::from_name(name), cluster.build_inventory(name))).into();
+        let inventory = ClusterInventory { map: cluster.get_map(), inventories, lost_nodes: BTreeSet::new() };
+        inventory.plan_recovery().unwrap().describe_groups()[0].absent_repository_count
+    };
+    for (index, name) in FOUNDERS.into_iter().enumerate() {
+        let own = cluster.get_state(name).occupancies.get_mut(&SYSTEM_GROUP).unwrap();
+        own.missing_repositories.insert(RepositoryId::SYSTEM);
+        if index >= 2 {
+            assert_eq!(count_absent_repositories(&cluster), usize::from(name == "e"), "name={name}");
+        }
+    }
+}
+
+#[test]
 fn recovery_survives_a_reboot_and_excludes_another_image_of_its_source() {
     let mut cluster = Cluster::create_cluster();
     let image = cluster.states["a"].clone();

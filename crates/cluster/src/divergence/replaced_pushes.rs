@@ -24,6 +24,13 @@ const MAX_ENTRY_INTERVAL: Duration = Duration::from_micros(250);
 const PAGE_SIZE: usize = 1024;
 const SCAN_TIMEOUT: Duration = Duration::from_mins(20);
 
+pub(super) struct RelatedWrites {
+    /// Those of the pushes that lost against a push of the kept node, which leads to the resolved value.
+    pub discarded: Vec<KnownWrite>,
+    /// Those of both sides, if the history does not show that the kept node's side leads to the resolved value.
+    pub ambiguous: Vec<KnownWrite>,
+}
+
 /// Asks for the names and versions at which the receiver's history contradicts that of one of the nodes.
 #[derive(Serialize, Deserialize)]
 pub(super) struct ListContradictions(RepositoryId, Vec<NodeId>);
@@ -107,12 +114,11 @@ impl ListAdjacentWrites {
 ///
 /// The earliest entry of a change is from a replica that applied it, and has its exact old value.
 fn collect_ancestry(mut entries: Vec<HistoryEntry>, mut oid: Option<ObjectId>) -> BTreeSet<ObjectId> {
-    let get_new_oid = |entry: &HistoryEntry| entry.new_oid.or(entry.next_oid);
-    entries.sort_by_key(|entry| (!entry.version, get_new_oid(entry).is_none(), entry.time));
+    entries.sort_by_key(|entry| (!entry.version, entry.get_new_oid().is_none(), entry.time));
     let mut oids = BTreeSet::from_iter(oid);
     for same_version in entries.chunk_by(|left, right| left.version == right.version) {
         if let Some(entry) =
-            same_version.iter().find(|entry| get_new_oid(entry).is_none_or(|new_oid| new_oid == oid))
+            same_version.iter().find(|entry| entry.get_new_oid().is_none_or(|new_oid| new_oid == oid))
         {
             oid = entry.oid;
             oids.extend(oid);
@@ -122,13 +128,13 @@ fn collect_ancestry(mut entries: Vec<HistoryEntry>, mut oid: Option<ObjectId>) -
 }
 
 impl Divergences {
-    /// Returns the other writes of the pushes that the history contradicts, and that do not lead to `resolved`.
+    /// Returns the other writes of the pushes that the history contradicts.
     pub(super) async fn find_replaced_pushes(
         self: &Arc<Self>,
         repository: &RepositoryId,
         sources: &[NodeId],
         resolved: &Registers,
-    ) -> RpcResult<Vec<KnownWrite>> {
+    ) -> RpcResult<RelatedWrites> {
         let nodes = [&[self.get_context().node_id], sources].concat();
         let mut contradictions = BTreeMap::<RefName, BTreeSet<u64>>::new();
         for (index, node) in nodes.iter().enumerate() {
@@ -137,23 +143,41 @@ impl Divergences {
                 contradictions.entry(name).or_default().insert(version);
             }
         }
-        let mut discarded_writes = BTreeSet::new();
+        let (mut discarded_writes, mut ambiguous_writes) = (BTreeSet::new(), BTreeSet::new());
         for (name, versions) in contradictions {
             let min_version = versions.first().expect("a contradiction has a version") - 1;
-            let entries = self.read_all_entries(repository, &nodes, &name, min_version).await?;
+            let own_entries = self.read_all_entries(repository, &nodes[..1], &name, min_version).await?;
+            let mut entries = self.read_all_entries(repository, sources, &name, min_version).await?;
+            entries.extend(own_entries.iter().cloned());
             let oid = resolved.get_register(name.as_str()).and_then(Register::get_oid);
             let ancestry = collect_ancestry(entries.clone(), oid);
             for version in versions {
-                let oids = entries.iter().filter(|entry| entry.version + 1 == version);
-                let (kept_oids, other_oids): (Vec<_>, Vec<_>) =
-                    oids.filter_map(|entry| entry.next_oid?).partition(|oid| ancestry.contains(oid));
-                if !kept_oids.is_empty() {
-                    let build_write = |oid| KnownWrite { name: name.clone(), version, oid: Some(oid) };
-                    discarded_writes.extend(other_oids.into_iter().map(build_write));
+                let list_oids = |entries: &[HistoryEntry]| -> Vec<ObjectId> {
+                    entries
+                        .iter()
+                        .filter(|entry| entry.version + 1 == version)
+                        .filter_map(|entry| entry.next_oid?)
+                        .collect()
+                };
+                let is_own_side_kept = list_oids(&own_entries).iter().any(|oid| ancestry.contains(oid));
+                for oid in list_oids(&entries) {
+                    let write = KnownWrite { name: name.clone(), version, oid: Some(oid) };
+                    if !is_own_side_kept {
+                        ambiguous_writes.insert(write);
+                    } else if !ancestry.contains(&oid) {
+                        discarded_writes.insert(write);
+                    }
                 }
             }
         }
-        self.list_adjacent_writes(repository, &nodes, discarded_writes.into_iter().collect()).await
+        Ok(RelatedWrites {
+            discarded: self
+                .list_adjacent_writes(repository, &nodes, discarded_writes.into_iter().collect())
+                .await?,
+            ambiguous: self
+                .list_adjacent_writes(repository, &nodes, ambiguous_writes.into_iter().collect())
+                .await?,
+        })
     }
 
     async fn read_all_entries(

@@ -119,12 +119,11 @@ async fn lists_the_changes_of_both_sides_and_joins_none_across_them() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn reverts_only_the_other_refs_of_a_replaced_push_and_reports_a_name_conflict() {
-    let (nodes, replicas) = create_replicas().await;
-    let (service, id) = (&nodes[4].cluster.divergences, replicas[4].get_id());
+/// Resolves the divergence with the values of the node at `index`.
+async fn resolve_divergence(nodes: &[TestNode], replicas: &[Repository], index: usize) -> ResolutionReport {
+    let (service, id) = (&nodes[index].cluster.divergences, replicas[index].get_id());
     let (version, transactions) =
-        (get_base_version(&replicas[4]) + 2, [TransactionId { proposer: 0, counter: 0 }; 2]);
+        (get_base_version(&replicas[index]) + 2, [TransactionId { proposer: 0, counter: 0 }; 2]);
     let divergence = Divergence { name: build_name("main"), version, transactions };
     ExportDiverged(id.clone(), divergence).execute(service, service.get_context().node_id).await.unwrap();
     wait_until("the divergence is indexed and four peers respond", || {
@@ -132,8 +131,33 @@ async fn reverts_only_the_other_refs_of_a_replaced_push_and_reports_a_name_confl
             && service.get_context().list_responsive_replicas(id.group).len() == 4
     })
     .await;
-    let report =
-        service.resolve_divergence(format_id(id), "e", true, Some(RelatedRefsAction::Revert)).await.unwrap();
+
+    service
+        .resolve_divergence(
+            format_id(id),
+            &service.get_context().config.name,
+            true,
+            Some(RelatedRefsAction::Revert),
+        )
+        .await
+        .unwrap()
+}
+
+/// The kept node has merged the value of the other side, or both sides have reached one value.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reverts_no_ref_unless_the_side_of_the_kept_node_leads_to_the_resolved_value() {
+    let (nodes, replicas) = create_replicas().await;
+    let report = resolve_divergence(&nodes, &replicas, 0).await;
+    assert_eq!(
+        (report.reverted_refs, report.ambiguous_refs),
+        (vec![], ["related", "topic"].map(build_name).into())
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reverts_only_the_other_refs_of_a_replaced_push_and_reports_a_name_conflict() {
+    let (nodes, replicas) = create_replicas().await;
+    let report = resolve_divergence(&nodes, &replicas, 4).await;
     assert_eq!(
         (report.reverted_refs, report.unreverted_refs, report.conflicting_refs),
         (vec![build_name("related")], vec![], vec![build_name("topic")])

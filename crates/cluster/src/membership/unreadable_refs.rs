@@ -13,11 +13,11 @@ use refquorum_types::{NodeId, ObjectId, RefName, RepositoryId, iterate_ancestors
 use serde::{Deserialize, Serialize};
 
 use super::MembershipDriver;
-use super::reverted_values::{Findings, Reversions};
+use super::reverted_values::{Findings, RefValue, Reversions};
 use crate::RelatedRefsAction;
 use crate::replica_host::ReplicaHandle;
 use crate::repository::catalog::find_stored_name;
-use crate::repository::history::entries::{HISTORY_PREFIX, HistoryEntry, decode_entry};
+use crate::repository::history::entries::{HISTORY_PREFIX, decode_entry};
 use crate::rpc::{Rpc, RpcResult, Service};
 
 /// A value that the source `node` holds, and that no source can read.
@@ -42,7 +42,8 @@ pub struct RelatedRef {
     /// `None` if that push has deleted the ref.
     pub oid: Option<String>,
     pub previous_oid: Option<String>,
-    /// `false` if the history lacks the previous value, or if that would break the directory/file rule.
+    /// `false` if the history lacks the previous value, if that would break the directory/file rule, or if a write of
+    /// the directory has dropped the tombstone.
     pub is_revertible: bool,
 }
 
@@ -113,9 +114,9 @@ impl Rpc for CheckRefs {
             find_stored_name(&context.storage, &handle.id)?.map(|name| name.to_string()),
             &context.config.name,
         );
-        let get_oid = |entry: Option<&HistoryEntry>| Some(entry?.oid?.to_string());
+        let get_oid = |value: Option<RefValue>| Some(value?.oid?.to_string());
         let mut report = DamageReport::default();
-        for (name, entry) in findings.select_reversions(true) {
+        for (name, entry) in &findings.select_reversions(true) {
             let (repository, node, oid) = (repository.clone(), node.clone(), findings.get_oid(name));
             match oid.filter(|_| findings.is_lost(oid)) {
                 Some(oid) => {
@@ -133,7 +134,7 @@ impl Rpc for CheckRefs {
                     name: name.clone(),
                     node,
                     oid: oid.map(|oid| oid.to_string()),
-                    previous_oid: get_oid(entry),
+                    previous_oid: get_oid(*entry),
                     is_revertible: entry.is_some(),
                 }),
             }
@@ -158,7 +159,9 @@ impl Findings {
             .map(|(key, value)| decode_entry(&key, &value).map(|entry| (key, entry)))
             .collect::<Result<_, _>>()?;
         roots.extend(registers.iterate_prefix("").filter_map(|(_, register)| register.get_oid()));
-        roots.extend(history.iter().filter_map(|(_, entry)| entry.oid));
+        roots.extend(
+            history.iter().flat_map(|(_, entry)| [entry.oid, entry.get_new_oid().flatten()]).flatten(),
+        );
         Ok(Self {
             registers,
             history,
@@ -213,9 +216,15 @@ impl MembershipDriver {
         handle: &Arc<ReplicaHandle>,
         peers: &[NodeId],
         findings: &Findings,
-        selection: Reversions<'_>,
+        selection: Reversions,
     ) -> RpcResult<()> {
-        let names: Vec<_> = selection.keys().copied().cloned().collect();
+        let names: Vec<_> = selection.keys().cloned().collect();
+        // No entry retains the value before a gap in the history.
+        let oids: Vec<_> = selection.values().filter_map(|value| value.as_ref()?.oid).collect();
+        let pin = self.transfer.pin_objects(&handle.transfer, oids).await?;
+        if !pin.is_complete() {
+            return Err("a collection has removed an earlier value; repeat the command".into());
+        }
         let mut peer_versions = vec![0; names.len()];
         for &peer in peers {
             let versions = self.call_node(peer, ReadVersions(handle.id.clone(), names.clone())).await?;
@@ -236,7 +245,8 @@ impl MembershipDriver {
                 }
                 None => None,
             };
-            let end_version = register.as_ref().map_or(peer_version, |register| register.version);
+            let end_version =
+                entry.filter(|_| register.is_some()).map_or(peer_version, |entry| entry.version);
             let later_entries =
                 findings.iterate_entries(&name).filter(|(_, entry)| entry.version >= end_version);
             later_entries.for_each(|(key, _)| batch.delete_key(key));

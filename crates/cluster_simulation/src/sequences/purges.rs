@@ -1,5 +1,7 @@
 //! Purges of the history while replicas miss selected messages. The check of the history judges the listings.
 
+use std::path::Path;
+
 use futures_util::future::join;
 use refquorum_cluster::{Error, RefUpdate};
 use refquorum_replication::Message;
@@ -201,6 +203,44 @@ fn empty_node_serves_no_erased_object_of_a_restored_source() {
         let fetch = Call::new(REPOSITORY, Request::Fetch { ref_name: REF_NAMES[0].into(), oid });
         let response = simulation.send_call(simulation.get_machine("east-1"), fetch).await;
         assert!(!response.is_success(), "{response:?}");
+        Ok(())
+    });
+}
+
+fn contains_bytes(path: &Path, bytes: &[u8]) -> bool {
+    match path.read_dir() {
+        Ok(mut entries) => entries.any(|entry| contains_bytes(&entry.unwrap().path(), bytes)),
+        Err(_) => std::fs::read(path).unwrap().windows(bytes.len()).any(|window| window == bytes),
+    }
+}
+
+#[test]
+fn restored_node_without_a_seat_erases_the_bytes_of_its_groups() {
+    run_sequence(&["east-3"], 1, async |simulation| {
+        let names = simulation.list_replica_names(REPOSITORY).await;
+        let machine = simulation.get_machine(names.iter().find(|name| name.starts_with("east")).unwrap());
+        let push = simulation.workload.build_push(REPOSITORY, &REF_NAMES[..1], true);
+        // The end of the last entry precedes the checksum of the pack.
+        let secret = push.pack.as_ref().unwrap().rchunks(20).nth(1).unwrap().to_vec();
+        assert!(simulation.send_call(machine, push).await.is_success());
+        sleep(PROPAGATION_TIME).await;
+        machine.create_image();
+        assert!(contains_bytes(machine.get_data_directory(), &secret));
+
+        let has_no_group = |status: &ClusterStatus| {
+            let node = find_node(status, machine.name);
+            let report = node.report.as_ref().filter(|report| report.map_version == status.map_version);
+            node.seat_count == 0 && report.is_some_and(|report| report.retained_group_count == 0)
+        };
+        simulation.change_node_through("west-1", machine.name, NodeCommand::Drain).await;
+        simulation.wait_for_status("west-1", "the node has no group", has_no_group).await?;
+        simulation.push_commit("west-1", REPOSITORY, true).await?;
+        let build_erasure = || Call { erases_bytes: true, ..Call::new(REPOSITORY, Request::CollectGarbage) };
+        simulation.repeat_until_answered(simulation.get_machine("west-1"), build_erasure).await?;
+        machine.restore_random_image(Scope::WholeMachine);
+        machine.start_process(false);
+        simulation.wait_for_status("west-1", "the restored node has no group", has_no_group).await?;
+        assert!(!contains_bytes(machine.get_data_directory(), &secret));
         Ok(())
     });
 }

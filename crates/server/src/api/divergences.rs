@@ -37,11 +37,12 @@ pub(crate) async fn list_divergences(call: &Call<'_>) -> Result<Response> {
 /// End a divergence with the values of one replica. Needs an admin token.
 #[utoipa::path(post, path = "/cluster/divergences/resolve", request_body = ResolutionRequest, responses(
     (status = 200, description = "A majority serves the repository again. `reverted_refs` and `unreverted_refs` are \
-        the result of `related_refs=revert`. The directory/file rule leaves `conflicting_refs` deleted", body = Object),
+        the result of `related_refs=revert`. The directory/file rule leaves `conflicting_refs` deleted. \
+        `ambiguous_refs` keep values whose push may be discarded", body = Object),
 ))]
 pub(crate) async fn resolve_divergence(call: &Call<'_>) -> Result<Response> {
     let ResolutionRequest { id, keep, skip_unreachable, related_refs } = call.parse_json().await?;
-    let ResolutionReport { reverted_refs, unreverted_refs, conflicting_refs } = call
+    let ResolutionReport { reverted_refs, unreverted_refs, conflicting_refs, ambiguous_refs } = call
         .server
         .cluster
         .divergences
@@ -49,7 +50,7 @@ pub(crate) async fn resolve_divergence(call: &Call<'_>) -> Result<Response> {
         .await?;
     let response = json!({
         "id": id, "reverted_refs": reverted_refs, "unreverted_refs": unreverted_refs,
-        "conflicting_refs": conflicting_refs,
+        "conflicting_refs": conflicting_refs, "ambiguous_refs": ambiguous_refs,
     });
     Ok(build_json_response(StatusCode::OK, &response))
 }

@@ -69,6 +69,11 @@ impl HistoryEntry {
         self.new_oid.is_none() && self.transaction_time.is_some_and(|time| time != self.time)
     }
 
+    /// Returns the value that replaced `oid`, if the entry has it.
+    pub fn get_new_oid(&self) -> Option<Option<ObjectId>> {
+        self.new_oid.or(self.next_oid)
+    }
+
     pub fn get_change_time(&self) -> SystemTime {
         self.transaction_time.unwrap_or(self.time)
     }
