@@ -192,6 +192,9 @@ impl<H: Host> Replica<H> {
     /// Runs `action` and everything that follows from it, then logs all changes as one atomic batch.
     pub(crate) fn run_step<T>(&mut self, action: impl FnOnce(&mut Self) -> T) -> T {
         self.now = self.host.get_time();
+        if self.pending.large_weight > 0 {
+            self.reads.delayed_at = self.now;
+        }
         self.refresh_group();
         let result = action(self);
         loop {
@@ -212,7 +215,9 @@ impl<H: Host> Replica<H> {
     }
 
     fn dispatch_message(&mut self, seat: usize, message: Message) {
-        let unanswered_since = self.catch_up.peers[seat].unanswered_since.take();
+        // A peer that is loading stays overdue.
+        let is_answer = !matches!(message, Message::Loading);
+        let unanswered_since = self.catch_up.peers[seat].unanswered_since.take_if(|_| is_answer);
         if unanswered_since.is_some_and(|since| self.now >= since + self.settings.attempt_timeout) {
             // The peer may have restarted, or have promised ballots in a partition, and then refuses the held ones.
             self.held_ballots.discard_rounds(self.host.get_ballot_clock().get_round());
@@ -245,6 +250,7 @@ impl<H: Host> Replica<H> {
             }
             Message::Barrier(request) => self.handle_barrier(seat, request),
             Message::BarrierReply(reply) => self.handle_barrier_reply(seat, reply),
+            Message::Loading => self.reads.delayed_at = self.now,
             Message::Release { proposer, names } => {
                 names.iter().for_each(|name| self.promises.end_protection(name, proposer));
             }
