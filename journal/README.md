@@ -226,6 +226,7 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B147: a purge during the check of names missed repositories](b147-purge-during-name-check.md)
 - [B148: a version 0 `--deepen` was refused after a collection](b148-deepen-refused-after-collection.md)
 - [B149: libcurl sends a JSON write again (open)](b149-curl-resends-json-write.md)
+- [B150: an empty node copied an erased secret from a restored disk](b150-rebuild-copies-erased-object.md)
 - [B152: A long poll waited for the objects of a push](b152-long-poll-waits-for-objects.md)
 - [B153: a steady slow reader was cut off behind the load balancers](b153-slow-reader-behind-balancer.md)
 - [B154: A stopped coordinator of a large transaction blocked its repository](b154-stopped-coordinator-blocks-repository.md)
@@ -233,6 +234,7 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B156: the reboot of one node failed listings of repositories](b156-reboot-fails-listing.md)
 - [B157: Git's configuration still changed an export](b157-git-configuration-changes-export.md)
 - [B158: a restore did not resume at the size limit, and changed one default branch](b158-restore-mishandles-settings.md)
+- [B159: one failed merge on a source blocked a recovery](b159-failed-merge-blocks-recovery.md)
 - [B160: the replica states of a renamed repository needed a majority](b160-replica-states-need-majority.md)
 - [B161: The rotation of the peer CA truncated proxied downloads](b161-ca-rotation-aborts-transfers.md)
 - [B162: `repo verify --objects` passed a repository with a damaged blob](b162-verify-passes-damaged-blob.md)
