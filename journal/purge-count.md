@@ -3,6 +3,7 @@
 - **Finder:** a model, by reading. Scripted sequences of the whole-node simulation then showed each defect.
 - **Check:** the checker had ignored the history of a repository with a collection. It now requires every change that took effect after all purges, and rejects
   every change that was acknowledged before a successful one. The simulated network can lose selected messages.
+  Without the acceptors' refusal, seeds 0 to 999 still pass, so that rule is checked by a scripted sequence and has no entry in `mutate`.
 
 | Symptom | Cause | Fix | Test in `sequences::purges` |
 | --- | --- | --- | --- |

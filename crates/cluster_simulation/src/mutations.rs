@@ -1,4 +1,4 @@
-//! Faults around the replication protocol that the simulation must detect. A release or a change before it had each of them.
+//! Faults around the replication protocol that the simulation must detect. Release 0.1.0 had each of them.
 
 use refquorum_simulation::mutation::Expectation::{Stuck, Unsafe};
 use refquorum_simulation::mutation::Mutation;
@@ -78,10 +78,5 @@ pub const MUTATIONS: &[Mutation] = &[
             "own_page.is_contiguous(request.end_version, horizon)",
             "!own_page.entries.is_empty()",
         ]],
-    },
-    Mutation {
-        name: "acceptor-ignores-the-purge-count",
-        expectation: Unsafe,
-        substitutions: &[["cluster/replica_host/host", "time.purge_count >= self.get_purge_count() && ", ""]],
     },
 ];
