@@ -14,10 +14,9 @@
 
 - **Rejected:** a recovered vote that keeps its count. If it was not chosen before the purge, it replaces a value afterwards, and that value must be retained.
   Dating a vote by its Prepare would purge a holder's entry up to `ballot_lifetime` too early.
-- **Regression:** the purge was refused unless three replicas had read all refs, so it could not free full disks, as a reviewer (a model) showed. Replicas that cannot catch up now
-  count once they have tried and have read the horizon; see `purge_succeeds_while_three_replicas_cannot_fetch_objects`.
-- **Still open:** in that state, the first defect remains possible if two voters of an update have also missed its commit, and the replicas that know of it then stop.
+- **Regression:** the purge could not free three full disks, because they could not read all refs, as a reviewer (a model) showed. A full replica now merges the registers without
+  their objects. A first attempt let the purge continue without the replicas that could not catch up. It was undone, because it made the first defect possible again in that state.
 - **No fix:** a majority that recovers a transaction cannot tell whether it was already chosen, so the change has the time of that recovery. With two replicas down,
   fewer than three voters may lack the entry of a failed vote, which then stays until a later collection.
-- **Cost:** a purge takes one or two further rounds with a log sync, each of which waits for the timeout of a read if three replicas cannot catch up. For `retention` after a purge with a retention
+- **Cost:** a purge takes one or two further rounds with a log sync, and is refused unless three replicas can catch up. For `retention` after a purge with a retention
   above 0, each collection of the repository scans its history twice, and a listing can take a further round trip. Two new peer requests.

@@ -124,33 +124,6 @@ fn purge_count_survives_restarts_of_its_voters() {
 }
 
 #[test]
-fn purge_succeeds_while_three_replicas_cannot_fetch_objects() {
-    const LAGGING_NAMES: [&[&str]; 2] = [&["east-2", "west-2"], &["far-1"]];
-    run_sequence(&[], 1, async |simulation| {
-        simulation.prepare_branch("east-1").await?;
-        let nodes = LAGGING_NAMES.concat().into_iter().map(NodeId::from_name);
-        *simulation.network.blocked_requests.lock() = nodes.map(|node| (node, "/pack")).collect();
-        for (index, names) in LAGGING_NAMES.into_iter().enumerate() {
-            simulation.set_loss_filter(move |_, receiver, _| names.contains(&receiver));
-            let push = simulation.workload.build_push(REPOSITORY, &REF_NAMES[index..=index], true);
-            let response =
-                simulation.send_call(simulation.get_machine("east-1"), Call { is_spooled: false, ..push });
-            assert!(response.await.is_success());
-        }
-        simulation.clear_loss_filter();
-        let collection = run_command(simulation.get_machine("east-1"), async |cluster| {
-            let name = RepositoryName::parse_str(REPOSITORY).unwrap();
-            cluster.repositories.open_repository(&name, 0).await?.collect_garbage(Some(Duration::ZERO)).await
-        });
-        // The check of the history does not know of this purge.
-        simulation.recorder.borrow_mut().end_period();
-        collection.await.unwrap();
-        simulation.network.blocked_requests.lock().clear();
-        Ok(())
-    });
-}
-
-#[test]
 fn failed_vote_keeps_no_value_beyond_a_purge_with_a_retention() {
     const PUSH_DURATION: Duration = Duration::from_secs(5);
     run_sequence(&[], 1, async |simulation| {
