@@ -9,4 +9,4 @@
 - **Rejected:** Checking only whether the sender of the Accept is responsive, which misses a coordinator that restarts within a second. At first a refused
   settler tried again. Four of them then outbid each other for over 40 s, because each attempt takes a second. Now only the highest ballot continues.
 - **Cost:** One field in a peer message. A read behind a large transaction waits up to 30 s longer, instead of being refused.
-- **Test:** `reads_soon_after_the_coordinator_of_a_large_transaction_has_stopped` in `crates/simulation/tests/rounds.rs`.
+- **Tests:** `reads_soon_after_the_coordinator_of_a_large_transaction_has_stopped` and `leaves_the_settlement_of_a_large_transaction_to_the_highest_ballot` in `crates/simulation/tests/rounds.rs`.

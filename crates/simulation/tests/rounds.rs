@@ -1,5 +1,8 @@
 //! Message rounds, measured in virtual time with the delays of [`Scenario::build_realistic`].
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use refquorum_replication::{
@@ -482,5 +485,44 @@ fn reads_soon_after_the_coordinator_of_a_large_transaction_has_stopped() {
             latency < Duration::from_secs(5),
             "is_restarted={is_restarted}, has_votes={has_votes}, latency={latency:?}"
         );
+    }
+}
+
+#[test]
+fn leaves_the_settlement_of_a_large_transaction_to_the_highest_ballot() {
+    let (mut scenario, timeout_per_register) = (Scenario::build_realistic(), Duration::from_millis(20));
+    scenario.settings = Settings { timeout_per_register, ..Settings::default() }.into();
+    let simulation = &mut Simulation::new(scenario, 0, false);
+    let hold_votes = |message: &Message| match message {
+        Message::Accepted { .. } => Delivery::Hold,
+        _ => Delivery::Deliver,
+    };
+    simulation.set_message_filter(move |envelope| hold_votes(&envelope.message));
+    let name = RefName::from_trusted("refs");
+    let command = Command {
+        name: name.clone(),
+        expected: simulation.get_chosen_value("refs"),
+        new: Some(Value::Data(vec![1; 256 << 10].into())),
+    };
+    simulation.start_update(0, UpdateRequest { commands: vec![command], ..UpdateRequest::default() }, false);
+    simulation.advance_time(2 * FAR_ROUND_TRIP).unwrap();
+    simulation.crash_node(0);
+
+    // The held votes stand for attempts that take seconds.
+    let ballots = Rc::new(RefCell::new(BTreeSet::new()));
+    let seen_ballots = ballots.clone();
+    simulation.set_message_filter(move |envelope| {
+        if let Message::Prepare { ballot, .. } = envelope.message {
+            seen_ballots.borrow_mut().insert(ballot);
+        }
+        hold_votes(&envelope.message)
+    });
+    let reads: Vec<_> =
+        (1..SEAT_COUNT).map(|node| simulation.start_read(node, Selector::Name(name.clone()), true)).collect();
+    simulation.advance_time(Duration::from_secs(10)).unwrap();
+    assert!((2..SEAT_COUNT).contains(&ballots.borrow().len()), "ballots={ballots:?}");
+    simulation.set_message_filter(|_| Delivery::Deliver);
+    for read in reads {
+        measure_operation(simulation, read, Some(Outcome::Read(Ok(()))));
     }
 }
