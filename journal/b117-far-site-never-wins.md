@@ -6,6 +6,7 @@
   also lasted 115 ms at the far site, less than a pull and a push.
 - **Fix:** An advertisement with a changed value counts as a loss unless a push follows. A reservation lasts 16 round trips, at most 0.5 s, and unused ones back off.
   It only delays other nodes' Prepares, so no safety rule changes.
+- **Failed attempt:** At first each push subtracted from one count of all losses, so pushes to other branches erased real rejections. An independent reviewer (a model) found that.
 - **Result:** One stock Git client at the far site that pulls and pushes against four near writers won 10 times in 60 s, and never before (one run each, on a loaded machine).
 - **Left:** The advertisement does not tell which ref the client wants. With a wildcard token, a ref other than the default branch counts only rejected pushes.
 - **Cost:** While a far client competes, near updates of that ref wait for up to 0.44 s per reservation. In that run they committed 1,746 times instead of 2,350.

@@ -1,5 +1,6 @@
 //! One node's accounting of the updates in flight against a size limit that all coordinators share.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +14,9 @@ use tokio::time::Instant;
 const ALLOWANCE_DIVISOR: u64 = 64;
 /// An account that is unused for this long may be forgotten, like those of an unloaded replica.
 const ACCOUNT_LIFETIME: Duration = Duration::from_mins(1);
+
+/// A seat forgets a reservation that has not been renewed for this long, because its coordinator may have stopped.
+pub(crate) const RESERVATION_LIFETIME: Duration = Duration::from_secs(8);
 
 /// What a limit of one repository applies to.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -51,8 +55,10 @@ pub(crate) struct QuotaAccount(Mutex<QuotaTotals>);
 
 #[derive(Default)]
 struct QuotaTotals {
-    /// The total of the live permits.
+    /// The total of the live permits of the allowance.
     pending_size: u64,
+    /// The size and expiry time of the reservations of all coordinators, by id.
+    reservations: BTreeMap<u64, (u64, Instant)>,
     /// All that has been taken from the allowance. A revocation takes `u64::MAX`.
     taken_size: u128,
     /// The part of `taken_size` that has been returned to the allowance.
@@ -60,15 +66,26 @@ struct QuotaTotals {
 }
 
 /// Counts the size of an update as pending until it is dropped.
-pub(crate) struct QuotaPermit {
+pub(crate) type QuotaPermit = Box<dyn Send + Sync>;
+
+struct AllowancePermit {
     account: Arc<QuotaAccount>,
     size: u64,
 }
 
-impl Drop for QuotaPermit {
+impl Drop for AllowancePermit {
     fn drop(&mut self) {
         self.account.0.lock().pending_size -= self.size;
     }
+}
+
+/// The updates in flight that one seat knows of.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct PendingSizes {
+    /// Those that the seat itself has admitted by its allowance.
+    pub own_size: u64,
+    /// The id and size of each reservation.
+    pub reservations: Vec<(u64, u64)>,
 }
 
 impl QuotaAccount {
@@ -83,19 +100,21 @@ impl QuotaAccount {
         }
         (totals.taken_size, totals.pending_size) = (taken_size, totals.pending_size + size);
         drop(totals);
-        Some(QuotaPermit { account: self, size })
+        Some(Box::new(AllowancePermit { account: self, size }))
     }
 
-    /// Makes `size` visible to the reservations of other updates, without admitting it.
-    pub fn add_pending_size(self: &Arc<Self>, size: u64) -> QuotaPermit {
-        self.0.lock().pending_size += size;
-        QuotaPermit { account: self.clone(), size }
-    }
-
-    pub fn report_pending_size(&self, revokes_allowance: bool) -> u64 {
-        let mut totals = self.0.lock();
+    /// Adds or renews the reservation `id`.
+    pub fn store_reservation(&self, id: u64, size: u64, revokes_allowance: bool) -> PendingSizes {
+        let (mut totals, now) = (self.0.lock(), Instant::now());
         totals.taken_size += if revokes_allowance { u128::from(u64::MAX) } else { 0 };
-        totals.pending_size
+        totals.reservations.retain(|_, (_, expires_at)| *expires_at > now);
+        totals.reservations.insert(id, (size, now + RESERVATION_LIFETIME));
+        let reservations = totals.reservations.iter().map(|(id, (size, _))| (*id, *size)).collect();
+        PendingSizes { own_size: totals.pending_size, reservations }
+    }
+
+    pub fn remove_reservation(&self, id: u64) {
+        self.0.lock().reservations.remove(&id);
     }
 
     /// Returns a function that undoes the uses and revocations of the allowance before this call.
@@ -119,12 +138,22 @@ mod tests {
         let permit = try_acquire(60).unwrap();
         assert!(try_acquire(41).is_none());
         let renew_allowance = account.prepare_renewal();
-        assert_eq!(account.report_pending_size(true), 60);
+        assert_eq!(account.store_reservation(1, 1, true).own_size, 60);
         drop(permit);
         renew_allowance();
         assert!(try_acquire(1).is_none());
         account.prepare_renewal()();
         assert!(try_acquire(100).is_some());
-        assert_eq!(account.report_pending_size(false), 0);
+        assert_eq!(account.store_reservation(1, 1, false).own_size, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn forgets_a_reservation_that_is_not_renewed() {
+        let account = QuotaAccount::default();
+        account.store_reservation(1, 10, false);
+        tokio::time::advance(RESERVATION_LIFETIME / 2).await;
+        assert_eq!(account.store_reservation(2, 20, false).reservations, [(1, 10), (2, 20)]);
+        tokio::time::advance(RESERVATION_LIFETIME / 2).await;
+        assert_eq!(account.store_reservation(2, 20, false).reservations, [(2, 20)]);
     }
 }

@@ -21,7 +21,11 @@ const MAX_TRACKED_REF_COUNT: usize = 256;
 pub(crate) struct StarvationTracker(Mutex<HashMap<RefName, Losses>>);
 
 struct Losses {
-    count: u32,
+    rejection_count: u32,
+    /// The advertisements less the pushes that have followed, of any ref.
+    abandoned_count: u32,
+    /// The advertisements whose value differed from that of the previous one.
+    change_count: u32,
     first_loss_at: Instant,
     last_loss_at: Instant,
     advertised_oid: Option<ObjectId>,
@@ -29,32 +33,42 @@ struct Losses {
 }
 
 impl Losses {
-    fn add_loss(&mut self) {
-        let now = Instant::now();
-        if now > std::mem::replace(&mut self.last_loss_at, now) + MAX_LOSS_INTERVAL || self.count == 0 {
-            (self.count, self.first_loss_at) = (0, now);
-        }
-        self.count = self.count.saturating_add(1);
+    /// Git sends no push if the advertisement has a value that it lacks.
+    fn count_losses(&self) -> u32 {
+        self.rejection_count.saturating_add(self.abandoned_count.min(self.change_count))
+    }
+
+    fn clear_counts(&mut self) {
+        (self.rejection_count, self.abandoned_count, self.change_count) = (0, 0, 0);
     }
 }
 
 impl StarvationTracker {
-    fn modify_losses(&self, name: &RefName, modify: impl FnOnce(&mut Losses)) {
+    fn add_attempt(&self, name: &RefName, count_attempt: impl FnOnce(&mut Losses)) {
         let (mut refs, now) = (self.0.lock(), Instant::now());
         if refs.len() >= MAX_TRACKED_REF_COUNT {
             refs.retain(|_, losses| {
-                losses.count /= 2;
-                losses.count > 0
+                losses.rejection_count /= 2;
+                losses.abandoned_count /= 2;
+                losses.count_losses() > 0
             });
         }
-        let losses = Losses {
-            count: 0,
+        let losses = refs.entry(name.clone()).or_insert(Losses {
+            rejection_count: 0,
+            abandoned_count: 0,
+            change_count: 0,
             first_loss_at: now,
             last_loss_at: now,
             advertised_oid: None,
             reservation_count: 0,
-        };
-        modify(refs.entry(name.clone()).or_insert(losses));
+        });
+        if now > std::mem::replace(&mut losses.last_loss_at, now) + MAX_LOSS_INTERVAL {
+            losses.clear_counts();
+        }
+        if losses.count_losses() == 0 {
+            losses.first_loss_at = now;
+        }
+        count_attempt(losses);
     }
 
     pub fn record_win(&self, name: &RefName) {
@@ -62,22 +76,22 @@ impl StarvationTracker {
     }
 
     pub fn record_loss(&self, name: &RefName) {
-        self.modify_losses(name, Losses::add_loss);
+        self.add_attempt(name, |losses| losses.rejection_count = losses.rejection_count.saturating_add(1));
     }
 
-    /// Git sends no push if the advertisement has a value that it lacks, so each new value counts as a loss.
     pub fn record_advertisement(&self, name: &RefName, oid: ObjectId) {
-        self.modify_losses(name, |losses| {
-            if losses.advertised_oid.replace(oid).is_some_and(|previous_oid| previous_oid != oid) {
-                losses.add_loss();
-            }
+        self.add_attempt(name, |losses| {
+            let has_changed =
+                losses.advertised_oid.replace(oid).is_some_and(|previous_oid| previous_oid != oid);
+            losses.change_count = losses.change_count.saturating_add(has_changed.into());
+            losses.abandoned_count = losses.abandoned_count.saturating_add(1);
         });
     }
 
-    /// Undoes the loss that an advertisement of `name` may have counted, because a push has followed.
+    /// Records that a push has followed an advertisement of `name`.
     pub fn record_push(&self, name: &RefName) {
         if let Some(losses) = self.0.lock().get_mut(name) {
-            losses.count = losses.count.saturating_sub(1);
+            losses.abandoned_count = losses.abandoned_count.saturating_sub(1);
         }
     }
 
@@ -86,9 +100,11 @@ impl StarvationTracker {
         let mut refs = self.0.lock();
         let Some(losses) = refs.get_mut(name) else { return false };
         let min_time = STARVATION_TIME * (1 << MAX_BACKOFF_EXPONENT.min(losses.reservation_count / 2));
-        let is_starved = losses.count >= STARVATION_LOSS_COUNT && losses.first_loss_at.elapsed() >= min_time;
+        let is_starved =
+            losses.count_losses() >= STARVATION_LOSS_COUNT && losses.first_loss_at.elapsed() >= min_time;
         if is_starved {
-            (losses.count, losses.reservation_count) = (0, losses.reservation_count.saturating_add(1));
+            losses.clear_counts();
+            losses.reservation_count = losses.reservation_count.saturating_add(1);
         }
         is_starved
     }
@@ -131,5 +147,10 @@ mod tests {
         assert_eq!(count_reservations(1, |_, _, _| ()).await, 0, "the ref does not change");
         let push_other_ref = |tracker: &StarvationTracker, name: &RefName, _| tracker.record_push(name);
         assert_eq!(count_reservations(u32::MAX, push_other_ref).await, 0);
+        let lose_beside_other_pushes = |tracker: &StarvationTracker, name: &RefName, _| {
+            tracker.record_loss(name);
+            (0..4).for_each(|_| tracker.record_push(name));
+        };
+        assert_eq!(count_reservations(1, lose_beside_other_pushes).await, 9);
     }
 }

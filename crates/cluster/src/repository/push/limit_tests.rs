@@ -1,12 +1,14 @@
 //! The size limits under concurrent updates through all nodes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use refquorum_git::Error as GitError;
 use refquorum_replication::estimate_size;
 use refquorum_types::{ObjectId, RefName};
 
+use crate::admission::quota::Quota;
 use crate::test_node::{TestNode, push_blob_to_ref};
 use crate::{Cluster, Error, RefUpdate, Repository, Result};
 
@@ -59,4 +61,17 @@ async fn keeps_concurrent_creations_within_max_scope_percent() {
     let registers = replicas[0].read_all_refs().await.unwrap().0;
     let size: usize = registers.iterate_prefix(&prefix).map(|(name, _)| estimate_size(name, None)).sum();
     assert!((MAX_REFS_SIZE / 100..=MAX_REFS_SIZE / 50).contains(&size), "size={size}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn counts_the_reservation_of_an_unreachable_node() {
+    let nodes = TestNode::start_cluster().await;
+    let replicas = TestNode::create_repository(&nodes).await;
+    let reserve_size =
+        |index: usize, size| replicas[index].reserve_quota(Quota::StoredSize, size, 100, || async { Ok(0) });
+    let _first_permit = reserve_size(0, 60).await.unwrap().unwrap();
+    nodes[0].cluster.context.transport.shutdown().await;
+    let result = tokio::time::timeout(Duration::from_secs(1), reserve_size(1, 41)).await;
+    assert!(!matches!(result, Ok(Ok(_))), "size=41 does not wait for size=60 with limit=100");
+    reserve_size(1, 40).await.unwrap().unwrap();
 }

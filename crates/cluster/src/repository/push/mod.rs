@@ -25,7 +25,7 @@ use tokio::time::Instant;
 pub(super) use self::large_updates::MAX_LARGE_SIZE_IN_FLIGHT;
 use self::large_updates::{MAX_SMALL_SIZE, MAX_TRANSACTION_SIZE};
 pub use self::objects::MAX_INLINE_PACK_SIZE;
-pub(super) use self::quota_reservation::ReportPendingSize;
+pub(super) use self::quota_reservation::UpdateReservation;
 use crate::admission::Turn;
 use crate::admission::quota::QuotaPermit;
 use crate::environment::BlockingPool;
