@@ -75,3 +75,12 @@ async fn counts_the_reservation_of_an_unreachable_node() {
     assert!(!matches!(result, Ok(Ok(_))), "size=41 does not wait for size=60 with limit=100");
     reserve_size(1, 40).await.unwrap().unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rejects_an_oversized_update_without_revoking_an_allowance() {
+    let nodes = TestNode::start_cluster().await;
+    let repository = &TestNode::create_repository(&nodes).await[0];
+    let result = repository.reserve_quota(Quota::StoredSize, 6401, 6400, || async { Ok(0) }).await;
+    assert_eq!(result.unwrap().err(), Some(6401));
+    assert!(repository.try_reserve_quota(Quota::StoredSize, 1, 0, 6400).is_some());
+}

@@ -233,7 +233,11 @@ impl Push<'_> {
     ) -> Result<StoredPack> {
         let (repository, new_oids) = (self.repository.clone(), self.list_oids(|command| &command.new));
         let quota_permit = match repository.find_stored_size_limit(&pack) {
-            Some((size, limit)) => Some(repository.reserve_stored_size(size, limit).await?),
+            Some((size, limit)) => {
+                // The wait for a reservation must not hold a permit of `validation_threads`.
+                reservation.hold_while_small(());
+                Some(repository.reserve_stored_size(size, limit).await?)
+            }
             None => None,
         };
         let store_pack = move || (repository.store_pack(pack, &new_oids, quota_permit), reservation).0;

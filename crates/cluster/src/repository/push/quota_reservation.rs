@@ -156,7 +156,15 @@ impl Repository {
         let (account, threshold) =
             (self.handle.admission.quotas.get_account(quota), compute_quota_threshold(limit));
         let reserve = async {
-            let usage = measure_usage().await?;
+            let mut usage = measure_usage().await?;
+            // The reservation of an update that can never fit would only delay those that do.
+            if usage + size > limit {
+                self.wait_for_current_size().await?;
+                usage = measure_usage().await?;
+                if usage + size > limit {
+                    return Ok(Err(usage + size));
+                }
+            }
             let (mut revokes_allowance, mut backoff_factor) = (usage + size > threshold, 2);
             loop {
                 let (started_at, id) =
