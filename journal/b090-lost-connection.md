@@ -5,6 +5,6 @@
 - **Cause:** a download had no timeout, and later fetches waited for it.
 - **Fix:** the source adds an empty chunk after 2 s of silence, and the receiver fails after 20 s without a byte. The same case converges in 21 s.
 - **Rejected:** a timeout without keepalives, since generating a large pack can be silent for minutes. TCP keepalive, which a relay answers.
-- **Left:** a lost connection still holds a history listing for its timeout of 10 minutes, and a proxied request until its client leaves.
+- **Left:** requests that have no response yet; see [B165](b165-lost-connection-holds-requests.md).
 - **Cost:** four bytes per chunk of 64 KiB, and a change of the peer protocol.
 - **Test:** `slow_peers::replica_catches_up_after_a_download_has_stalled`.

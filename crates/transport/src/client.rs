@@ -17,7 +17,9 @@ use tokio::time::timeout;
 use crate::body::box_body;
 use crate::connector::{MAX_HANDSHAKE_TIMEOUT_FACTOR, connect_socket, perform_handshake};
 use crate::link::Link;
+use crate::lost_requests::{BusyConnections, wait_for_lost_request};
 use crate::multiplex::send_short_request;
+use crate::ownership::{ConnectionId, derive_connection_id};
 use crate::shared::Shared;
 use crate::tls::READ_BUFFER_LENGTH;
 use crate::{Body, ConnectionKind, RequestError};
@@ -37,6 +39,11 @@ const SILENCE_MESSAGE: &str = "the peer is unresponsive";
 #[derive(Clone, Copy)]
 pub struct ProxiedRequest;
 
+pub(crate) struct HttpConnection {
+    pub sender: SendRequest<Body>,
+    id: ConnectionId,
+}
+
 /// The HTTP connections to one peer. A connection that leaves the pool closes after its current response.
 pub(crate) struct ConnectionPool {
     state: Mutex<PoolState>,
@@ -44,11 +51,12 @@ pub(crate) struct ConnectionPool {
     proxy_handshake_permits: Arc<Semaphore>,
     sender_addition: Notify,
     silence_timeout: Duration,
+    pub busy_connections: BusyConnections,
 }
 
 struct PoolState {
     /// Ordered by the time of the last response head. The response body may still be streaming.
-    senders: VecDeque<(Instant, SendRequest<Body>)>,
+    senders: VecDeque<(Instant, HttpConnection)>,
     last_check_time: Instant,
     last_clear_time: Instant,
 }
@@ -65,6 +73,7 @@ impl ConnectionPool {
             proxy_handshake_permits: Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT)),
             sender_addition: Notify::new(),
             silence_timeout,
+            busy_connections: BusyConnections::default(),
         }
     }
 
@@ -86,14 +95,14 @@ impl ConnectionPool {
         }
     }
 
-    fn take_sender(&self) -> Option<SendRequest<Body>> {
+    fn take_sender(&self) -> Option<HttpConnection> {
         self.remove_expired();
         let senders = &mut self.state.lock().senders;
-        let index = senders.iter().rposition(|(_, sender)| sender.is_ready())?;
+        let index = senders.iter().rposition(|(_, connection)| connection.sender.is_ready())?;
         senders.remove(index).map(|(_, sender)| sender)
     }
 
-    async fn wait_for_sender(&self) -> SendRequest<Body> {
+    async fn wait_for_sender(&self) -> HttpConnection {
         loop {
             self.sender_addition.notified().await;
             if let Some(sender) = self.take_sender() {
@@ -108,7 +117,7 @@ impl ConnectionPool {
             .any(|permits| permits.available_permits() < MAX_HANDSHAKE_COUNT)
     }
 
-    fn add_sender(&self, sender: SendRequest<Body>, request_time: Instant) {
+    fn add_sender(&self, sender: HttpConnection, request_time: Instant) {
         let PoolState { senders, last_clear_time, .. } = &mut *self.state.lock();
         if request_time < *last_clear_time {
             return;
@@ -121,15 +130,15 @@ impl ConnectionPool {
     }
 }
 
-/// Adds `sender` to the pool. While requests may be waiting, it first waits until they can use it.
-fn release_sender(shared: &Shared, link: &Arc<Link>, mut sender: SendRequest<Body>, request_time: Instant) {
-    if sender.is_ready() || !link.pool.has_handshakes() {
-        return link.pool.add_sender(sender, request_time);
+/// Adds `connection` to the pool. While requests may be waiting, it first waits until they can use it.
+fn release_sender(shared: &Shared, link: &Arc<Link>, mut connection: HttpConnection, request_time: Instant) {
+    if connection.sender.is_ready() || !link.pool.has_handshakes() {
+        return link.pool.add_sender(connection, request_time);
     }
     let link = link.clone();
     shared.tasks.spawn_task(async move {
-        if sender.ready().await.is_ok() {
-            link.pool.add_sender(sender, request_time);
+        if connection.sender.ready().await.is_ok() {
+            link.pool.add_sender(connection, request_time);
         }
     });
 }
@@ -139,7 +148,7 @@ async fn open_with_permit(
     shared: &Arc<Shared>,
     link: &Arc<Link>,
     is_proxied: bool,
-) -> io::Result<SendRequest<Body>> {
+) -> io::Result<HttpConnection> {
     let permits = if is_proxied { &link.pool.proxy_handshake_permits } else { &link.pool.handshake_permits };
     let permit_count = shared.links.read().len().div_ceil(PEERS_PER_PERMIT).clamp(1, MAX_HANDSHAKE_COUNT);
     let permit = permits.clone().acquire_many_owned(permit_count as u32).await.map_err(io::Error::other)?;
@@ -195,14 +204,24 @@ pub(crate) async fn send_request(
                 sender = link.pool.wait_for_sender() => (Ok(sender), true),
             },
         };
-        let mut sender =
+        let mut connection =
             result.map_err(|error| RequestError::NotSent { node, reason: describe_failure(&error) })?;
         if link.is_silent() {
             return Err(RequestError::NotSent { node, reason: describe_failure(&SILENCE_MESSAGE) });
         }
-        let mut error = match sender.try_send_request(request).await {
+        let result = tokio::select! {
+            biased;
+            result = connection.sender.try_send_request(request) => result,
+            () = wait_for_lost_request(shared, link, connection.id) => {
+                // The other pooled connections are probably lost too.
+                link.pool.remove_connections();
+                let reason = describe_failure(&"the connection has lost the request or its response");
+                return Err(RequestError::MaybeSent { node, reason });
+            }
+        };
+        let mut error = match result {
             Ok(response) => {
-                release_sender(shared, link, sender, request_time);
+                release_sender(shared, link, connection, request_time);
                 return Ok(response.map(box_body));
             }
             Err(error) => error,
@@ -217,7 +236,7 @@ pub(crate) async fn send_request(
 }
 
 /// Opens a connection that closes, failing its request and bodies, when the peer is silent.
-pub(crate) async fn open_connection(shared: &Arc<Shared>, link: &Arc<Link>) -> io::Result<SendRequest<Body>> {
+pub(crate) async fn open_connection(shared: &Arc<Shared>, link: &Arc<Link>) -> io::Result<HttpConnection> {
     let silence_timeout = shared.silence_timeout;
     let handshake = async {
         let socket = BufReader::with_capacity(READ_BUFFER_LENGTH, connect_socket(shared, link).await?);
@@ -227,6 +246,7 @@ pub(crate) async fn open_connection(shared: &Arc<Shared>, link: &Arc<Link>) -> i
         result = timeout(silence_timeout * MAX_HANDSHAKE_TIMEOUT_FACTOR, handshake) => result??,
         error = link.wait_for_silence() => return Err(error),
     };
+    let id = derive_connection_id(connection.stream.get_ref().1)?;
     let (sender, driver) =
         http1::handshake(TokioIo::new(connection.stream)).await.map_err(io::Error::other)?;
     let link = link.clone();
@@ -241,5 +261,5 @@ pub(crate) async fn open_connection(shared: &Arc<Shared>, link: &Arc<Link>) -> i
             tracing::debug!(peer = link.peer.name, %error, "outbound HTTP connection failed");
         }
     });
-    Ok(sender)
+    Ok(HttpConnection { sender, id })
 }

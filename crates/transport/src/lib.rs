@@ -13,6 +13,7 @@ mod frame;
 mod handler;
 mod link;
 mod liveness;
+mod lost_requests;
 mod multiplex;
 mod options;
 mod outbox;

@@ -23,14 +23,26 @@ use crate::shared::Shared;
 
 /// Asks the receiver for the ids of its HTTP connections with the sender.
 pub(crate) const CONNECTION_IDS_PATH: &str = "/connection-ids";
+/// The same, for those on which the receiver is preparing a response.
+pub(crate) const BUSY_CONNECTION_IDS_PATH: &str = "/busy-connection-ids";
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-refquorum-connection-id";
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
-type ConnectionId = [u8; 32];
+pub(crate) type ConnectionId = [u8; 32];
 
-/// The open HTTP connections of this node, in both directions.
+/// The open HTTP connections of this node, in both directions, each with whether a handler is preparing its response.
 #[derive(Default)]
-pub(crate) struct ConnectionRegistry(Mutex<HashSet<(NodeId, ConnectionId)>>);
+pub(crate) struct ConnectionRegistry(Mutex<HashMap<(NodeId, ConnectionId), bool>>);
+
+impl ConnectionRegistry {
+    pub fn set_busy(&self, node: NodeId, id: ConnectionId, is_busy: bool) {
+        self.0.lock().entry((node, id)).and_modify(|value| *value = is_busy);
+    }
+}
+
+pub(crate) fn derive_connection_id<T>(tls: &rustls::ConnectionCommon<T>) -> io::Result<ConnectionId> {
+    tls.export_keying_material([0; 32], EXPORTER_LABEL, None).map_err(io::Error::other)
+}
 
 /// The answer of each peer under one set of credentials. It is empty if the request has failed.
 #[derive(Default)]
@@ -45,8 +57,8 @@ pub(crate) struct RegisteredConnection {
 
 impl RegisteredConnection {
     pub fn new<T>(shared: &Arc<Shared>, node: NodeId, tls: &rustls::ConnectionCommon<T>) -> io::Result<Self> {
-        let id = tls.export_keying_material([0; 32], EXPORTER_LABEL, None).map_err(io::Error::other)?;
-        shared.connections.0.lock().insert((node, id));
+        let id = derive_connection_id(tls)?;
+        shared.connections.0.lock().insert((node, id), false);
         Ok(Self { shared: shared.clone(), node, id })
     }
 
@@ -54,9 +66,7 @@ impl RegisteredConnection {
     pub fn confirm_ownership<'a>(&'a self, confirmations: &Confirmations) -> BoxFuture<'a, bool> {
         let peer_ids = confirmations.0.lock().entry(self.node).or_default().clone();
         let fetch_ids = || async {
-            let ids =
-                tokio::time::timeout(CONFIRMATION_TIMEOUT, fetch_connection_ids(&self.shared, self.node));
-            ids.await.ok().flatten().unwrap_or_default()
+            fetch_connection_ids(&self.shared, self.node, CONNECTION_IDS_PATH).await.unwrap_or_default()
         };
         async move { peer_ids.get_or_init(fetch_ids).await.contains(&self.id) }.boxed()
     }
@@ -68,16 +78,25 @@ impl Drop for RegisteredConnection {
     }
 }
 
-/// A pooled connection could have the untrusted certificate, so this opens a new one.
-async fn fetch_connection_ids(shared: &Arc<Shared>, node: NodeId) -> Option<HashSet<ConnectionId>> {
-    let mut sender = open_connection(shared, &shared.get_link(node)?).await.ok()?;
-    let request = Request::post(CONNECTION_IDS_PATH).body(create_full_body("")).expect("the path is valid");
-    let content = sender.send_request(request).await.ok()?.into_body().collect().await.ok()?.to_bytes();
-    Some(content.as_chunks().0.iter().copied().collect())
+/// A pooled connection could be lost or have an untrusted certificate, so this opens a new one.
+pub(crate) async fn fetch_connection_ids(
+    shared: &Arc<Shared>,
+    node: NodeId,
+    path: &str,
+) -> Option<HashSet<ConnectionId>> {
+    let fetch_ids = async {
+        let mut connection = open_connection(shared, &shared.get_link(node)?).await.ok()?;
+        let request = Request::post(path).body(create_full_body("")).expect("the path is valid");
+        let content =
+            connection.sender.send_request(request).await.ok()?.into_body().collect().await.ok()?.to_bytes();
+        Some(content.as_chunks().0.iter().copied().collect())
+    };
+    tokio::time::timeout(FETCH_TIMEOUT, fetch_ids).await.ok()?
 }
 
-pub(crate) fn serve_connection_ids(shared: &Shared, node: NodeId) -> Response<Body> {
+pub(crate) fn serve_connection_ids(shared: &Shared, node: NodeId, includes_idle: bool) -> Response<Body> {
     let connections = shared.connections.0.lock();
-    let ids = connections.iter().filter(|(other, _)| *other == node).flat_map(|(_, id)| *id);
-    Response::new(create_full_body(ids.collect::<Vec<u8>>()))
+    let selected =
+        connections.iter().filter(|((other, _), is_busy)| *other == node && (includes_idle || **is_busy));
+    Response::new(create_full_body(selected.flat_map(|((_, id), _)| *id).collect::<Vec<u8>>()))
 }

@@ -23,7 +23,10 @@ use crate::body::box_body;
 use crate::connector::Connection;
 use crate::drain::{DRAIN_PATH, serve_drain_request};
 use crate::frame::{Decoder, Echo, Message, Record};
-use crate::ownership::{CONNECTION_IDS_PATH, RegisteredConnection, serve_connection_ids};
+use crate::ownership::{
+    BUSY_CONNECTION_IDS_PATH, CONNECTION_IDS_PATH, ConnectionId, RegisteredConnection, derive_connection_id,
+    serve_connection_ids,
+};
 use crate::session::FrameConnection;
 use crate::shared::Shared;
 use crate::tls::{READ_BUFFER_LENGTH, has_node_name, wait_for_revocation};
@@ -141,7 +144,12 @@ impl Server {
                 }
                 ConnectionKind::Http => {
                     let socket = BufReader::with_capacity(READ_BUFFER_LENGTH, socket);
-                    self.serve_requests(node, self.authenticate_peer(preamble, socket).await?)
+                    let connection = self.authenticate_peer(preamble, socket).await?;
+                    self.serve_requests(
+                        node,
+                        derive_connection_id(connection.stream.get_ref().1)?,
+                        connection,
+                    )
                 }
             })
         };
@@ -184,15 +192,23 @@ impl Server {
     fn serve_requests(
         &self,
         node: NodeId,
+        id: ConnectionId,
         connection: Connection<TlsStream<BufReader<TcpStream>>>,
     ) -> BoxFuture<'_, io::Result<()>> {
         let service = service_fn(move |request: http::Request<Incoming>| {
+            self.shared.connections.set_busy(node, id, true);
             let response = match request.uri().path() {
                 DRAIN_PATH => std::future::ready(serve_drain_request(&self.shared, node)).boxed(),
-                CONNECTION_IDS_PATH => std::future::ready(serve_connection_ids(&self.shared, node)).boxed(),
+                path @ (CONNECTION_IDS_PATH | BUSY_CONNECTION_IDS_PATH) => {
+                    std::future::ready(serve_connection_ids(&self.shared, node, path == CONNECTION_IDS_PATH))
+                        .boxed()
+                }
                 _ => self.handler.handle_request(node, request.map(box_body)),
             };
-            response.map(Ok::<_, Infallible>)
+            response.map(move |response| {
+                self.shared.connections.set_busy(node, id, false);
+                Ok::<_, Infallible>(response)
+            })
         });
         let mut builder = http1::Builder::new();
         builder.header_read_timeout(None).auto_date_header(false);

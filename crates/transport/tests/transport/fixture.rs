@@ -155,6 +155,8 @@ pub struct Proxy {
     pub connection_count: AtomicUsize,
     /// Connections with a lower index forward nothing and never close.
     pub first_forwarded_index: AtomicUsize,
+    /// The same, for HTTP connections only.
+    pub first_forwarded_http_index: AtomicUsize,
     /// While true, data waits as it does in the sockets of a paused process.
     pub is_paused: watch::Sender<bool>,
     /// Delay before each chunk of at most 16 KiB.
@@ -187,19 +189,21 @@ impl Proxy {
         client.read_exact(&mut bytes).await?;
         let mut preamble = Preamble::parse_bytes(&bytes).unwrap();
         preamble.source = self.source_override.lock().unwrap_or(preamble.source);
+        let is_http = matches!(preamble.kind, ConnectionKind::Http);
         let mut server = TcpStream::connect(target).await?;
         server.write_all(&preamble.encode_bytes()).await?;
         let ((client_reader, client_writer), (server_reader, server_writer)) =
             (client.into_split(), server.into_split());
         tokio::select! {
-            result = self.forward_data(index, client_reader, server_writer) => result,
-            result = self.forward_data(index, server_reader, client_writer) => result,
+            result = self.forward_data(index, is_http, client_reader, server_writer) => result,
+            result = self.forward_data(index, is_http, server_reader, client_writer) => result,
         }
     }
 
     async fn forward_data(
         &self,
         index: usize,
+        is_http: bool,
         mut reader: OwnedReadHalf,
         mut writer: OwnedWriteHalf,
     ) -> std::io::Result<()> {
@@ -208,7 +212,9 @@ impl Proxy {
         loop {
             let length = reader.read(&mut buffer).await.unwrap_or(0);
             drop(self.is_paused.subscribe().wait_for(|is_paused| !is_paused).await);
-            if index < self.first_forwarded_index.load(SeqCst) {
+            if index < self.first_forwarded_index.load(SeqCst)
+                || (is_http && index < self.first_forwarded_http_index.load(SeqCst))
+            {
                 std::future::pending::<()>().await;
             }
             if length == 0 {

@@ -157,3 +157,21 @@ async fn fails_a_short_request_when_the_peer_is_unresponsive() {
     proxy.is_paused.send_replace(true);
     assert!(east.post_short_request(&west, "/echo", Bytes::new()).await.is_err());
 }
+
+#[tokio::test]
+async fn fails_a_request_on_a_lost_connection_and_keeps_a_slow_one() {
+    let (east, west, proxy) = start_pair(&Authority::new("ca")).await;
+    east.assert_echo(&west).await;
+    let mut slow_request = std::pin::pin!(west.post_body(&east, "/hold", create_empty_body()));
+    proxy.first_forwarded_http_index.store(proxy.connection_count.load(SeqCst), SeqCst);
+    let lose_request = async {
+        wait_until("the slow request has arrived", || east.handler.held_body.lock().is_some()).await;
+        tokio::time::timeout(Duration::from_secs(60), east.post_body(&west, "/echo", create_empty_body()))
+            .await
+    };
+    tokio::select! {
+        biased;
+        result = &mut slow_request => panic!("the slow request has ended: {:?}", result.err()),
+        result = lose_request => assert!(result.expect("the lost request fails").unwrap_err().may_have_been_sent()),
+    }
+}
