@@ -4,8 +4,9 @@
 - **Symptom:** 201 for a duplicate, or 409 from a node that had been down.
 - **Cause:** The register of a ref keeps 32 receipts. The fallback ran only after a rejection, and searched the local history.
 - **Fix:** If the register is full, the history of a majority is searched before the update, for a change from `old_oid` to an equal commit. The search is skipped if `old_oid` descends from the commit of a remaining receipt, since no evicted request can have named it.
-- **Second fix:** that search missed a duplicate if the history had dropped its change (retention 0, or a collection with a shorter one), had 25,000 later ones, or had a second fast-forward to `old_oid`. A replica that stores a full register now also writes its oldest receipt to the index. The three voters of the evicting transaction have stored that register, so a lookup on a majority finds the receipt, and a seat copy takes the receipts of all its sources. A request whose parent has been collected looks there too. The history is still searched afterwards, for receipts that 0.3.0 evicted.
+- **Second fix:** that search missed a duplicate if the history had dropped its change (retention 0, or a collection with a shorter one), had 25,000 later ones, or had a second fast-forward to `old_oid`. A replica that stores a full register now also writes its oldest receipt to the index. The three voters of the evicting transaction have stored that register, so a lookup on a majority finds the receipt, and a seat copy takes the receipts of all its sources. A request whose parent has been collected looks there too. The history is still searched afterwards, for keyed commits from before the upgrade, which keep the old limits.
+- **Found by a reviewer (a model):** the archive scheduled a collection for its expiry, which postponed all earlier ones by 24 hours if `retention` was shorter. It now schedules none, so an idle repository can keep its last day of receipts. A reused key could also recreate `old_oid` within its second, which skipped the search after a reset. Only the newest receipt now skips it if the ref equals `old_oid`. That leaves a recreation after 32 keyed commits to the ref in one second, and a 409 instead of 200 if the ref has moved on.
 - **Failed attempt:** One register per evicted receipt is exact, but 400 keyed commits per second would reach `max_refs_size` within hours.
-- **Cost:** A keyed commit after a reset or deletion of a ref with 32 receipts asks a majority for the receipt, and reads that ref's history. Each keyed commit to a ref with 32 receipts writes two more keys, about 300 bytes before compression, which stay for 24 to 48 hours. Two new state keys and two peer requests.
+- **Cost:** A keyed commit after a reset or deletion of a ref with 32 receipts asks a majority for the receipt, and reads that ref's history. Each keyed commit to a ref with 32 receipts writes two more keys, about 300 bytes before compression, which stay until the first collection after 24 hours. Two new state keys and two peer requests.
 - **Test:** `outcomes::answers_every_duplicate_after_many_keyed_commits_and_a_deletion`, `outcomes::keyed_commits_to_one_ref_use_a_bounded_size`, `evicted_receipts::*`.
 - **Same mistake:** a keyed commit through a node whose clock was a day ahead expired the ref's other receipts. Receipts now use the cluster's time. Test: `outcomes::one_clock_expires_no_receipt`.

@@ -180,6 +180,27 @@ fn exports_repositories_that_are_renamed_or_swapped_during_the_run() {
 }
 
 #[test]
+fn exports_a_repository_again_whose_files_a_renamed_one_has_replaced() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    let [a_refs, _, z_refs] =
+        ["covered/a", "covered/b", "covered/z"].map(|name| create_distinct_repository(&cluster, name));
+    let mut export = create_repo_command(&cluster, &directory, "export . covered --jobs 1");
+    // Each bundle has its renames. The third is that of `z`, under the name of the first.
+    let hook = r#"[ "$1" = bundle ] && for names in $(case $(grep -c '^bundle' "$directory/arguments") in
+        1) echo z:y;; 2) echo a:old y:a;; 3) echo a:final;; esac); do
+        "$EXECUTABLE" repo rename "covered/${names%:*}" "covered/${names#*:}" --dir "$CLUSTER" >/dev/null; done"#;
+    wrap_git(
+        export.env("EXECUTABLE", EXECUTABLE).env("CLUSTER", cluster.get_directory()),
+        directory.path(),
+        hook,
+    );
+    expect_success(&mut export);
+    for (name, expected) in [("covered/old", a_refs), ("covered/final", z_refs)] {
+        assert_eq!(restore_refs(&cluster, &directory, name), expected, "name={name}");
+    }
+}
+
+#[test]
 fn restores_a_repository_that_exceeds_the_limits_of_one_push() {
     let arguments = ["--set=limits.max_pack_size=1MiB", "--set=limits.max_refs_per_push=10"];
     let (cluster, directory) = (TestCluster::start_private(&arguments), create_directory());

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::harness::*;
-use crate::transfer::{assert_settings, create_import};
+use crate::transfer::{assert_settings, create_import, wrap_git};
 
 #[test]
 fn every_node_uses_a_changed_default_branch() {
@@ -63,4 +63,25 @@ fn overwrite_replaces_and_deletes_the_default_branch() {
     run_transfer("restore --overwrite");
     assert_settings(&cluster, &remote.name, ["main", "sha1"]);
     remote.assert_refs(&[]);
+}
+
+#[test]
+fn export_has_the_default_branch_of_its_refs() {
+    let (cluster, directory, local) =
+        (TestCluster::get_shared(), create_directory(), GitRepository::create_empty());
+    local.commit_file("file", "1");
+    expect_success(&mut create_import(&cluster, "switched/a", local.get_path()));
+    local.run_git(&["branch", "--move", "trunk"]);
+    let mut export = cluster.create_admin_command("repo export . switched/a");
+    let hook = r#"[ "$1" = clone ] && mkdir "$directory/@done" 2>/dev/null &&
+        env -i PATH="$REAL_PATH" "$EXECUTABLE" repo import switched/a "$SOURCE" --overwrite --dir "$CLUSTER" >/dev/null"#;
+    export
+        .env("EXECUTABLE", EXECUTABLE)
+        .env("CLUSTER", cluster.get_directory())
+        .env("SOURCE", local.get_path());
+    wrap_git(export.current_dir(&directory), directory.path(), hook);
+    expect_success(&mut export);
+    assert_settings(&cluster, "switched/a", ["trunk", "sha1"]);
+    let metadata = std::fs::read_to_string(directory.path().join("switched/a.json")).unwrap();
+    assert_contains(&metadata, r#""default_branch":"trunk""#);
 }

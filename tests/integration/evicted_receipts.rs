@@ -84,10 +84,42 @@ fn wrong_clock_of_a_starting_node_expires_no_receipt() {
                 agent.call_api(WEST_1, "POST", "/commits", &request).status < 300
             })
         });
+        // Meanwhile, that request arrives and waits for a majority.
+        remote.create_commit(FAR_1, &build_file_commit(MAIN, None, "main"));
         cluster.heal_partition().unwrap();
     });
     assert_eq!(
         remote.call_api(EAST_1, "POST", "/commits", &build_request(BRANCH)).expect_json(200)["oid"],
         oid
     );
+}
+
+#[test]
+fn answers_a_duplicate_whose_old_oid_a_reused_key_has_created_again() {
+    let cluster = TestCluster::get_shared();
+    let (remote, mut attempt_index, mut state) = (cluster.create_remote(), 0, None);
+    let build_request = |name: &str, old_oid: &str, key: &str| {
+        let mut request = build_file_commit(name, Some(old_oid), key);
+        request["idempotency_key"] = json!(key);
+        request
+    };
+    wait_until("three commits fall into one second", || {
+        attempt_index += 1;
+        let name = format!("{BRANCH}-{attempt_index}");
+        let base_oid = remote.create_commit(EAST_1, &build_file_commit(&name, None, "base"));
+        let mut first_request = build_request(&name, &base_oid, "first");
+        let first_oid = remote.create_commit(EAST_1, &first_request);
+        let request = build_request(&name, &first_oid, "second");
+        let oid = remote.create_commit(EAST_1, &request);
+        (first_request["old_oid"], first_request["parent_oid"]) = (json!(oid), json!(base_oid));
+        let is_equal = remote.create_commit(EAST_1, &first_request) == first_oid;
+        state = Some((name, first_oid, request, oid));
+        is_equal
+    });
+    let (name, first_oid, request, oid) = state.unwrap();
+    let last_oid = (0..31).fold(first_oid.clone(), |old_oid, index| {
+        remote.create_commit(EAST_1, &build_request(&name, &old_oid, &index.to_string()))
+    });
+    remote.update_refs(EAST_1, &[(&name, Some(&last_oid), Some(&first_oid))]).expect_status(200);
+    assert_eq!(remote.call_api(EAST_1, "POST", "/commits", &request).expect_json(200)["oid"], oid);
 }

@@ -71,6 +71,8 @@ pub(crate) fn export_repositories(
         let result = if is_named { result.map(Some) } else { allow_missing_repository(result) };
         let record_id = |id: &String| _ = processed_ids.lock().insert(name.clone(), id.clone());
         let Some((id, outcome)) = result.inspect_err(|_| record_id(listed_id))? else {
+            // The rename may have followed the replacement of the files.
+            processed_ids.lock().remove(name);
             return Ok(Outcome::from_success("absent", "deleted or renamed after the listing".into()));
         };
         record_id(&id);
@@ -112,10 +114,16 @@ impl Export<'_> {
         // The requests of an attempt use a token that is bound to one repository, so a rename cannot mix two.
         let export_from_url = |url: &str| {
             let reader = self.client.create_repository_reader(self.name, CLONE_TOKEN_TTL)?;
-            let description: RepositoryDescription = reader.get_json(&format!("repos/{}", self.name))?;
+            let read_description =
+                || reader.get_json::<RepositoryDescription>(&format!("repos/{}", self.name));
+            let description = read_description()?;
             let listing = RefListing { refs: reader.list_refs(self.name)?, ..Default::default() };
             let is_unchanged = self.is_stored(&files, &description, &listing);
             let clone = (!is_unchanged).then(|| self.clone_repository(&reader, url)).transpose()?;
+            ensure!(
+                is_unchanged || read_description()?.settings == description.settings,
+                "the default branch has changed during the clone"
+            );
             Ok((description, listing, clone))
         };
         let (description, mut listing, clone) =

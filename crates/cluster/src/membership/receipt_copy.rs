@@ -95,8 +95,8 @@ impl MembershipDriver {
                 let last_entry = last_page.last().filter(|_| entry_count == MAX_ENTRY_COUNT);
                 let rest = last_entry.map(|entry| (ranges[pages.len() - 1].0.clone(), entry.position));
                 for ((repository, _), entries) in ranges.drain(..pages.len()).zip(pages) {
-                    let (mut batch, now) = (StateBatch::new(), self.context.get_system_time());
-                    entries.iter().for_each(|entry| entry.add_to_batch(&mut batch, now));
+                    let mut batch = StateBatch::new();
+                    entries.iter().for_each(|entry| entry.add_to_batch(&mut batch));
                     if !batch.is_empty() {
                         self.context.storage.append_batch(&repository, batch);
                     }

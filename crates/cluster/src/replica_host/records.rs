@@ -52,7 +52,7 @@ pub(super) fn encode_records(records: &[Record], digest: Option<u128>, context: 
                 if let Some(entry) =
                     new.as_ref().and_then(|new| ArchiveEntry::from_register(name, &new.register))
                 {
-                    entry.add_to_batch(&mut batch, context.get_system_time());
+                    entry.add_to_batch(&mut batch);
                 }
             }
             Record::Vote { transaction, vote } => {

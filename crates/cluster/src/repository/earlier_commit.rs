@@ -54,7 +54,11 @@ impl Repository {
         receipts: &[Receipt],
         is_duplicate: &CommitPredicate,
     ) -> Result<SearchResult> {
-        let newer_commits: Vec<_> = receipts.iter().map(|receipt| receipt.oid).collect();
+        // A reused key can create an earlier commit again within its second, so after a reset only the newest counts.
+        let is_current =
+            self.get_local_refs().get_ref(update.name.as_str()).map(|target| target.oid) == update.old_oid;
+        let newer_receipts = if is_current { &receipts[..1] } else { receipts };
+        let newer_commits: Vec<_> = newer_receipts.iter().map(|receipt| receipt.oid).collect();
         let ancestry = match update.old_oid {
             Some(oid) if newer_commits.contains(&oid) => None,
             Some(oid) => self.list_older_ancestors(oid, newer_commits).await?,

@@ -5,7 +5,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use futures_util::StreamExt;
 use refquorum_replication::Register;
@@ -14,7 +13,7 @@ use refquorum_types::{NodeId, QUORUM_SIZE, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::receipts::{RECEIPT_RETENTION, find_next_eviction};
+use super::receipts::find_next_eviction;
 use super::{Collector, Repositories};
 use crate::encoding::{decode_value, encode_value};
 use crate::rpc::{Rpc, RpcResult};
@@ -78,11 +77,10 @@ impl ArchiveEntry {
         [self.position.build_key(), index_key.concat()]
     }
 
-    /// `now` is the time of the local clock.
-    pub fn add_to_batch(&self, batch: &mut StateBatch, now: SystemTime) {
+    /// Schedules no collection for the expiry: the latest due time of a repository postpones all earlier ones.
+    pub fn add_to_batch(&self, batch: &mut StateBatch) {
         let value = encode_value(self);
         self.build_keys().iter().for_each(|key| batch.put_key(key, &value));
-        batch.schedule_collection(now + RECEIPT_RETENTION);
     }
 }
 
@@ -141,38 +139,36 @@ impl Collector {
         is_deleted: bool,
     ) -> io::Result<()> {
         let (storage, now) = (&self.context.storage, self.context.get_confirmed_time());
-        let (pacer, mut start_after, mut has_entries) = (storage.create_pacer(), None::<Vec<u8>>, false);
+        let (pacer, mut start_after) = (storage.create_pacer(), None::<Vec<u8>>);
         loop {
             let mut page = storage.scan_state(repository, ENTRY_PREFIX, start_after.as_deref(), PAGE_SIZE)?;
             let mut batch = StateBatch::new();
             for (_, value) in &page {
                 let entry: ArchiveEntry = decode_value(value)?;
-                match is_deleted || entry.receipt.is_expired(now) {
-                    true => entry.build_keys().iter().for_each(|key| batch.delete_key(key)),
-                    false => has_entries = true,
+                if is_deleted || entry.receipt.is_expired(now) {
+                    entry.build_keys().iter().for_each(|key| batch.delete_key(key));
                 }
             }
             if !batch.is_empty() {
                 storage.block_until_indexed(storage.append_batch(repository, batch))?;
             }
             if page.len() < PAGE_SIZE {
-                break;
+                return Ok(());
             }
             start_after = page.pop().map(|(key, _)| key);
             pacer.pace_task();
         }
-        if has_entries {
-            self.schedule_collection(repository, self.context.get_system_time() + RECEIPT_RETENTION);
-        }
-        Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::SystemTime;
+
     use refquorum_types::{GroupId, ObjectFormat, RepositoryKey};
 
     use super::*;
+    use crate::repository::receipts::RECEIPT_RETENTION;
     use crate::test_node::TestNode;
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -186,7 +182,7 @@ mod tests {
         for (version, time) in [(1, now - 2 * RECEIPT_RETENTION), (2, now)] {
             let receipt = Receipt { digest: RequestDigest::from_bytes(b""), oid, tree: oid, time };
             let position = ArchivePosition { register_hash: 0, version };
-            ArchiveEntry { position, receipt }.add_to_batch(&mut batch, now);
+            ArchiveEntry { position, receipt }.add_to_batch(&mut batch);
         }
         context.storage.wait_until_indexed(context.storage.append_batch(&repository, batch)).await;
         for (is_deleted, expected) in [(false, &[2, 2][..]), (true, &[])] {
@@ -195,5 +191,8 @@ mod tests {
             let entries = page.iter().map(|(_, value)| decode_value::<ArchiveEntry>(value).unwrap());
             assert_eq!(entries.map(|entry| entry.position.version).collect::<Vec<_>>(), expected);
         }
+        let collections =
+            context.storage.list_due_collections(now + 2 * RECEIPT_RETENTION, None, 10).unwrap();
+        assert!(collections.iter().all(|collection| collection.repository != repository));
     }
 }
