@@ -322,6 +322,18 @@ fn git_configuration_neither_redirects_nor_fails_a_backup() {
 }
 
 #[test]
+fn repeated_restore_keeps_the_removed_limit_of_an_empty_repository() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    let remote = cluster.create_remote();
+    remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": 1})).expect_status(200);
+    expect_success(&mut create_repo_command(&cluster, &directory, &format!("export . {}", remote.name)));
+    remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": null})).expect_status(200);
+    let mut restore = create_repo_command(&cluster, &directory, "restore .");
+    assert_contains(&expect_failure(&mut restore), "max_stored_size differs");
+    assert_eq!(remote.send_get(EAST_1, "").expect_json(200)["max_stored_size"], Value::Null);
+}
+
+#[test]
 fn interrupted_restore_resumes_with_the_limit_and_an_ambiguous_default_branch() {
     let (cluster, directory) = (TestCluster::get_shared(), create_directory());
     let remote = cluster.create_remote();

@@ -53,7 +53,7 @@ pub(super) struct Import<'a> {
     pub name: &'a RepositoryName,
     pub destination: &'a DestinationArguments,
     pub bar: &'a ProgressBar,
-    /// The caller sets a size limit afterwards, so an empty repository without one first gets [`PENDING_SIZE_LIMIT`].
+    /// The caller sets a size limit afterwards, so a new or still empty repository without one first gets [`PENDING_SIZE_LIMIT`].
     pub precedes_limit: bool,
 }
 
@@ -141,7 +141,8 @@ impl Import<'_> {
             let remote_refs = client.list_refs(name)?;
             self.check_remote_refs(&remote_refs, &listing.refs)?;
             let description: RepositoryDescription = client.get_json(&format!("repos/{name}"))?;
-            if self.precedes_limit && remote_refs.is_empty() && description.max_stored_size.is_none() {
+            let is_starting = is_created || (remote_refs.is_empty() && !listing.refs.is_empty());
+            if self.precedes_limit && is_starting && description.max_stored_size.is_none() {
                 client.set_size_limit(name, Some(PENDING_SIZE_LIMIT))?;
             }
             has_changed |= remote_refs != listing.refs || description.settings != *settings;
