@@ -215,3 +215,112 @@ fn full_replica_votes_for_its_other_repositories_after_a_reboot() {
     fs::remove_file(get_filler_path(&cluster, EAST_2)).unwrap();
     remote.wait_until_converged(EAST_1);
 }
+
+/// Pushes a branch without parents that has `size` random bytes, and returns its commit.
+fn push_branch(remote: &Remote, branch: &str, size: u64) -> String {
+    let local = GitRepository::create_empty();
+    local.run_git(&["config", "core.compression", "0"]);
+    let oid = local.commit_file("file", generate_random_bytes(size as usize));
+    let arguments = ["push", &remote.get_url(EAST_1), &format!("main:refs/heads/{branch}")];
+    // A replica that downloads a pack which does not fit reports less space meanwhile.
+    wait_until("the push succeeds", || local.create_command(&arguments).output().unwrap().status.success());
+    oid
+}
+
+/// Leaves east-2 and west-2 without the branch `first`, and far-1 without `second`. Returns their commits.
+fn fill_three_replicas(cluster: &TestCluster, remote: &Remote) -> [String; 2] {
+    [EAST_2, WEST_2].iter().for_each(|node_name| set_free_space(cluster, node_name, 40 * MIB));
+    let first_oid = push_branch(remote, "first", 18 * MIB);
+    set_free_space(cluster, FAR_1, 20 * MIB);
+    [first_oid, push_branch(remote, "second", MIB)]
+}
+
+fn wait_for_ref(remote: &Remote, node_name: &str, branch: &str, expected_oid: &str) {
+    wait_until(&format!("{node_name} answers for {branch}"), || {
+        let response = remote.send_get(node_name, &format!("/refs/heads/{branch}"));
+        !response.is_refused() && response.expect_json(200)["oid"] == expected_oid
+    });
+}
+
+fn read_free_space(cluster: &TestCluster, node_name: &str) -> u64 {
+    let statistics = rustix::fs::statvfs(get_filler_path(cluster, node_name)).unwrap();
+    statistics.f_bavail * statistics.f_frsize
+}
+
+#[test]
+fn deletes_restores_and_collects_a_repository_that_three_replicas_cannot_store() {
+    let cluster = start_on_small_disks();
+    let (remote, _) = create_repository(&cluster);
+    let [first_oid, second_oid] = fill_three_replicas(&cluster, &remote);
+    remote.call_api(EAST_2, "DELETE", "", &Value::Null).expect_status(204);
+    remote.call_api(FAR_1, "POST", "/undelete", &Value::Null).expect_status(200);
+    for node_name in [EAST_2, FAR_1] {
+        GitRepository::clone_remote(&["--mirror", &remote.get_url(node_name)]).check_objects();
+    }
+
+    remote.update_refs(WEST_2, &[("refs/heads/first", Some(&first_oid), None)]).expect_status(200);
+    let request = json!({"retention_seconds": 0, "erase": true});
+    remote.call_api(FAR_1, "POST", "/gc", &request).expect_status(200);
+    remote.wait_until_converged(EAST_1);
+    wait_for_ref(&remote, FAR_1, "second", &second_oid);
+}
+
+#[test]
+fn reads_and_purges_a_repository_whose_majority_needs_full_replicas_after_a_power_loss() {
+    let cluster = start_on_small_disks();
+    let (remote, _) = create_repository(&cluster);
+    remote.wait_until_converged(EAST_1);
+    cluster.kill_nodes(&[EAST_2, WEST_2]);
+    [EAST_2, WEST_2].iter().for_each(|node_name| set_free_space(&cluster, node_name, 20 * MIB));
+    let oid = push_branch(&remote, "first", 18 * MIB);
+    set_free_space(&cluster, EAST_1, 20 * MIB);
+    cluster.kill_nodes(&[EAST_1, WEST_1, FAR_1]);
+    NODES.iter().for_each(|node_name| cluster.reboot_node(node_name).unwrap());
+    for node_name in NODES {
+        wait_until("the node has merged its seats", || {
+            cluster.read_node_status(EAST_1, node_name)["is_ready"] == true
+        });
+    }
+    cluster.kill_nodes(&[FAR_1]);
+    for node_name in [EAST_1, EAST_2, WEST_2] {
+        wait_for_ref(&remote, node_name, "first", &oid);
+    }
+    cluster.restart_nodes(&[FAR_1]);
+    wait_until("the purge succeeds", || {
+        remote.call_api(EAST_2, "DELETE", "?purge=true", &Value::Null).status == 204
+    });
+    wait_until("east-1 has space", || read_free_space(&cluster, EAST_1) > 36 * MIB);
+    cluster.wait_until_settled(EAST_1);
+    push_branch(&cluster.create_remote(), "main", MIB);
+}
+
+#[test]
+fn full_replica_stores_no_update_until_a_collection_needs_it() {
+    let cluster = start_on_small_disks();
+    let (remote, local) = create_repository(&cluster);
+    let old_oid = local.resolve_revision("main");
+    assert_eq!(push_file(&remote, &local, EAST_1, &generate_random_bytes(8 << 20)), None);
+    let old_digest = remote.wait_until_converged(EAST_1);
+    set_free_space(&cluster, WEST_2, 14 * MIB);
+    let names: Vec<_> = (0..1000).map(|index| format!("refs/heads/{index}")).collect();
+    let new_oid = local.resolve_revision("main");
+    let mut updates: Vec<(_, Option<&str>, _)> =
+        names.iter().map(|name| (name.as_str(), None, Some(old_oid.as_str()))).collect();
+    updates.push(("refs/heads/main", Some(&new_oid), Some(&old_oid)));
+    remote.update_refs(WEST_2, &updates).expect_status(200);
+    wait_for_ref(&remote, WEST_2, "main", &old_oid);
+    let replicas = remote.send_get(EAST_1, "/replicas").expect_json(200);
+    let find_digest = |node_name| {
+        &replicas["replicas"].as_array().unwrap().iter().find(|replica| replica["node"] == node_name).unwrap()
+            ["ref_digest"]
+    };
+    assert_eq!(*find_digest(WEST_2), old_digest);
+    let other_remote = cluster.create_remote();
+    other_remote.call_api(WEST_2, "DELETE", "?purge=true", &Value::Null).expect_status(204);
+
+    remote
+        .call_api(EAST_1, "POST", "/gc", &json!({"retention_seconds": 0, "erase": true}))
+        .expect_status(200);
+    wait_until("west-2 has space", || read_free_space(&cluster, WEST_2) > 16 * MIB);
+    remote.wait_until_converged(EAST_1);
+}

@@ -24,6 +24,7 @@ use crate::encoding::{decode_value, encode_value};
 use crate::environment::{BlockingPool, Environment, Executor, PeerNetwork, TaskHandle};
 use crate::membership::Membership;
 use crate::membership::relays::PeerConnectivity;
+use crate::replica_host::incomplete_replicas::IncompleteReplicas;
 use crate::{Error, Result, StartError};
 
 pub(crate) const BALLOT_CEILING_KEY: &[u8] = b"ballot_ceiling";
@@ -63,6 +64,7 @@ pub struct NodeContext {
     pub(crate) peer_connectivity: PeerConnectivity,
     pub(crate) log_progress: LogProgress,
     pub(crate) diverged_names: DivergedNames,
+    pub(crate) incomplete_replicas: IncompleteReplicas,
     pub(crate) ballot_clock: BallotClock,
     pub(crate) cluster_clock: ClusterClock,
     pub(crate) counters: Counters,
@@ -94,6 +96,7 @@ impl NodeContext {
             ballot_clock: BallotClock::new(environment.generate_random(), ballot_ceiling),
             memory_budget: MemoryBudget::new(config.limits.memory_budget),
             diverged_names: DivergedNames::load_stored(&storage)?,
+            incomplete_replicas: IncompleteReplicas::load_stored(storage.clone())?,
             config,
             node_id,
             environment,

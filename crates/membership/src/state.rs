@@ -58,6 +58,10 @@ pub struct Occupancy {
     /// A version of the map that names `storage_id`, or 0.
     #[serde(with = "refquorum_types::added_field")]
     pub map_version: u64,
+    /// Those of `unmerged_repositories` whose registers and votes are merged, but whose objects or history did not
+    /// fit. The node is an acceptor for them, so that they can be deleted.
+    #[serde(with = "refquorum_types::added_field")]
+    pub acceptor_repositories: BTreeSet<RepositoryId>,
 }
 
 impl Occupancy {
@@ -72,6 +76,7 @@ impl Occupancy {
             unmerged_repositories,
             seat_index,
             map_version: 0,
+            acceptor_repositories: BTreeSet::new(),
         }
     }
 

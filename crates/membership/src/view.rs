@@ -123,6 +123,15 @@ impl View {
         self.get_voting_group(group).filter(|_| !is_missing)
     }
 
+    /// Like [`Self::get_voting_seats`], but includes the missing repositories whose registers are merged.
+    pub fn get_acceptor_seats(&self, repository: &RepositoryId) -> Option<&Group> {
+        let group = repository.group;
+        self.get_voting_seats(repository).or_else(|| {
+            self.get_voting_group(group)
+                .filter(|_| self.state.occupancies[&group].acceptor_repositories.contains(repository))
+        })
+    }
+
     /// Returns the epoch in which `node` began to occupy its seat in `group`.
     pub fn find_since_epoch(&self, group: GroupId, node: NodeId) -> Option<Epoch> {
         let group = self.get_group(group)?;

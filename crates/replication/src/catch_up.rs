@@ -81,6 +81,10 @@ impl CatchUp {
         self.merge.is_some() || self.is_fetching_transactions
     }
 
+    pub fn get_fetched_snapshot(&self) -> Option<&Registers> {
+        self.merge.as_ref().map(|(_, snapshot, _)| snapshot)
+    }
+
     pub fn has_unstored_cursors(&self) -> bool {
         self.peers.iter().any(Peer::has_unstored_cursor)
     }
@@ -358,11 +362,23 @@ impl<H: Host> Replica<H> {
         true
     }
 
-    /// Merges a whole snapshot if its objects are present, and returns whether they were.
-    fn merge_snapshot(&mut self, snapshot: &Registers) -> bool {
+    /// Returns the registers that a merge of `snapshot` changes, and their objects.
+    pub(crate) fn select_newer_registers(
+        &self,
+        snapshot: &Registers,
+    ) -> (Vec<(RefName, Register)>, Vec<ObjectId>) {
         let mut registers = snapshot.collect_registers();
         self.committed.registers.retain_newer(&mut registers);
-        let oids: Vec<ObjectId> = registers.iter().filter_map(|(_, register)| register.get_oid()).collect();
+        let oids = registers.iter().filter_map(|(_, register)| register.get_oid()).collect();
+        (registers, oids)
+    }
+
+    /// Merges a whole snapshot if it fits and its objects are present, and returns whether it did.
+    fn merge_snapshot(&mut self, snapshot: &Registers) -> bool {
+        if !self.has_space_for_merge(snapshot) {
+            return false;
+        }
+        let (registers, oids) = self.select_newer_registers(snapshot);
         let has_objects = self.host.touch_objects(&oids);
         if has_objects {
             self.change_registers(registers, None);
@@ -438,7 +454,8 @@ impl<H: Host> Replica<H> {
             let pending = self.pending.get_or_insert(transaction, self.now);
             (pending.fetch_count, pending.next_fetch_at) = (pending.fetch_count + 1, retry_at);
         }
-        let wants = transactions.iter().flat_map(|transaction| transaction.collect_oids()).collect();
+        let wants =
+            transactions.iter().flat_map(|transaction| self.collect_required_oids(transaction)).collect();
         let haves =
             self.collect_local_oids(transactions.iter().flat_map(|transaction| transaction.iterate_names()));
         self.catch_up.is_fetching_transactions = true;
@@ -450,8 +467,15 @@ impl<H: Host> Replica<H> {
         if self.catch_up.merge.is_some() || !self.iterate_peer_seats().any(|seat| has_missing(&seat)) {
             return;
         }
+        let has_space =
+            |seat: &usize| self.has_space_for_merge(&self.catch_up.peers[*seat].missing_registers);
+        let mergeable_seats: Vec<usize> =
+            self.iterate_peer_seats().filter(has_missing).filter(has_space).collect();
+        if mergeable_seats.is_empty() {
+            return lower_deadline(&mut self.catch_up.check_at, self.now + self.settings.request_timeout);
+        }
         let responsive_seats = self.list_responsive_peers().into_iter().map(|(_, seat)| seat);
-        let seats: Vec<usize> = responsive_seats.filter(has_missing).collect();
+        let seats: Vec<usize> = responsive_seats.filter(|seat| mergeable_seats.contains(seat)).collect();
         if seats.is_empty() || self.now < self.catch_up.next_merge_at {
             // If only unresponsive peers have reported the registers, the others report or recover them.
             self.request_changes();

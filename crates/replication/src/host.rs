@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AcceptTime, BallotClock, Divergence, Message, ReadError, Registers, ReplacedValue, Sequence,
-    StoredRegister, TransactionId, UpdateOutcome, Vote,
+    StoredRegister, TransactionId, UpdateOutcome, Value, Vote,
 };
 
 /// Time since an arbitrary origin.
@@ -135,6 +135,20 @@ pub trait Host {
     /// Returns whether the closure of every oid is in the local store, and precedes any record appended
     /// later in the log. If so, a collection in progress treats the oids as roots.
     fn touch_objects(&mut self, oids: &[ObjectId]) -> bool;
+
+    /// Returns whether the disk has room for the registers `writes`. `is_urgent` allows a part of its reserve.
+    fn has_space<'a>(
+        &self,
+        writes: impl Iterator<Item = (&'a RefName, Option<&'a Value>)>,
+        is_urgent: bool,
+    ) -> bool;
+
+    /// Makes [`Self::may_lack_objects`] true, also after a restart, if any record that is appended later survives.
+    fn record_absent_objects(&mut self);
+
+    /// Returns whether the objects of some registers or votes may be absent. The host fetches them once they fit,
+    /// and lets other replicas serve those registers meanwhile.
+    fn may_lack_objects(&self) -> bool;
 
     /// Copies from a peer those of the requested objects that it has. Whatever the result, the host then
     /// calls [`Replica::handle_fetch_end`](crate::Replica::handle_fetch_end), with the objects pinned.

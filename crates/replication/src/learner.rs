@@ -76,7 +76,7 @@ impl<H: Host> Replica<H> {
     pub(crate) fn advance_transaction(&mut self, id: TransactionId) {
         let Some(pending) = self.pending.by_id.get_mut(&id) else { return };
         let transaction = pending.transaction.clone();
-        pending.lacks_objects = false;
+        (pending.lacks_objects, pending.lacks_space) = (false, false);
         match transaction.get_status(&self.committed.registers) {
             Status::Superseded => {
                 if pending.is_committed {
@@ -89,11 +89,19 @@ impl<H: Host> Replica<H> {
             }
             _ if !pending.is_committed && pending.open_accept.is_none() => {}
             Status::Ahead => self.schedule_catch_up(),
-            Status::Ready if !self.host.touch_objects(&transaction.collect_oids()) => {
-                pending.lacks_objects = true;
-                self.catch_up.should_fetch_transactions = true;
-            }
             Status::Ready => {
+                let has_space = self.has_space_for_transaction(&self.pending.by_id[&id]);
+                let oids = self.collect_required_oids(&transaction);
+                let pending = self.pending.get_or_insert(&transaction, self.now);
+                if !has_space {
+                    pending.lacks_space = true;
+                    return;
+                }
+                if !self.host.touch_objects(&oids) {
+                    pending.lacks_objects = true;
+                    self.catch_up.should_fetch_transactions = true;
+                    return;
+                }
                 // The coordinator may be waiting for this vote even if the others' votes reached this replica.
                 let (accept, is_committed) = (pending.open_accept.take(), pending.is_committed);
                 if let Some(accept) = accept {

@@ -14,6 +14,7 @@ mod catch_up;
 mod command;
 mod committed;
 mod delegation;
+mod disk_space;
 mod divergence;
 mod held_ballots;
 mod host;

@@ -47,6 +47,8 @@ impl<H: Host> Replica<H> {
             Some(id) => self.proposals.by_id.contains_key(&id),
             None => now < tally.created_at + self.settings.attempt_timeout,
         });
+        let unstored = self.pending.by_id.iter().filter(|(_, pending)| pending.lacks_space);
+        self.woken_transactions.extend(unstored.map(|(id, _)| *id));
         let max_age = self.settings.request_timeout;
         let old_pending =
             self.pending.by_id.values().filter(|pending| now >= pending.first_seen_at + max_age);

@@ -36,6 +36,8 @@ pub(crate) struct Pending {
     pub is_committed: bool,
     /// The vote or the application waits for objects.
     pub lacks_objects: bool,
+    /// The vote or the application waits for disk space.
+    pub lacks_space: bool,
     pub fetch_count: usize,
     /// The earliest time for another fetch of its objects.
     pub next_fetch_at: Timestamp,
@@ -96,6 +98,7 @@ impl PendingTable {
                 reported_sequences: [None; SEAT_COUNT],
                 is_committed: false,
                 lacks_objects: false,
+                lacks_space: false,
                 fetch_count: 0,
                 next_fetch_at: now,
             }

@@ -111,6 +111,14 @@ impl<T> Reads<T> {
         self.unsent.is_empty() && self.barriers.is_empty() && self.blocked.is_empty()
     }
 
+    /// Returns whether a caller waits until this replica has caught up.
+    pub fn has_waiting_caller(&self) -> bool {
+        self.blocked.iter().any(|blocked| {
+            !blocked.versions.is_empty()
+                && matches!(blocked.read.waiter, Waiter::Caller { waits_while_lagging: true, .. })
+        })
+    }
+
     fn has_barrier_to_send(&self) -> bool {
         !self.unsent.is_empty() && self.barriers.len() < MAX_BARRIER_COUNT
     }
@@ -420,6 +428,8 @@ impl<H: Host> Replica<H> {
                 }
                 blocked.check_at = self.now + interval;
                 self.request_changes();
+                // A merge that lacked space may have become urgent.
+                self.schedule_catch_up();
                 for transaction in &blocked.transactions {
                     self.settle_transaction(transaction, self.settings.settle_timeout);
                 }

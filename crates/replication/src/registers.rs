@@ -21,7 +21,7 @@ pub struct Sequence {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Value {
-    /// A Git ref. A replica holds it only together with the object's closure.
+    /// A Git ref. A replica votes for it only if it has the object's closure.
     Object(RefTarget),
     /// An internal record, exempt from the directory/file rule.
     Data(Bytes),

@@ -45,11 +45,10 @@ impl<H: Host> Replica<H> {
     /// Returns the registers and votes that an import of `copies` stores, and their objects.
     fn merge_seat_copies(&self, copies: &[SeatCopy]) -> (Vec<(RefName, Register)>, Vec<Vote>, Vec<ObjectId>) {
         let (merged, votes) = self.combine_seat_copies(copies);
-        let mut registers = merged.collect_registers();
-        self.committed.registers.retain_newer(&mut registers);
-
-        let mut oids: Vec<ObjectId> =
-            registers.iter().filter_map(|(_, register)| register.get_oid()).collect();
+        let (registers, mut oids) = self.select_newer_registers(&merged);
+        if self.host.may_lack_objects() {
+            oids = merged.iterate_prefix("").filter_map(|(_, register)| register.get_oid()).collect();
+        }
         oids.extend(votes.iter().flat_map(|vote| vote.transaction.collect_oids()));
         (registers, votes, oids)
     }
@@ -67,13 +66,33 @@ impl<H: Host> Replica<H> {
             if !replica.host.touch_objects(&oids) {
                 return Err(oids);
             }
-            let divergences = collect_divergences(&replica.committed.registers, copies);
-            replica.change_registers(registers, None);
-            divergences.into_iter().for_each(|divergence| replica.record_divergence(divergence));
-            for vote in votes {
-                replica.store_vote(vote);
-            }
+            replica.store_seat_copies(copies, registers, votes);
             Ok(())
         })
+    }
+
+    /// Like [`Self::import_seat_copies`], for objects that do not fit. The replica then votes, but replaces no lost
+    /// holder of those objects.
+    pub fn import_without_objects(&mut self, copies: &[SeatCopy]) {
+        self.run_step(|replica| {
+            let (registers, votes, oids) = replica.merge_seat_copies(copies);
+            replica.tolerate_absent_objects(&oids);
+            replica.store_seat_copies(copies, registers, votes);
+        });
+    }
+
+    fn store_seat_copies(
+        &mut self,
+        copies: &[SeatCopy],
+        registers: Vec<(RefName, Register)>,
+        votes: Vec<Vote>,
+    ) {
+        let divergences = collect_divergences(&self.committed.registers, copies);
+        self.change_registers(registers, None);
+        divergences.into_iter().for_each(|divergence| self.record_divergence(divergence));
+        // A voter has the votes of the earlier epochs, and records only its own in this one.
+        if self.own_seat.is_none() {
+            votes.into_iter().for_each(|vote| self.store_vote(vote));
+        }
     }
 }

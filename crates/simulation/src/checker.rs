@@ -292,10 +292,7 @@ impl Checker {
 
     /// Checks that the store is closed under links and holds the objects of every register and vote.
     pub fn check_objects(&mut self, node: usize, image: &Image, graph: &ObjectGraph) {
-        let register_oids = image.registers.values().filter_map(|stored| stored.register.get_oid());
-        let writes = image.votes.values().flat_map(|vote| &vote.transaction.writes);
-        let vote_oids = writes.filter_map(|write| write.value.as_ref()?.get_oid());
-        let roots = build_object_set(register_oids.chain(vote_oids)) | image.objects;
+        let roots = image.objects | if image.may_lack_objects { 0 } else { image.collect_roots() };
         let absent_objects = graph.compute_closure(roots) & !image.objects;
         if absent_objects != 0 {
             self.report_violation(format!("closure: n{node} lacks the objects {absent_objects:#b}"));
@@ -316,6 +313,11 @@ impl Checker {
             let lacking_count = images.iter().filter(|image| !has_revision(image)).count();
             if lacking_count > SEAT_COUNT - QUORUM_SIZE {
                 self.report_violation(format!("durability: {lacking_count} voters lack {transaction:?}"));
+            }
+            let object =
+                build_object_set(self.model.get_latest(name).value.as_ref().and_then(Value::get_oid));
+            if images.iter().filter(|image| object & !image.objects != 0).count() > SEAT_COUNT - QUORUM_SIZE {
+                self.report_violation(format!("durability: a majority lacks the object of {name}"));
             }
         }
     }

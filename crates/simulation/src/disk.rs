@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use refquorum_replication::{Cursor, Divergence, Record, StoredRegister, StoredState, TransactionId, Vote};
 use refquorum_types::{Epoch, Group, LogPosition, NodeId, RefName, SEAT_COUNT};
 
-use crate::objects::ObjectSet;
+use crate::objects::{ObjectSet, build_object_set};
 
 #[derive(Clone, Debug)]
 pub(crate) enum Entry {
@@ -18,6 +18,7 @@ pub(crate) enum Entry {
     BallotCeiling(u64),
     StoreObjects(ObjectSet),
     DeleteObjects(ObjectSet),
+    MayLackObjects(bool),
     AdoptGroup(Group),
     /// The copy for the occupancy that began in this epoch is complete.
     StartVoting(Epoch),
@@ -34,6 +35,7 @@ pub(crate) struct Image {
     pub digest: u128,
     pub ballot_ceiling: u64,
     pub objects: ObjectSet,
+    pub may_lack_objects: bool,
     pub group: Group,
     pub voting_since: Option<Epoch>,
     /// The number of process starts.
@@ -51,6 +53,7 @@ impl Image {
             digest: 0,
             ballot_ceiling: 0,
             objects: 0,
+            may_lack_objects: false,
             group,
             voting_since,
             generation: 0,
@@ -61,6 +64,14 @@ impl Image {
     pub fn find_voting_seat(&self, node_id: NodeId) -> Option<usize> {
         let seat = self.group.find_seat(node_id)?;
         (self.voting_since == Some(self.group.seats[seat].since_epoch)).then_some(seat)
+    }
+
+    /// Returns the values of the registers and votes.
+    pub fn collect_roots(&self) -> ObjectSet {
+        let register_oids = self.registers.values().filter_map(|stored| stored.register.get_oid());
+        build_object_set(
+            register_oids.chain(self.votes.values().flat_map(|vote| vote.transaction.collect_oids())),
+        )
     }
 
     pub fn build_stored_state(&self) -> StoredState {
@@ -82,6 +93,7 @@ impl Image {
             Entry::BallotCeiling(round) => self.ballot_ceiling = *round,
             Entry::StoreObjects(objects) => self.objects |= objects,
             Entry::DeleteObjects(objects) => self.objects &= !objects,
+            Entry::MayLackObjects(value) => self.may_lack_objects = *value,
             Entry::AdoptGroup(group) => self.group = *group,
             Entry::StartVoting(since_epoch) => self.voting_since = Some(*since_epoch),
         }

@@ -25,11 +25,13 @@ pub(crate) enum Fault {
     /// Takes a backup of a disk, or rolls the disk back to it.
     Rollback,
     MoveSeat,
+    FillDisks,
+    RebootFullNode,
 }
 
 impl Fault {
     /// Each fault with its weight in a scenario that enables it.
-    pub const WEIGHTS: [(Self, u32); 14] = [
+    pub const WEIGHTS: [(Self, u32); 16] = [
         (Self::Crash, 8),
         (Self::CrashAll, 1),
         (Self::Pause, 4),
@@ -44,6 +46,8 @@ impl Fault {
         (Self::LoseTwoDisks, 1),
         (Self::Rollback, 3),
         (Self::MoveSeat, 2),
+        (Self::FillDisks, 6),
+        (Self::RebootFullNode, 2),
     ];
 }
 
@@ -87,6 +91,8 @@ impl Simulation {
                     state.backup = Some(state.machine.borrow().disk.durable.clone());
                 }
             }
+            Fault::FillDisks => self.fill_disks(),
+            Fault::RebootFullNode => self.reboot_full_node(node),
             Fault::MoveSeat => self.move_seat(node % SEAT_COUNT),
         }
     }

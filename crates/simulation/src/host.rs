@@ -8,17 +8,22 @@ use bytes::Bytes;
 use rand::RngExt;
 use refquorum_replication::{
     BallotClock, FetchRequest, Host, Message, ReadError, Record, Registers, Sequence, Timestamp,
-    UpdateOutcome,
+    UpdateOutcome, Value,
 };
-use refquorum_types::{Epoch, Group, LogPosition, NodeId, ObjectId};
+use refquorum_types::{Epoch, Group, LogPosition, NodeId, ObjectId, RefName};
 
 use crate::disk::{Disk, Entry};
+use crate::full_disks::FreeSpace;
 use crate::objects::{ObjectSet, build_object_set};
 use crate::{Envelope, NODE_COUNT, OperationId, Random};
 
 pub(crate) enum Effect {
     Send(Envelope),
-    Append { have_registers_changed: bool },
+    Append {
+        have_registers_changed: bool,
+    },
+    /// The replica has voted without the new or the replaced values of a transaction.
+    VoteWithoutObjects,
     Sync(LogPosition),
     Fetch(FetchRequest),
     CompleteRead(OperationId, Result<Registers, ReadError>),
@@ -38,6 +43,9 @@ pub(crate) struct Machine {
     /// Set during a collection: the objects that were pinned, stored or touched since it began.
     pub touched_objects: Option<ObjectSet>,
     pub effects: Vec<Effect>,
+    pub free_space: FreeSpace,
+    /// The epoch that began with the last reboot on an intact disk.
+    pub reboot_epoch: Option<Epoch>,
 }
 
 impl Machine {
@@ -123,6 +131,22 @@ impl Host for SimulatedHost {
         self.queue_effect(Effect::Append { have_registers_changed: digest.is_some() });
         let mut machine = self.machine.borrow_mut();
         let is_import = machine.find_voting_seat().is_none();
+        let (mut required_objects, mut changed_names) = (0, Vec::new());
+        for record in records.iter().filter(|_| !is_import) {
+            match record {
+                Record::Register { name, .. } => changed_names.push(name),
+                Record::Vote { vote: Some(vote), .. } => {
+                    let names = vote.transaction.iterate_names().filter(|name| !changed_names.contains(name));
+                    let old_oids =
+                        names.filter_map(|name| machine.disk.current.registers.get(name)?.register.get_oid());
+                    required_objects |= build_object_set(old_oids.chain(vote.transaction.collect_oids()));
+                }
+                _ => {}
+            }
+        }
+        if required_objects & !machine.disk.current.objects != 0 {
+            machine.effects.push(Effect::VoteWithoutObjects);
+        }
         machine.disk.append_entry(Entry::Records { records, digest, is_import })
     }
 
@@ -142,10 +166,26 @@ impl Host for SimulatedHost {
         let mut machine = self.machine.borrow_mut();
         let objects = build_object_set(oids.iter().copied());
         let are_present = objects & !machine.disk.current.objects == 0;
-        if are_present {
-            machine.record_touch(objects);
-        }
+        let present_objects = objects & machine.disk.current.objects;
+        machine.record_touch(present_objects);
         are_present
+    }
+
+    fn has_space<'a>(
+        &self,
+        _writes: impl Iterator<Item = (&'a RefName, Option<&'a Value>)>,
+        is_urgent: bool,
+    ) -> bool {
+        self.machine.borrow().free_space
+            >= if is_urgent { FreeSpace::UrgentRegisters } else { FreeSpace::Registers }
+    }
+
+    fn record_absent_objects(&mut self) {
+        self.machine.borrow_mut().disk.append_entry(Entry::MayLackObjects(true));
+    }
+
+    fn may_lack_objects(&self) -> bool {
+        self.machine.borrow().disk.current.may_lack_objects
     }
 
     fn fetch_objects(&mut self, request: FetchRequest) {

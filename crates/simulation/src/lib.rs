@@ -18,6 +18,7 @@ mod command_line;
 mod disk;
 mod divergence;
 mod faults;
+mod full_disks;
 mod host;
 mod liveness;
 mod membership;

@@ -4,6 +4,7 @@ use rand::RngExt;
 use refquorum_replication::{Replica, Selector, UpdateOutcome};
 use refquorum_types::SEAT_COUNT;
 
+use crate::full_disks::FreeSpace;
 use crate::model::NAMES;
 use crate::simulation::Event;
 use crate::{NODE_COUNT, OperationId, Outcome, Simulation, Violation};
@@ -45,6 +46,7 @@ impl Simulation {
         self.set_message_filter(|_| crate::Delivery::Deliver);
         for node in 0..NODE_COUNT {
             self.nodes[node].clock_offset += clock_regression;
+            self.nodes[node].machine.borrow_mut().free_space = FreeSpace::Objects;
             self.start_node(node);
             self.resume_node(node);
         }
@@ -157,7 +159,7 @@ impl Simulation {
             if let Some(name) = NAMES.into_iter().find(is_behind) {
                 return Some(format!("n{node} lacks the latest version of {name}"));
             }
-            if !image.votes.is_empty() || replica.is_lagging() {
+            if !image.votes.is_empty() || replica.is_lagging() || image.may_lack_objects {
                 return Some(format!("n{node} still has a vote or is lagging"));
             }
             let live_count = NAMES.into_iter().filter(|name| registers.get_value(name).is_some()).count();

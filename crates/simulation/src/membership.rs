@@ -66,7 +66,7 @@ impl Simulation {
     }
 
     /// Begins an epoch with new occupancies, given as pairs of a seat and a node.
-    fn raise_epoch(&mut self, occupancies: &[(usize, usize)]) {
+    pub(crate) fn raise_epoch(&mut self, occupancies: &[(usize, usize)]) {
         self.group.epoch.0 += 1;
         for &(seat, node) in occupancies {
             self.group.seats[seat] = Seat { node: NodeId(node as u64), since_epoch: self.group.epoch };
@@ -159,6 +159,13 @@ impl Simulation {
         self.nodes[node].unpin_objects(PinOwner::Join);
         match self.call_replica(node, |replica| replica.import_seat_copies(&copies)) {
             Ok(()) => self.append_and_sync(node, Entry::StartVoting(since_epoch)),
+            Err(_)
+                if !self.nodes[node].has_space_for_objects()
+                    && self.nodes[node].machine.borrow().reboot_epoch == Some(since_epoch) =>
+            {
+                self.call_replica(node, |replica| replica.import_without_objects(&copies));
+                self.append_and_sync(node, Entry::StartVoting(since_epoch));
+            }
             // The sources have collected some objects, so the join starts again with new copies.
             Err(_) if join.has_fetched => {}
             Err(oids) => {

@@ -10,6 +10,7 @@ use refquorum_replication::{BallotClock, FetchKind, FetchRequest, Replica, Seque
 use refquorum_types::{LogPosition, NodeId};
 
 use crate::disk::{Disk, Image};
+use crate::full_disks::FreeSpace;
 use crate::host::{Effect, Machine, SimulatedHost};
 use crate::membership::Join;
 use crate::network::MergeMark;
@@ -23,6 +24,7 @@ pub(crate) enum PinOwner {
     TransactionFetch,
     MergeFetch,
     Join,
+    Completion,
 }
 
 impl From<FetchKind> for PinOwner {
@@ -70,6 +72,8 @@ impl Node {
             has_large_message: [false; NODE_COUNT],
             touched_objects: None,
             effects: Vec::new(),
+            free_space: FreeSpace::Objects,
+            reboot_epoch: None,
         };
         Self {
             machine: Rc::new(RefCell::new(machine)),
@@ -83,6 +87,10 @@ impl Node {
     /// Returns whether the process exists and is not paused.
     pub fn is_running(&self) -> bool {
         self.process.as_ref().is_some_and(|process| process.deferred_events.is_none())
+    }
+
+    pub fn has_space_for_objects(&self) -> bool {
+        self.machine.borrow().free_space == FreeSpace::Objects
     }
 
     pub fn get_process_mut(&mut self) -> &mut Process {
@@ -185,6 +193,9 @@ impl Simulation {
                     self.checker.check_snapshot(node, replica.get_registers());
                 }
             }
+            Effect::VoteWithoutObjects => {
+                self.checker.report_violation(format!("closure: n{node} votes without objects"))
+            }
             Effect::Sync(position) => self.schedule_sync(node, position),
             Effect::Fetch(request) => {
                 let delay = self.sample_delay(2 * self.scenario.latencies[node][request.source.0 as usize]);
@@ -240,7 +251,7 @@ impl Simulation {
     /// Copies and pins the closures of those `wants` that `source` has. The transfer may fail in part.
     pub(crate) fn transfer_objects(&mut self, node: usize, source: usize, wants: ObjectSet, owner: PinOwner) {
         let mut objects = wants & self.nodes[source].machine.borrow().disk.current.objects;
-        if !self.is_reachable(node, source) {
+        if !self.is_reachable(node, source) || !self.nodes[node].has_space_for_objects() {
             objects = 0;
         } else if self.random.random_bool(self.scenario.fetch_failure_probability) {
             objects &= self.random.random::<ObjectSet>();

@@ -189,10 +189,16 @@ impl Simulation {
             Event::FetchTransfer(request) => self.handle_fetch_transfer(node, request),
             Event::FetchEnd(kind) => {
                 self.nodes[node].unpin_objects(kind.into());
+                if kind == FetchKind::Merge && !self.nodes[node].has_space_for_objects() {
+                    self.call_replica(node, |replica| replica.merge_without_objects());
+                }
                 self.call_replica(node, |replica| replica.handle_fetch_end(kind));
             }
             Event::Collection(step) => self.continue_collection(node, step),
-            Event::Heartbeat => self.handle_heartbeat(node),
+            Event::Heartbeat => {
+                self.complete_replica(node);
+                self.handle_heartbeat(node);
+            }
             Event::Join => self.continue_join(node),
             Event::LearnGroup(group) => self.adopt_group(node, *group),
             Event::Start | Event::Resume => {}

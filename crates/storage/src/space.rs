@@ -36,8 +36,12 @@ pub enum SpaceUse {
     ReplicatedObjects {
         growth_bytes: u64,
     },
-    /// A collection, compaction or repair.
+    /// The vote for a `RefUpdate`, or its merge.
+    ReplicatedRefUpdate,
+    /// A collection, compaction or repair, a deletion, or a merge that one of them needs.
     Maintenance,
+    /// The merge of a name, without which a node votes for no repository of the group.
+    NameImport,
 }
 
 /// One measurement of the file system of a data directory.
@@ -63,7 +67,9 @@ impl DiskSpace {
             SpaceUse::TemporaryFile => reserve,
             SpaceUse::RefUpdate => reserve / 8 * 7,
             SpaceUse::ReplicatedObjects { growth_bytes } => reserve / 2 + growth_bytes.min(reserve / 4),
+            SpaceUse::ReplicatedRefUpdate => reserve / 2,
             SpaceUse::Maintenance => reserve / 4,
+            SpaceUse::NameImport => reserve / 16,
         }
     }
 

@@ -220,6 +220,11 @@ impl Storage {
         self.engine.space.measure_before_write(0)
     }
 
+    /// Like [`Self::check_write`], for a caller that checks the result itself.
+    pub fn measure_before_write(&self, byte_count: u64) -> DiskSpace {
+        self.engine.space.measure_before_write(byte_count)
+    }
+
     /// Must precede each write of the caller to the data directory. The error kind is `StorageFull`.
     pub fn check_write(&self, byte_count: u64, space_use: SpaceUse) -> io::Result<()> {
         self.engine.space.check_write(byte_count, space_use)

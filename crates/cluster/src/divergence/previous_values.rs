@@ -87,7 +87,7 @@ impl Divergences {
                     let fetch = self.replicas.fetch_objects(handle, node, vec![oid], Vec::new(), false);
                     pin = fetch
                         .await
-                        .ok_or_else(|| format!("cannot fetch the previous value {oid} of {}", write.name))?;
+                        .map_err(|_| format!("cannot fetch the previous value {oid} of {}", write.name))?;
                 }
                 let (_, target) = self.replicas.transfer.build_reader(&handle.transfer).peel_object(&oid)?;
                 values.insert(write.name.clone(), Some(Value::Object(target)));

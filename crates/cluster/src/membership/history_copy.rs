@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use refquorum_membership::SourceClaim;
 use refquorum_replication::{Register, Registers, ReplacementCause, SeatCopy};
-use refquorum_storage::{Pin, StateBatch, Storage};
+use refquorum_storage::{Pin, SpaceUse, StateBatch, Storage};
 use refquorum_types::{NodeId, ObjectId, RefName, RepositoryId, RepositoryKey, iterate_ancestors};
 use serde::{Deserialize, Serialize};
 
@@ -274,14 +274,15 @@ impl MembershipDriver {
             let absent_oids: BTreeSet<_> = pin.get_missing().iter().collect();
             entries.retain(|(.., entry)| entry.oid.is_none_or(|oid| !absent_oids.contains(&oid)));
         }
+        let size = entries.iter().map(|(key, value, _)| key.len() + value.len()).sum();
+        self.context.storage.check_write(size as u64, SpaceUse::Maintenance)?;
         for entries in entries.chunks(MAX_ENTRIES_PER_RECORD) {
             let mut batch = StateBatch::new();
             entries.iter().for_each(|(key, value, _)| batch.put_key(key, value));
             batch.schedule_collection(oldest_time + self.context.config.retention);
             self.context.storage.append_batch(&handle.id, batch);
         }
-        let (transfer, size) =
-            (self.transfer.clone(), entries.iter().map(|(key, value, _)| key.len() + value.len()).sum());
+        let transfer = self.transfer.clone();
         self.context.run_blocking(move || transfer.wait_for_copy_capacity(size)).await;
         Ok(Some(pin))
     }

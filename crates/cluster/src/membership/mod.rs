@@ -120,6 +120,10 @@ impl Membership {
         self.view.load().get_voting_seats(repository).copied()
     }
 
+    pub fn get_acceptor_seats(&self, repository: &RepositoryId) -> Option<Group> {
+        self.view.load().get_acceptor_seats(repository).copied()
+    }
+
     pub fn count_missing_repositories(&self) -> usize {
         self.view.load().iterate_missing_repositories().count()
     }

@@ -4,7 +4,6 @@
 //! transfer only what has changed.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +18,7 @@ use super::MembershipDriver;
 use super::seat_export::{DigestPage, Export, ExportSeat, ListDigests};
 use super::seat_import::{Copies, Importer};
 use crate::object_transfer::ROUND_TRIP_RESOLUTION;
+use crate::object_transfer::disk_space::is_storage_full;
 use crate::rpc::{Rpc, RpcResult, Service};
 
 const MAX_BATCH_LENGTH: usize = 512;
@@ -249,16 +249,20 @@ impl<'a> SeatCopier<'a> {
             remaining.extend(importer.import_small_repositories(available).await?);
             for repository in remaining {
                 if let Err(error) = importer.import_repository(&repository).await {
-                    let is_disk_full = error
-                        .downcast_ref()
-                        .is_some_and(|error: &io::Error| error.kind() == io::ErrorKind::StorageFull);
+                    let is_disk_full = is_storage_full(&*error);
                     // A replica that merges must vote for the other repositories, whose deletion may free the space.
                     if is_disk_full
                         && !self.driver.context.membership.view.load().has_intact_replica(&repository)
                     {
                         return Err(error);
                     }
-                    self.skip_repository(sources, repository, error.to_string()).await?;
+                    self.skip_repository(sources, repository.clone(), error.to_string()).await?;
+                    if is_disk_full && self.task.kind != CopyKind::FirstPass {
+                        match importer.import_without_objects(&repository).await {
+                            Ok(()) => _ = self.task.result.acceptor_repositories.insert(repository),
+                            Err(error) => tracing::debug!(?repository, %error, "cannot merge the registers"),
+                        }
+                    }
                 }
             }
         }
@@ -294,6 +298,11 @@ impl<'a> SeatCopier<'a> {
         }
         self.busy_repositories.retain(|(busy, _)| *busy != repository);
         missing_repositories.insert(repository.clone());
+        if self.task.kind == CopyKind::MissingRepositories
+            && self.driver.context.membership.get_acceptor_seats(&repository).is_some()
+        {
+            self.task.result.acceptor_repositories.insert(repository.clone());
+        }
         if self.driver.context.membership.view.load().has_intact_replica(&repository) {
             self.task.result.unmerged_repositories.insert(repository);
         }

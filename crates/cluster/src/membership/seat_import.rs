@@ -1,6 +1,7 @@
 //! Merges snapshots of repositories into the local replicas: first the objects, then the history, then the registers.
 
 use std::collections::VecDeque;
+use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,8 +12,10 @@ use refquorum_types::{NodeId, ObjectId, RepositoryId};
 
 use super::MembershipDriver;
 use super::seat_export::ExportPacks;
+use crate::NodeContext;
 use crate::object_transfer::division::remove_duplicates;
 use crate::object_transfer::fetch::{Boundary, PackRequest, Purpose};
+use crate::replica_host::register_space::RegisterChange;
 use crate::replica_host::{ReplicaHandle, list_common_tips};
 use crate::repository::Collector;
 use crate::rpc::{RpcResult, Service};
@@ -91,10 +94,7 @@ impl Importer<'_> {
     pub async fn import_repository(&self, repository: &RepositoryId) -> RpcResult<()> {
         let (mut pins, mut previous_wants) = (Vec::new(), None);
         for _ in 0..MAX_SNAPSHOT_COUNT {
-            let mut snapshots =
-                self.driver.fetch_snapshots(self.sources, std::slice::from_ref(repository)).await?;
-            let copies = snapshots.pop().flatten().ok_or("too many sources lack the repository")?;
-            let mut import = self.plan_import(repository, copies).await?;
+            let mut import = self.plan_import(repository, self.fetch_copies(repository).await?).await?;
             if previous_wants.is_none() && !import.pin.is_complete() {
                 pins.extend(self.copy_packs(&mut import).await?);
             }
@@ -113,6 +113,24 @@ impl Importer<'_> {
             previous_wants = Some(import.wants);
         }
         Err(format!("the sources lacked objects of {MAX_SNAPSHOT_COUNT} snapshots").into())
+    }
+
+    /// Imports the registers and votes of a repository whose objects or history do not fit.
+    pub async fn import_without_objects(&self, repository: &RepositoryId) -> RpcResult<()> {
+        let (copies, replicas) = (self.fetch_copies(repository).await?, self.driver.replicas.clone());
+        let handle = replicas.open_replica(repository).await?;
+        let import_copies = move || {
+            check_import_space(&replicas.context, &handle, &copies)?;
+            replicas.drive_replica(&handle, |replica| replica.import_without_objects(&copies));
+            Ok(())
+        };
+        self.driver.context.run_blocking(import_copies).await
+    }
+
+    async fn fetch_copies(&self, repository: &RepositoryId) -> RpcResult<Copies> {
+        let mut snapshots =
+            self.driver.fetch_snapshots(self.sources, std::slice::from_ref(repository)).await?;
+        Ok(snapshots.pop().flatten().ok_or("too many sources lack the repository")?)
     }
 
     async fn plan_import(&self, repository: &RepositoryId, copies: Copies) -> RpcResult<Import> {
@@ -174,6 +192,7 @@ impl Importer<'_> {
         let old_handles: Vec<_> = handles.filter(|handle| !handle.get_registers().is_empty()).collect();
         let (replicas, kind) = (self.driver.replicas.clone(), self.kind);
         let import_copies = move |Import { handle, mut copies, wants, pin: _pin }| {
+            check_import_space(&replicas.context, &handle, &copies)?;
             handle.objects.trace_damage(&wants)?;
             if kind == CopyKind::FirstPass {
                 copies.iter_mut().for_each(|copy| copy.votes.clear());
@@ -189,6 +208,20 @@ impl Importer<'_> {
         }
         Ok(())
     }
+}
+
+/// Fails if the registers of `copies` that the replica lacks do not fit. Blocks.
+fn check_import_space(context: &NodeContext, handle: &ReplicaHandle, copies: &[SeatCopy]) -> io::Result<()> {
+    let local = handle.get_registers();
+    let check_copy = |copy: &SeatCopy| {
+        let newer = copy
+            .registers
+            .iter()
+            .filter(|(name, register)| register.version > local.get_version(name.as_str()));
+        let writes = newer.map(|(name, register)| (name, register.value.as_ref()));
+        RegisterChange::from_writes(&handle.id, writes).check_import_space(context, &handle.id)
+    };
+    copies.iter().try_for_each(check_copy)
 }
 
 /// Returns local values that the objects of `copies` probably build on. A restored disk, an earlier occupancy or a

@@ -40,7 +40,9 @@ impl Rpc for ListDamagedRepositories {
     type Response = Vec<RepositoryId>;
 
     async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Self::Response> {
-        Ok(driver.context.storage.list_damaged_repositories())
+        let mut repositories = BTreeSet::from_iter(driver.context.storage.list_damaged_repositories());
+        repositories.extend(driver.context.incomplete_replicas.list_replicas());
+        Ok(repositories.into_iter().collect())
     }
 }
 

@@ -4,6 +4,7 @@
 //! read and deletion of the ref.
 
 use std::collections::BTreeMap;
+use std::error::Error;
 use std::io;
 use std::time::Duration;
 
@@ -15,7 +16,15 @@ use super::ObjectTransfer;
 use crate::NodeContext;
 
 /// A replica repeats a failed fetch at once, so one that lacks disk space ends only after this time.
-pub(super) const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Returns whether `error` or one of its causes is a lack of local disk space.
+pub(crate) fn is_storage_full(error: &(dyn Error + 'static)) -> bool {
+    let mut causes = std::iter::successors(Some(error), |error| (*error).source());
+    causes.any(|cause| {
+        cause.downcast_ref::<io::Error>().is_some_and(|cause| cause.kind() == io::ErrorKind::StorageFull)
+    })
+}
 
 /// Has only the peers that are below their watermark.
 #[derive(Default)]
@@ -56,7 +65,12 @@ impl ObjectTransfer {
         }
     }
 
+    /// Returns the space of `peer` if it is below its watermark.
+    pub fn find_low_disk(&self, peer: NodeId) -> Option<DiskSpace> {
+        self.low_disks.0.read().get(&peer).copied()
+    }
+
     pub fn is_peer_in_reserve(&self, peer: NodeId) -> bool {
-        self.low_disks.0.read().get(&peer).is_some_and(|space| !space.has_room(0, SpaceUse::TemporaryFile))
+        self.find_low_disk(peer).is_some_and(|space| !space.has_room(0, SpaceUse::TemporaryFile))
     }
 }

@@ -18,7 +18,6 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use super::attachment::retry_attachments;
-use super::disk_space::FULL_DISK_RETRY_DELAY;
 use super::throttle::MeteredReader;
 use super::{ObjectTransfer, TransferTarget};
 use crate::NodeContext;
@@ -130,8 +129,8 @@ impl ObjectTransfer {
         wants: Vec<ObjectId>,
         haves: Vec<ObjectId>,
         is_push: bool,
-    ) -> Option<Pin> {
-        let _permit = target.gate.acquire_permit().ok()?;
+    ) -> RpcResult<Pin> {
+        let _permit = target.gate.acquire_permit()?;
         let fetch = async {
             let initial_pin = self.pin_objects(target, wants.clone()).await?;
             let (own_fetch, receiver) = watch::channel(());
@@ -169,12 +168,7 @@ impl ObjectTransfer {
             self.context.counters.failed_fetches.inc();
             tracing::warn!(repository = ?target.id, %source, %error, "cannot fetch objects");
         };
-        let result = fetch.await.inspect_err(report_error);
-        let error = result.as_ref().err().and_then(|error| error.downcast_ref::<io::Error>());
-        if !is_push && error.is_some_and(|error| error.kind() == io::ErrorKind::StorageFull) {
-            tokio::time::sleep(FULL_DISK_RETRY_DELAY).await;
-        }
-        result.ok()
+        fetch.await.inspect_err(report_error)
     }
 
     /// Pins those of `oids` that are present, on a blocking thread if they are many.

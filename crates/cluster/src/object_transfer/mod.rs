@@ -1,7 +1,7 @@
 //! Moves objects between replicas: attachments, peer fetches and repairs. It knows nothing of refs.
 
 pub(crate) mod attachment;
-mod disk_space;
+pub(crate) mod disk_space;
 pub(crate) mod division;
 pub(crate) mod fetch;
 pub(crate) mod insertion_gate;

@@ -445,13 +445,7 @@ impl ReplicaHost {
                 self.send_message(handle, &peers, epoch, message, attachment)
             }
             Effect::Fetch(request) => {
-                let (replicas, handle) = (self.clone(), handle.clone());
-                self.context.spawn_task(async move {
-                    let _pin = replicas
-                        .fetch_objects(&handle, request.source, request.wants, request.haves, false)
-                        .await;
-                    replicas.submit_events(&handle, [Event::FetchEnd { kind: request.kind, _pin }]);
-                });
+                drop(self.context.spawn_task(self.clone().run_fetch(handle.clone(), request)))
             }
             // A send fails if the client has disconnected.
             Effect::CompleteRead(sender, result) => drop(sender.send(result)),

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use refquorum_replication::{
     AcceptTime, BallotClock, FetchRequest, Host, Message, ReadError, Record, Registers, Sequence,
-    StoredState, Timestamp, UpdateOutcome,
+    StoredState, Timestamp, UpdateOutcome, Value,
 };
-use refquorum_storage::ObjectStore;
+use refquorum_storage::{ObjectStore, SpaceUse};
 use refquorum_types::{Epoch, Group, LogPosition, NodeId, ObjectId, RefName, RepositoryId, SEAT_COUNT};
 use smallvec::SmallVec;
 use tokio::sync::{Notify, oneshot};
@@ -18,6 +18,7 @@ use tokio::sync::{Notify, oneshot};
 use super::large_messages::{SendQueues, is_large_message};
 use super::recent_pins::RecentPins;
 use super::records::{encode_records, index_divergence};
+use super::register_space::RegisterChange;
 use crate::context::{BALLOT_CEILING_KEY, NodeContext};
 use crate::encoding::encode_value;
 use crate::object_transfer::TransferTarget;
@@ -127,7 +128,7 @@ impl Host for NodeHost {
         match self.cached_group {
             Some((cached_revision, group)) if cached_revision == revision => group,
             _ => {
-                let group = self.context.membership.get_voting_seats(&self.repository);
+                let group = self.context.membership.get_acceptor_seats(&self.repository);
                 self.cached_group = Some((revision, group));
                 group
             }
@@ -224,6 +225,25 @@ impl Host for NodeHost {
                 tracing::error!(repository = ?self.repository, %error, "cannot look up objects");
                 false
             })
+    }
+
+    fn has_space<'a>(
+        &self,
+        writes: impl Iterator<Item = (&'a RefName, Option<&'a Value>)>,
+        is_urgent: bool,
+    ) -> bool {
+        let growth_use = if is_urgent { SpaceUse::Maintenance } else { SpaceUse::ReplicatedRefUpdate };
+        RegisterChange::from_writes(&self.repository, writes)
+            .check_local_space(&self.context, growth_use)
+            .is_ok()
+    }
+
+    fn record_absent_objects(&mut self) {
+        self.context.incomplete_replicas.record_merge(&self.repository);
+    }
+
+    fn may_lack_objects(&self) -> bool {
+        self.context.incomplete_replicas.contains_replica(&self.repository)
     }
 
     fn fetch_objects(&mut self, request: FetchRequest) {

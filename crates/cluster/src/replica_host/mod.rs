@@ -3,12 +3,14 @@
 mod driver;
 pub(crate) mod frames;
 mod host;
+pub(crate) mod incomplete_replicas;
 mod large_messages;
 mod objects;
 mod pacing;
 mod recent_pins;
 mod records;
 pub(crate) mod register;
+pub(crate) mod register_space;
 pub(crate) mod revocation;
 mod table;
 mod timers;
@@ -73,6 +75,7 @@ impl ReplicaHost {
 
     pub fn start_tasks(self: &Arc<Self>) -> io::Result<()> {
         self.context.spawn_task(self.clone().run_eviction());
+        self.context.spawn_task(self.clone().run_completions());
         self.start_timer()
     }
 }

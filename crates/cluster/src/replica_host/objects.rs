@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use refquorum_replication::{FetchKind, FetchRequest, Replica};
 use refquorum_storage::Pin;
 use refquorum_types::{NodeId, ObjectId, QUORUM_SIZE, RepositoryId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::{ReplicaHandle, ReplicaHost};
+use super::{Event, ReplicaHandle, ReplicaHost};
 use crate::Result;
+use crate::object_transfer::disk_space::{FULL_DISK_RETRY_DELAY, is_storage_full};
 use crate::rpc::{Rpc, RpcResult, Service};
 
 /// Asks the receiver to fetch from the caller. The response tells whether it has all `wants` afterwards.
@@ -42,7 +44,7 @@ impl Rpc for PullObjects {
             task_replicas.fetch_objects(&handle, caller, wants, haves, true).await
         };
         let pin = replicas.context.spawn_task(fetch).await;
-        Ok(pin.is_some_and(|pin| pin.is_complete()))
+        Ok(pin.is_ok_and(|pin| pin.is_complete()))
     }
 }
 
@@ -73,6 +75,19 @@ impl ReplicaHost {
         Ok(())
     }
 
+    /// Performs a fetch of the replica, and reports its end.
+    pub(super) async fn run_fetch(self: Arc<Self>, handle: Arc<ReplicaHandle>, request: FetchRequest) {
+        let FetchRequest { kind, source, wants, haves } = request;
+        let result = self.fetch_objects(&handle, source, wants, haves, false).await;
+        if result.as_ref().is_err_and(|error| is_storage_full(&**error)) {
+            match kind {
+                FetchKind::Merge => self.call_replica(&handle, 0, Replica::merge_without_objects).await,
+                FetchKind::Transactions => tokio::time::sleep(FULL_DISK_RETRY_DELAY).await,
+            }
+        }
+        self.submit_events(&handle, [Event::FetchEnd { kind, _pin: result.ok() }]);
+    }
+
     /// Fetches from `source` those of `wants` that are absent, and pins those that are present afterwards.
     /// `haves` are likely ancestors. With `is_push`, `source` may still have the pushed pack, and the caller holds
     /// the fetch permit.
@@ -83,7 +98,7 @@ impl ReplicaHost {
         wants: Vec<ObjectId>,
         mut haves: Vec<ObjectId>,
         is_push: bool,
-    ) -> Option<Pin> {
+    ) -> RpcResult<Pin> {
         let _permit = if is_push { None } else { Some(self.transfer.wait_for_fetch_permit(source).await) };
         haves.extend(list_common_tips(handle));
         self.transfer.fetch_and_pin(&handle.transfer, source, wants, haves, is_push).await

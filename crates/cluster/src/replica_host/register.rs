@@ -8,6 +8,7 @@ use refquorum_types::{GroupId, NodeId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 
+use super::register_space::RegisterChange;
 use super::{ReadOptions, ReplicaHost};
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::{Error, Result};
@@ -30,7 +31,8 @@ impl Rpc for ReadRegister {
     type Response = Result<(Option<Bytes>, u64), String>;
 
     async fn execute(self, replicas: &Arc<ReplicaHost>, _caller: NodeId) -> RpcResult<Self::Response> {
-        let handle = replicas.open_voting_replica(&self.repository).await?;
+        replicas.context.membership.get_acceptor_seats(&self.repository).ok_or(ReadError::NotVoter)?;
+        let handle = replicas.open_replica(&self.repository).await?;
         let result = replicas
             .read_registers(&handle, smallvec![select_register(&self.name)], ReadOptions::WAITING, Vec::new())
             .await;
@@ -63,6 +65,8 @@ pub(crate) enum SwapOutcome {
     NotVoter,
     Refused,
     Unknown,
+    /// The message of the refusal.
+    LowDiskSpace(String),
 }
 
 impl Rpc for SwapRegister {
@@ -72,7 +76,7 @@ impl Rpc for SwapRegister {
     type Response = SwapOutcome;
 
     async fn execute(self, replicas: &Arc<ReplicaHost>, _caller: NodeId) -> RpcResult<SwapOutcome> {
-        let is_voter = || replicas.context.membership.get_voting_group(self.repository.group).is_some();
+        let is_voter = || replicas.context.membership.get_acceptor_seats(&self.repository).is_some();
         if !is_voter() {
             return Ok(SwapOutcome::NotVoter);
         }
@@ -88,6 +92,10 @@ impl Rpc for SwapRegister {
             removes_descendants: self.removes_descendants,
             ..UpdateRequest::default()
         };
+        let change = RegisterChange::from_commands(&handle.id, &request.commands);
+        if let Err(error) = replicas.check_update_space(handle.id.group, change) {
+            return Ok(SwapOutcome::LowDiskSpace(error.to_string()));
+        }
         Ok(match replicas.update_registers(&handle, request).await {
             UpdateOutcome::Committed if replicas.context.membership.writes_bypassed_map(&swap) => {
                 SwapOutcome::Unknown
@@ -124,7 +132,7 @@ impl ReplicaHost {
     where
         R: Rpc<Service = Self, Response = Result<T, String>> + Clone + Sync,
     {
-        for node in self.context.list_coordinators(group) {
+        for node in self.list_coordinators_by_space(group) {
             if let Ok(result) = self.call_node(node, request.clone()).await {
                 return result.map_err(|cause| self.context.build_no_quorum_error(cause));
             }
@@ -134,7 +142,7 @@ impl ReplicaHost {
 
     /// Returns whether the register held the expected value.
     pub(crate) async fn swap_register(self: &Arc<Self>, request: SwapRegister) -> Result<bool> {
-        for node in self.context.list_coordinators(request.repository.group) {
+        for node in self.list_coordinators_by_space(request.repository.group) {
             match self.call_node(node, request.clone()).await {
                 Ok(SwapOutcome::Swapped) => return Ok(true),
                 Ok(SwapOutcome::Stale) => return Ok(false),
@@ -142,6 +150,7 @@ impl ReplicaHost {
                 Ok(SwapOutcome::Refused) => {
                     return Err(self.context.build_no_quorum_error(Error::describe_refused_update()));
                 }
+                Ok(SwapOutcome::LowDiskSpace(message)) => return Err(Error::Overloaded(message)),
                 Ok(SwapOutcome::Unknown) => return Err(Error::from_unknown_update()),
                 Err(error) if error.may_have_been_sent() => {
                     return Err(Error::OutcomeUnknown(error.to_string()));

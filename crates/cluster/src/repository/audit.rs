@@ -132,6 +132,9 @@ impl Repositories {
     }
 
     async fn audit_replica(self: &Arc<Self>, repository: &RepositoryId) -> Result<()> {
+        if self.context.incomplete_replicas.contains_replica(repository) {
+            return Err(Error::Overloaded("the replica lacks objects because of low disk space".into()));
+        }
         self.audit_refs(self.replicas.open_replica(repository).await?).await.map(drop)
     }
 

@@ -39,7 +39,8 @@ impl Rpc for InspectReplica {
     type Response = (ReplicaState, u128);
 
     async fn execute(self, repositories: &Arc<Repositories>, _caller: NodeId) -> RpcResult<Self::Response> {
-        let is_voting = repositories.context.membership.get_voting_seats(&self.0).is_some();
+        let is_voting = repositories.context.membership.get_voting_seats(&self.0).is_some()
+            && !repositories.context.incomplete_replicas.contains_replica(&self.0);
         Ok((
             if is_voting { ReplicaState::Voting } else { ReplicaState::Joining },
             repositories.replicas.get_local_digest(&self.0)?,

@@ -104,7 +104,8 @@ impl Repository {
     pub fn check_current(&self) -> Result<()> {
         let is_leaving =
             self.hop_count == 0 && self.repositories.context.membership.is_leaving_seat(self.handle.id.group);
-        if is_leaving || (!self.waits_while_lagging() && self.handle.is_far_behind()) {
+        let is_behind = || self.handle.is_far_behind() || !self.repositories.context.has_space_for_updates();
+        if is_leaving || (!self.waits_while_lagging() && is_behind()) {
             let nodes = self.list_proxy_targets();
             if !nodes.is_empty() {
                 return Err(Error::Elsewhere(nodes));
@@ -114,7 +115,7 @@ impl Repository {
     }
 
     /// Returns the responsive replicas, nearest first, except that those known to be ahead precede the others.
-    fn list_proxy_targets(&self) -> Vec<NodeId> {
+    pub(super) fn list_proxy_targets(&self) -> Vec<NodeId> {
         let ahead_peers = self.handle.list_ahead_peers();
         let mut nodes = self.repositories.context.list_responsive_replicas(self.handle.id.group);
         nodes.sort_by_key(|node| !ahead_peers.contains(node));
@@ -219,9 +220,13 @@ impl Repository {
         };
         let holds = scopes.iter().filter(|scope| self.is_private_scope(scope)).map(hold_ballot).collect();
         self.root_check.has_started.store(true, Ordering::Release);
-        match self.repositories.replicas.read_registers(&self.handle, selectors, options, holds).await {
+        let read = self.repositories.replicas.read_registers(&self.handle, selectors.clone(), options, holds);
+        match read.await {
             Ok(registers) => {
                 self.check_root(&registers)?;
+                if self.repositories.context.incomplete_replicas.contains_replica(&self.handle.id) {
+                    Box::pin(self.check_selected_objects(&registers, &selectors, options)).await?;
+                }
                 self.root_check.has_passed.store(true, Ordering::Release);
                 Ok(RefSnapshot(registers))
             }
@@ -249,12 +254,13 @@ impl Repository {
 
     /// Waits until this node misses changes that another node can see. For a proxied request, that is the sender, to
     /// which the next read returns a refusal. Otherwise it is a relay, which [`Error::Elsewhere`] names.
+    /// A node without space for updates learns of them only from the next read.
     async fn wait_for_isolation(&self) -> Result<()> {
         let (context, group) = (&self.repositories.context, self.handle.id.group);
         loop {
             tokio::time::sleep(CONNECTIVITY_POLL_INTERVAL).await;
             context.check_connectivity(group, self.hop_count)?;
-            if self.hop_count > 0 && !context.reaches_majority(group) {
+            if (self.hop_count > 0 && !context.reaches_majority(group)) || !context.has_space_for_updates() {
                 return Ok(());
             }
         }

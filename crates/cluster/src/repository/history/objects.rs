@@ -8,10 +8,12 @@ use foldhash::HashSet;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{Stream, StreamExt};
 use refquorum_git::EntrySource;
+use refquorum_replication::{Register, Registers, Selector};
 use refquorum_storage::Pin;
 use refquorum_types::{NodeId, ObjectId, QUORUM_SIZE, RepositoryId, SEAT_COUNT};
 use serde::{Deserialize, Serialize};
 
+use crate::replica_host::ReadOptions;
 use crate::repository::Repositories;
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::{Error, Repository, Result};
@@ -21,6 +23,9 @@ const MINORITY_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// The wait for the answers of all seats.
 const ALL_SEATS_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A replica that lacks more objects selects a peer by this many of them.
+const MAX_PROBED_OID_COUNT: usize = 1024;
 
 /// The replicas that must lack an object before it counts as missing.
 #[derive(Clone, Copy)]
@@ -96,12 +101,48 @@ impl Repository {
             let fetched =
                 self.repositories.replicas.fetch_objects(&self.handle, peer, wants, Vec::new(), false).await;
             drop(permit);
-            if !fetched.as_ref().is_some_and(Pin::is_complete) {
+            if !fetched.as_ref().is_ok_and(Pin::is_complete) {
                 failed_peers.push(peer);
             }
             pin = self.pin_objects(oids.to_vec()).await?;
         }
         pin.get_missing().first().map(build_unreachable_error).map_or(Ok(pin), Err)
+    }
+
+    /// Fails if this replica lacks the objects of a selected ref. The error names a peer that has them first.
+    pub(crate) async fn check_selected_objects(
+        &self,
+        registers: &Registers,
+        selectors: &[Selector],
+        options: ReadOptions,
+    ) -> Result<()> {
+        let mut oids = Vec::new();
+        for selector in selectors {
+            match selector {
+                Selector::Name(name) => {
+                    oids.extend(registers.get_register(name.as_str()).and_then(Register::get_oid))
+                }
+                Selector::Prefix(prefix) => oids
+                    .extend(registers.iterate_prefix(prefix).filter_map(|(_, register)| register.get_oid())),
+            }
+        }
+        let pin = self.repositories.transfer.pin_objects(&self.handle.transfer, oids).await?;
+        let oids: Vec<_> = pin.get_missing().iter().copied().take(MAX_PROBED_OID_COUNT).collect();
+        if oids.is_empty() {
+            return Ok(());
+        } else if options.waits_while_lagging {
+            return Err(Error::NoQuorum(format!(
+                "this replica lacks object {} because of low disk space",
+                oids[0]
+            )));
+        }
+        let (oid_count, erasure_count) = (oids.len(), self.handle.transfer.gate.get_erasure_count());
+        let request = FindObjects { repository: self.handle.id.clone(), oids, erasure_count };
+        let responses = self.repositories.call_voters(self.handle.id.group, request);
+        let mut holders = pin!(responses.filter(|(_, oids)| std::future::ready(oids.len() == oid_count)));
+        let (holder, mut nodes) = (holders.next().await.map(|(node, _)| node), self.list_proxy_targets());
+        nodes.sort_by_key(|node| Some(*node) != holder);
+        Err(Error::Elsewhere(nodes))
     }
 
     /// Returns a peer with those of `oids` that it has, and one of `failed_peers` only if there is no other.

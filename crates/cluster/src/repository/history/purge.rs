@@ -160,9 +160,13 @@ impl Repository {
     /// `retention` ago, and with `is_erasure` complete an erasure.
     pub(crate) async fn purge_history(&self, retention: Option<Duration>, is_erasure: bool) -> Result<()> {
         let (context, replicas) = (&self.repositories.context, &self.repositories.replicas);
-        let snapshot =
-            self.run_read(smallvec![Selector::Prefix("".into())], &[], ReadOptions::WAITING).await?;
-        let mut min_horizon = Horizon::from_registers(&snapshot.0);
+        self.confirm_local_root().await?;
+        // Unlike a client's read, this one needs no objects.
+        let selectors = smallvec![Selector::Prefix("".into())];
+        let read = replicas.read_registers(&self.handle, selectors, ReadOptions::WAITING, Vec::new());
+        let registers = read.await.map_err(|error| context.build_no_quorum_error(error))?;
+        self.check_root(&registers)?;
+        let mut min_horizon = Horizon::from_registers(&registers);
         let retention = retention.filter(|retention| *retention < context.config.retention);
         if retention == Some(Duration::ZERO) {
             // Acceptors compare with the known count, which can exceed that of the register.

@@ -17,6 +17,7 @@ use refquorum_types::{ObjectId, RefTarget};
 use super::{Push, RefError};
 use crate::object_transfer::attachment::encode_attachment;
 use crate::object_transfer::pushed_pack::PushedPack;
+use crate::replica_host::register_space::RegisterChange;
 use crate::repository::history::SearchScope;
 use crate::{Error, Repository, Result};
 
@@ -207,10 +208,9 @@ impl Push<'_> {
     /// Even without new objects, an update adds history to the index.
     fn check_space_for_refs(&self) -> io::Result<()> {
         let Repository { repositories, handle, .. } = self.repository;
-        repositories.context.storage.check_write(0, SpaceUse::RefUpdate)?;
-        repositories
-            .transfer
-            .check_peer_space(handle.id.group, |space| space.check_room(0, SpaceUse::RefUpdate))
+        let change =
+            RegisterChange::from_commands(&handle.id, self.commands.iter().map(|(_, command)| command));
+        repositories.replicas.check_update_space(handle.id.group, change)
     }
 
     /// Pins the new objects, checks their kinds, and adds the peeled targets of tags. An object is missing if the
@@ -218,9 +218,7 @@ impl Push<'_> {
     pub(super) async fn resolve_new_values(&mut self, scope: SearchScope) -> Result<()> {
         let get_new_oid = |(_, command): &(usize, Command)| command.new.as_ref()?.get_oid();
         let oids: Vec<ObjectId> = self.commands.iter().filter_map(get_new_oid).collect();
-        if !oids.is_empty()
-            && let Err(error) = self.check_space_for_refs()
-        {
+        if let Err(error) = self.check_space_for_refs() {
             // A pack that has been stored cannot be forwarded.
             return Err(if self.pins.is_empty() { self.refuse_or_forward(error) } else { error.into() });
         }
