@@ -231,6 +231,8 @@ fn push_branch(remote: &Remote, branch: &str, size: u64) -> String {
 fn fill_three_replicas(cluster: &TestCluster, remote: &Remote) -> [String; 2] {
     [EAST_2, WEST_2].iter().for_each(|node_name| set_free_space(cluster, node_name, 40 * MIB));
     let first_oid = push_branch(remote, "first", 18 * MIB);
+    // This resets the growth by which the coordinator judges the space of its peers.
+    remote.call_api(EAST_1, "POST", "/gc", &Value::Null).expect_status(200);
     set_free_space(cluster, FAR_1, 20 * MIB);
     [first_oid, push_branch(remote, "second", MIB)]
 }
@@ -302,12 +304,8 @@ fn full_replica_stores_no_update_until_a_collection_needs_it() {
     assert_eq!(push_file(&remote, &local, EAST_1, &generate_random_bytes(8 << 20)), None);
     let old_digest = remote.wait_until_converged(EAST_1);
     set_free_space(&cluster, WEST_2, 14 * MIB);
-    let names: Vec<_> = (0..1000).map(|index| format!("refs/heads/{index}")).collect();
     let new_oid = local.resolve_revision("main");
-    let mut updates: Vec<(_, Option<&str>, _)> =
-        names.iter().map(|name| (name.as_str(), None, Some(old_oid.as_str()))).collect();
-    updates.push(("refs/heads/main", Some(&new_oid), Some(&old_oid)));
-    remote.update_refs(WEST_2, &updates).expect_status(200);
+    remote.update_refs(WEST_2, &[("refs/heads/main", Some(&new_oid), Some(&old_oid))]).expect_status(200);
     wait_for_ref(&remote, WEST_2, "main", &old_oid);
     let replicas = remote.send_get(EAST_1, "/replicas").expect_json(200);
     let find_digest = |node_name| {

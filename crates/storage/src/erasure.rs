@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use refquorum_types::{ObjectId, RepositoryId};
+use refquorum_types::RepositoryId;
 use tokio::time::Instant;
 
+use crate::RootSource;
 use crate::Storage;
 use crate::objects::compact_files_of_repositories;
 use crate::pacing::Urgency;
@@ -20,10 +21,10 @@ const FIRST_PIN_DELAY: Duration = Duration::from_millis(50);
 impl Storage {
     /// Repeats [`Storage::collect_garbage`] until each object that only a pin kept in the first collection is
     /// removed or has been reached by a root. Fails if pins still keep one after `pin_timeout`.
-    pub fn collect_all_garbage(
+    pub fn collect_all_garbage<R: RootSource>(
         &self,
         repository: &RepositoryId,
-        get_roots: impl Fn() -> io::Result<Vec<ObjectId>>,
+        get_roots: impl Fn() -> io::Result<R>,
         pin_timeout: Duration,
     ) -> io::Result<u64> {
         let store = self.open_objects(repository);

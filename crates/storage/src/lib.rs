@@ -29,6 +29,7 @@ mod summaries;
 
 pub use batch::{MAX_KEY_LENGTH, StateBatch};
 pub use error::{Corruption, InsertError, OpenError};
+pub use objects::roots::{RootSource, RootVisitor};
 pub use objects::{
     InstalledPacks, MAX_LOGGED_PACK_BYTES, ObjectStore, OfferedPack, Pin, ReceivedPack, get_stored_size,
 };

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use refquorum_git::SpoolFile;
-use refquorum_types::{GroupId, LogPosition, ObjectId, RepositoryId};
+use refquorum_types::{GroupId, LogPosition, RepositoryId};
 use tokio::sync::oneshot;
 
+use crate::RootSource;
 use crate::directory::{DISK_FORMAT_VERSION, Directory, DirectoryLock};
 use crate::engine::{Engine, ThreadState};
 use crate::error::may_be_device_error;
@@ -276,20 +277,20 @@ impl Storage {
     ///
     /// It clears the scheduled collection of `repository`, except for a due time in the future or one that
     /// is scheduled from `get_roots` on. The background compaction then frees the space.
-    pub fn collect_garbage(
+    pub fn collect_garbage<R: RootSource>(
         &self,
         repository: &RepositoryId,
-        get_roots: impl FnOnce() -> io::Result<Vec<ObjectId>>,
+        get_roots: impl FnOnce() -> io::Result<R>,
     ) -> io::Result<u64> {
         Ok(self.open_objects(repository).collect_garbage(Urgency::Background, get_roots)?.removed_count)
     }
 
     /// Runs [`Storage::collect_garbage`], and then compacts the data files that held the garbage, with a
     /// lower threshold than the background compaction.
-    pub fn collect_and_compact_garbage(
+    pub fn collect_and_compact_garbage<R: RootSource>(
         &self,
         repository: &RepositoryId,
-        get_roots: impl FnOnce() -> io::Result<Vec<ObjectId>>,
+        get_roots: impl FnOnce() -> io::Result<R>,
     ) -> io::Result<u64> {
         let result = self.open_objects(repository).collect_garbage(Urgency::Requested, get_roots)?;
         compact_listed_files(&self.engine, result.files)?;

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use rand::RngExt;
-use refquorum_storage::{DueCollection, StateBatch};
+use refquorum_storage::{DueCollection, RootSource, RootVisitor, StateBatch, Storage};
 use refquorum_types::{ObjectId, RepositoryId};
 use tokio::time::Instant;
 
 use super::catalog::expiry::read_expiry_time;
 use super::catalog::{ROOT_NAME, is_deletion_marker};
-use super::history::{is_expired, prune_history};
+use super::history::{is_expired, prune_history, visit_history_oids};
 use crate::environment::BlockingPool;
 use crate::replica_host::{ReplicaHandle, ReplicaHost, read_stored_value};
 use crate::{NodeContext, Repositories, Repository, Result};
@@ -59,6 +59,29 @@ impl Repository {
             .collector
             .collect_garbage(self.handle.clone(), retention, CollectionMode::Compacting)
             .await?)
+    }
+}
+
+/// The roots of a replica. Those of its history stay in the index, where only a collection deletes entries in use.
+struct ReplicaRoots<'a> {
+    storage: &'a Storage,
+    repository: &'a RepositoryId,
+    /// The values of the registers and votes.
+    oids: Vec<ObjectId>,
+    has_history: bool,
+}
+
+impl RootSource for ReplicaRoots<'_> {
+    fn get_first_root(&self) -> Option<ObjectId> {
+        self.oids.get_first_root()
+    }
+
+    fn visit_roots(&self, visit_page: RootVisitor<'_>) -> io::Result<()> {
+        visit_page(&self.oids)?;
+        match self.has_history {
+            true => visit_history_oids(self.storage, self.repository, visit_page),
+            false => Ok(()),
+        }
     }
 }
 
@@ -110,7 +133,11 @@ impl Collector {
     }
 
     /// Runs while the store tracks new pins, so an object that becomes a root later is traced as well.
-    fn list_roots(&self, handle: &ReplicaHandle, retention: Duration) -> io::Result<Vec<ObjectId>> {
+    fn list_roots<'a>(
+        &'a self,
+        handle: &'a ReplicaHandle,
+        retention: Duration,
+    ) -> io::Result<ReplicaRoots<'a>> {
         let replica = handle.lock_replica();
         let (registers, mut roots) = (replica.get_registers().clone(), replica.collect_vote_oids());
         let (last_position, now) = (replica.get_last_position(), self.context.get_system_time());
@@ -125,10 +152,10 @@ impl Collector {
         let keeps_history =
             !retention.is_zero() && !is_deletion_marker(&ROOT_NAME, registers.get_value(ROOT_NAME.as_str()));
         let confirmed_time = self.context.get_confirmed_time();
-        let history = prune_history(storage, &handle.id, |time| {
+        let history_start = prune_history(storage, &handle.id, |time| {
             !keeps_history || is_expired(time, confirmed_time, retention)
         })?;
-        if let Some(oldest_time) = history.oldest_time.or(vote_time) {
+        if let Some(oldest_time) = history_start.or(vote_time) {
             // The queue of due times follows the local clock.
             let delay = (oldest_time + self.context.config.retention).duration_since(cluster_time);
             self.schedule_collection(&handle.id, now + delay.unwrap_or_default());
@@ -145,8 +172,12 @@ impl Collector {
         {
             roots.swap(0, index);
         }
-        roots.extend(history.oids);
-        Ok(roots)
+        Ok(ReplicaRoots {
+            storage,
+            repository: &handle.id,
+            oids: roots,
+            has_history: history_start.is_some(),
+        })
     }
 
     pub(crate) async fn run_collections(self: Arc<Self>, repositories: Arc<Repositories>) {
@@ -244,5 +275,47 @@ impl Collector {
     fn is_repository_deleted(&self, repository: &RepositoryId) -> bool {
         let root = read_stored_value(&self.context.storage, repository, &ROOT_NAME).ok().flatten();
         is_deletion_marker(&ROOT_NAME, root.as_ref())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use refquorum_replication::ReplacementCause;
+    use refquorum_types::{ObjectFormat, RefName, RepositoryName};
+
+    use super::*;
+    use crate::RepositorySettings;
+    use crate::repository::history::entries::{HistoryEntry, build_key, encode_entry};
+    use crate::test_node::TestNode;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn reads_the_roots_of_a_long_history_in_pages() {
+        let (nodes, name) = (TestNode::start_cluster().await, RepositoryName::parse_str("a/b").unwrap());
+        let (repositories, ref_name) =
+            (&nodes[0].cluster.repositories, RefName::from_trusted("refs/heads/main"));
+        let settings =
+            RepositorySettings { default_branch: ref_name.clone(), object_format: ObjectFormat::Sha1 };
+        repositories.create_repository(&name, settings).await.unwrap();
+        let handle = repositories.open_repository(&name, 0).await.unwrap().handle;
+        let (collector, mut batch, entry_count) = (repositories.collector.clone(), StateBatch::new(), 5000);
+        for version in 0..entry_count {
+            let (oid, time) = (ObjectId::from([1; 20]), collector.context.get_system_time());
+            let entry = HistoryEntry::new(version, Some(oid), ReplacementCause::Resolved, time);
+            batch.put_key(&build_key(&ref_name, version), &encode_entry(&entry));
+        }
+        let storage = &repositories.context.storage;
+        storage.wait_until_indexed(storage.append_batch(&handle.id, batch)).await;
+
+        let list_page_lengths = move || {
+            let (roots, mut lengths) = (collector.list_roots(&handle, Duration::from_hours(1))?, Vec::new());
+            roots.visit_roots(&mut |page| {
+                lengths.push(page.len() as u64);
+                Ok(())
+            })?;
+            io::Result::Ok(lengths)
+        };
+        let lengths = repositories.context.run_blocking(list_page_lengths).await.unwrap();
+        assert_eq!(lengths.iter().sum::<u64>(), entry_count);
+        assert!(lengths.iter().all(|length| *length <= 1024), "lengths={lengths:?}");
     }
 }

@@ -16,6 +16,7 @@ use super::census::{Census, Marks, Rank};
 use super::garbage::Garbage;
 use super::pin::{Roots, SupersededStreams};
 use super::{ObjectStore, OidSet, convert_git_error, select_base};
+use crate::RootSource;
 use crate::batch::to_unix_ms;
 use crate::pacing::{Pacer, Urgency};
 use crate::record::Header;
@@ -120,10 +121,10 @@ struct Collection<'a> {
 }
 
 impl ObjectStore {
-    pub(crate) fn collect_garbage(
+    pub(crate) fn collect_garbage<R: RootSource>(
         &self,
         urgency: Urgency,
-        get_roots: impl FnOnce() -> io::Result<Vec<ObjectId>>,
+        get_roots: impl FnOnce() -> io::Result<R>,
     ) -> io::Result<CollectionResult> {
         let _guard = self.maintenance_lock.lock();
         self.report_dependent_deltas()?;
@@ -176,7 +177,7 @@ impl ObjectStore {
     }
 
     /// Collects the young tier. The trace stops at packed objects, which are not in the census.
-    fn run_collection(&self, roots: &[ObjectId], urgency: Urgency) -> io::Result<CollectionResult> {
+    fn run_collection(&self, roots: &dyn RootSource, urgency: Urgency) -> io::Result<CollectionResult> {
         self.engine.block_until_all_indexed()?;
         let object_count = self.engine.index.get_object_usage(&self.repository)?.object_count;
         let pacer =
@@ -202,7 +203,7 @@ impl ObjectStore {
             urgency,
             result: CollectionResult::default(),
         };
-        collection.mark_roots(roots)?;
+        roots.visit_roots(&mut |page| collection.mark_roots(page))?;
         // The trace does not reach them below packed objects. They are kept like pinned objects.
         source.old_roots.lock().extend(self.list_repaired_copies(&census)?);
         collection.delete_garbage()

@@ -20,6 +20,7 @@ mod reencoding;
 mod registry;
 mod removal;
 mod repair;
+pub(crate) mod roots;
 mod shared_file;
 mod spool_writeback;
 mod spooled_bitmap;

@@ -26,7 +26,7 @@ fn find_files(fixture: &Fixture, content: &[u8]) -> Vec<PathBuf> {
 }
 
 fn erase_garbage(storage: &Storage, roots: &[ObjectId]) {
-    storage.collect_all_garbage(&REPOSITORY, || Ok(roots.into()), PIN_TIMEOUT).unwrap();
+    storage.collect_all_garbage(&REPOSITORY, || Ok(Vec::from(roots)), PIN_TIMEOUT).unwrap();
     storage.erase_dead_bytes(&[REPOSITORY]).unwrap();
 }
 

@@ -40,7 +40,7 @@ fn collection_frees_a_file_whose_live_entries_do_not_fit_beside_it() {
     quota_bytes.store(measure_used_bytes() + (3 << 20), Ordering::SeqCst);
 
     storage
-        .collect_and_compact_garbage(&REPOSITORY, || Ok(blobs.iter().copied().step_by(2).collect()))
+        .collect_and_compact_garbage(&REPOSITORY, || Ok(blobs.iter().copied().step_by(2).collect::<Vec<_>>()))
         .unwrap();
     assert!(measure_used_bytes() < 5 << 20, "used_bytes={}", measure_used_bytes());
     assert!(
@@ -100,5 +100,52 @@ fn deallocation_gives_no_zeros_to_the_reader_of_a_packed_object() {
         store.read_entry(&entry, 0, &mut stream).unwrap();
         assert_eq!(crc32fast::hash(&stream), entry.header.crc32, "is_pinned={is_pinned}");
         assert!(!is_pinned || file.metadata().unwrap().blocks() >= allocated_blocks);
+    }
+}
+
+/// Stores `chains` as deltas, each starting at `base`, and keeps their last versions. Returns the stored bytes.
+fn collect_delta_chains(base: &[u8], chains: &[Vec<Vec<u8>>], keeps_base: bool, is_packed: bool) -> u64 {
+    let fixture = Fixture::with_small_packs();
+    let storage = fixture.open_storage();
+    let (store, mut builder) = (storage.open_objects(&REPOSITORY), PackBuilder::default());
+    let mut roots = Vec::from_iter(Some(builder.add_blob(base)).filter(|_| keeps_base));
+    for chain in chains {
+        let bases = [base].into_iter().chain(chain.iter().map(Vec::as_slice));
+        let oids: Vec<_> =
+            bases.zip(chain).map(|(base, content)| builder.add_blob_delta(base, content)).collect();
+        roots.extend(oids.last());
+    }
+    store.insert_pack(builder.build_pack()).unwrap();
+    if is_packed {
+        store.pack_objects(None).unwrap();
+    }
+    assert!(storage.collect_garbage(&REPOSITORY, || Ok(roots)).unwrap() > 0);
+    let mut contents = chains.iter().filter_map(|chain| chain.last());
+    assert!(contents.all(|content| read_blob(&store, &hash_blob(content)).unwrap() == *content));
+    storage.get_object_usage(&REPOSITORY).unwrap().stored_bytes
+}
+
+#[test]
+fn collection_shares_bases_among_squashed_and_dissimilar_deltas() {
+    let base = generate_bytes(0, 50_000);
+    let append_bytes = |content: &[u8], seed| [content, &generate_bytes(seed, 20)].concat();
+    let build_chains =
+        |build_chain: &dyn Fn(u64) -> Vec<Vec<u8>>| (1..12).map(build_chain).collect::<Vec<_>>();
+    let squashed =
+        build_chains(&|seed| vec![append_bytes(&base, seed), append_bytes(&append_bytes(&base, seed), 99)]);
+    let truncated =
+        build_chains(&|seed| vec![append_bytes(&base[..if seed == 1 { 1000 } else { 50_000 }], seed)]);
+    let halves =
+        build_chains(&|seed| vec![append_bytes(&base[seed as usize % 2 * 25_000..][..25_000], seed)]);
+    for (name, chains, keeps_base) in
+        [("squashed", squashed, true), ("truncated", truncated, false), ("halves", halves, false)]
+    {
+        for is_packed in [false, true] {
+            let stored_bytes = collect_delta_chains(&base, &chains, keeps_base, is_packed);
+            assert!(
+                stored_bytes < 110_000,
+                "name={name}, is_packed={is_packed}, stored_bytes={stored_bytes}"
+            );
+        }
     }
 }

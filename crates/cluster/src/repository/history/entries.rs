@@ -5,7 +5,7 @@ use std::io;
 use std::time::{Duration, SystemTime};
 
 use refquorum_replication::ReplacementCause;
-use refquorum_storage::{StateBatch, Storage};
+use refquorum_storage::{RootVisitor, StateBatch, Storage};
 use refquorum_types::{ObjectId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 
@@ -141,42 +141,58 @@ pub(crate) fn scan_entries(
     page.iter().map(|(key, value)| decode_entry(key, value)).collect()
 }
 
-/// The history that remains after pruning.
-#[derive(Default)]
-pub(crate) struct RetainedHistory {
-    pub oids: Vec<ObjectId>,
-    pub oldest_time: Option<SystemTime>,
+/// Passes the indexed entries to `visit_page` with their keys, at most [`PAGE_SIZE`] at a time.
+fn visit_entries(
+    storage: &Storage,
+    repository: &RepositoryId,
+    mut visit_page: impl FnMut(&[(&[u8], HistoryEntry)]) -> io::Result<()>,
+) -> io::Result<()> {
+    let (pacer, mut start_after) = (storage.create_pacer(), None::<Vec<u8>>);
+    loop {
+        pacer.pace_task();
+        let page = storage.scan_state(repository, HISTORY_PREFIX, start_after.as_deref(), PAGE_SIZE)?;
+        let entries = page.iter().map(|(key, value)| Ok((&key[..], decode_entry(key, value)?)));
+        visit_page(&entries.collect::<io::Result<Vec<_>>>()?)?;
+        if page.len() < PAGE_SIZE {
+            return Ok(());
+        }
+        start_after = page.into_iter().next_back().map(|(key, _)| key);
+    }
 }
 
-/// Deletes the indexed entries that are purged or for whose retention start `is_expired` holds, and returns what the others retain.
+/// Passes the objects of the indexed entries to `visit_page`.
+pub(crate) fn visit_history_oids(
+    storage: &Storage,
+    repository: &RepositoryId,
+    visit_page: RootVisitor<'_>,
+) -> io::Result<()> {
+    visit_entries(storage, repository, |entries| {
+        visit_page(&entries.iter().filter_map(|(_, entry)| entry.oid).collect::<Vec<_>>())
+    })
+}
+
+/// Deletes the indexed entries that are purged or for whose retention start `is_expired` holds. Returns the oldest
+/// retention start of the other entries that have an object.
 pub(crate) fn prune_history(
     storage: &Storage,
     repository: &RepositoryId,
     is_expired: impl Fn(SystemTime) -> bool,
-) -> io::Result<RetainedHistory> {
-    let (mut retained, mut start_after) = (RetainedHistory::default(), None::<Vec<u8>>);
-    let (pacer, horizon) = (storage.create_pacer(), super::Horizon::read_stored(storage, repository)?);
-    loop {
-        pacer.pace_task();
-        let page = storage.scan_state(repository, HISTORY_PREFIX, start_after.as_deref(), PAGE_SIZE)?;
+) -> io::Result<Option<SystemTime>> {
+    let (mut oldest_time, horizon) = (None::<SystemTime>, super::Horizon::read_stored(storage, repository)?);
+    visit_entries(storage, repository, |entries| {
         let mut batch = StateBatch::new();
-        for (key, value) in &page {
-            let entry = decode_entry(key, value)?;
+        for (key, entry) in entries {
             let start_time = entry.get_retention_start();
-            if is_expired(start_time) || horizon.is_purged(&entry) {
+            if is_expired(start_time) || horizon.is_purged(entry) {
                 batch.delete_key(key);
-            } else if let Some(oid) = entry.oid {
-                retained.oids.push(oid);
-                retained.oldest_time =
-                    Some(retained.oldest_time.map_or(start_time, |time| time.min(start_time)));
+            } else if entry.oid.is_some() {
+                oldest_time = Some(oldest_time.map_or(start_time, |time| time.min(start_time)));
             }
         }
         if !batch.is_empty() {
             storage.block_until_indexed(storage.append_batch(repository, batch))?;
         }
-        if page.len() < PAGE_SIZE {
-            return Ok(retained);
-        }
-        start_after = page.into_iter().next_back().map(|(key, _)| key);
-    }
+        Ok(())
+    })?;
+    Ok(oldest_time)
 }

@@ -18,7 +18,7 @@ use refquorum_storage::StateBatch;
 use refquorum_types::{GroupId, NodeId, RefName};
 
 use self::entries::{HistoryEntry, build_key, encode_entry};
-pub(crate) use self::entries::{is_expired, prune_history};
+pub(crate) use self::entries::{is_expired, prune_history, visit_history_oids};
 pub(super) use self::listing::ListEntries;
 pub use self::listing::{HistoryCursor, HistoryPage, RefChange};
 pub(super) use self::objects::{FindObjects, SearchScope};

@@ -14,11 +14,11 @@ use refquorum_types::ObjectId;
 use super::MaintenanceSource;
 use super::marks::{PackMarks, Phase};
 use super::writer::{ManifestUpdate, update_locators};
-use crate::SpaceUse;
 use crate::objects::census::Census;
 use crate::objects::collector::{CollectionResult, PACED_GROWTH_DIVISOR};
 use crate::objects::{ObjectStore, OidSet, convert_git_error};
 use crate::pacing::Urgency;
+use crate::{RootSource, SpaceUse};
 
 struct PackCollection<'a> {
     source: &'a MaintenanceSource<'a>,
@@ -30,7 +30,7 @@ impl ObjectStore {
     /// The caller holds `maintenance_lock`, and has tracked `untraced_pack_roots` since before it listed `roots`.
     pub(in crate::objects) fn collect_packs(
         &self,
-        roots: &[ObjectId],
+        roots: &dyn RootSource,
         urgency: Urgency,
         result: &mut CollectionResult,
     ) -> io::Result<()> {
@@ -39,11 +39,11 @@ impl ObjectStore {
         let object_count = self.engine.index.get_object_usage(&self.repository)?.branch_packs.object_count;
         source.pacer = source.pacer.expire_after(object_count / PACED_GROWTH_DIVISOR);
         let mut start_index = 0;
-        if let Some(root) = roots.first()
-            && source.find_entry(root)?.is_some_and(|entry| entry.header.kind == ObjectKind::Commit)
+        if let Some(root) = roots.get_first_root()
+            && source.find_entry(&root)?.is_some_and(|entry| entry.header.kind == ObjectKind::Commit)
             && packs.manifest.count_segments() > 0
         {
-            let commits = UnpackedCommits::list_commits(&source.get_reader(), &*packs, *root);
+            let commits = UnpackedCommits::list_commits(&source.get_reader(), &*packs, root);
             start_index = commits.map_err(convert_git_error)?.segment_count;
         }
         if start_index == packs.count_packs() {
@@ -56,7 +56,7 @@ impl ObjectStore {
             packed_roots: source.packed_roots.as_ref().expect("it was set above"),
             reachable: ReachableSet::from_marks(PackMarks::new(&source, packs, start_index, &census)),
         };
-        collection.mark_roots(roots.iter().copied())?;
+        roots.visit_roots(&mut |page| collection.mark_roots(page.iter().copied()))?;
         let oids = (urgency != Urgency::Background).then(OidSet::default);
         collection.reachable.get_marks_mut().phase = Phase::Pins { marked_count: 0, oids };
         collection.protect_young_tier(&census)?;
