@@ -1,10 +1,14 @@
-# B99: a collection multiplied the stored size (open, partly fixed)
+# B99: a collection multiplied the stored size
 
 - **Finder:** an independent tester (a model).
 - **Symptom:** 150 deltas of a removed 1 MiB base became 150 MiB.
 - **Cause:** each live delta of a removed base was stored whole, in both tiers.
-- **Fix:** one is stored whole, and its siblings as deltas against it.
-- **Open:** an independent tester (a model) still turned 1 MiB into 14 to 61 MiB. Packs group the siblings by their direct base, which differs between squashed
-  branches, and keep the first sibling as the base even if no delta against it is small. The young tier keeps one base per chain root, which fails for siblings that share different parts.
-- **Cost:** one delta computation per sibling.
-- **Test:** `full_disks::collection_stores_one_whole_object_for_the_deltas_of_a_removed_base`.
+- **Fix:** such a delta takes the closest of the last 16 objects of its chain root that were stored whole. In a pack, the nearest remaining member of
+  its chain is a candidate too.
+- **Failed attempt:** one substitute per base. An independent tester (a model) still turned 1 MiB into 14 to 61 MiB: squashed branches have different
+  direct bases, and siblings can share different parts of one.
+- **Limit:** the size still grows for deltas that no single other object covers, such as random halves or more than 16 alternating parts of the base.
+  Only keeping the removed bytes would prevent that.
+- **Cost:** up to 17 delta computations per such delta, and one if the first candidate is the only one.
+- **Tests:** `full_disks::collection_stores_one_whole_object_for_the_deltas_of_a_removed_base`,
+  `full_disks::collection_shares_bases_among_squashed_and_dissimilar_deltas`.

@@ -24,6 +24,7 @@ mod reader;
 pub mod receive_pack;
 mod space_check;
 mod spool_file;
+mod substitute_bases;
 pub mod upload_pack;
 mod zlib;
 
@@ -48,6 +49,7 @@ pub use reachability::{MarkSet, ReachableSet};
 pub use reader::{MAX_BUFFERED_OBJECT_SIZE, ObjectReader};
 pub use space_check::SpaceCheck;
 pub use spool_file::{SpoolContent, SpoolFile};
+pub use substitute_bases::SubstituteBases;
 
 type OidMap<V> = foldhash::HashMap<refquorum_types::ObjectId, V>;
 type OidSet = foldhash::HashSet<refquorum_types::ObjectId>;

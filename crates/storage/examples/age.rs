@@ -102,7 +102,7 @@ fn main() {
             branches.truncate(RETAINED_ROUND_COUNT * BRANCHES_PER_ROUND);
             let default_branch = main.map(|tip| (RefName::from_trusted("refs/heads/main"), tip));
             packing_time += measure_cpu_time(|| store.pack_objects(default_branch).unwrap());
-            let get_roots = || Ok(main.iter().chain(&branches).copied().collect());
+            let get_roots = || Ok(main.iter().chain(&branches).copied().collect::<Vec<_>>());
             collection_time +=
                 measure_cpu_time(|| _ = storage.collect_and_compact_garbage(&repository, get_roots).unwrap());
         }

@@ -50,6 +50,11 @@ impl Health {
         (self.on_corruption)(corruption);
     }
 
+    /// Returns whether the file at `path` stays unreadable while the disk works. Blocks.
+    pub fn has_bad_sector(&self, path: &Path) -> bool {
+        self.directory.has_bad_sector(path, self.bad_sector_timeout, &self.stop_signal).unwrap_or(false)
+    }
+
     /// Reports the index as damaged if the table at `path` has a bad sector. Blocks. The next open checks that again,
     /// and keeps the data if the table has become readable.
     pub fn inspect_unreadable_table(&self, path: &Path) {
@@ -58,9 +63,7 @@ impl Health {
         if let Err(error) = self.directory.mark_unreadable(&detail) {
             tracing::error!(%error, "cannot mark the data directory as unreadable");
         }
-        if self.directory.has_bad_sector(path, self.bad_sector_timeout, &self.stop_signal).unwrap_or(false)
-            && !self.is_index_damaged.swap(true, Ordering::SeqCst)
-        {
+        if self.has_bad_sector(path) && !self.is_index_damaged.swap(true, Ordering::SeqCst) {
             self.report_corruption(Corruption::Index { detail });
         }
     }

@@ -11,7 +11,8 @@ use crate::object::Hasher;
 use crate::pack::{EntryType, encode_entry_header, encode_pack_header};
 use crate::zlib::CHUNK_SIZE;
 use crate::{
-    Delta, EntryHeader, Error, MAX_DELTA_DEPTH, ObjectKind, ObjectReader, OidMap, Result, StoredEntry,
+    Delta, EntryHeader, Error, MAX_DELTA_DEPTH, ObjectKind, ObjectReader, Result, StoredEntry,
+    SubstituteBases,
 };
 
 /// A smaller object gains nothing from a delta.
@@ -46,8 +47,7 @@ struct Writer<'a> {
     plan: PackPlan,
     /// The start of the entry of each planned object, or 0 until it is written.
     starts: Vec<u64>,
-    /// For each base that this pack cannot use, the first object that was a delta against it.
-    substitute_bases: OidMap<ObjectId>,
+    substitute_bases: SubstituteBases,
     compressor: Compress,
     output: &'a mut dyn Write,
     hasher: Hasher,
@@ -71,7 +71,7 @@ pub fn write_planned_pack(
         max_deltified_size,
         plan,
         starts: vec![0; object_count],
-        substitute_bases: OidMap::default(),
+        substitute_bases: SubstituteBases::default(),
         compressor: Compress::new(Compression::default(), true),
         output,
         hasher: Hasher::new(reader.get_object_format()),
@@ -115,19 +115,19 @@ impl Writer<'_> {
         let header = stored.header;
         let mut base = header.delta.map_or(Ok(None), |delta| self.find_base(delta.base))?;
         base = base.filter(|base| base.header.size.max(header.size) <= self.max_deltified_size);
-        let lost_base = header.delta.filter(|_| base.is_none() && similar_oid.is_none());
-        let similar_oid = lost_base
-            .map(|delta| *self.substitute_bases.entry(delta.base).or_insert(stored.oid))
-            .or(similar_oid);
         if base.is_some_and(|base| base.header.get_depth() < get_max_depth(header.kind))
             && !header.is_short_delta()
         {
             return self.copy_entry(index, &stored, base);
         }
+        let mut lost_chain = Vec::new();
         if !(MIN_DELTIFIED_SIZE..=self.max_deltified_size).contains(&header.size) {
             base = None;
         } else if let (None, Some(similar_oid)) = (base, similar_oid) {
             base = self.find_base(similar_oid)?.filter(|base| base.header.kind == header.kind);
+        } else if base.is_none() {
+            lost_chain = self.reader.list_chain_bases(&stored)?;
+            base = self.find_substitute_base(&stored, &lost_chain)?;
         }
         let base = base.map_or(Ok(None), |base| self.limit_depth(base))?;
         if let Some(base) = base.filter(|base| base.header.size <= self.max_deltified_size)
@@ -138,10 +138,25 @@ impl Writer<'_> {
         if header.delta.is_none() {
             return self.copy_entry(index, &stored, None);
         }
+        lost_chain.last().into_iter().for_each(|root| self.substitute_bases.add_base(*root, stored.oid));
         let data = self.reader.resolve_entry(&stored)?.object.data;
         let stream = self.compress_bytes(&data);
         self.start_entry(index, EntryHeader::describe_whole(header.kind, data.len(), &stream), None)?;
         self.write_bytes(&stream)
+    }
+
+    /// Selects among the nearest usable member of `lost_chain` and the substitutes for its root.
+    fn find_substitute_base(&self, stored: &StoredEntry, lost_chain: &[ObjectId]) -> Result<Option<Base>> {
+        let mut candidates = Vec::new();
+        for oid in lost_chain {
+            if self.find_base(*oid)?.is_some_and(|base| base.header.size <= self.max_deltified_size) {
+                candidates.push(*oid);
+                break;
+            }
+        }
+        candidates
+            .extend(lost_chain.last().into_iter().flat_map(|root| self.substitute_bases.iterate_bases(root)));
+        self.reader.select_closest_base(stored, &candidates)?.map_or(Ok(None), |oid| self.find_base(oid))
     }
 
     /// Returns `base`, or if its chain is full, the member of that chain that is the best to branch from.

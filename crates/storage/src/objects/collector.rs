@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use refquorum_git::{
-    CacheKey, EntrySource, MAX_TOLERATED_DELTA_DEPTH, ObjectCache, ObjectReader, PackData, PackEntry,
-    ReachableSet, StoredEntry,
+    CacheKey, EntrySource, ObjectCache, ObjectReader, PackData, PackEntry, ReachableSet, StoredEntry,
+    SubstituteBases,
 };
 use refquorum_types::{ObjectFormat, ObjectId};
 
@@ -334,8 +334,8 @@ impl Collection<'_> {
 }
 
 impl ObjectStore {
-    /// Stores the deltas `oids` as whole objects, or with `shares_bases` only the first of those whose chains have one
-    /// root, and the others as deltas against it. The caller holds `maintenance_lock`.
+    /// Stores the deltas `oids` as whole objects, or with `shares_bases` as deltas against a similar one of
+    /// them that is stored whole. The caller holds `maintenance_lock`.
     pub(super) fn rewrite_deltas(
         &self,
         reader: &ObjectReader<'_>,
@@ -359,17 +359,6 @@ impl ObjectStore {
         result
     }
 
-    /// Returns the whole object at the end of the chain of `entry`, or the last delta that it visits.
-    fn find_chain_root(&self, mut entry: StoredEntry) -> io::Result<ObjectId> {
-        for _ in 0..MAX_TOLERATED_DELTA_DEPTH {
-            let Some(base) = entry.header.delta.map_or(Ok(None), |delta| self.find_base(&delta.base))? else {
-                break;
-            };
-            entry = base;
-        }
-        Ok(entry.oid)
-    }
-
     fn replace_deltas(
         &self,
         reader: &ObjectReader<'_>,
@@ -377,17 +366,19 @@ impl ObjectStore {
         shares_bases: bool,
         pacer: &Pacer,
     ) -> io::Result<()> {
-        let mut new_bases = HashMap::<ObjectId, ObjectId>::default();
+        let mut new_bases = SubstituteBases::default();
         for &oid in oids {
             pacer.pace_task();
             let Some(old) = self.find_young_entry(&oid)? else { continue };
-            let root = self.find_chain_root(old)?;
-            let new_base = new_bases.get(&root).filter(|base| shares_bases && **base != oid);
-            let delta = new_base.map_or(Ok(None), |base| reader.encode_delta_entry(&old, *base));
+            let root = reader.list_chain_bases(&old).map_err(convert_git_error)?.pop().unwrap_or(oid);
+            let candidates: Vec<_> =
+                new_bases.iterate_bases(&root).filter(|base| shares_bases && *base != oid).collect();
+            let new_base = reader.select_closest_base(&old, &candidates).map_err(convert_git_error)?;
+            let delta = new_base.map_or(Ok(None), |base| reader.encode_delta_entry(&old, base));
             let (header, stream) = match delta.map_err(convert_git_error)? {
                 Some(encoded) => encoded,
                 None => {
-                    new_bases.extend([(root, oid), (oid, oid)]);
+                    [root, oid].into_iter().for_each(|root| new_bases.add_base(root, oid));
                     reader.encode_whole_entry(&old).map_err(convert_git_error)?
                 }
             };

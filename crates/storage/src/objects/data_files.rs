@@ -114,7 +114,7 @@ impl DataFiles {
         Ok(())
     }
 
-    fn get_path(&self, file: u64) -> PathBuf {
+    pub(super) fn get_path(&self, file: u64) -> PathBuf {
         self.directory.join(file.to_string())
     }
 

@@ -194,3 +194,24 @@ fn repeated_removal_finishes_an_interrupted_one() {
         assert_repository(&fixture.open_storage(), tree, 10);
     }
 }
+
+#[test]
+fn takes_an_unreadable_pack_and_index_for_damage_unless_the_disk_has_an_outage() {
+    for (subdirectory, is_damage) in [("", false), ("data", true)] {
+        let fixture = Fixture::with_small_packs();
+        let storage = fixture.open_storage();
+        let tree = store_repository(&storage, 10);
+        storage.open_objects(&REPOSITORY).pack_objects(None).unwrap();
+        storage.close_storage();
+        let storage = fixture.open_storage();
+        let store = storage.open_objects(&REPOSITORY);
+        let fault = (Errno::EIO, 0..usize::MAX);
+        assert!(run_with_read_errors(&fixture, "data", fault.clone(), || store.find_entry(&tree)).0.is_err());
+        assert!(
+            run_with_read_errors(&fixture, subdirectory, fault, || store.repair_pack_indexes()).0.is_err()
+        );
+        let corruptions = fixture.corruptions.lock();
+        let has_report = corruptions.iter().any(|corruption| matches!(corruption, Corruption::Index { .. }));
+        assert_eq!(has_report, is_damage, "subdirectory={subdirectory:?}, corruptions={corruptions:?}");
+    }
+}

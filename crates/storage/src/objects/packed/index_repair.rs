@@ -138,8 +138,16 @@ fn rebuild_index(
             Err(error) => Err(convert_git_error(error)),
         }
     };
-    let (entries, checksums) =
-        repeat_failed_read(scan_pack).map_err(|error| store.engine.health.inspect_index_error(error))?;
+    let (health, path) = (&store.engine.health, store.engine.data_files.get_path(file.number));
+    let (entries, checksums) = repeat_failed_read(scan_pack).map_err(|error| {
+        health.inspect_index_error(match is_device_error(&error) && health.has_bad_sector(&path) {
+            true => create_corruption_error(format!(
+                "pack {} of {:?} has a bad sector, and its index is damaged",
+                file.number, store.repository
+            )),
+            false => error,
+        })
+    })?;
     let (index, layout) = update.write_index(entries.values(), &checksums)?;
     let pack = &mut update.manifest.packs[pack_index];
     (pack.index, pack.layout) = (index, layout);
