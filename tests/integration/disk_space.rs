@@ -255,7 +255,9 @@ fn deletes_restores_and_collects_a_repository_that_three_replicas_cannot_store()
     let (remote, _) = create_repository(&cluster);
     let [first_oid, second_oid] = fill_three_replicas(&cluster, &remote);
     remote.call_api(EAST_2, "DELETE", "", &Value::Null).expect_status(204);
-    remote.call_api(FAR_1, "POST", "/undelete", &Value::Null).expect_status(200);
+    wait_until("the undeletion succeeds", || {
+        remote.call_api(FAR_1, "POST", "/undelete", &Value::Null).status == 200
+    });
     for node_name in [EAST_2, FAR_1] {
         GitRepository::clone_remote(&["--mirror", &remote.get_url(node_name)]).check_objects();
     }

@@ -21,7 +21,7 @@ impl<H: Host> Replica<H> {
         });
     }
 
-    /// Precedes the records of registers or votes with the values `oids`, some of which may be absent.
+    /// Precedes the records of registers with the values `oids`, some of which may be absent.
     pub(crate) fn tolerate_absent_objects(&mut self, oids: &[ObjectId]) {
         if !self.host.touch_objects(oids) {
             self.host.record_absent_objects();

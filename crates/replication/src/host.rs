@@ -146,7 +146,7 @@ pub trait Host {
     /// Makes [`Self::may_lack_objects`] true, also after a restart, if any record that is appended later survives.
     fn record_absent_objects(&mut self);
 
-    /// Returns whether the objects of some registers or votes may be absent. The host fetches them once they fit,
+    /// Returns whether the objects of some registers may be absent. The host fetches them once they fit,
     /// and lets other replicas serve those registers meanwhile.
     fn may_lack_objects(&self) -> bool;
 

@@ -71,14 +71,19 @@ impl<H: Host> Replica<H> {
         })
     }
 
-    /// Like [`Self::import_seat_copies`], for objects that do not fit. The replica then votes, but replaces no lost
-    /// holder of those objects.
-    pub fn import_without_objects(&mut self, copies: &[SeatCopy]) {
+    /// Like [`Self::import_seat_copies`], without the objects of the registers. The replica then votes, but replaces no
+    /// lost holder of those. A vote needs its objects: it blocks its names, and its only other holder may be lost.
+    pub fn import_without_objects(&mut self, copies: &[SeatCopy]) -> Result<(), Vec<ObjectId>> {
         self.run_step(|replica| {
             let (registers, votes, oids) = replica.merge_seat_copies(copies);
+            let vote_oids: Vec<_> = votes.iter().flat_map(|vote| vote.transaction.collect_oids()).collect();
+            if !replica.host.touch_objects(&vote_oids) {
+                return Err(vote_oids);
+            }
             replica.tolerate_absent_objects(&oids);
             replica.store_seat_copies(copies, registers, votes);
-        });
+            Ok(())
+        })
     }
 
     fn store_seat_copies(
@@ -90,9 +95,6 @@ impl<H: Host> Replica<H> {
         let divergences = collect_divergences(&self.committed.registers, copies);
         self.change_registers(registers, None);
         divergences.into_iter().for_each(|divergence| self.record_divergence(divergence));
-        // A voter has the votes of the earlier epochs, and records only its own in this one.
-        if self.own_seat.is_none() {
-            votes.into_iter().for_each(|vote| self.store_vote(vote));
-        }
+        votes.into_iter().for_each(|vote| self.store_vote(vote));
     }
 }

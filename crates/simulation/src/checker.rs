@@ -292,7 +292,10 @@ impl Checker {
 
     /// Checks that the store is closed under links and holds the objects of every register and vote.
     pub fn check_objects(&mut self, node: usize, image: &Image, graph: &ObjectGraph) {
-        let roots = image.objects | if image.may_lack_objects { 0 } else { image.collect_roots() };
+        let vote_objects =
+            build_object_set(image.votes.values().flat_map(|vote| vote.transaction.collect_oids()));
+        let register_objects = if image.may_lack_objects { 0 } else { image.collect_register_objects() };
+        let roots = image.objects | vote_objects | register_objects;
         let absent_objects = graph.compute_closure(roots) & !image.objects;
         if absent_objects != 0 {
             self.report_violation(format!("closure: n{node} lacks the objects {absent_objects:#b}"));

@@ -66,12 +66,8 @@ impl Image {
         (self.voting_since == Some(self.group.seats[seat].since_epoch)).then_some(seat)
     }
 
-    /// Returns the values of the registers and votes.
-    pub fn collect_roots(&self) -> ObjectSet {
-        let register_oids = self.registers.values().filter_map(|stored| stored.register.get_oid());
-        build_object_set(
-            register_oids.chain(self.votes.values().flat_map(|vote| vote.transaction.collect_oids())),
-        )
+    pub fn collect_register_objects(&self) -> ObjectSet {
+        build_object_set(self.registers.values().filter_map(|stored| stored.register.get_oid()))
     }
 
     pub fn build_stored_state(&self) -> StoredState {

@@ -42,13 +42,13 @@ impl Simulation {
         }
     }
 
-    /// Fetches the objects of the registers and votes that `node` has merged without them.
+    /// Fetches the objects of the registers that `node` has merged without them.
     pub(crate) fn complete_replica(&mut self, node: usize) {
         let machine = self.nodes[node].machine.clone();
         if !machine.borrow().disk.current.may_lack_objects {
             return;
         }
-        let roots = machine.borrow().disk.current.collect_roots();
+        let roots = machine.borrow().disk.current.collect_register_objects();
         for source in 0..NODE_COUNT {
             self.transfer_objects(node, source, roots, PinOwner::Completion);
         }

@@ -1,7 +1,7 @@
 //! Seat replacement. An ideal oracle issues the epochs, and they reach the nodes with a delay.
 
 use rand::RngExt;
-use refquorum_replication::SeatCopy;
+use refquorum_replication::{Replica, SeatCopy};
 use refquorum_types::{Epoch, Group, NodeId, QUORUM_SIZE, SEAT_COUNT, Seat};
 
 use crate::disk::{Disk, Entry, Image};
@@ -157,15 +157,12 @@ impl Simulation {
         let join = std::mem::take(self.get_join_mut(node));
         let copies: [_; QUORUM_SIZE] = std::array::from_fn(|index| join.copies[index].copy.clone());
         self.nodes[node].unpin_objects(PinOwner::Join);
-        match self.call_replica(node, |replica| replica.import_seat_copies(&copies)) {
+        let is_full = !self.nodes[node].has_space_for_objects()
+            && self.nodes[node].machine.borrow().reboot_epoch == Some(since_epoch);
+        let import_copies =
+            if is_full { Replica::import_without_objects } else { Replica::import_seat_copies };
+        match self.call_replica(node, |replica| import_copies(replica, &copies)) {
             Ok(()) => self.append_and_sync(node, Entry::StartVoting(since_epoch)),
-            Err(_)
-                if !self.nodes[node].has_space_for_objects()
-                    && self.nodes[node].machine.borrow().reboot_epoch == Some(since_epoch) =>
-            {
-                self.call_replica(node, |replica| replica.import_without_objects(&copies));
-                self.append_and_sync(node, Entry::StartVoting(since_epoch));
-            }
             // The sources have collected some objects, so the join starts again with new copies.
             Err(_) if join.has_fetched => {}
             Err(oids) => {

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Duration;
 
@@ -16,10 +17,12 @@ const ATTEMPT_COUNT: u32 = 8;
 
 /// Reads from the device, and not from the page cache.
 fn read_uncached(path: &Path) -> io::Result<()> {
-    let mut file = File::open(path)?;
+    let file = File::open(path)?;
     rustix::fs::fadvise(&file, 0, None, Advice::DontNeed)?;
-    let mut buffer = vec![0; 256 << 10];
-    while io::Read::read(&mut file, &mut buffer)? > 0 {}
+    let (mut buffer, mut offset) = (vec![0; 256 << 10], 0);
+    while let length @ 1.. = file.read_at(&mut buffer, offset)? {
+        offset += length as u64;
+    }
     Ok(())
 }
 

@@ -56,7 +56,8 @@ impl Importer<'_> {
         repositories: Vec<(RepositoryId, Copies)>,
     ) -> RpcResult<Vec<RepositoryId>> {
         let (mut complete_imports, mut pending_imports) = (Vec::new(), VecDeque::new());
-        for (repository, copies) in repositories {
+        for (repository, mut copies) in repositories {
+            self.remove_merged_votes(&repository, &mut copies);
             match self.plan_import(&repository, copies).await? {
                 import if import.pin.is_complete() => complete_imports.push(import),
                 import => pending_imports.push_back(import),
@@ -115,22 +116,44 @@ impl Importer<'_> {
         Err(format!("the sources lacked objects of {MAX_SNAPSHOT_COUNT} snapshots").into())
     }
 
-    /// Imports the registers and votes of a repository whose objects or history do not fit.
+    /// Imports the registers, and the votes with their objects, if the other objects or the history do not fit.
     pub async fn import_without_objects(&self, repository: &RepositoryId) -> RpcResult<()> {
-        let (copies, replicas) = (self.fetch_copies(repository).await?, self.driver.replicas.clone());
-        let handle = replicas.open_replica(repository).await?;
-        let import_copies = move || {
-            check_import_space(&replicas.context, &handle, &copies)?;
-            replicas.drive_replica(&handle, |replica| replica.import_without_objects(&copies));
-            Ok(())
-        };
-        self.driver.context.run_blocking(import_copies).await
+        let (copies, replicas) = (Arc::new(self.fetch_copies(repository).await?), &self.driver.replicas);
+        let (handle, transfer) = (replicas.open_replica(repository).await?, &self.driver.transfer);
+        let (mut sources, mut pins) = (self.sources.claims.iter(), Vec::new());
+        loop {
+            let (replicas, task_handle, copies) = (replicas.clone(), handle.clone(), copies.clone());
+            let import_copies = move || {
+                check_import_space(&replicas.context, &task_handle, &copies)?;
+                io::Result::Ok(
+                    replicas.drive_replica(&task_handle, |replica| replica.import_without_objects(&copies)),
+                )
+            };
+            let Err(wants) = self.driver.context.run_blocking(import_copies).await? else { return Ok(()) };
+            let &(source, _) = sources.next().ok_or("the sources lack the objects of a vote")?;
+            pins.push(
+                transfer
+                    .fetch_and_pin(&handle.transfer, source, wants, list_haves(&handle, &[]), false)
+                    .await?,
+            );
+        }
     }
 
     async fn fetch_copies(&self, repository: &RepositoryId) -> RpcResult<Copies> {
         let mut snapshots =
             self.driver.fetch_snapshots(self.sources, std::slice::from_ref(repository)).await?;
-        Ok(snapshots.pop().flatten().ok_or("too many sources lack the repository")?)
+        let mut copies = snapshots.pop().flatten().ok_or("too many sources lack the repository")?;
+        self.remove_merged_votes(repository, &mut copies);
+        Ok(copies)
+    }
+
+    /// An acceptor has merged the votes of the earlier epochs, and stores only its own in this one.
+    fn remove_merged_votes(&self, repository: &RepositoryId, copies: &mut Copies) {
+        if self.kind == CopyKind::MissingRepositories
+            && self.driver.context.membership.get_acceptor_seats(repository).is_some()
+        {
+            copies.iter_mut().for_each(|copy| copy.votes.clear());
+        }
     }
 
     async fn plan_import(&self, repository: &RepositoryId, copies: Copies) -> RpcResult<Import> {

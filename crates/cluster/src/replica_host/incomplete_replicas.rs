@@ -5,18 +5,25 @@ use std::io;
 use std::ops::Bound;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use parking_lot::RwLock;
 use refquorum_storage::Storage;
-use refquorum_types::{ObjectId, RepositoryId};
+use refquorum_types::RepositoryId;
+use tokio::time::Instant;
 
-use super::{ReplicaHandle, ReplicaHost};
+use super::ReplicaHost;
 use crate::encoding::{decode_value, encode_value};
 use crate::object_transfer::disk_space::{FULL_DISK_RETRY_DELAY, is_storage_full};
 use crate::rpc::RpcResult;
 
 /// The node's metadata has a key with this prefix for each incomplete replica.
 const KEY_PREFIX: &[u8] = b"incomplete/";
+/// Follows each replica that stays incomplete.
+const INCOMPLETE_REPLICA_PAUSE: Duration = Duration::from_millis(200);
+/// A fetch that did not fit is repeated after this time, or once the free space has grown by this many bytes.
+const FAILED_FETCH_DELAY: Duration = Duration::from_secs(30);
+const MIN_FREED_BYTES: u64 = 4 << 20;
 
 pub(crate) struct IncompleteReplicas {
     storage: Arc<Storage>,
@@ -72,18 +79,22 @@ impl IncompleteReplicas {
     }
 }
 
-/// Blocks.
-fn list_root_oids(handle: &ReplicaHandle) -> Vec<ObjectId> {
-    let replica = handle.lock_replica();
-    let (registers, mut oids) = (replica.get_registers().clone(), replica.collect_vote_oids());
-    drop(replica);
-    oids.extend(registers.iterate_prefix("").filter_map(|(_, register)| register.get_oid()));
-    oids
+/// The fetches that did not fit. Each repetition takes the free space for a while, which refuses other writes.
+#[derive(Default)]
+struct FailedFetches(BTreeMap<RepositoryId, (Instant, u64)>);
+
+impl FailedFetches {
+    fn allows_fetch(&self, repository: &RepositoryId, available_bytes: u64) -> bool {
+        self.0.get(repository).is_none_or(|(time, earlier_bytes)| {
+            time.elapsed() >= FAILED_FETCH_DELAY || available_bytes >= earlier_bytes + MIN_FREED_BYTES
+        })
+    }
 }
 
 impl ReplicaHost {
     pub(super) async fn run_completions(self: Arc<Self>) {
-        let (incomplete_replicas, mut cursor) = (&self.context.incomplete_replicas, None);
+        let incomplete_replicas = &self.context.incomplete_replicas;
+        let (mut cursor, mut failures) = (None, FailedFetches::default());
         loop {
             let next = incomplete_replicas.find_next_replica(cursor.as_ref());
             cursor = next.as_ref().map(|(repository, _)| repository.clone());
@@ -91,19 +102,32 @@ impl ReplicaHost {
                 tokio::time::sleep(FULL_DISK_RETRY_DELAY).await;
                 continue;
             };
-            match self.complete_replica(&repository).await {
-                Ok(true) => incomplete_replicas.remove_replica(&repository, merge_count),
-                Ok(false) => {}
-                Err(error) => {
-                    tracing::debug!(?repository, %error, "cannot complete a replica");
-                    tokio::time::sleep(FULL_DISK_RETRY_DELAY).await;
+            let available_bytes = self.context.storage.get_disk_space().available_bytes;
+            match self
+                .complete_replica(&repository, failures.allows_fetch(&repository, available_bytes))
+                .await
+            {
+                Ok(true) => {
+                    incomplete_replicas.remove_replica(&repository, merge_count);
+                    failures.0.remove(&repository);
+                    continue;
                 }
+                Ok(false) => {}
+                Err(error) if is_storage_full(&*error) => {
+                    failures.0.insert(repository, (Instant::now(), available_bytes));
+                }
+                Err(error) => tracing::debug!(?repository, %error, "cannot complete a replica"),
             }
+            tokio::time::sleep(INCOMPLETE_REPLICA_PAUSE).await;
         }
     }
 
     /// Returns whether the replica has the objects of all merges that preceded the call.
-    async fn complete_replica(self: &Arc<Self>, repository: &RepositoryId) -> RpcResult<bool> {
+    async fn complete_replica(
+        self: &Arc<Self>,
+        repository: &RepositoryId,
+        may_fetch: bool,
+    ) -> RpcResult<bool> {
         let membership = &self.context.membership;
         // A seat copy fetches the objects of a missing repository.
         if membership.get_voting_seats(repository).is_none() {
@@ -113,10 +137,14 @@ impl ReplicaHost {
         // An erasure waits for the permit, so no fetch returns a value that the erasure has removed.
         let _permit = handle.transfer.gate.acquire_permit();
         let task_handle = handle.clone();
-        let oids = self.context.run_blocking(move || list_root_oids(&task_handle)).await;
+        let list_oids = move || {
+            let registers = task_handle.lock_replica().get_registers().clone();
+            registers.iterate_prefix("").filter_map(|(_, register)| register.get_oid()).collect()
+        };
+        let oids = self.context.run_blocking(list_oids).await;
         let mut pin = self.transfer.pin_objects(&handle.transfer, oids).await?;
         for source in self.context.list_responsive_replicas(repository.group) {
-            if pin.is_complete() {
+            if pin.is_complete() || !may_fetch {
                 break;
             }
             match self.fetch_objects(&handle, source, pin.get_missing().to_vec(), Vec::new(), false).await {
@@ -125,6 +153,6 @@ impl ReplicaHost {
                 Err(_) => {}
             }
         }
-        pin.get_missing().first().map_or(Ok(true), |oid| Err(format!("no peer has sent object {oid}").into()))
+        Ok(pin.is_complete())
     }
 }

@@ -39,8 +39,7 @@ impl Rpc for ReadRegister {
     type Response = Result<VersionedRegister, String>;
 
     async fn execute(self, replicas: &Arc<ReplicaHost>, _caller: NodeId) -> RpcResult<Self::Response> {
-        replicas.context.membership.get_acceptor_seats(&self.repository).ok_or(ReadError::NotVoter)?;
-        let handle = replicas.open_replica(&self.repository).await?;
+        let handle = replicas.open_acceptor_replica(&self.repository).await?;
         let result = replicas
             .read_registers(&handle, smallvec![select_register(&self.name)], ReadOptions::WAITING, Vec::new())
             .await;

@@ -160,14 +160,18 @@ impl Repository {
     /// `retention` ago, and with `is_erasure` complete an erasure.
     pub(crate) async fn purge_history(&self, retention: Option<Duration>, is_erasure: bool) -> Result<()> {
         let (context, replicas) = (&self.repositories.context, &self.repositories.replicas);
+        let retention = retention.filter(|retention| *retention < context.config.retention);
         self.confirm_local_root().await?;
+        if retention.is_some() {
+            // Every Prepare that follows the new horizon then finds the earlier updates applied.
+            self.read_on_majority().await?;
+        }
         // Unlike a client's read, this one needs no objects.
         let selectors = smallvec![Selector::Prefix("".into())];
         let read = replicas.read_registers(&self.handle, selectors, ReadOptions::WAITING, Vec::new());
         let registers = read.await.map_err(|error| context.build_no_quorum_error(error))?;
         self.check_root(&registers)?;
         let mut min_horizon = Horizon::from_registers(&registers);
-        let retention = retention.filter(|retention| *retention < context.config.retention);
         if retention == Some(Duration::ZERO) {
             // Acceptors compare with the known count, which can exceed that of the register.
             min_horizon.purge_count = min_horizon.purge_count.max(self.handle.purge_count.get_count());
@@ -183,14 +187,9 @@ impl Repository {
         }
         self.raise_horizon(min_horizon, is_erasure).await?;
         if retention == Some(Duration::ZERO) {
-            // The barrier carries the purge count to a majority, which then refuses the Accepts with a lower one.
-            let read = replicas.read_registers(
-                &self.handle,
-                smallvec![Selector::Prefix(HORIZON_NAME.into())],
-                ReadOptions::WAITING,
-                Vec::new(),
-            );
-            read.await
+            // A majority then refuses the Accepts with a lower count, also after restarts.
+            self.read_on_majority()
+                .await
                 .map_err(|error| Error::OutcomeUnknown(format!("the history is purged, but {error}")))?;
         }
         Ok(())
