@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use tempfile::NamedTempFile;
 
 use crate::OpenError;
-use crate::error::create_corruption_error;
+use crate::error::{create_corruption_error, is_inode_damage};
 
 /// The format that this release writes. See `docs/formats.md`.
 pub const DISK_FORMAT_VERSION: u16 = 5;
@@ -96,7 +96,7 @@ impl Directory {
     /// Creates the subdirectories and deletes leftover spool files.
     pub fn prepare_subdirectories(&self) -> io::Result<()> {
         [&self.log, &self.data, &self.spool].into_iter().try_for_each(fs::create_dir_all)?;
-        fs::read_dir(&self.spool)?.try_for_each(|entry| fs::remove_file(entry?.path()))
+        fs::read_dir(&self.spool)?.try_for_each(|entry| remove_unused_file(&entry?.path()))
     }
 
     /// Deletes what an interrupted creation has left, which contains no record.
@@ -188,6 +188,18 @@ fn decode_format(bytes: &[u8]) -> Option<(u16, u64)> {
     let (version, remainder) = content.strip_prefix(MAGIC)?.split_first_chunk()?;
     let seed = u64::from_le_bytes(*remainder.first_chunk()?);
     (crc32fast::hash(content) == u32::from_le_bytes(*checksum)).then(|| (u16::from_le_bytes(*version), seed))
+}
+
+/// Removes a file that may be absent. It leaves one with a damaged inode, whose bytes cannot be read either.
+pub fn remove_unused_file(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        Err(error) if is_inode_damage(&error) => {
+            tracing::error!(path = %path.display(), %error, "cannot remove a damaged file; check the file system");
+            Ok(())
+        }
+        result => result,
+    }
 }
 
 pub fn sync_directory(path: &Path) -> io::Result<()> {

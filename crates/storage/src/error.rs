@@ -58,10 +58,12 @@ pub enum Corruption {
     Index { detail: String },
 }
 
-/// Returns whether a read failed because the file is deleted, truncated or on an unreadable sector. It must not be
+/// Returns whether a read failed because the file is deleted, truncated, unreadable or has a damaged inode. It must not be
 /// applied to the error of a write, which never means damage, nor to a read that [`repeat_failed_read`] has not run.
 pub(crate) fn is_data_loss(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) || is_device_error(error)
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
+        || is_device_error(error)
+        || is_inode_damage(error)
 }
 
 /// Like [`is_data_loss`], and also true for stored bytes that failed a check.
@@ -77,7 +79,13 @@ pub(crate) fn repeat_failed_read<T>(mut read: impl FnMut() -> io::Result<T>) -> 
 /// Returns whether the device may have failed a read, which an outage of a whole disk causes too. The LSM tree reports
 /// a read that ends before the failing sector as `UnexpectedEof`.
 pub(crate) fn may_be_device_error(error: &io::Error) -> bool {
-    is_data_loss(error) && error.kind() != io::ErrorKind::NotFound
+    is_data_loss(error) && error.kind() != io::ErrorKind::NotFound && !is_inode_damage(error)
+}
+
+/// Returns whether the file system has found its own metadata of a file corrupt, as ext4 and XFS report it. The file
+/// may then be neither readable nor removable until a check of the file system.
+pub(crate) fn is_inode_damage(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::BADMSG | Errno::UCLEAN))
 }
 
 pub(crate) fn is_device_error(error: &io::Error) -> bool {

@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use crate::RootSource;
 use crate::directory::{DISK_FORMAT_VERSION, Directory, DirectoryLock};
 use crate::engine::{Engine, ThreadState};
-use crate::error::may_be_device_error;
+use crate::error::{is_inode_damage, may_be_device_error};
 use crate::index::keys::{Key, Table};
 use crate::index::run_indexer;
 use crate::log::Callback;
@@ -74,7 +74,12 @@ impl Storage {
         {
             directory.check_sectors(bad_sector_timeout)?;
         }
-        let (engine, thread_state) = result?;
+        let (engine, thread_state) = result.map_err(|error| match error {
+            OpenError::Io(error) if is_inode_damage(&error) => {
+                OpenError::Corrupt(format!("the file system reports a damaged file: {error}"))
+            }
+            error => error,
+        })?;
         let threads = Mutex::new(Threads { handles: Vec::new(), directory_lock });
         let storage =
             Self { recovered_position: engine.log.get_last_position(), engine: Arc::new(engine), threads };

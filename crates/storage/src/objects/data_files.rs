@@ -18,7 +18,7 @@ use tempfile::NamedTempFile;
 use super::shared_file::SharedFile;
 use crate::StorageOptions;
 use crate::background::{Signal, WRITEBACK_BYTES, WritebackCursor};
-use crate::directory::sync_directory;
+use crate::directory::{remove_unused_file, sync_directory};
 use crate::error::repeat_failed_read;
 use crate::index::Index;
 use crate::index::keys::{FileUsage, Key, Table, decode_number};
@@ -195,9 +195,9 @@ impl DataFiles {
     }
 
     pub fn delete_file(&self, file: u64) -> io::Result<()> {
-        let result = fs::remove_file(self.get_path(file));
+        let result = remove_unused_file(&self.get_path(file));
         self.descriptors.remove(&file);
-        result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+        result
     }
 
     pub fn sync_files(&self, files: &[Arc<File>]) -> io::Result<()> {

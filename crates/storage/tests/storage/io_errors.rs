@@ -215,3 +215,27 @@ fn takes_an_unreadable_pack_and_index_for_damage_unless_the_disk_has_an_outage()
         assert_eq!(has_report, is_damage, "subdirectory={subdirectory:?}, corruptions={corruptions:?}");
     }
 }
+
+#[test]
+fn takes_an_error_of_damaged_file_system_metadata_for_damage() {
+    let original = Fixture::new();
+    let storage = original.open_storage();
+    store_repository(&storage, 1);
+    storage.close_storage();
+    for errno in [Errno::EBADMSG, Errno::EUCLEAN] {
+        let fixture = original.copy_directory();
+        let storage = fixture.open_storage();
+        _ = run_with_read_errors(&fixture, "data", (errno, 0..usize::MAX), || storage.scrub_all());
+        assert!(storage.has_damaged_objects(&REPOSITORY), "errno={errno}");
+        for subdirectory in ["log", "index"] {
+            let fixture = original.copy_directory();
+            let (result, _) = run_with_read_errors(&fixture, subdirectory, (errno, 0..usize::MAX), || {
+                fixture.try_open_storage()
+            });
+            assert!(
+                matches!(result, Err(OpenError::Corrupt(_))),
+                "errno={errno}, subdirectory={subdirectory}"
+            );
+        }
+    }
+}
