@@ -93,13 +93,15 @@ impl<H: Host> Replica<H> {
                 let has_space = self.has_space_for_transaction(&self.pending.by_id[&id]);
                 let oids = self.collect_required_oids(&transaction);
                 let pending = self.pending.get_or_insert(&transaction, self.now);
-                if !has_space {
-                    pending.lacks_space = true;
-                    return;
-                }
-                if !self.host.touch_objects(&oids) {
+                pending.lacks_space = !has_space;
+                if has_space && !self.host.touch_objects(&oids) {
                     pending.lacks_objects = true;
                     self.catch_up.should_fetch_transactions = true;
+                }
+                if pending.lacks_space || pending.lacks_objects {
+                    if pending.is_committed {
+                        transaction.iterate_names().for_each(|name| self.host.report_unapplied_change(name));
+                    }
                     return;
                 }
                 // The coordinator may be waiting for this vote even if the others' votes reached this replica.

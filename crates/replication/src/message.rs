@@ -59,6 +59,9 @@ pub struct BarrierReply {
     pub registers: Vec<(RefName, Register)>,
     pub votes: Vec<(Sequence, Arc<Transaction>)>,
     pub references: References,
+    /// Set while the sender coordinates or settles a large transaction.
+    #[serde(with = "refquorum_types::added_field")]
+    pub has_large_proposal: bool,
 }
 
 /// The large transactions that an incremental [`BarrierReply`] omits.
@@ -125,4 +128,6 @@ pub enum Message {
     },
     /// The sender refuses the repository, and the receiver must too.
     Diverged(Divergence),
+    /// Sent by the host for a barrier that it will deliver once it has loaded its replica.
+    Loading,
 }

@@ -47,8 +47,8 @@ pub(super) const MUTATIONS: &[Mutation] = &[
         expectation: Unsafe,
         substitutions: &[[
             "replication/learner",
-            "if !self.host.touch_objects",
-            "if pending.is_committed && !self.host.touch_objects",
+            "if has_space &&",
+            "if pending.is_committed && has_space &&",
         ]],
     },
     Mutation {
