@@ -6,6 +6,7 @@
 - **Fix:** a replica whose fetch does not fit merges the registers alone, and fetches the objects later. It votes only if it has the new and the replaced
   values, so three holders of each remain. It proxies the reads of refs whose objects it lacks.
 - **Rejected:** a vote for a transaction that is ahead of the replica. Recovery relies on a voter's registers covering its read set.
-- **Cost:** a new metadata key. If the three holders of a value are lost, which is beyond the fault model, a recovery from such a replica deletes the ref or
-  returns it to a history entry, where it used to keep the older value.
+- **Failed attempt:** at first such a merge forgot the replaced value, so a recovery from full replicas deleted a ref that they could read, as an independent
+  tester (a model) showed. The replica now keeps that register as a fallback value (`disk_space::recovery_from_full_replicas_keeps_their_last_readable_values`).
+- **Cost:** a new metadata key and a new state key. A fallback value expires with `retention` or a purge of the history.
 - **Tests:** `disk_space::deletes_restores_and_collects_a_repository_that_three_replicas_cannot_store`, and the fault `FillDisks` of the protocol's simulation.

@@ -324,3 +324,23 @@ fn full_replica_stores_no_update_until_a_collection_needs_it() {
     wait_until("west-2 has space", || read_free_space(&cluster, WEST_2) > 16 * MIB);
     remote.wait_until_converged(EAST_1);
 }
+
+#[test]
+fn recovery_from_full_replicas_keeps_their_last_readable_values() {
+    let cluster = start_on_small_disks();
+    let (remote, local) = create_repository(&cluster);
+    let (old_oid, old_digest) = (local.resolve_revision("main"), remote.wait_until_converged(EAST_1));
+    [EAST_2, WEST_2].iter().for_each(|node_name| set_free_space(&cluster, node_name, 20 * MIB));
+    assert_eq!(push_file(&remote, &local, EAST_1, &generate_random_bytes(6 << 20)), None);
+    wait_until("all replicas have merged the ref", || {
+        let listing = remote.send_get(EAST_1, "/replicas").expect_json(200);
+        listing["replicas"].as_array().unwrap().iter().all(|replica| replica["ref_digest"] != old_digest)
+    });
+    remote.call_api(EAST_2, "POST", "/gc", &Value::Null).expect_status(200);
+    cluster.erase_nodes(&[EAST_1, WEST_1, FAR_1]);
+    crate::recovery::start_nodes(&cluster, &[EAST_1, WEST_1, FAR_1], EAST_2);
+    wait_until("the recovery starts", || {
+        cluster.create_admin_command("cluster recover --accept-data-loss").output().unwrap().status.success()
+    });
+    wait_for_ref(&remote, EAST_1, "main", &old_oid);
+}

@@ -99,8 +99,8 @@ impl<H: Host> Replica<H> {
                     self.catch_up.should_fetch_transactions = true;
                 }
                 if pending.lacks_space || pending.lacks_objects {
-                    if pending.is_committed {
-                        transaction.iterate_names().for_each(|name| self.host.report_unapplied_change(name));
+                    for name in transaction.iterate_names().take_while(|_| pending.is_committed) {
+                        self.host.report_unapplied_change(name);
                     }
                     return;
                 }

@@ -27,6 +27,8 @@ pub(super) struct Findings {
     pub registers: Registers,
     /// Sorted by key, which lists the newest entry of a ref first.
     pub history: Vec<(Vec<u8>, HistoryEntry)>,
+    /// The registers of the fallback values in `history`, by key.
+    pub fallback_registers: BTreeMap<Vec<u8>, Register>,
     /// The values of registers, votes and history entries that cannot be read.
     pub lost_oids: BTreeSet<ObjectId>,
 }
@@ -133,7 +135,7 @@ mod tests {
         let mut snapshot = Registers::default();
         snapshot.merge_registers(registers.into_iter().collect());
         let (history, lost_oids) = (history.into_iter().collect(), build_oid(9).into_iter().collect());
-        Findings { registers: snapshot, history, lost_oids }
+        Findings { registers: snapshot, history, fallback_registers: BTreeMap::new(), lost_oids }
     }
 
     #[test]

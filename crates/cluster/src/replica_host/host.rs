@@ -23,6 +23,7 @@ use crate::context::{BALLOT_CEILING_KEY, NodeContext};
 use crate::encoding::encode_value;
 use crate::object_transfer::TransferTarget;
 use crate::repository::erasure::update_insertion_gate;
+use crate::repository::history::fallback_values::record_fallback_values;
 use crate::repository::history::{HORIZON_NAME, Horizon, KnownPurgeCount, record_history};
 
 pub(super) type ReadSender = oneshot::Sender<Result<Registers, ReadError>>;
@@ -210,6 +211,15 @@ impl Host for NodeHost {
         }
         let mut batch = encode_records(&records, digest, &self.context);
         record_history(&mut batch, &records, self.get_purge_count(), &self.context);
+        if self.may_lack_objects() {
+            record_fallback_values(
+                &mut batch,
+                &records,
+                self.get_purge_count(),
+                &self.objects,
+                &self.context,
+            );
+        }
         self.context.storage.append_batch(&self.repository, batch)
     }
 

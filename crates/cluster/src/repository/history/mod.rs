@@ -3,6 +3,7 @@
 
 pub(crate) mod entries;
 mod failed_votes;
+pub(crate) mod fallback_values;
 mod listing;
 mod majority_read;
 mod objects;
