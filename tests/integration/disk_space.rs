@@ -344,3 +344,19 @@ fn recovery_from_full_replicas_keeps_their_last_readable_values() {
     });
     wait_for_ref(&remote, EAST_1, "main", &old_oid);
 }
+
+#[test]
+fn full_replica_votes_for_an_update_that_no_other_majority_can_store() {
+    let cluster = start_on_small_disks();
+    let (remote, local) = create_repository(&cluster);
+    let old_oid = local.resolve_revision("main");
+    remote.wait_until_converged(EAST_1);
+    [EAST_2, WEST_2].iter().for_each(|node_name| set_free_space(&cluster, node_name, 30 * MIB));
+    let large_oid = push_branch(&remote, "large", 12 * MIB);
+    set_free_space(&cluster, FAR_1, 12 * MIB);
+    wait_until("the rewind is applied", || {
+        remote.update_refs(EAST_1, &[("refs/heads/large", Some(&large_oid), Some(&old_oid))]);
+        let response = remote.send_get(EAST_1, "/refs/heads/large");
+        !response.is_refused() && response.expect_json(200)["oid"] == old_oid
+    });
+}

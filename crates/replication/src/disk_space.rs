@@ -1,7 +1,8 @@
 //! The rules of a replica whose disk is nearly full.
 //!
 //! Without space for objects, it merges the registers alone. It can then vote for the deletion of the repository, and
-//! collect what the refs no longer reach. Without space for registers, it stores neither votes nor merges.
+//! collect what the refs no longer reach. Without space for registers, it stores only the votes and merges
+//! that no other replica can replace.
 
 use refquorum_types::ObjectId;
 
@@ -38,21 +39,24 @@ impl<H: Host> Replica<H> {
         oids
     }
 
+    /// Returns whether `pending` does not commit without this replica. It would block its refs and every write of the
+    /// root, because an undecided transaction can only be completed.
+    fn is_vote_needed(&self, pending: &Pending) -> bool {
+        let is_recent = |time| self.now < time + self.settings.request_timeout;
+        pending.open_accept.is_some() && !pending.is_committed && pending.stalled_at.is_some_and(is_recent)
+    }
+
     /// A transaction for which this replica has voted is always applied.
     pub(crate) fn has_space_for_transaction(&self, pending: &Pending) -> bool {
         let writes = pending.transaction.writes.iter().map(|write| (&write.name, write.value.as_ref()));
-        pending.get_vote_sequence().is_some() || self.host.has_space(writes, false)
+        pending.get_vote_sequence().is_some() || self.host.has_space(writes, self.is_vote_needed(pending))
     }
 
-    /// A merge is urgent if a read that no other replica can answer waits for it, or the write of a top-level name.
+    /// A merge is urgent if a read that no other replica can answer waits for it, or a vote that is needed.
     pub(crate) fn has_space_for_merge(&self, snapshot: &Registers) -> bool {
         let iterate_writes =
             || snapshot.iterate_prefix("").map(|(name, register)| (name, register.value.as_ref()));
-        let awaits_vote = |pending: &Pending| {
-            pending.open_accept.is_some()
-                && !pending.is_committed
-                && !pending.transaction.writes[0].name.as_str().contains('/')
-        };
+        let awaits_vote = |pending| self.is_vote_needed(pending);
         self.host.has_space(iterate_writes(), false)
             || ((self.reads.has_waiting_caller() || self.pending.by_id.values().any(awaits_vote))
                 && self.host.has_space(iterate_writes(), true))

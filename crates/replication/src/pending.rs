@@ -40,6 +40,8 @@ pub(crate) struct Pending {
     pub lacks_objects: bool,
     /// The vote or the application waits for disk space.
     pub lacks_space: bool,
+    /// When an Accept last arrived although an earlier attempt has had the time to commit.
+    pub stalled_at: Option<Timestamp>,
     pub fetch_count: usize,
     /// The earliest time for another fetch of its objects.
     pub next_fetch_at: Timestamp,
@@ -102,6 +104,7 @@ impl PendingTable {
                 is_committed: false,
                 lacks_objects: false,
                 lacks_space: false,
+                stalled_at: None,
                 fetch_count: 0,
                 next_fetch_at: now,
             }

@@ -38,10 +38,10 @@ pub enum SpaceUse {
     },
     /// The vote for a `RefUpdate`, or its merge.
     ReplicatedRefUpdate,
-    /// A collection, compaction or repair, a deletion, or a merge that one of them needs.
+    /// A collection, compaction, repair or deletion, or the merge of a repository after a reboot.
     Maintenance,
-    /// The merge of a name, without which a node votes for no repository of the group.
-    NameImport,
+    /// A vote or merge without which a repository or a whole group stays blocked.
+    UrgentRefUpdate,
 }
 
 /// One measurement of the file system of a data directory.
@@ -69,7 +69,7 @@ impl DiskSpace {
             SpaceUse::ReplicatedObjects { growth_bytes } => reserve / 2 + growth_bytes.min(reserve / 4),
             SpaceUse::ReplicatedRefUpdate => reserve / 2,
             SpaceUse::Maintenance => reserve / 4,
-            SpaceUse::NameImport => reserve / 16,
+            SpaceUse::UrgentRefUpdate => reserve / 16,
         }
     }
 

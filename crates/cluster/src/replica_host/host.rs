@@ -249,7 +249,7 @@ impl Host for NodeHost {
         writes: impl Iterator<Item = (&'a RefName, Option<&'a Value>)>,
         is_urgent: bool,
     ) -> bool {
-        let growth_use = if is_urgent { SpaceUse::Maintenance } else { SpaceUse::ReplicatedRefUpdate };
+        let growth_use = if is_urgent { SpaceUse::UrgentRefUpdate } else { SpaceUse::ReplicatedRefUpdate };
         RegisterChange::from_writes(&self.repository, writes)
             .check_local_space(&self.context, growth_use)
             .is_ok()

@@ -64,12 +64,14 @@ impl RegisterChange {
         )
     }
 
-    /// `growth_use` applies to a change with new values.
+    /// `growth_use` applies to a change with new values, and to every urgent one.
     fn check_space(self, space: DiskSpace, growth_use: SpaceUse) -> io::Result<()> {
         match self.kind {
             ChangeKind::Essential => Ok(()),
-            ChangeKind::Deletion => space.check_room(self.byte_count, SpaceUse::Maintenance),
-            ChangeKind::Growth => space.check_room(self.byte_count, growth_use),
+            ChangeKind::Deletion if !matches!(growth_use, SpaceUse::UrgentRefUpdate) => {
+                space.check_room(self.byte_count, SpaceUse::Maintenance)
+            }
+            ChangeKind::Deletion | ChangeKind::Growth => space.check_room(self.byte_count, growth_use),
         }
     }
 
@@ -77,7 +79,7 @@ impl RegisterChange {
     pub fn check_import_space(self, context: &NodeContext, repository: &RepositoryId) -> io::Result<()> {
         match repository.key {
             RepositoryKey::CatalogEntry(_) if self.byte_count > 0 => {
-                context.storage.check_write(self.byte_count, SpaceUse::NameImport)
+                context.storage.check_write(self.byte_count, SpaceUse::UrgentRefUpdate)
             }
             _ => self.check_local_space(context, SpaceUse::Maintenance),
         }
