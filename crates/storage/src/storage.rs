@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use refquorum_git::SpoolFile;
-use refquorum_types::{GroupId, LogPosition, ObjectId, RepositoryId};
+use refquorum_types::{GroupId, LogPosition, RepositoryId};
 use tokio::sync::oneshot;
 
+use crate::RootSource;
 use crate::directory::{DISK_FORMAT_VERSION, Directory, DirectoryLock};
 use crate::engine::{Engine, ThreadState};
-use crate::error::may_be_device_error;
+use crate::error::{is_inode_damage, may_be_device_error};
 use crate::index::keys::{Key, Table};
 use crate::index::run_indexer;
 use crate::log::Callback;
@@ -73,7 +74,12 @@ impl Storage {
         {
             directory.check_sectors(bad_sector_timeout)?;
         }
-        let (engine, thread_state) = result?;
+        let (engine, thread_state) = result.map_err(|error| match error {
+            OpenError::Io(error) if is_inode_damage(&error) => {
+                OpenError::Corrupt(format!("the file system reports a damaged file: {error}"))
+            }
+            error => error,
+        })?;
         let threads = Mutex::new(Threads { handles: Vec::new(), directory_lock });
         let storage =
             Self { recovered_position: engine.log.get_last_position(), engine: Arc::new(engine), threads };
@@ -220,6 +226,11 @@ impl Storage {
         self.engine.space.measure_before_write(0)
     }
 
+    /// Like [`Self::check_write`], for a caller that checks the result itself.
+    pub fn measure_before_write(&self, byte_count: u64) -> DiskSpace {
+        self.engine.space.measure_before_write(byte_count)
+    }
+
     /// Must precede each write of the caller to the data directory. The error kind is `StorageFull`.
     pub fn check_write(&self, byte_count: u64, space_use: SpaceUse) -> io::Result<()> {
         self.engine.space.check_write(byte_count, space_use)
@@ -271,20 +282,20 @@ impl Storage {
     ///
     /// It clears the scheduled collection of `repository`, except for a due time in the future or one that
     /// is scheduled from `get_roots` on. The background compaction then frees the space.
-    pub fn collect_garbage(
+    pub fn collect_garbage<R: RootSource>(
         &self,
         repository: &RepositoryId,
-        get_roots: impl FnOnce() -> io::Result<Vec<ObjectId>>,
+        get_roots: impl FnOnce() -> io::Result<R>,
     ) -> io::Result<u64> {
         Ok(self.open_objects(repository).collect_garbage(Urgency::Background, get_roots)?.removed_count)
     }
 
     /// Runs [`Storage::collect_garbage`], and then compacts the data files that held the garbage, with a
     /// lower threshold than the background compaction.
-    pub fn collect_and_compact_garbage(
+    pub fn collect_and_compact_garbage<R: RootSource>(
         &self,
         repository: &RepositoryId,
-        get_roots: impl FnOnce() -> io::Result<Vec<ObjectId>>,
+        get_roots: impl FnOnce() -> io::Result<R>,
     ) -> io::Result<u64> {
         let result = self.open_objects(repository).collect_garbage(Urgency::Requested, get_roots)?;
         compact_listed_files(&self.engine, result.files)?;

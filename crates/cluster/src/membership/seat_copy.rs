@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error;
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +19,7 @@ use super::MembershipDriver;
 use super::seat_export::{DigestPage, Export, ExportSeat, ListDigests};
 use super::seat_import::{Copies, Importer};
 use crate::object_transfer::ROUND_TRIP_RESOLUTION;
+use crate::object_transfer::disk_space::is_storage_full;
 use crate::rpc::{Rpc, RpcResult, Service};
 
 const MAX_BATCH_LENGTH: usize = 512;
@@ -255,12 +255,18 @@ impl<'a> SeatCopier<'a> {
             for repository in remaining {
                 if let Some(error) = self.find_import_failure(&importer, &repository).await? {
                     // A replica that merges must vote for the other repositories, whose deletion may free the space.
-                    if is_disk_full(&*error)
+                    if is_storage_full(&*error)
                         && !self.driver.context.membership.view.load().has_intact_replica(&repository)
                     {
                         return Err(error);
                     }
-                    self.skip_repository(repository, error.to_string())?;
+                    self.skip_repository(repository.clone(), error.to_string())?;
+                    if is_storage_full(&*error) && self.task.kind != CopyKind::FirstPass {
+                        match importer.import_without_objects(&repository).await {
+                            Ok(()) => _ = self.task.result.acceptor_repositories.insert(repository),
+                            Err(error) => tracing::debug!(?repository, %error, "cannot merge the registers"),
+                        }
+                    }
                 }
             }
         }
@@ -285,7 +291,7 @@ impl<'a> SeatCopier<'a> {
             failure_count += 1;
             stall_count = if get_object_count() > previous_count { 0 } else { stall_count + 1 };
             if self.task.kind == CopyKind::MissingRepositories
-                || is_disk_full(&*error)
+                || is_storage_full(&*error)
                 || stall_count == MAX_STALLED_IMPORT_COUNT
                 || failure_count == MAX_FAILED_IMPORT_COUNT
             {
@@ -318,6 +324,11 @@ impl<'a> SeatCopier<'a> {
         }
         self.busy_repositories.retain(|(busy, _)| *busy != repository);
         missing_repositories.insert(repository.clone());
+        if self.task.kind == CopyKind::MissingRepositories
+            && self.driver.context.membership.get_acceptor_seats(&repository).is_some()
+        {
+            self.task.result.acceptor_repositories.insert(repository.clone());
+        }
         if self.driver.context.membership.view.load().has_intact_replica(&repository) {
             self.task.result.unmerged_repositories.insert(repository);
         } else if self
@@ -353,10 +364,6 @@ impl<'a> SeatCopier<'a> {
         }
         Ok(())
     }
-}
-
-fn is_disk_full(error: &(dyn Error + 'static)) -> bool {
-    error.downcast_ref().is_some_and(|error: &io::Error| error.kind() == io::ErrorKind::StorageFull)
 }
 
 /// Returns whether an update was in flight during the snapshots.

@@ -1,6 +1,7 @@
 //! Merges snapshots of repositories into the local replicas: first the objects, then the history, then the registers.
 
 use std::collections::VecDeque;
+use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,8 +13,10 @@ use refquorum_types::{NodeId, ObjectId, RepositoryId};
 use super::MembershipDriver;
 use super::history_copy::get_horizon;
 use super::seat_export::ExportPacks;
+use crate::NodeContext;
 use crate::object_transfer::division::remove_duplicates;
 use crate::object_transfer::fetch::{Boundary, PackRequest, Purpose};
+use crate::replica_host::register_space::RegisterChange;
 use crate::replica_host::{ReplicaHandle, list_common_tips};
 use crate::repository::Collector;
 use crate::rpc::{RpcResult, Service};
@@ -54,7 +57,8 @@ impl Importer<'_> {
         repositories: Vec<(RepositoryId, Copies)>,
     ) -> RpcResult<Vec<RepositoryId>> {
         let (mut complete_imports, mut pending_imports) = (Vec::new(), VecDeque::new());
-        for (repository, copies) in repositories {
+        for (repository, mut copies) in repositories {
+            self.remove_merged_votes(&repository, &mut copies);
             match self.plan_import(&repository, copies).await? {
                 import if import.pin.is_complete() => complete_imports.push(import),
                 import => pending_imports.push_back(import),
@@ -92,10 +96,7 @@ impl Importer<'_> {
     pub async fn import_repository(&self, repository: &RepositoryId) -> RpcResult<()> {
         let (mut pins, mut previous_wants) = (Vec::new(), None);
         for _ in 0..MAX_SNAPSHOT_COUNT {
-            let mut snapshots =
-                self.driver.fetch_snapshots(self.sources, std::slice::from_ref(repository)).await?;
-            let copies = snapshots.pop().flatten().ok_or("too many sources lack the repository")?;
-            let mut import = self.plan_import(repository, copies).await?;
+            let mut import = self.plan_import(repository, self.fetch_copies(repository).await?).await?;
             if previous_wants.is_none() && !import.pin.is_complete() {
                 pins.extend(self.copy_packs(&mut import).await?);
             }
@@ -114,6 +115,46 @@ impl Importer<'_> {
             previous_wants = Some(import.wants);
         }
         Err(format!("the sources lacked objects of {MAX_SNAPSHOT_COUNT} snapshots").into())
+    }
+
+    /// Imports the registers, and the votes with their objects, if the other objects or the history do not fit.
+    pub async fn import_without_objects(&self, repository: &RepositoryId) -> RpcResult<()> {
+        let (copies, replicas) = (Arc::new(self.fetch_copies(repository).await?), &self.driver.replicas);
+        let (handle, transfer) = (replicas.open_replica(repository).await?, &self.driver.transfer);
+        let (mut sources, mut pins) = (self.sources.claims.iter(), Vec::new());
+        loop {
+            let (replicas, task_handle, copies) = (replicas.clone(), handle.clone(), copies.clone());
+            let import_copies = move || {
+                check_import_space(&replicas.context, &task_handle, &copies)?;
+                io::Result::Ok(
+                    replicas.drive_replica(&task_handle, |replica| replica.import_without_objects(&copies)),
+                )
+            };
+            let Err(wants) = self.driver.context.run_blocking(import_copies).await? else { return Ok(()) };
+            let &(source, _) = sources.next().ok_or("the sources lack the objects of a vote")?;
+            pins.push(
+                transfer
+                    .fetch_and_pin(&handle.transfer, source, wants, list_haves(&handle, &[]), false)
+                    .await?,
+            );
+        }
+    }
+
+    async fn fetch_copies(&self, repository: &RepositoryId) -> RpcResult<Copies> {
+        let mut snapshots =
+            self.driver.fetch_snapshots(self.sources, std::slice::from_ref(repository)).await?;
+        let mut copies = snapshots.pop().flatten().ok_or("too many sources lack the repository")?;
+        self.remove_merged_votes(repository, &mut copies);
+        Ok(copies)
+    }
+
+    /// An acceptor has merged the votes of the earlier epochs, and stores only its own in this one.
+    fn remove_merged_votes(&self, repository: &RepositoryId, copies: &mut Copies) {
+        if self.kind == CopyKind::MissingRepositories
+            && self.driver.context.membership.get_acceptor_seats(repository).is_some()
+        {
+            copies.iter_mut().for_each(|copy| copy.votes.clear());
+        }
     }
 
     async fn plan_import(&self, repository: &RepositoryId, copies: Copies) -> RpcResult<Import> {
@@ -177,6 +218,7 @@ impl Importer<'_> {
         let handles: Vec<_> = imports.iter().map(|import| import.handle.clone()).collect();
         let (replicas, kind) = (self.driver.replicas.clone(), self.kind);
         let import_copies = move |Import { handle, mut copies, wants, pin: _pin }| {
+            check_import_space(&replicas.context, &handle, &copies)?;
             handle.objects.trace_damage(&wants)?;
             if kind == CopyKind::FirstPass {
                 copies.iter_mut().for_each(|copy| copy.votes.clear());
@@ -194,6 +236,20 @@ impl Importer<'_> {
         }
         Ok(())
     }
+}
+
+/// Fails if the registers of `copies` that the replica lacks do not fit. Blocks.
+fn check_import_space(context: &NodeContext, handle: &ReplicaHandle, copies: &[SeatCopy]) -> io::Result<()> {
+    let local = handle.get_registers();
+    let check_copy = |copy: &SeatCopy| {
+        let newer = copy
+            .registers
+            .iter()
+            .filter(|(name, register)| register.version > local.get_version(name.as_str()));
+        let writes = newer.map(|(name, register)| (name, register.value.as_ref()));
+        RegisterChange::from_writes(&handle.id, writes).check_import_space(context, &handle.id)
+    };
+    copies.iter().try_for_each(check_copy)
 }
 
 /// Returns local values that the objects of `copies` probably build on. A restored disk, an earlier occupancy or a

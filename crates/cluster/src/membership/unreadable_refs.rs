@@ -2,6 +2,7 @@
 //!
 //! A source takes back only its own registers, so the merge prefers any readable value of another source.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,9 +16,11 @@ use serde::{Deserialize, Serialize};
 use super::MembershipDriver;
 use super::reverted_values::{Findings, RefValue, Reversions};
 use crate::RelatedRefsAction;
+use crate::object_transfer::repair::FindCopies;
 use crate::replica_host::ReplicaHandle;
 use crate::repository::catalog::find_stored_name;
-use crate::repository::history::entries::{HISTORY_PREFIX, decode_entry};
+use crate::repository::history::entries::{HISTORY_PREFIX, build_key, decode_entry};
+use crate::repository::history::fallback_values::{FallbackValue, list_fallback_values};
 use crate::rpc::{Rpc, RpcResult, Service};
 
 /// A value that the source `node` holds, and that no source can read.
@@ -62,7 +65,9 @@ impl Rpc for ListDamagedRepositories {
     type Response = Vec<RepositoryId>;
 
     async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Self::Response> {
-        Ok(driver.context.storage.list_damaged_repositories())
+        let mut repositories = BTreeSet::from_iter(driver.context.storage.list_damaged_repositories());
+        repositories.extend(driver.context.incomplete_replicas.list_replicas());
+        Ok(repositories.into_iter().collect())
     }
 }
 
@@ -99,7 +104,7 @@ impl Rpc for CheckRefs {
 
     async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Self::Response> {
         let (context, handle) = (&driver.context, driver.replicas.open_replica(&self.repository).await?);
-        let findings = loop {
+        let mut findings = loop {
             driver.transfer.repair_objects(&self.repository, &self.peers).await?;
             let (storage, local) = (context.storage.clone(), handle.clone());
             let unrepaired_oids = handle.objects.list_damaged_objects();
@@ -109,6 +114,16 @@ impl Rpc for CheckRefs {
                 break findings;
             }
         };
+        // A source that lacked the space for a value gets it from another one in the merge.
+        let pin = driver
+            .transfer
+            .pin_objects(&handle.transfer, findings.lost_oids.iter().copied().collect())
+            .await?;
+        for &peer in self.peers.iter().filter(|_| !pin.is_complete()) {
+            let request = FindCopies(handle.id.clone(), pin.get_missing().to_vec());
+            let peer_oids = driver.transfer.call_node(peer, request).await?;
+            findings.lost_oids.retain(|oid| !peer_oids.contains(oid));
+        }
         let mut reversions = findings.select_reversions(self.related_refs == Some(RelatedRefsAction::Revert));
         let (repository, node) = (
             find_stored_name(&context.storage, &handle.id)?.map(|name| name.to_string()),
@@ -155,16 +170,20 @@ impl Findings {
         drop(replica);
         storage.block_until_indexed(storage.get_last_position())?;
         let entries = storage.scan_state(&handle.id, HISTORY_PREFIX, None, usize::MAX)?.into_iter();
-        let history: Vec<_> = entries
+        let mut history: BTreeMap<_, _> = entries
             .map(|(key, value)| decode_entry(&key, &value).map(|entry| (key, entry)))
             .collect::<Result<_, _>>()?;
+        let mut fallback_registers = BTreeMap::new();
+        for FallbackValue { history_key, entry, register } in list_fallback_values(storage, &handle.id)? {
+            fallback_registers.extend(register.map(|register| (history_key.clone(), register)));
+            history.entry(history_key).or_insert(entry);
+        }
         roots.extend(registers.iterate_prefix("").filter_map(|(_, register)| register.get_oid()));
-        roots.extend(
-            history.iter().flat_map(|(_, entry)| [entry.oid, entry.get_new_oid().flatten()]).flatten(),
-        );
+        roots.extend(history.values().flat_map(|entry| [entry.oid, entry.get_new_oid().flatten()]).flatten());
         Ok(Self {
             registers,
-            history,
+            history: history.into_iter().collect(),
+            fallback_registers,
             lost_oids: handle.objects.list_unreadable_roots(&roots)?.into_iter().collect(),
         })
     }
@@ -235,8 +254,14 @@ impl MembershipDriver {
             let ancestors = iterate_ancestors(name.as_str()).map(|ancestor| registers.get_version(ancestor));
             let entry = selection[&name];
             let version = ancestors.chain(entry.map(|entry| entry.version)).max().unwrap_or(0);
-            // The history lacks the transaction of `version`, so a peer's register of it would look diverged.
+            // Only a fallback value has the transaction of `version`. A peer's register of it would look diverged otherwise.
+            let fallback = entry.and_then(|_| findings.fallback_registers.get(&build_key(&name, version)));
             let register = match entry.filter(|_| peer_version < version) {
+                _ if fallback
+                    .is_some_and(|fallback| fallback.get_oid() == entry.and_then(|entry| entry.oid)) =>
+                {
+                    fallback.cloned()
+                }
                 Some(entry) => {
                     let reader = self.transfer.build_reader(&handle.transfer);
                     let target = entry.oid.map(|oid| reader.peel_object(&oid)).transpose()?;

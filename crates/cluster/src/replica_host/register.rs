@@ -8,6 +8,7 @@ use refquorum_types::{Epoch, GroupId, NodeId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 
+use super::register_space::RegisterChange;
 use super::revocation::WriterToken;
 use super::{ReadOptions, ReplicaHost};
 use crate::repository::claims::{Claim, Claims};
@@ -48,7 +49,7 @@ impl Rpc for CoordinatedRead {
 
     async fn execute(self, replicas: &Arc<ReplicaHost>, _caller: NodeId) -> RpcResult<Self::Response> {
         let Self { read: ReadRegister { repository, name }, waits_while_lagging } = self;
-        let handle = replicas.open_voting_replica(&repository).await?;
+        let handle = replicas.open_acceptor_replica(&repository).await?;
         let options = ReadOptions { waits_while_lagging, ..ReadOptions::WAITING };
         let result = match replicas
             .read_registers(&handle, smallvec![select_register(&name)], options, Vec::new())
@@ -85,6 +86,8 @@ pub(crate) enum SwapOutcome {
     NotVoter,
     Refused,
     Unknown,
+    /// The message of the refusal.
+    LowDiskSpace(String),
     Revoked,
     /// Refused by a replica that is behind another one.
     Lagging,
@@ -105,7 +108,7 @@ impl Rpc for AuthorizedSwap {
 
     async fn execute(self, replicas: &Arc<ReplicaHost>, _caller: NodeId) -> RpcResult<SwapOutcome> {
         let (Self { swap, token }, context) = (self, replicas.context.clone());
-        let is_voter = || replicas.context.membership.get_voting_group(swap.repository.group).is_some();
+        let is_voter = || replicas.context.membership.get_acceptor_seats(&swap.repository).is_some();
         if !is_voter() {
             return Ok(SwapOutcome::NotVoter);
         }
@@ -125,6 +128,10 @@ impl Rpc for AuthorizedSwap {
             authorization: token.map(|_| replicas.build_authorization(&handle, is_token_valid.clone())),
             ..UpdateRequest::default()
         };
+        let change = RegisterChange::from_commands(&handle.id, &request.commands);
+        if let Err(error) = replicas.check_update_space(handle.id.group, change) {
+            return Ok(SwapOutcome::LowDiskSpace(error.to_string()));
+        }
         let mut outcome = match token.is_none() || replicas.confirm_revocations(&handle).await.is_ok() {
             true => replicas.update_registers(&handle, request).await,
             false => UpdateOutcome::Refused,
@@ -181,7 +188,7 @@ impl ReplicaHost {
     where
         R: Rpc<Service = Self, Response = Result<T, String>> + Sync,
     {
-        let mut nodes = self.context.list_coordinators(group).peekable();
+        let mut nodes = self.list_coordinators_by_space(group).into_iter().peekable();
         while let Some(node) = nodes.next() {
             if let Ok(result) = self.call_node(node, build_request(nodes.peek().is_none())).await {
                 return result.map_err(|cause| self.context.build_no_quorum_error(cause));
@@ -194,7 +201,7 @@ impl ReplicaHost {
     /// that token is revoked before the swap is proposed.
     pub(crate) async fn swap_register(self: &Arc<Self>, swap: SwapRegister) -> Result<bool> {
         let request = AuthorizedSwap { swap, token: WriterToken::get_current() };
-        for node in self.context.list_coordinators(request.swap.repository.group) {
+        for node in self.list_coordinators_by_space(request.swap.repository.group) {
             match self.call_node(node, request.clone()).await {
                 Ok(SwapOutcome::Swapped) => return Ok(true),
                 Ok(SwapOutcome::Stale) => return Ok(false),
@@ -203,6 +210,7 @@ impl ReplicaHost {
                 Ok(SwapOutcome::Refused) => {
                     return Err(self.context.build_no_quorum_error(Error::describe_refused_update()));
                 }
+                Ok(SwapOutcome::LowDiskSpace(message)) => return Err(Error::Overloaded(message)),
                 Ok(SwapOutcome::Unknown) => return Err(Error::from_unknown_update()),
                 Err(error) if error.may_have_been_sent() => {
                     return Err(Error::OutcomeUnknown(error.to_string()));

@@ -47,8 +47,8 @@ pub(super) const MUTATIONS: &[Mutation] = &[
         expectation: Unsafe,
         substitutions: &[[
             "replication/learner",
-            "Status::Ready if !self.host",
-            "Status::Ready if pending.is_committed && !self.host",
+            "if has_space &&",
+            "if pending.is_committed && has_space &&",
         ]],
     },
     Mutation {
@@ -281,8 +281,8 @@ pub(super) const MUTATIONS: &[Mutation] = &[
             ],
             [
                 "simulation/host",
-                "if are_present {",
-                "if are_present && !is_merge {",
+                "machine.record_touch(present_objects);",
+                "machine.record_touch(if is_merge { 0 } else { present_objects });",
             ],
         ],
     },

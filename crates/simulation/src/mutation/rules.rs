@@ -305,8 +305,8 @@ pub(super) const MUTATIONS: &[Mutation] = &[
         expectation: Unsafe,
         substitutions: &[[
             "replication/learner",
-            "Status::Ready if !self.host",
-            "Status::Ready if !pending.is_committed && !self.host",
+            "if has_space &&",
+            "if !pending.is_committed && has_space &&",
         ]],
     },
     Mutation {

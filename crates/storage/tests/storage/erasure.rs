@@ -26,7 +26,7 @@ fn find_files(fixture: &Fixture, content: &[u8]) -> Vec<PathBuf> {
 }
 
 fn erase_garbage(storage: &Storage, roots: &[ObjectId]) {
-    storage.collect_all_garbage(&REPOSITORY, || Ok(roots.into()), PIN_TIMEOUT).unwrap();
+    storage.collect_all_garbage(&REPOSITORY, || Ok(Vec::from(roots)), PIN_TIMEOUT).unwrap();
     storage.erase_dead_bytes(&[REPOSITORY]).unwrap();
 }
 
@@ -242,5 +242,50 @@ fn compaction_leaves_no_copy_of_a_damaged_entry() {
         erase_garbage(&storage, &[kept_oid]);
         assert_eq!(find_files(&fixture, &secret), [] as [PathBuf; 0], "kept_length={kept_length}");
         assert!(read_blob(&store, &kept_oid).unwrap() == kept);
+    }
+}
+
+#[test]
+fn repeats_an_erasure_after_a_crash_that_left_the_log_partly_zeroed() {
+    let (fixture, secret) = (Fixture::with_checkpoints(), generate_secret(0));
+    let storage = fixture.open_storage();
+    let (store, mut roots) = (storage.open_objects(&REPOSITORY), Vec::new());
+    for seed in 0..40 {
+        let mut builder = PackBuilder::default();
+        builder.add_blob(&secret);
+        roots.push(builder.add_blob(&generate_bytes(seed, 10_000)));
+        store.insert_pack(builder.build_pack()).unwrap();
+        index_all_records(&storage);
+    }
+    storage.collect_all_garbage(&REPOSITORY, || Ok(roots.clone()), PIN_TIMEOUT).unwrap();
+    let segments = fixture.list_files("log").into_iter();
+    let old_segments: Vec<_> = segments.filter_map(|path| Some((std::fs::read(&path).ok()?, path))).collect();
+    storage.erase_dead_bytes(&[REPOSITORY]).unwrap();
+
+    // The blocks of an unsynced write reach the disk in any order, so each image keeps another subset of the old ones.
+    for (period, remainder) in [(1, 0), (2, 0), (2, 1), (3, 2)] {
+        let image = fixture.copy_directory();
+        for (old_bytes, path) in &old_segments {
+            let path = image.get_path("log").join(path.file_name().unwrap());
+            let Ok(mut bytes) = std::fs::read(&path) else { continue };
+            if bytes.iter().all(|byte| *byte == 0) {
+                let blocks =
+                    bytes.chunks_mut(4096).zip(old_bytes.chunks(4096)).skip(remainder).step_by(period);
+                blocks.for_each(|(block, old_block)| block.copy_from_slice(old_block));
+                std::fs::write(&path, bytes).unwrap();
+            }
+        }
+        assert!(period > 1 || !find_files(&image, &secret).is_empty(), "no zeroed segment had the secret");
+        let storage = image.open_storage();
+        let store = storage.open_objects(&REPOSITORY);
+        assert!(
+            (0..)
+                .zip(&roots)
+                .all(|(seed, oid)| read_blob(&store, oid).unwrap() == generate_bytes(seed, 10_000))
+        );
+        assert!(store.find_entry(&hash_blob(&secret)).unwrap().is_none());
+        storage.erase_dead_bytes(&[REPOSITORY]).unwrap();
+        assert_eq!(find_files(&image, &secret), [] as [PathBuf; 0], "period={period}, remainder={remainder}");
+        image.assert_healthy();
     }
 }

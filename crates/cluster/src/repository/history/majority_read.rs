@@ -26,14 +26,14 @@ impl Rpc for ReadDurably {
 
     async fn execute(self, repositories: &Arc<Repositories>, _caller: NodeId) -> RpcResult<()> {
         let (Repositories { context, replicas, .. }, Self(repository, epoch)) = (&**repositories, self);
-        let handle = replicas.open_voting_replica(&repository).await?;
+        let handle = replicas.open_acceptor_replica(&repository).await?;
         let selectors = smallvec![Selector::Prefix("".into())];
         replicas.read_registers(&handle, selectors, ReadOptions::WAITING, Vec::new()).await?;
         let position = context.storage.get_last_position();
         context.storage.wait_until_durable(position).await;
         context.membership.advance_mark(position);
         // The occupant of a later epoch may have copied this replica before the read.
-        match context.membership.get_voting_seats(&repository) {
+        match context.membership.get_acceptor_seats(&repository) {
             Some(group) if group.epoch == epoch => Ok(()),
             _ => Err(format!("this node does not vote in epoch={epoch:?}").into()),
         }

@@ -3,6 +3,7 @@
 
 pub(crate) mod entries;
 mod failed_votes;
+pub(crate) mod fallback_values;
 mod listing;
 mod majority_read;
 mod objects;
@@ -20,7 +21,7 @@ use refquorum_storage::StateBatch;
 use refquorum_types::{GroupId, NodeId, RefName};
 
 use self::entries::{HistoryEntry, build_key, encode_entry};
-pub(crate) use self::entries::{is_expired, prune_history};
+pub(crate) use self::entries::{is_expired, prune_history, visit_history_oids};
 pub(super) use self::failed_votes::FindAbsentEntries;
 pub(super) use self::listing::ListEntries;
 pub use self::listing::{HistoryCursor, HistoryPage, RefChange};
