@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use crate::harness::*;
 
 /// Starts the nodes, and waits until they have the map and `observer_name` reaches them.
-fn start_nodes(cluster: &TestCluster, node_names: &[&str], observer_name: &str) {
+pub fn start_nodes(cluster: &TestCluster, node_names: &[&str], observer_name: &str) {
     node_names.iter().for_each(|node_name| cluster.start_node(node_name).unwrap());
     for node_name in node_names {
         wait_until("the node has a map", || {

@@ -61,6 +61,10 @@ pub struct Occupancy {
     /// Those of `missing_repositories` whose data is still an input of the recovery, but no intact replica.
     #[serde(with = "refquorum_types::added_field")]
     pub input_repositories: BTreeSet<RepositoryId>,
+    /// Those of `unmerged_repositories` whose registers and votes are merged, but whose objects or history did not
+    /// fit. The node is an acceptor for them, so that they can be deleted.
+    #[serde(with = "refquorum_types::added_field")]
+    pub acceptor_repositories: BTreeSet<RepositoryId>,
 }
 
 impl Occupancy {
@@ -76,6 +80,7 @@ impl Occupancy {
             seat_index,
             map_version: 0,
             input_repositories: BTreeSet::new(),
+            acceptor_repositories: BTreeSet::new(),
         }
     }
 

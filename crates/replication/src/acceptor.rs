@@ -77,6 +77,9 @@ impl<H: Host> Replica<H> {
         self.catch_up.peers[seat].has_large_proposal |= pending.weight > MAX_SMALL_WEIGHT;
         pending.attempted_at = self.now;
         pending.is_committed |= is_chosen;
+        if self.now >= pending.first_seen_at + self.settings.attempt_timeout {
+            pending.stalled_at = Some(self.now);
+        }
         pending.accept_time = pending.accept_time.max(accept_time);
         if pending.open_accept.is_none_or(|other| other.ballot <= ballot) {
             pending.open_accept =

@@ -38,6 +38,10 @@ pub(crate) struct Pending {
     pub is_committed: bool,
     /// The vote or the application waits for objects.
     pub lacks_objects: bool,
+    /// The vote or the application waits for disk space.
+    pub lacks_space: bool,
+    /// When an Accept last arrived although an earlier attempt has had the time to commit.
+    pub stalled_at: Option<Timestamp>,
     pub fetch_count: usize,
     /// The earliest time for another fetch of its objects.
     pub next_fetch_at: Timestamp,
@@ -99,6 +103,8 @@ impl PendingTable {
                 reported_sequences: [None; SEAT_COUNT],
                 is_committed: false,
                 lacks_objects: false,
+                lacks_space: false,
+                stalled_at: None,
                 fetch_count: 0,
                 next_fetch_at: now,
             }

@@ -236,6 +236,17 @@ impl ReplicaHost {
         Ok(self.open_replica(repository).await?)
     }
 
+    /// Like [`Self::open_voting_replica`], for a request that needs neither objects nor history.
+    pub(crate) async fn open_acceptor_replica(
+        self: &Arc<Self>,
+        repository: &RepositoryId,
+    ) -> RpcResult<Arc<ReplicaHandle>> {
+        match self.context.membership.get_acceptor_seats(repository) {
+            Some(_) => Ok(self.open_replica(repository).await?),
+            None => self.open_voting_replica(repository).await,
+        }
+    }
+
     pub(crate) fn get_local_digest(&self, repository: &RepositoryId) -> io::Result<u128> {
         match self.table.find_replica(repository) {
             Some(handle) => Ok(handle.view.read().digest),

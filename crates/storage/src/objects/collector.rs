@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use refquorum_git::{
-    CacheKey, EntrySource, MAX_TOLERATED_DELTA_DEPTH, ObjectCache, ObjectReader, PackData, PackEntry,
-    ReachableSet, StoredEntry,
+    CacheKey, EntrySource, ObjectCache, ObjectReader, PackData, PackEntry, ReachableSet, StoredEntry,
+    SubstituteBases,
 };
 use refquorum_types::{ObjectFormat, ObjectId};
 
@@ -16,6 +16,7 @@ use super::census::{Census, Marks, Rank};
 use super::garbage::Garbage;
 use super::pin::{Roots, SupersededStreams};
 use super::{ObjectStore, OidSet, convert_git_error, select_base};
+use crate::RootSource;
 use crate::batch::to_unix_ms;
 use crate::pacing::{Pacer, Urgency};
 use crate::record::Header;
@@ -120,10 +121,10 @@ struct Collection<'a> {
 }
 
 impl ObjectStore {
-    pub(crate) fn collect_garbage(
+    pub(crate) fn collect_garbage<R: RootSource>(
         &self,
         urgency: Urgency,
-        get_roots: impl FnOnce() -> io::Result<Vec<ObjectId>>,
+        get_roots: impl FnOnce() -> io::Result<R>,
     ) -> io::Result<CollectionResult> {
         let _guard = self.maintenance_lock.lock();
         self.report_dependent_deltas()?;
@@ -176,7 +177,7 @@ impl ObjectStore {
     }
 
     /// Collects the young tier. The trace stops at packed objects, which are not in the census.
-    fn run_collection(&self, roots: &[ObjectId], urgency: Urgency) -> io::Result<CollectionResult> {
+    fn run_collection(&self, roots: &dyn RootSource, urgency: Urgency) -> io::Result<CollectionResult> {
         self.engine.block_until_all_indexed()?;
         let object_count = self.engine.index.get_object_usage(&self.repository)?.object_count;
         let pacer =
@@ -202,7 +203,7 @@ impl ObjectStore {
             urgency,
             result: CollectionResult::default(),
         };
-        collection.mark_roots(roots)?;
+        roots.visit_roots(&mut |page| collection.mark_roots(page))?;
         // The trace does not reach them below packed objects. They are kept like pinned objects.
         source.old_roots.lock().extend(self.list_repaired_copies(&census)?);
         collection.delete_garbage()
@@ -333,8 +334,8 @@ impl Collection<'_> {
 }
 
 impl ObjectStore {
-    /// Stores the deltas `oids` as whole objects, or with `shares_bases` only the first of those whose chains have one
-    /// root, and the others as deltas against it. The caller holds `maintenance_lock`.
+    /// Stores the deltas `oids` as whole objects, or with `shares_bases` as deltas against a similar one of
+    /// them that is stored whole. The caller holds `maintenance_lock`.
     pub(super) fn rewrite_deltas(
         &self,
         reader: &ObjectReader<'_>,
@@ -358,17 +359,6 @@ impl ObjectStore {
         result
     }
 
-    /// Returns the whole object at the end of the chain of `entry`, or the last delta that it visits.
-    fn find_chain_root(&self, mut entry: StoredEntry) -> io::Result<ObjectId> {
-        for _ in 0..MAX_TOLERATED_DELTA_DEPTH {
-            let Some(base) = entry.header.delta.map_or(Ok(None), |delta| self.find_base(&delta.base))? else {
-                break;
-            };
-            entry = base;
-        }
-        Ok(entry.oid)
-    }
-
     fn replace_deltas(
         &self,
         reader: &ObjectReader<'_>,
@@ -376,17 +366,19 @@ impl ObjectStore {
         shares_bases: bool,
         pacer: &Pacer,
     ) -> io::Result<()> {
-        let mut new_bases = HashMap::<ObjectId, ObjectId>::default();
+        let mut new_bases = SubstituteBases::default();
         for &oid in oids {
             pacer.pace_task();
             let Some(old) = self.find_young_entry(&oid)? else { continue };
-            let root = self.find_chain_root(old)?;
-            let new_base = new_bases.get(&root).filter(|base| shares_bases && **base != oid);
-            let delta = new_base.map_or(Ok(None), |base| reader.encode_delta_entry(&old, *base));
+            let root = reader.list_chain_bases(&old).map_err(convert_git_error)?.pop().unwrap_or(oid);
+            let candidates: Vec<_> =
+                new_bases.iterate_bases(&root).filter(|base| shares_bases && *base != oid).collect();
+            let new_base = reader.select_closest_base(&old, &candidates).map_err(convert_git_error)?;
+            let delta = new_base.map_or(Ok(None), |base| reader.encode_delta_entry(&old, base));
             let (header, stream) = match delta.map_err(convert_git_error)? {
                 Some(encoded) => encoded,
                 None => {
-                    new_bases.extend([(root, oid), (oid, oid)]);
+                    [root, oid].into_iter().for_each(|root| new_bases.add_base(root, oid));
                     reader.encode_whole_entry(&old).map_err(convert_git_error)?
                 }
             };

@@ -194,3 +194,48 @@ fn repeated_removal_finishes_an_interrupted_one() {
         assert_repository(&fixture.open_storage(), tree, 10);
     }
 }
+
+#[test]
+fn takes_an_unreadable_pack_and_index_for_damage_unless_the_disk_has_an_outage() {
+    for (subdirectory, is_damage) in [("", false), ("data", true)] {
+        let fixture = Fixture::with_small_packs();
+        let storage = fixture.open_storage();
+        let tree = store_repository(&storage, 10);
+        storage.open_objects(&REPOSITORY).pack_objects(None).unwrap();
+        storage.close_storage();
+        let storage = fixture.open_storage();
+        let store = storage.open_objects(&REPOSITORY);
+        let fault = (Errno::EIO, 0..usize::MAX);
+        assert!(run_with_read_errors(&fixture, "data", fault.clone(), || store.find_entry(&tree)).0.is_err());
+        assert!(
+            run_with_read_errors(&fixture, subdirectory, fault, || store.repair_pack_indexes()).0.is_err()
+        );
+        let corruptions = fixture.corruptions.lock();
+        let has_report = corruptions.iter().any(|corruption| matches!(corruption, Corruption::Index { .. }));
+        assert_eq!(has_report, is_damage, "subdirectory={subdirectory:?}, corruptions={corruptions:?}");
+    }
+}
+
+#[test]
+fn takes_an_error_of_damaged_file_system_metadata_for_damage() {
+    let original = Fixture::new();
+    let storage = original.open_storage();
+    store_repository(&storage, 1);
+    storage.close_storage();
+    for errno in [Errno::EBADMSG, Errno::EUCLEAN] {
+        let fixture = original.copy_directory();
+        let storage = fixture.open_storage();
+        _ = run_with_read_errors(&fixture, "data", (errno, 0..usize::MAX), || storage.scrub_all());
+        assert!(storage.has_damaged_objects(&REPOSITORY), "errno={errno}");
+        for subdirectory in ["log", "index"] {
+            let fixture = original.copy_directory();
+            let (result, _) = run_with_read_errors(&fixture, subdirectory, (errno, 0..usize::MAX), || {
+                fixture.try_open_storage()
+            });
+            assert!(
+                matches!(result, Err(OpenError::Corrupt(_))),
+                "errno={errno}, subdirectory={subdirectory}"
+            );
+        }
+    }
+}

@@ -159,16 +159,19 @@ impl Repository {
     /// Reads all refs. Then makes every replica, also a future one, discard the values that refs lost more than
     /// `retention` ago, and with `is_erasure` complete an erasure.
     pub(crate) async fn purge_history(&self, retention: Option<Duration>, is_erasure: bool) -> Result<()> {
-        let context = &self.repositories.context;
+        let (context, replicas) = (&self.repositories.context, &self.repositories.replicas);
         let retention = retention.filter(|retention| *retention < context.config.retention);
+        self.confirm_local_root().await?;
         if retention.is_some() {
-            self.confirm_local_root().await?;
             // Every Prepare that follows the new horizon then finds the earlier updates applied.
             self.read_on_majority().await?;
         }
-        let snapshot =
-            self.run_read(smallvec![Selector::Prefix("".into())], &[], ReadOptions::WAITING).await?;
-        let mut min_horizon = Horizon::from_registers(&snapshot.0);
+        // Unlike a client's read, this one needs no objects.
+        let selectors = smallvec![Selector::Prefix("".into())];
+        let read = replicas.read_registers(&self.handle, selectors, ReadOptions::WAITING, Vec::new());
+        let registers = read.await.map_err(|error| context.build_no_quorum_error(error))?;
+        self.check_root(&registers)?;
+        let mut min_horizon = Horizon::from_registers(&registers);
         if retention == Some(Duration::ZERO) {
             // Acceptors compare with the known count, which can exceed that of the register.
             min_horizon.purge_count = min_horizon.purge_count.max(self.handle.purge_count.get_count());

@@ -18,6 +18,7 @@ use super::{Push, RefError};
 use crate::admission::quota::{Quota, QuotaPermit};
 use crate::object_transfer::attachment::encode_attachment;
 use crate::object_transfer::pushed_pack::PushedPack;
+use crate::replica_host::register_space::RegisterChange;
 use crate::repository::history::SearchScope;
 use crate::{Error, Repository, Result};
 
@@ -233,7 +234,11 @@ impl Push<'_> {
     ) -> Result<StoredPack> {
         let (repository, new_oids) = (self.repository.clone(), self.list_oids(|command| &command.new));
         let quota_permit = match repository.find_stored_size_limit(&pack) {
-            Some((size, limit)) => Some(repository.reserve_stored_size(size, limit).await?),
+            Some((size, limit)) => {
+                // The wait for a reservation must not hold a permit of `validation_threads`.
+                reservation.hold_while_small(());
+                Some(repository.reserve_stored_size(size, limit).await?)
+            }
             None => None,
         };
         let store_pack = move || (repository.store_pack(pack, &new_oids, quota_permit), reservation).0;
@@ -280,10 +285,9 @@ impl Push<'_> {
     /// Even without new objects, an update adds history to the index.
     fn check_space_for_refs(&self) -> io::Result<()> {
         let Repository { repositories, handle, .. } = self.repository;
-        repositories.context.storage.check_write(0, SpaceUse::RefUpdate)?;
-        repositories
-            .transfer
-            .check_peer_space(handle.id.group, |space| space.check_room(0, SpaceUse::RefUpdate))
+        let change =
+            RegisterChange::from_commands(&handle.id, self.commands.iter().map(|(_, command)| command));
+        repositories.replicas.check_update_space(handle.id.group, change)
     }
 
     /// Pins the new objects, checks their kinds, and adds the peeled targets of tags. An object is missing if the
@@ -291,9 +295,7 @@ impl Push<'_> {
     pub(super) async fn resolve_new_values(&mut self, scope: SearchScope) -> Result<()> {
         let get_new_oid = |(_, command): &(usize, Command)| command.new.as_ref()?.get_oid();
         let oids: Vec<ObjectId> = self.commands.iter().filter_map(get_new_oid).collect();
-        if !oids.is_empty()
-            && let Err(error) = self.check_space_for_refs()
-        {
+        if let Err(error) = self.check_space_for_refs() {
             // A pack that has been stored cannot be forwarded.
             return Err(if self.pins.is_empty() { self.refuse_or_forward(error) } else { error.into() });
         }
