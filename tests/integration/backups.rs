@@ -322,6 +322,21 @@ fn git_configuration_neither_redirects_nor_fails_a_backup() {
 }
 
 #[test]
+fn exports_with_a_foreign_work_directory_and_from_a_restrictive_repository() {
+    let (cluster, directory) = (TestCluster::get_shared(), GitRepository::create_empty());
+    let remote = cluster.create_remote();
+    remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "content"));
+    let export_repository = |export_directory: &str, has_other_owner: &str| {
+        let line = format!("export {export_directory} {}", remote.name);
+        let mut command = create_repo_command(&cluster, directory.get_path(), &line);
+        expect_success(command.env("GIT_TEST_ASSUME_DIFFERENT_OWNER", has_other_owner));
+    };
+    export_repository("first", "1");
+    directory.run_git(&["config", "protocol.file.allow", "never"]);
+    export_repository("second", "0");
+}
+
+#[test]
 fn repeated_restore_keeps_the_removed_limit_of_an_empty_repository() {
     let (cluster, directory) = (TestCluster::get_shared(), create_directory());
     let remote = cluster.create_remote();

@@ -33,6 +33,8 @@ pub(super) const UNKNOWN_BRANCH: &str = "refquorum-unknown-branch";
 /// Makes a repository on this machine list the refs that its own or the operator's configuration hides.
 const LOCAL_UPLOAD_PACK_OPTION: &str =
     "--upload-pack=git -c 'transfer.hideRefs=!refs' -c 'transfer.hideRefs=!HEAD' upload-pack";
+/// A temporary clone has another owner on a file system that maps owners, such as NFS with `root_squash`.
+const INTERNAL_UPLOAD_PACK_OPTION: &str = "--upload-pack=git -c 'safe.directory=*' upload-pack";
 
 pub(super) struct GitCommand {
     command: Command,
@@ -138,6 +140,7 @@ impl GitCommand {
                 self.with_setting(&format!("credential.{origin}.username"), user_name)
                     .with_setting(&format!("credential.{origin}.helper"), "!echo password= #")
             }
+            (None, None) if source.is_internal => self.with_argument(INTERNAL_UPLOAD_PACK_OPTION),
             (None, None) if url.starts_with('/') || url.starts_with("file://") => {
                 self.with_argument(LOCAL_UPLOAD_PACK_OPTION)
             }
@@ -227,7 +230,12 @@ pub(super) fn list_source_refs(source: &Source, bar: &ProgressBar) -> Result<Ref
 }
 
 pub(super) fn list_source(source: &Source, bar: &ProgressBar) -> Result<(RefListing, Head)> {
-    let output = GitCommand::new("ls-remote", &["--symref"]).with_source(source).run_command(bar)?;
+    let mut command = GitCommand::new("ls-remote", &["--symref"]).with_source(source);
+    if source.is_internal {
+        // Otherwise it would read the configuration of a repository in the working directory.
+        command.command.env("GIT_DIR", "/dev/null");
+    }
+    let output = command.run_command(bar)?;
     let (mut listing, mut head) = (RefListing::default(), Head::Absent);
     for line in output.split(|byte| *byte == b'\n').filter(|line| !line.is_empty()) {
         let separator =
