@@ -55,6 +55,7 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [Two membership tests that raced with the cluster](racing-membership-tests.md)
 - [Read capacity and overload](read-capacity.md)
 - [An excluded node was ready on its old map](readiness-on-an-old-map.md)
+- [Three limits that were recorded without a reproduction](recorded-limits.md)
 - [A complete ref history without work on the push path](ref-history.md)
 - [The speed and feature work that was taken back](refused-speed-work.md)
 - [Review of the tests that 0.2.0 relaxed](relaxed-tests.md)
@@ -165,6 +166,7 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B83: Uploads and delta bases took every descriptor](b083-descriptor-exhaustion.md)
 - [B84: Large JSON commits blocked those of other repositories](b084-large-commits-block-others.md)
 - [B85: closed long polls kept their slots](b085-closed-long-polls.md)
+- [B86: a collection's memory followed the length of the history](b086-collection-memory.md)
 - [B87: a slow link to one replica stalled the healthy nodes](b087-slow-link.md)
 - [B88: a stalled disk hung pushes through healthy nodes](b088-stalled-disk-proxying.md)
 - [B89: a stalled disk blocked other nodes' merges](b089-stalled-disk-merges.md)
@@ -173,10 +175,11 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B92: two lagging replicas proxied to each other](b092-lagging-replicas-proxy-to-each-other.md)
 - [B93: One connection reset marked an intact repository as missing](b093-connection-reset-marks-repository-missing.md)
 - [B94: single deletions filled the reserve](b094-deletions-fill-reserve.md)
-- [B95: ref updates fill a full replica (open)](b095-ref-updates-fill-replica.md)
-- [B97: a full replica did not vote after a reboot (partly fixed)](b097-full-replica-after-reboot.md)
+- [B95: ref updates filled a full replica](b095-ref-updates-fill-replica.md)
+- [B96: the repository that filled the disks could not be deleted](b096-deletion-with-full-replicas.md)
+- [B97: a full replica did not vote after a reboot](b097-full-replica-after-reboot.md)
 - [B98: a collection used space on a full disk](b098-collection-consumes-reserve.md)
-- [B99: a collection multiplied the stored size (open, partly fixed)](b099-collection-multiplies-size.md)
+- [B99: a collection multiplied the stored size](b099-collection-multiplies-size.md)
 - [B100: an unreadable log sector failed every start](b100-unreadable-log-sector.md)
 - [B101: an unreadable or truncated index table caused a crash loop](b101-unreadable-index-table.md)
 - [B102: collections deleted the repaired copies of a damaged pack](b102-collection-deletes-repairs.md)
@@ -227,6 +230,7 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B148: a version 0 `--deepen` was refused after a collection](b148-deepen-refused-after-collection.md)
 - [B149: libcurl sends a JSON write again (open)](b149-curl-resends-json-write.md)
 - [B150: an empty node copied an erased secret from a restored disk](b150-rebuild-copies-erased-object.md)
+- [B151: bad sectors in a pack and in its index were never repaired](b151-unreadable-pack-and-index.md)
 - [B152: A long poll waited for the objects of a push](b152-long-poll-waits-for-objects.md)
 - [B153: a steady slow reader was cut off behind the load balancers](b153-slow-reader-behind-balancer.md)
 - [B154: A stopped coordinator of a large transaction blocked its repository](b154-stopped-coordinator-blocks-repository.md)
@@ -238,4 +242,11 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B160: the replica states of a renamed repository needed a majority](b160-replica-states-need-majority.md)
 - [B161: The rotation of the peer CA truncated proxied downloads](b161-ca-rotation-aborts-transfers.md)
 - [B162: `repo verify --objects` passed a repository with a damaged blob](b162-verify-passes-damaged-blob.md)
+- [B163: a file with a damaged inode was never repaired](b163-damaged-inode.md)
 - [B164: a restarted node dated replicated data by its own clock](b164-local-clock-before-first-measurement.md)
+- [B165: A lost connection held a peer request until its timeout](b165-lost-connection-holds-requests.md)
+- [B167 (K9): a slow download fails if its blob is moved and then packed (open)](b167-reencoded-entry.md)
+- [B168: an unreadable `FORMAT` file fails every start (open)](b168-unreadable-format-file.md)
+- [K7: damage to the newest log data looks like a shorter log](k007-damaged-log-tail.md)
+- [K14: one unexplained "repository not found"](k014-repository-not-found.md)
+- [K26: the plans of a packing and a rebuild grow with the input](k026-unbounded-plans.md)

@@ -1,4 +1,4 @@
-# K9: a slow download fails if its blob is moved and then packed (open)
+# B167 (K9): a slow download fails if its blob is moved and then packed (open)
 
 - **Finder:** a model, by reading the code, and later with a script. The other case of K9, an erasure, was B46.
 - **Symptom:** The download of a reachable file of 24 MiB ends after less than 1 MiB, in 2 of 2 runs. The client sees the truncation, and no data is lost.
