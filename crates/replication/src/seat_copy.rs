@@ -76,7 +76,12 @@ impl<H: Host> Replica<H> {
     pub fn import_without_objects(&mut self, copies: &[SeatCopy]) -> Result<(), Vec<ObjectId>> {
         self.run_step(|replica| {
             let (registers, votes, oids) = replica.merge_seat_copies(copies);
-            let vote_oids: Vec<_> = votes.iter().flat_map(|vote| vote.transaction.collect_oids()).collect();
+            let mut vote_oids: Vec<_> =
+                votes.iter().flat_map(|vote| vote.transaction.collect_oids()).collect();
+            // A vote also retains the values that it replaces, for the history.
+            let (merged, _) = replica.combine_seat_copies(copies);
+            let names = votes.iter().flat_map(|vote| vote.transaction.iterate_names());
+            vote_oids.extend(names.filter_map(|name| merged.get_register(name.as_str())?.get_oid()));
             if !replica.host.touch_objects(&vote_oids) {
                 return Err(vote_oids);
             }

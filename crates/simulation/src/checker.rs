@@ -294,8 +294,11 @@ impl Checker {
     pub fn check_objects(&mut self, node: usize, image: &Image, graph: &ObjectGraph) {
         let vote_objects =
             build_object_set(image.votes.values().flat_map(|vote| vote.transaction.collect_oids()));
+        let voted_names = image.votes.values().flat_map(|vote| vote.transaction.iterate_names());
+        let replaced_objects =
+            build_object_set(voted_names.filter_map(|name| image.registers.get(name)?.register.get_oid()));
         let register_objects = if image.may_lack_objects { 0 } else { image.collect_register_objects() };
-        let roots = image.objects | vote_objects | register_objects;
+        let roots = image.objects | vote_objects | replaced_objects | register_objects;
         let absent_objects = graph.compute_closure(roots) & !image.objects;
         if absent_objects != 0 {
             self.report_violation(format!("closure: n{node} lacks the objects {absent_objects:#b}"));
