@@ -160,7 +160,7 @@ impl Storage {
     }
 
     pub fn get_object_usage(&self, repository: &RepositoryId) -> io::Result<ObjectUsage> {
-        Ok(self.engine.index.get_object_usage(repository)?.add_tiers(1))
+        self.engine.get_object_usage(repository)
     }
 
     fn scan_namespace(

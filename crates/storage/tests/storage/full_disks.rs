@@ -149,3 +149,23 @@ fn collection_shares_bases_among_squashed_and_dissimilar_deltas() {
         }
     }
 }
+
+#[test]
+fn counts_an_object_once_while_it_is_packed() {
+    let mut fixture = Fixture::with_small_packs();
+    (fixture.options.packing.max_size.object_count, fixture.options.deletion_batch_length) = (1000, 4);
+    let storage = fixture.open_storage();
+    let (store, mut builder) = (storage.open_objects(&REPOSITORY), PackBuilder::default());
+    (0..400).for_each(|seed| _ = builder.add_blob(&generate_bytes(seed, 1000)));
+    store.insert_pack(builder.build_pack()).unwrap();
+    index_all_records(&storage);
+    let read_stored_bytes = || storage.get_object_usage(&REPOSITORY).unwrap().stored_bytes;
+    let expected = read_stored_bytes();
+    std::thread::scope(|scope| {
+        let packing = scope.spawn(|| store.pack_objects(None).unwrap());
+        while !packing.is_finished() {
+            assert_eq!(read_stored_bytes(), expected);
+            std::thread::yield_now();
+        }
+    });
+}

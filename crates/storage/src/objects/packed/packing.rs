@@ -217,8 +217,10 @@ impl ObjectStore {
             if tip.is_some() { update.packs.get_segments().len() } else { update.packs.count_packs() };
         update.manifest.branch = branch.or(update.manifest.branch.take());
         update.replace_packs(index..index, plan, tip)?;
-        update.commit_update()?;
-        self.delete_young_entries(source, young_entries)?;
+        self.engine.run_with_capped_usage(&self.repository, || {
+            update.commit_update()?;
+            self.delete_young_entries(source, young_entries)
+        })?;
 
         let branch_pack_bytes = self.engine.index.get_object_usage(&self.repository)?.branch_packs.byte_count;
         if promoted_bytes > branch_pack_bytes / DUPLICATE_SHARE_DIVISOR {
