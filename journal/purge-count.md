@@ -3,6 +3,7 @@
 - **Finder:** a model, by reading. Scripted sequences of the whole-node simulation then showed each defect.
 - **Check:** the checker had ignored the history of a repository with a collection. It now requires every change that took effect after all purges, and rejects
   every change that was acknowledged before a successful one. The simulated network can lose selected messages.
+  Without the acceptors' refusal, seeds 0 to 999 still pass, so that rule is checked by a scripted sequence and has no entry in `mutate`.
 
 | Symptom | Cause | Fix | Test in `sequences::purges` |
 | --- | --- | --- | --- |
@@ -13,6 +14,8 @@
 
 - **Rejected:** a recovered vote that keeps its count. If it was not chosen before the purge, it replaces a value afterwards, and that value must be retained.
   Dating a vote by its Prepare would purge a holder's entry up to `ballot_lifetime` too early.
+- **Regression:** the purge could not free three full disks, because they could not read all refs, as a reviewer (a model) showed. A full replica now merges the registers without
+  their objects. A first attempt let the purge continue without the replicas that could not catch up. It was undone, because it made the first defect possible again in that state.
 - **No fix:** a majority that recovers a transaction cannot tell whether it was already chosen, so the change has the time of that recovery. With two replicas down,
   fewer than three voters may lack the entry of a failed vote, which then stays until a later collection.
 - **Cost:** a purge takes one or two further rounds with a log sync, and is refused unless three replicas can catch up. For `retention` after a purge with a retention
