@@ -160,11 +160,13 @@ fn counts_an_object_once_while_it_is_packed() {
     store.insert_pack(builder.build_pack()).unwrap();
     index_all_records(&storage);
     let read_stored_bytes = || storage.get_object_usage(&REPOSITORY).unwrap().stored_bytes;
-    let expected = read_stored_bytes();
+    // A pack also counts the headers of its entries.
+    let max_bytes = read_stored_bytes() / 100 * 101;
     std::thread::scope(|scope| {
         let packing = scope.spawn(|| store.pack_objects(None).unwrap());
         while !packing.is_finished() {
-            assert_eq!(read_stored_bytes(), expected);
+            let stored_bytes = read_stored_bytes();
+            assert!(stored_bytes <= max_bytes, "stored_bytes={stored_bytes}, max_bytes={max_bytes}");
             std::thread::yield_now();
         }
     });
