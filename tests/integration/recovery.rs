@@ -81,7 +81,7 @@ fn returning_node_discards_the_updates_that_a_recovery_excluded() {
     let report = post_recovery(&cluster, FAR_1, &request).expect_json(200);
     assert_eq!(
         report["groups"],
-        json!([{"group": 0, "intact_replica_count": 2, "sources": [FAR_1, WEST_2]}])
+        json!([{"group": 0, "intact_replica_count": 2, "sources": [FAR_1, WEST_2], "absent_repository_count": 0}])
     );
     assert_eq!(remote.wait_for_refs(WEST_1), expected_refs);
 
