@@ -93,7 +93,7 @@ impl Call<'_> {
         self.check_token().map(|()| repository)
     }
 
-    /// Like [`Self::open_repository`], but a replica that is behind does not pass the request to another one.
+    /// Like [`Self::open_repository`], but a called replica that is behind does not pass the request to another one.
     pub async fn open_called_replica(&self, name: &RepositoryName) -> Result<Repository> {
         let repository = self.open_cached_repository(name).await?;
         repository.confirm_local_root().await?;

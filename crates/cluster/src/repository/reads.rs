@@ -143,8 +143,10 @@ impl Repository {
     }
 
     /// Like [`Self::confirm_root`], for a request about this replica, which waits for it if it is behind.
+    /// A proxied request is about any replica.
     pub async fn confirm_local_root(&self) -> Result<()> {
-        self.confirm_root_with(ReadOptions::WAITING).await
+        let options = if self.hop_count == 0 { ReadOptions::WAITING } else { self.get_read_options() };
+        self.confirm_root_with(options).await
     }
 
     async fn confirm_root_with(&self, options: ReadOptions) -> Result<()> {

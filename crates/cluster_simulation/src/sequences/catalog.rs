@@ -14,6 +14,12 @@ fn lagging_replica_passes_catalog_requests_to_a_current_one() {
         simulation.network.blocked_requests.lock().push((lagging_id, "/pack"));
         simulation.start_nodes(&["far-1"]);
         sleep(REACTION_TIME).await;
+        let confirm_proxied_request = run_command(simulation.get_machine("far-1"), async move |cluster| {
+            let name = RepositoryName::parse_str(name).unwrap();
+            cluster.repositories.open_repository(&name, 1).await?.confirm_local_root().await
+        });
+        let result = confirm_proxied_request.await;
+        assert!(matches!(result, Err(refquorum_cluster::Error::Elsewhere(_))), "result={result:?}");
         for request in [Request::ListRepository, Request::DeleteRepository] {
             let response =
                 simulation.send_call(simulation.get_machine("far-1"), Call::new(name, request)).await;
