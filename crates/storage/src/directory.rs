@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use tempfile::NamedTempFile;
@@ -99,6 +100,32 @@ impl Directory {
         fs::read_dir(&self.spool)?.try_for_each(|entry| remove_unused_file(&entry?.path()))
     }
 
+    /// Fails if a data or spool file has a damaged inode. A repair of the file system can restore its bytes.
+    /// `is_used` selects the data files that have no need of the check, by their numbers.
+    pub fn check_leftover_files(&self, is_used: impl Fn(u64) -> bool) -> io::Result<()> {
+        for entry in fs::read_dir(&self.data)?.chain(fs::read_dir(&self.spool)?) {
+            let entry = entry?;
+            let number = entry.file_name().to_str().and_then(|name| name.parse().ok());
+            if !number.is_some_and(&is_used)
+                && let Err(error) = File::open(entry.path()).and_then(|file| file.read_at(&mut [0], 0))
+                && is_inode_damage(&error)
+            {
+                return Err(io::Error::other(format!(
+                    "cannot remove {} before fsck: {error}",
+                    entry.path().display()
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns false if [`Self::move_contents`] would fail halfway because of a damaged inode.
+    pub fn can_move_contents(&self) -> bool {
+        [&self.index, &self.log, &self.data, &self.spool, &self.get_format_path()]
+            .iter()
+            .all(|path| path.try_exists().is_ok())
+    }
+
     /// Deletes what an interrupted creation has left, which contains no record.
     pub fn revert_creation(&self) -> io::Result<()> {
         if self.root.join(NEW_FORMAT_FILE).try_exists()? && !self.root.join(FORMAT_FILE).try_exists()? {
@@ -190,7 +217,7 @@ fn decode_format(bytes: &[u8]) -> Option<(u16, u64)> {
     (crc32fast::hash(content) == u32::from_le_bytes(*checksum)).then(|| (u16::from_le_bytes(*version), seed))
 }
 
-/// Removes a file that may be absent. It leaves one with a damaged inode, whose bytes cannot be read either.
+/// Removes a file that may be absent. It leaves one with a damaged inode: see [`Directory::check_leftover_files`].
 pub fn remove_unused_file(path: &Path) -> io::Result<()> {
     match fs::remove_file(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),

@@ -62,6 +62,9 @@ impl Storage {
         let _guard = self.engine.erasure_lock.lock();
         compact_files_of_repositories(&self.engine, repositories)?;
         self.erase_log()?;
+        self.engine
+            .directory
+            .check_leftover_files(|file| self.engine.data_files.get_usage(file).is_some())?;
         self.engine.data_files.sync_directory()
     }
 

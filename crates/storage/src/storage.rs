@@ -75,7 +75,7 @@ impl Storage {
             directory.check_sectors(bad_sector_timeout)?;
         }
         let (engine, thread_state) = result.map_err(|error| match error {
-            OpenError::Io(error) if is_inode_damage(&error) => {
+            OpenError::Io(error) if is_inode_damage(&error) && directory.can_move_contents() => {
                 OpenError::Corrupt(format!("the file system reports a damaged file: {error}"))
             }
             error => error,

@@ -11,7 +11,6 @@ use std::sync::atomic::Ordering;
 
 use super::compaction::{list_live_ranges, visit_extents};
 use crate::engine::Engine;
-use crate::error::is_inode_damage;
 use crate::pacing::Pacer;
 
 /// The last entry of a file is usually in one of this many last extents.
@@ -48,7 +47,7 @@ pub(super) fn truncate_file_tails(engine: &Arc<Engine>, pacer: &Pacer) -> io::Re
 fn find_truncated_length(engine: &Arc<Engine>, file: u64, pacer: &Pacer) -> io::Result<Option<u64>> {
     let data_files = &engine.data_files;
     let length = match data_files.open_file(file) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound || is_inode_damage(&error) => return Ok(None),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         result => result?.metadata()?.len(),
     };
     // The records count the streams of the objects, without the headers and trailers of their packs.

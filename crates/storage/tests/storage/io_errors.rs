@@ -239,3 +239,16 @@ fn takes_an_error_of_damaged_file_system_metadata_for_damage() {
         }
     }
 }
+
+#[test]
+fn fails_an_erasure_while_an_unused_file_has_a_damaged_inode() {
+    for subdirectory in ["data", "spool"] {
+        let fixture = Fixture::new();
+        let storage = fixture.open_storage();
+        fs::write(fixture.get_path(subdirectory).join("1000"), "secret").unwrap();
+        let fault = (Errno::EBADMSG, 0..usize::MAX);
+        let (result, _) =
+            run_with_read_errors(&fixture, subdirectory, fault, || storage.erase_dead_bytes(&[REPOSITORY]));
+        assert!(result.is_err_and(|error| error.to_string().contains("1000")), "subdirectory={subdirectory}");
+    }
+}
