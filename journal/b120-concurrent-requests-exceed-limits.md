@@ -1,15 +1,13 @@
-# B120: Concurrent requests exceeded `max_stored_size` and a scope's limit
+# B120: Concurrent requests exceed `max_stored_size` and a scope's limit (open)
 
 - **Finder:** an independent tester (a model).
-- **Symptom:** Five pushes through five nodes stored four times the limit. A scope passed its limit by up to 14%.
-- **Cause:** Each coordinator checked only its own replica, which lacks the updates in flight and may lag.
-- **Fix:** One [mechanism](../docs/protocol.md#quotas) for both limits: an allowance per node far below the limit, and otherwise a reservation in the
-  memory of a majority. A pack is reserved after its validation and before it is stored, so a rejected one leaves nothing.
-- **Rejected:** `refs/.lock` for large packs, which would serialize transfers that outlast its timeout. Rejecting five allowances early, as `max_refs_size` does,
-  which would lower the documented limits. The first fix asked every seat for its own pending updates. An independent reviewer (a model) showed that a paused far replica
-  then stalled pushes for a second; it also failed in a partial partition. Updates that could never fit made reservations too, which blocked those that did.
-- **Left:** A reservation expires if its coordinator is paused for 8 s. A node outside the majority may have admitted up to 1/64 of the limit before the revocation reaches it.
-  A replica that was down lacks the retained objects of the values that it missed, so it admits more than the others would.
-- **Cost:** One new peer request. An update above 1/64 of its limit or in the last 5/64, and one per 1/64 of growth on a node, takes three more round trips to the
-  nearest majority. A small pack that needs a reservation is validated twice.
-- **Tests:** `repository::push::limit_tests` and `admission::quota::tests` in `refquorum-cluster`.
+- **Symptom:** Five pushes through five nodes store four times the limit. A scope passes its limit by up to 14%.
+- **Cause:** Each coordinator checks only its own replica, which lacks the updates in flight and may lag.
+- **First attempt:** Each node had an allowance of 1/64 of a limit, and any other update asked all seats for their pending sizes. It passed the script, but failed in a
+  partial partition. An independent reviewer (a model) showed that a paused far replica stalled pushes near the limit for a second, and that pushes which could never fit blocked those that did.
+- **Second attempt:** A reservation was stored on a majority and read from a majority. It passed those cases. Another reviewer (a model) showed that a stored pack counted twice until its
+  push ended, so that pushes which fit were refused, and that lost pooled connections refused small pushes.
+- **Why both were undone:** They made valid pushes wait or fail, which is worse than the excess. Neither helped a replica that was down: it lacks the retained objects of the values that it missed, and admits more than the others.
+- **For another attempt:** Sending reservations on the frame connection, and omitting those whose objects the measuring replica has, passed the last two cases in one run each. That version was not reviewed.
+- **Not tried:** `refs/.lock` for large packs would serialize transfers that outlast its timeout. Rejecting five allowances early, as `max_refs_size` does, would lower the documented limits.
+- **Expected failure:** `known/concurrent_requests_exceed_limits`.

@@ -5,7 +5,6 @@
 
 mod concurrency_limit;
 pub(crate) mod growth;
-pub(crate) mod quota;
 mod starvation;
 
 use std::sync::Arc;
@@ -19,7 +18,6 @@ use tokio::time::Instant;
 
 use self::concurrency_limit::{ConcurrencyLimit, LimitPermit};
 use self::growth::GrowthCounter;
-use self::quota::QuotaAccounts;
 use self::starvation::StarvationTracker;
 use crate::{Error, Result};
 
@@ -45,7 +43,6 @@ pub(crate) struct Admission {
     /// The bytes of the small updates in flight.
     pub update_bytes: Semaphore,
     pub growth: GrowthCounter,
-    pub quotas: QuotaAccounts,
     /// The last register of receipts that an update has checked for expiry.
     pub sweep_cursor: Mutex<Option<RefName>>,
     /// Held by the one large update that this node coordinates.
@@ -84,7 +81,6 @@ impl Admission {
             workers: Semaphore::new(worker_count.saturating_sub(1).max(2)),
             update_bytes: Semaphore::new(MAX_UPDATE_BYTES),
             growth: GrowthCounter::default(),
-            quotas: QuotaAccounts::default(),
             sweep_cursor: Mutex::default(),
             large_update: tokio::sync::Mutex::default(),
             validation_threads: Arc::new(Semaphore::new(MAX_VALIDATION_THREAD_COUNT)),

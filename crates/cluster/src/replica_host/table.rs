@@ -144,7 +144,7 @@ impl ReplicaTable {
 
 impl ReplicaHost {
     /// The replica of the handle may not be loaded.
-    pub(crate) fn get_or_insert_handle(&self, repository: &RepositoryId) -> Arc<ReplicaHandle> {
+    pub(super) fn get_or_insert_handle(&self, repository: &RepositoryId) -> Arc<ReplicaHandle> {
         let shard = self.table.get_shard(repository);
         let existing = shard.read().get(repository).cloned();
         let handle = existing.unwrap_or_else(|| {

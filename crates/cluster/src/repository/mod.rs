@@ -78,7 +78,6 @@ impl Service for Repositories {
         router.add_rpc::<clone_tips::RecordCloneTips>(self);
         router.add_rpc::<unshallowed_commits::ExchangeUnshallowed>(self);
         router.add_rpc::<inspection::InspectReplica>(self);
-        router.add_rpc::<push::UpdateReservation>(self);
         router.add_rpc::<listing::ListNames>(self);
         router.add_rpc::<receipt_archive::FindReceipt>(self);
         router.add_rpc::<history::FindObjects>(self);

@@ -132,7 +132,7 @@ impl Repository {
     }
 
     /// Repeats [`Self::confirm_size`] while a large transaction or merge delays it.
-    pub(super) async fn wait_for_current_size(&self) -> Result<()> {
+    async fn wait_for_current_size(&self) -> Result<()> {
         loop {
             match self.confirm_size().await {
                 Err(ReadError::Lagging | ReadError::Undecided) => {}

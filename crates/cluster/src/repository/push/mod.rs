@@ -1,10 +1,7 @@
 //! Updates of refs: checks, pack validation, replication of the objects, and the transaction.
 
 mod large_updates;
-#[cfg(test)]
-mod limit_tests;
 mod objects;
-mod quota_reservation;
 mod scope_limit;
 
 use std::sync::Arc;
@@ -25,9 +22,7 @@ use tokio::time::Instant;
 pub(super) use self::large_updates::MAX_LARGE_SIZE_IN_FLIGHT;
 use self::large_updates::{MAX_SMALL_SIZE, MAX_TRANSACTION_SIZE};
 pub use self::objects::MAX_INLINE_PACK_SIZE;
-pub(super) use self::quota_reservation::UpdateReservation;
 use crate::admission::Turn;
-use crate::admission::quota::QuotaPermit;
 use crate::environment::BlockingPool;
 use crate::object_transfer::pushed_pack::PushedPack;
 use crate::replica_host::{Event, ReadOptions, list_common_tips};
@@ -135,7 +130,6 @@ struct Push<'a> {
     has_full_barrier: bool,
     turn: Option<Turn<'a>>,
     pins: Vec<Pin>,
-    quota_permits: Vec<QuotaPermit>,
     /// The settings under which a pack was stored without a barrier, so that they may have been outdated.
     assumed_settings: Option<MutableSettings>,
     /// The stored commits that the attachment links to.
@@ -256,7 +250,6 @@ impl<'a> Push<'a> {
             has_full_barrier: repository.has_full_barrier,
             turn: None,
             pins: Vec::new(),
-            quota_permits: Vec::new(),
             assumed_settings: None,
             parent_oids: Vec::new(),
             pushed_pack: None,

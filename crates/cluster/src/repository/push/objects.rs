@@ -7,15 +7,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::HashSet;
 use refquorum_git::{
-    Auditor, Error as GitError, IncompletePack, IndexedPack, Limits, ObjectKind, PackData, Reservation,
-    ShortagePolicy, try_index_pack,
+    Auditor, Error as GitError, IncompletePack, Limits, ObjectKind, PackData, Reservation, ShortagePolicy,
+    try_index_pack,
 };
 use refquorum_replication::{Command, Value};
 use refquorum_storage::{InsertError, Pin, SpaceUse, get_stored_size};
 use refquorum_types::{ObjectId, RefTarget};
 
 use super::{Push, RefError};
-use crate::admission::quota::{Quota, QuotaPermit};
 use crate::object_transfer::attachment::encode_attachment;
 use crate::object_transfer::pushed_pack::PushedPack;
 use crate::replica_host::register_space::RegisterChange;
@@ -41,14 +40,8 @@ const MIN_AUDITED_COMMIT_COUNT: u64 = 64;
 /// Checking one commit costs about as much as reading the commits of this many refs.
 const REFS_PER_AUDITED_COMMIT: u64 = 16;
 
-struct ValidatedPack {
-    pack: IndexedPack,
-    _prerequisites_pin: Option<Pin>,
-}
-
 struct StoredPack {
     pin: Pin,
-    quota_permit: Option<QuotaPermit>,
     /// The attachment of the Accept, if the pack is small.
     attachment: Option<Bytes>,
     /// The commits among the prerequisites of `attachment`.
@@ -66,12 +59,14 @@ impl Repository {
         Ok(storage.get_object_usage(&self.handle.id)?.stored_bytes)
     }
 
-    fn validate_pack(
+    /// Validates and stores a pack. A large one is offered to the replicas that request `new_oids`.
+    fn store_pack(
         &self,
         data: PackData,
         max_inflated_size: u64,
+        new_oids: &[ObjectId],
         reservation: &Reservation,
-    ) -> Result<Result<ValidatedPack, IncompletePack>, GitError> {
+    ) -> Result<Result<StoredPack, IncompletePack>, GitError> {
         self.repositories.context.counters.validated_packs.inc();
         let limits = Limits {
             max_inflated_size,
@@ -84,52 +79,10 @@ impl Repository {
             pin.get_missing().first().map_or(Ok(()), |oid| Err(GitError::MissingObject { oid: *oid }))
         };
         let reader = self.get_reader().with_reservation(reservation);
-        let result = try_index_pack(data, &reader, &limits, &mut pin_prerequisites)?;
-        Ok(result.map(|pack| ValidatedPack { pack, _prerequisites_pin: prerequisites_pin }))
-    }
-
-    /// Returns the size of `pack` and `max_stored_size`, if that limit applies to it.
-    fn find_stored_size_limit(&self, pack: &ValidatedPack) -> Option<(u64, u64)> {
-        Some(get_stored_size(&pack.pack)).filter(|size| *size > 0).zip(self.get_settings().max_stored_size)
-    }
-
-    /// Returns `None` if the pack is incomplete or exceeds this node's allowance of `max_stored_size`.
-    fn store_inline_pack(
-        &self,
-        data: PackData,
-        reservation: &Reservation,
-    ) -> Result<Option<StoredPack>, GitError> {
-        let Ok(pack) = self.validate_pack(data, MAX_INLINE_INFLATED_SIZE, reservation)? else {
-            return Ok(None);
+        let pack = match try_index_pack(data, &reader, &limits, &mut pin_prerequisites)? {
+            Ok(pack) => pack,
+            Err(incomplete_pack) => return Ok(Err(incomplete_pack)),
         };
-        let permit =
-            self.find_stored_size_limit(&pack).map(|(size, limit)| self.try_reserve_stored_size(size, limit));
-        match permit.transpose()? {
-            Some(None) => Ok(None),
-            permit => self.store_pack(pack, &[], permit.flatten()).map(Some),
-        }
-    }
-
-    fn try_reserve_stored_size(&self, size: u64, limit: u64) -> io::Result<Option<QuotaPermit>> {
-        let usage = self.repositories.context.storage.get_object_usage(&self.handle.id)?.stored_bytes;
-        Ok(self.try_reserve_quota(Quota::StoredSize, size, usage, limit))
-    }
-
-    async fn reserve_stored_size(&self, size: u64, limit: u64) -> Result<QuotaPermit> {
-        if let Some(permit) = self.try_reserve_stored_size(size, limit)? {
-            return Ok(permit);
-        }
-        let result = self.reserve_quota(Quota::StoredSize, size, limit, || self.read_stored_bytes()).await?;
-        Ok(result.map_err(|actual| GitError::LimitExceeded { name: MAX_STORED_SIZE_NAME, limit, actual })?)
-    }
-
-    /// A large pack is offered to the replicas that request `new_oids`.
-    fn store_pack(
-        &self,
-        ValidatedPack { pack, _prerequisites_pin }: ValidatedPack,
-        new_oids: &[ObjectId],
-        quota_permit: Option<QuotaPermit>,
-    ) -> Result<StoredPack, GitError> {
         if let size @ 1.. = get_stored_size(&pack) {
             let get_use = |growth_bytes| SpaceUse::PushedObjects { growth_bytes };
             let check_space = |space| self.handle.objects.check_growth(space, size, size, get_use);
@@ -139,7 +92,7 @@ impl Repository {
             if pack.manifest.entries.is_empty() { Some(Bytes::new()) } else { encode_attachment(&pack) };
         let mut parent_oids = Vec::new();
         for oid in pack.manifest.prerequisites.iter().filter(|_| attachment.is_some()) {
-            let header = self.get_reader().find_header(oid)?;
+            let header = reader.find_header(oid)?;
             parent_oids
                 .extend(header.is_some_and(|header| header.kind == ObjectKind::Commit).then_some(*oid));
         }
@@ -147,7 +100,7 @@ impl Repository {
             self.repositories.transfer.pushed_packs.register_pack(&self.handle.id, &pack, new_oids)?;
         let _permit = self.handle.transfer.gate.acquire_permit()?;
         match self.handle.objects.insert_pushed_pack(pack, self.get_settings().max_stored_size) {
-            Ok(pin) => Ok(StoredPack { pin, quota_permit, attachment, parent_oids, pushed_pack }),
+            Ok(pin) => Ok(Ok(StoredPack { pin, attachment, parent_oids, pushed_pack })),
             Err(InsertError::SizeLimit { size, limit }) => {
                 Err(GitError::LimitExceeded { name: MAX_STORED_SIZE_NAME, limit, actual: size })
             }
@@ -176,8 +129,13 @@ impl Push<'_> {
             let reservation =
                 self.repository.repositories.context.memory_budget.create_reservation(ShortagePolicy::Fail);
             let settings = self.repository.get_settings();
-            match self.repository.store_inline_pack(PackData::Memory(bytes.clone()), &reservation) {
-                Ok(None)
+            match self.repository.store_pack(
+                PackData::Memory(bytes.clone()),
+                MAX_INLINE_INFLATED_SIZE,
+                &[],
+                &reservation,
+            ) {
+                Ok(Err(_))
                 | Err(
                     GitError::MemoryShortage { .. }
                     | GitError::LimitExceeded {
@@ -188,15 +146,14 @@ impl Push<'_> {
                 Err(GitError::Io(error)) if error.kind() == io::ErrorKind::StorageFull => {
                     return Err(self.refuse_or_forward(error));
                 }
-                result => (inline_result, self.assumed_settings) = (result?, Some(settings)),
+                result => (inline_result, self.assumed_settings) = (result?.ok(), Some(settings)),
             }
         }
-        let StoredPack { pin, quota_permit, attachment, parent_oids, pushed_pack } = match inline_result {
+        let StoredPack { pin, attachment, parent_oids, pushed_pack } = match inline_result {
             Some(stored) => stored,
             None => Box::pin(self.complete_and_store_pack(data)).await?,
         };
         self.pins.push(pin);
-        self.quota_permits.extend(quota_permit);
         (self.parent_oids, self.pushed_pack) = (parent_oids, pushed_pack);
         Ok(attachment)
     }
@@ -211,38 +168,16 @@ impl Push<'_> {
             let reservation =
                 repositories.context.memory_budget.create_reservation(ShortagePolicy::WaitOrFail);
             reservation.hold_while_small(handle.admission.validation_threads.clone().acquire_owned().await);
-            let repository = self.repository.clone();
-            let validate_pack = move || (repository.validate_pack(data, u64::MAX, &reservation), reservation);
-            let (result, reservation) = repositories.context.run_blocking(validate_pack).await;
-            data = match result? {
-                Ok(pack) => return self.store_validated_pack(pack, reservation).await,
-                Err(incomplete_pack) => {
-                    drop(reservation);
-                    self.fetch_prerequisites(incomplete_pack).await?
-                }
+            let (repository, new_oids) = (self.repository.clone(), self.list_oids(|command| &command.new));
+            let store_pack = move || repository.store_pack(data, u64::MAX, &new_oids, &reservation);
+            data = match repositories.context.run_blocking(store_pack).await? {
+                Ok(stored_pack) => return Ok(stored_pack),
+                Err(incomplete_pack) => self.fetch_prerequisites(incomplete_pack).await?,
             };
         }
         Err(Error::Overloaded(format!(
             "this replica lacks objects for the pack after max_revalidation_count={MAX_REVALIDATION_COUNT}"
         )))
-    }
-
-    async fn store_validated_pack(
-        &self,
-        pack: ValidatedPack,
-        reservation: Reservation,
-    ) -> Result<StoredPack> {
-        let (repository, new_oids) = (self.repository.clone(), self.list_oids(|command| &command.new));
-        let quota_permit = match repository.find_stored_size_limit(&pack) {
-            Some((size, limit)) => {
-                // The wait for a reservation must not hold a permit of `validation_threads`.
-                reservation.hold_while_small(());
-                Some(repository.reserve_stored_size(size, limit).await?)
-            }
-            None => None,
-        };
-        let store_pack = move || (repository.store_pack(pack, &new_oids, quota_permit), reservation).0;
-        Ok(self.repository.repositories.context.run_blocking(store_pack).await?)
     }
 
     /// Copies and pins what `pack` depends on. Fails if no replica has any of its missing objects.
@@ -442,7 +377,7 @@ mod tests {
         let commit = build_commit(&repository.get_reader(), &request).unwrap();
         let reservation = repositories.context.memory_budget.create_reservation(ShortagePolicy::Fail);
         let _stored_pack =
-            repository.store_inline_pack(PackData::Memory(commit.pack), &reservation).unwrap().unwrap();
+            repository.store_pack(PackData::Memory(commit.pack), u64::MAX, &[], &reservation).unwrap();
 
         // The peers cannot fetch from the coordinator while the test holds their permits.
         let mut permits = Vec::new();

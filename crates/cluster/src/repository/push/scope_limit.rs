@@ -7,11 +7,9 @@ use refquorum_replication::{
     Command, Registers, UpdateOutcome, UpdateRequest, compute_max_data_size, estimate_size,
 };
 use refquorum_types::RefName;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::large_updates::MAX_SMALL_SIZE;
 use super::{Push, RefError, build_guarded_request};
-use crate::admission::quota::{Quota, compute_quota_threshold};
 use crate::repository::receipts::{build_expiry_command, build_register_prefix};
 use crate::{Error, Repository, Result};
 
@@ -147,22 +145,6 @@ impl Push<'_> {
         let get_growth = |command: &Command| compute_growth_under(prefixes, command);
         let usage =
             self.check_live_size(prefixes, max_size, get_growth, RefError::ScopeFull { max_size }).await?;
-        if let growth @ 1.. = self.sum_growth(get_growth) as u64 {
-            let quota = Quota::Scope { prefix_hash: xxh3_64(prefixes.join("\0").as_bytes()) };
-            let measure_usage = || async { Ok(repository.measure_scope(prefixes).await.live_size as u64) };
-            let reservation =
-                match repository.try_reserve_quota(quota, growth, usage.live_size as u64, max_size as u64) {
-                    Some(permit) => Ok(permit),
-                    None => {
-                        Box::pin(repository.reserve_quota(quota, growth, max_size as u64, measure_usage))
-                            .await?
-                    }
-                };
-            match reservation {
-                Ok(permit) => self.quota_permits.push(permit),
-                Err(_) => self.fail_growing_commands(get_growth, RefError::ScopeFull { max_size }),
-            }
-        }
         if let Some((_, directory)) = usage.purge_candidate.filter(|_| usage.tombstone_size > max_size / 2) {
             Box::pin(repository.purge_tombstones(directory)).await?;
         }
@@ -193,7 +175,7 @@ impl Push<'_> {
     }
 
     /// Fails the growing commands with `error` if they take the live registers under `prefixes` above `max_size`.
-    /// Otherwise returns the usage, which is not measured while all registers are far below `max_size`.
+    /// Otherwise returns the usage, if it was measured.
     async fn check_live_size(
         &mut self,
         prefixes: &[Arc<str>],
@@ -202,8 +184,7 @@ impl Push<'_> {
         error: RefError,
     ) -> Result<ScopeUsage> {
         let (repository, growth) = (self.repository, self.sum_growth(get_growth));
-        let threshold = compute_quota_threshold(max_size as u64) as usize;
-        if growth == 0 || repository.handle.get_registers_size() + growth <= threshold {
+        if growth == 0 || repository.handle.get_registers_size() + growth <= max_size {
             return Ok(ScopeUsage::default());
         }
         let mut usage = repository.measure_scope(prefixes).await;
