@@ -360,3 +360,39 @@ fn full_replica_votes_for_an_update_that_no_other_majority_can_store() {
         !response.is_refused() && response.expect_json(200)["oid"] == old_oid
     });
 }
+
+#[test]
+fn recovery_keeps_a_ref_whose_creation_a_full_source_has_missed() {
+    let cluster = start_on_small_disks();
+    let remote = cluster.create_remote();
+    let local = GitRepository::create_empty();
+    local.run_git(&["config", "core.compression", "0"]);
+    let read_replica = |node_name: &str| {
+        let listing = remote.send_get(EAST_1, "/replicas").expect_json(200);
+        listing["replicas"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .find(|replica| replica["node"] == node_name)
+            .unwrap()
+            .clone()
+    };
+    let has_merged = |node_name| read_replica(node_name)["ref_digest"] == read_replica(EAST_1)["ref_digest"];
+    cluster.kill_nodes(&[EAST_2]);
+    set_free_space(&cluster, EAST_2, 20 * MIB);
+    assert_eq!(push_file(&remote, &local, EAST_1, b"first"), None);
+    let expected_oid = local.resolve_revision("main");
+    wait_until("west-2 has the first value", || has_merged(WEST_2));
+    cluster.kill_nodes(&[WEST_2]);
+    assert_eq!(push_file(&remote, &local, EAST_1, b"second"), None);
+    assert_eq!(push_file(&remote, &local, EAST_1, &generate_random_bytes(6 << 20)), None);
+    cluster.restart_nodes(&[EAST_2]);
+    wait_until("east-2 has merged the ref", || has_merged(EAST_2));
+    cluster.erase_nodes(&[EAST_1, WEST_1, FAR_1]);
+    fs::remove_file(get_filler_path(&cluster, EAST_2)).unwrap();
+    crate::recovery::start_nodes(&cluster, &[EAST_1, WEST_1, WEST_2, FAR_1], EAST_2);
+    wait_until("the recovery starts", || {
+        cluster.create_admin_command("cluster recover --accept-data-loss").output().unwrap().status.success()
+    });
+    wait_for_ref(&remote, EAST_1, "main", &expected_oid);
+}

@@ -34,7 +34,7 @@ pub(super) struct Findings {
     /// Sorted by key, which lists the newest entry of a ref first.
     pub history: Vec<(Vec<u8>, HistoryEntry)>,
     /// The registers of the fallback values in `history`, by key.
-    pub fallback_registers: BTreeMap<Vec<u8>, Register>,
+    pub fallback_registers: BTreeMap<Vec<u8>, Option<Register>>,
     /// The values of registers, votes and history entries that cannot be read.
     pub lost_oids: BTreeSet<ObjectId>,
 }

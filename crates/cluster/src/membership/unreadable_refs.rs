@@ -175,7 +175,7 @@ impl Findings {
             .collect::<Result<_, _>>()?;
         let mut fallback_registers = BTreeMap::new();
         for FallbackValue { history_key, entry, register } in list_fallback_values(storage, &handle.id)? {
-            fallback_registers.extend(register.map(|register| (history_key.clone(), register)));
+            fallback_registers.insert(history_key.clone(), register);
             history.entry(history_key).or_insert(entry);
         }
         roots.extend(registers.iterate_prefix("").filter_map(|(_, register)| register.get_oid()));
@@ -257,10 +257,11 @@ impl MembershipDriver {
             // Only a fallback value has the transaction of `version`. A peer's register of it would look diverged otherwise.
             let fallback = entry.and_then(|_| findings.fallback_registers.get(&build_key(&name, version)));
             let register = match entry.filter(|_| peer_version < version) {
-                _ if fallback
-                    .is_some_and(|fallback| fallback.get_oid() == entry.and_then(|entry| entry.oid)) =>
+                // The version of an absent name is a guess, so a tombstone could supersede the value of a peer.
+                _ if let Some(fallback) = fallback
+                    && fallback.as_ref().and_then(Register::get_oid) == entry.and_then(|entry| entry.oid) =>
                 {
-                    fallback.cloned()
+                    fallback.clone()
                 }
                 Some(entry) => {
                     let reader = self.transfer.build_reader(&handle.transfer);
