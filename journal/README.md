@@ -200,7 +200,7 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B117: `git push` from the far site never won a contended ref](b117-far-site-never-wins.md)
 - [B118: Slow downloads caused refused pushes](b118-downloads-refuse-pushes.md)
 - [B119: deleting refs did not lift the ref limit](b119-deleted-refs-keep-limit-reached.md)
-- [B120: Concurrent requests exceeded `max_stored_size` and a scope's limit](b120-concurrent-requests-exceed-limits.md)
+- [B120: Concurrent requests exceed `max_stored_size` and a scope's limit (open)](b120-concurrent-requests-exceed-limits.md)
 - [B121: a steady slow reader was cut off](b121-steady-slow-reader.md)
 - [B122: gitoxide 0.85 and go-git 5.14 could not clone a packed repository](b122-ref-deltas-in-clones.md)
 - [B123: a long history walk sent no keepalive](b123-keepalive-during-history-walk.md)
@@ -245,8 +245,12 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B163: a file with a damaged inode was never repaired](b163-damaged-inode.md)
 - [B164: a restarted node dated replicated data by its own clock](b164-local-clock-before-first-measurement.md)
 - [B165: A lost connection held a peer request until its timeout](b165-lost-connection-holds-requests.md)
+- [B166: packing doubled `stored_bytes`, and pushes that fit were rejected](b166-packing-doubles-stored-size.md)
 - [B167 (K9): a slow download fails if its blob is moved and then packed (open)](b167-reencoded-entry.md)
 - [B168: an unreadable `FORMAT` file fails every start (open)](b168-unreadable-format-file.md)
+- [B169: a recovery from full replicas keeps half of an atomic push (open)](b169-recovery-from-full-replicas-splits-push.md)
 - [K7: damage to the newest log data looks like a shorter log](k007-damaged-log-tail.md)
 - [K14: one unexplained "repository not found"](k014-repository-not-found.md)
+- [K18: an erasure can fail or leave remains](k018-limits-of-an-erasure.md)
+- [K22: nodes trust every peer with a certificate of their CA](k022-trust-in-peers.md)
 - [K26: the plans of a packing and a rebuild grow with the input](k026-unbounded-plans.md)
