@@ -1,4 +1,4 @@
-"""B34 remains if release 0.1.0 has run with all nodes after the divergence: the history lists A>C and omits B>C.
+"""If release 0.1.0 has run with all nodes after a divergence, the history lists A>C and omits B>C.
 
 Needs REFQUORUM_TEST_OLD_BINARY and known_support.
 Trigger: as known/history_of_divergence_has_false_change, but east-2 and west-1 return and catch up before the upgrade.
