@@ -1,10 +1,10 @@
 """If release 0.1.0 has run with all nodes after a divergence, the history lists A>C and omits B>C.
 
-Needs REFQUORUM_TEST_OLD_BINARY and known_support.
-Trigger: as known/history_of_divergence_has_false_change, but east-2 and west-1 return and catch up before the upgrade.
+Trigger: under 0.1.0, a restored image lets two sides write A and B as one version of a ref, and C replaces B. east-2 and west-1
+return and catch up before the upgrade.
 After the resolution, west-2 and far-1 stop, so that each listing combines the same three replicas.
 Expected: the history of every node has the acknowledged change from B to C.
-With --control these nodes return only with the upgrade.
+With --control these nodes return only with the upgrade. Needs REFQUORUM_TEST_OLD_BINARY.
 """
 
 import time
