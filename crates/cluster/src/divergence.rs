@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 
 pub(crate) use self::names::DivergedNames;
+use crate::replica_host::revocation::WriterToken;
 use crate::replica_host::{ReadOptions, ReplicaHandle, ReplicaHost, list_diverged_repositories};
 use crate::repository::catalog::find_stored_name;
 use crate::repository::history::has_history;
@@ -160,6 +161,7 @@ struct ResolveDivergence {
     id: String,
     skips_unreachable: bool,
     related_refs: Option<RelatedRefsAction>,
+    token: Option<WriterToken>,
 }
 
 impl Rpc for ResolveDivergence {
@@ -212,7 +214,12 @@ impl Rpc for ResolveDivergence {
             Some(RelatedRefsAction::Keep) => writes.retain(|write| !has_history(&write.name)),
             _ => {}
         }
-        let report = service.store_resolution(&handle, &sources, copies, writes).await?;
+        let report = match service.store_resolution(&handle, &sources, copies, writes, self.token).await {
+            Err(error) if matches!(error.downcast_ref(), Some(Error::RevokedToken)) => {
+                return Ok(Err(error.to_string()));
+            }
+            result => result?,
+        };
         service.wait_for_majority(&handle).await?;
         Ok(Ok(ResolutionReport { ambiguous_refs, ..report }))
     }
@@ -263,7 +270,13 @@ impl Divergences {
         if self.get_context().require_map()?.get_node(node).is_none() {
             return Err(Error::InvalidRequest(format!("the cluster has no node {kept_node_name:?}")));
         }
-        match self.call_node(node, ResolveDivergence { id, skips_unreachable, related_refs }).await {
+        match self
+            .call_node(
+                node,
+                ResolveDivergence { id, skips_unreachable, related_refs, token: WriterToken::get_current() },
+            )
+            .await
+        {
             Ok(result) => result.map_err(Error::InvalidRequest),
             Err(error) if error.may_have_been_sent() => Err(Error::OutcomeUnknown(error.to_string())),
             Err(error) => Err(Error::NoQuorum(error.to_string())),
@@ -300,6 +313,7 @@ impl Divergences {
         sources: &[NodeId],
         copies: Arc<[SeatCopy]>,
         reverted_writes: Vec<DiscardedWrite>,
+        token: Option<WriterToken>,
     ) -> RpcResult<ResolutionReport> {
         let (mut previous_values, mut pins) =
             self.find_previous_values(handle, sources, &reverted_writes).await?;
@@ -322,6 +336,9 @@ impl Divergences {
                 .call_replica(handle, weight, move |replica| replica.resolve_divergence(&copies, &values))
         };
         let deleted_names = loop {
+            if let Some(WriterToken { id, expires_at }) = token {
+                self.replicas.check_token(RepositoryId::SYSTEM, id, expires_at).await?;
+            }
             let wants = match try_resolution().await {
                 Ok(deleted_names) => break deleted_names,
                 Err(wants) => wants,

@@ -221,4 +221,33 @@ mod tests {
         compare_change(voting_epoch).await.unwrap();
         assert_eq!(handle.get_divergence().map(|divergence| divergence.name), Some(name));
     }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn resolves_no_divergence_for_a_revoked_token() {
+        let nodes = TestNode::start_cluster().await;
+        let (cluster, name) = (&nodes[0].cluster, RefName::from_trusted("refs/heads/main"));
+        let key = RepositoryKey::Git { object_format: ObjectFormat::Sha1, serial: Default::default() };
+        let (repository, storage) = (RepositoryId { group: GroupId(0), key }, &cluster.context.storage);
+        let (entry, mut batch) =
+            ((None::<ObjectId>, Some(ObjectId::from([1; 20])), SystemTime::now()), StateBatch::new());
+        batch.put_key(
+            &[&build_key_prefix(&name)[..], &(!1_u64).to_be_bytes()].concat(),
+            &encode_value(&entry),
+        );
+        storage.wait_until_indexed(storage.append_batch(&repository, batch)).await;
+        let (service, change) =
+            (&cluster.divergences, Change { name, version: 1, oid: ObjectId::from([2; 20]) });
+        let request =
+            CompareChanges(repository.clone(), vec![change], service.get_voting_epoch(&repository).unwrap());
+        request.execute(service, NodeId::from_name("b")).await.unwrap();
+        storage.wait_until_indexed(storage.get_last_position()).await;
+
+        let token = crate::WriterToken { id: 1, expires_at: u64::MAX };
+        cluster.membership.revoke_token(token.id, token.expires_at).await.unwrap();
+        let resolution =
+            service.resolve_divergence(crate::divergence::format_id(&repository), "a", true, None);
+        let error = token.authorize_writes(resolution).await.err().expect("the resolution fails");
+        assert_eq!(error.to_string(), crate::Error::RevokedToken.to_string());
+        assert!(cluster.replicas.open_replica(&repository).await.unwrap().get_divergence().is_some());
+    }
 }

@@ -43,7 +43,7 @@ impl WriterToken {
         WRITER_TOKEN.scope(self, request).await
     }
 
-    pub(super) fn get_current() -> Option<Self> {
+    pub(crate) fn get_current() -> Option<Self> {
         WRITER_TOKEN.try_with(|token| *token).ok()
     }
 }
