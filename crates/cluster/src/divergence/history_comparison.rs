@@ -246,7 +246,7 @@ mod tests {
         cluster.membership.revoke_token(token.id, token.expires_at).await.unwrap();
         let resolution =
             service.resolve_divergence(crate::divergence::format_id(&repository), "a", true, None);
-        let error = token.authorize_writes(resolution).await.err().expect("the resolution fails");
+        let error = token.authorize_writes(resolution).await.unwrap_err();
         assert_eq!(error.to_string(), crate::Error::RevokedToken.to_string());
         assert!(cluster.replicas.open_replica(&repository).await.unwrap().get_divergence().is_some());
     }
