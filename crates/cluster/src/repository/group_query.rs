@@ -80,15 +80,20 @@ impl Repositories {
     /// Runs the blocking `scan_index` on the groups in which this node votes, after all earlier writes are indexed.
     pub(super) async fn scan_voting_groups<T: Send + 'static>(
         &self,
-        scan_index: impl FnOnce(&[(GroupId, Epoch)]) -> RpcResult<T> + Send + 'static,
+        scan_index: impl Fn(&[(GroupId, Epoch)]) -> RpcResult<T> + Send + Sync + 'static,
     ) -> RpcResult<GroupResponse<T>> {
-        let (storage, groups) = (&self.context.storage, self.context.membership.list_voting_groups());
-        storage.wait_until_indexed(storage.get_last_position()).await;
-        let scan_groups = move || scan_index(&groups).map(|value| (groups, value));
-        let (mut groups, value) = self.context.run_blocking(scan_groups).await?;
-        // A seat that moved away meanwhile may have lost its data.
-        let voting_groups = self.context.membership.list_voting_groups();
-        groups.retain(|group| voting_groups.binary_search(group).is_ok());
-        Ok((groups, value))
+        let (storage, scan_index) = (&self.context.storage, Arc::new(scan_index));
+        loop {
+            let (groups, scan_index) = (self.context.membership.list_voting_groups(), scan_index.clone());
+            storage.wait_until_indexed(storage.get_last_position()).await;
+            let scan_groups = move || scan_index(&groups).map(|value| (groups, value));
+            let (groups, value) = self.context.run_blocking(scan_groups).await?;
+            // A seat that moved away meanwhile may have lost its data. Omitting every group with a new epoch would
+            // leave the caller without a majority, and without a sign of the new map.
+            let voting_groups = self.context.membership.list_voting_groups();
+            if groups.iter().all(|group| voting_groups.binary_search(group).is_ok()) {
+                return Ok((groups, value));
+            }
+        }
     }
 }
