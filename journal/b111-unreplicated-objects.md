@@ -8,3 +8,4 @@
   With B66's barrier, the median of `bench api`'s small transaction went from 2.3, 2.5 and 2.3 ms in 0.2.0 to 3.9, 3.8 and 3.9 near, and from 28 to 54 far, in alternating runs on an idle machine.
   A tester saw 26 to 43 ms against 6 to 7 with new targets on a loaded machine; that case was not repeated.
 - **Test:** `push::objects::tests::proposes_a_stored_commit_only_once_a_majority_has_it` and `proposes_a_small_pack_only_once_a_majority_has_its_parent`.
+- **Cost of copying the parent first:** In the main job, the far POST's p99 is 80 to 87 ms, against 54 in 0.3.0, with the same median. By inference that is this round trip; the host was busy.

@@ -439,3 +439,17 @@ fn source_url_may_have_a_token_as_its_user_name() {
         "username=token\npassword=\n",
     );
 }
+
+/// The revocation has the effect of an expiry during a long transfer.
+#[test]
+fn exports_a_repository_whose_clone_outlasts_its_token() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    let expected_refs = create_distinct_repository(&cluster, "outlasted/a");
+    let mut export = create_repo_command(&cluster, &directory, "export . outlasted/a");
+    let hook = r#"[ "$1" = clone ] && { PATH=$REAL_PATH git "$@" &&
+        env | sed -n 's/^GIT_CONFIG_VALUE_.*Bearer //p' | "$EXECUTABLE" token revoke --dir "$CLUSTER" >&2; exit; }"#;
+    export.env("EXECUTABLE", EXECUTABLE).env("CLUSTER", cluster.get_directory());
+    wrap_git(&mut export, directory.path(), hook);
+    expect_success(&mut export);
+    assert_eq!(restore_refs(&cluster, &directory, "outlasted/a"), expected_refs);
+}

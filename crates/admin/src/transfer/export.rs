@@ -111,17 +111,18 @@ impl Export<'_> {
         let files = ExportFiles::new(&self.arguments.export_directory, self.name);
         // The requests of an attempt use a token that is bound to one repository, so a rename cannot mix two.
         let export_from_url = |url: &str| {
-            let reader = self.client.create_repository_reader(self.name, CLONE_TOKEN_TTL)?;
-            let read_description =
-                || reader.get_json::<RepositoryDescription>(&format!("repos/{}", self.name));
-            let description = read_description()?;
+            let (reader, description) = self.open_reader()?;
             let listing = RefListing { refs: reader.list_refs(self.name)?, ..Default::default() };
             let is_unchanged = self.is_stored(&files, &description, &listing);
             let clone = (!is_unchanged).then(|| self.clone_repository(&reader, url)).transpose()?;
-            ensure!(
-                is_unchanged || read_description()?.settings == description.settings,
-                "the default branch has changed during the clone"
-            );
+            if clone.is_some() {
+                // The clone may have outlasted the token of `reader`.
+                let (_, current) = self.open_reader()?;
+                ensure!(
+                    current.id == description.id && current.settings == description.settings,
+                    "the repository or its default branch has changed during the clone"
+                );
+            }
             Ok((description, listing, clone))
         };
         let (description, mut listing, clone) =
@@ -144,6 +145,13 @@ impl Export<'_> {
             ),
         };
         Ok((description.id, outcome))
+    }
+
+    /// Returns a client with a new token for the repository, and the description of that repository.
+    fn open_reader(&self) -> Result<(Client, RepositoryDescription)> {
+        let reader = self.client.create_repository_reader(self.name, CLONE_TOKEN_TTL)?;
+        let description = reader.get_json(&format!("repos/{}", self.name))?;
+        Ok((reader, description))
     }
 
     fn list_refs(&self, path: &Path) -> Result<RefListing> {
