@@ -254,6 +254,7 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B172: a revoked token resolved a divergence](b172-revoked-token-resolves-divergence.md)
 - [B173: a divergence with the ID `system` cannot be resolved (open)](b173-system-divergence.md)
 - [B174: an export failed if its clone outlasted its token](b174-export-after-long-clone.md)
+- [B175: a drain refuses a slow listing of repositories (open)](b175-drain-refuses-slow-listing.md)
 - [K7: damage to the newest log data looks like a shorter log](k007-damaged-log-tail.md)
 - [K14: one unexplained "repository not found"](k014-repository-not-found.md)
 - [K18: an erasure can fail or leave remains](k018-limits-of-an-erasure.md)
