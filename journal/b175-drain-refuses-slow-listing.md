@@ -1,7 +1,8 @@
-# B175: a drain refuses a slow listing of repositories (open)
+# B175: a drain refused a slow listing of repositories
 
 - **Finder:** an independent tester (a model). Version 0.3.0 fails too.
-- **Symptom:** With eight nodes on two to four cores, about one listing in 40 gets `no quorum` during a drain.
-- **Cause, from the code:** One attempt of `query_all_groups` can use up its deadline of 1 s, so answers from two epochs are not requested again.
-- **Not tried:** It could limit the number of attempts instead, or keep the answers that already cover a group.
-- **Test:** `tests/known_bugs/run B175`.
+- **Symptom:** With eight nodes on two to four cores, about one listing in 40 got `no quorum` during a drain.
+- **Cause:** One attempt of `query_all_groups` could use up its deadline of 1 s, so answers from two epochs were not requested again. Each attempt also discarded the answers of the previous one.
+- **Fix:** The answers of all attempts count, once per node and epoch. The deadline is set when the first attempt fails, and the last attempt begins after it.
+- **Cost:** During a change of the map, a listing without a majority is refused up to two attempts later.
+- **Tests:** `repository::group_query::tests` in `refquorum-cluster`.

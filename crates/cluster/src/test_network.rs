@@ -59,9 +59,16 @@ impl PeerNetwork for FaultyNetwork {
 }
 
 pub(crate) async fn start_faulty_node(config: NodeConfig, failures: PendingFailures) -> Arc<Cluster> {
+    start_node_with_network(config, |transport| FaultyNetwork(transport, failures)).await
+}
+
+pub(crate) async fn start_node_with_network<N: PeerNetwork + 'static>(
+    config: NodeConfig,
+    create_network: impl FnOnce(Transport) -> N,
+) -> Arc<Cluster> {
     let credentials = read_credentials(&config).unwrap();
     let options = TransportOptions::new(&config.name, config.peer_network.listen_address, credentials);
-    let network = FaultyNetwork(Transport::bind_listener(options).await.unwrap(), failures);
+    let network = create_network(Transport::bind_listener(options).await.unwrap());
     let environment = SystemEnvironment::start_threads(1).unwrap();
     Cluster::start_in_environment(config, Arc::new(environment), Arc::new(network)).await.unwrap()
 }

@@ -1,12 +1,13 @@
 //! Sends a request to all nodes, and waits for a majority of every placement group.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use refquorum_placement::ClusterMap;
-use refquorum_types::{Epoch, GroupId, QUORUM_SIZE};
+use refquorum_types::{Epoch, GroupId, NodeId, QUORUM_SIZE};
 use tokio::time::Instant;
 
 use super::Repositories;
@@ -19,6 +20,13 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The groups for which a node answers as a voter, with their epochs, and its answer.
 pub(super) type GroupResponse<T> = (Vec<(GroupId, Epoch)>, T);
 
+/// The responses to all attempts of one query.
+struct Responses<T> {
+    /// The nodes that have answered for each group, once per epoch.
+    voters: Vec<BTreeSet<(Epoch, NodeId)>>,
+    values: Vec<T>,
+}
+
 impl Repositories {
     /// Returns responses that cover a majority of one epoch of each group. They include a vote or a register of every
     /// write that had committed before the call.
@@ -26,17 +34,19 @@ impl Repositories {
     where
         R: Rpc<Service = Self, Response = GroupResponse<T>> + Clone + Sync,
     {
-        let deadline = Instant::now() + MAP_PROPAGATION_TIMEOUT;
+        let (mut responses, mut deadline) = (Responses { voters: Vec::new(), values: Vec::new() }, None);
         loop {
-            let map = self.context.require_map()?;
-            let (group, epochs) = match self.collect_responses(&map, &request).await {
-                Ok(values) => return Ok(values),
-                Err(shortage) => shortage,
+            let (map, started_at) = (self.context.require_map()?, Instant::now());
+            let Err(group) = self.collect_responses(&map, &request, &mut responses).await else {
+                return Ok(responses.values);
             };
             // While a new map spreads, the voters of a group can be divided between two epochs.
-            let is_changing = epochs.iter().any(|epoch| *epoch != map.groups[group].epoch)
-                || self.context.require_map()?.version != map.version;
-            if !is_changing || Instant::now() >= deadline {
+            let is_changing =
+                responses.voters[group].iter().any(|(epoch, _)| *epoch != map.groups[group].epoch)
+                    || self.context.require_map()?.version != map.version;
+            // An attempt can take longer than the timeout, so the last one starts after it.
+            if !is_changing || started_at >= *deadline.get_or_insert(Instant::now() + MAP_PROPAGATION_TIMEOUT)
+            {
                 return Err(self.context.build_no_quorum_error(format!(
                     "fewer than {QUORUM_SIZE} replicas of placement group {group} answered"
                 )));
@@ -45,12 +55,13 @@ impl Repositories {
         }
     }
 
-    /// Fails with the index of a group without a majority, and the epochs of its responses.
+    /// Adds to `responses` until they cover every group. Fails with the index of a group without a majority.
     async fn collect_responses<T: Send + 'static, R>(
         self: &Arc<Self>,
         map: &ClusterMap,
         request: &R,
-    ) -> Result<Vec<T>, (usize, Vec<Epoch>)>
+        responses: &mut Responses<T>,
+    ) -> Result<(), usize>
     where
         R: Rpc<Service = Self, Response = GroupResponse<T>> + Clone + Sync,
     {
@@ -59,22 +70,25 @@ impl Repositories {
         let start_call = |node| {
             let (repositories, request) = (self.clone(), request.clone());
             // As a task, a call whose response is not awaited completes and keeps its connection.
-            self.context.spawn_task(async move { repositories.call_node(node, request).await })
+            self.context.spawn_task(async move { (node, repositories.call_node(node, request).await) })
         };
-        let mut responses: FuturesUnordered<_> = nodes.map(start_call).collect();
+        let mut calls: FuturesUnordered<_> = nodes.map(start_call).collect();
 
-        let (mut epochs, mut values) = (vec![Vec::new(); map.groups.len()], Vec::new());
-        let has_majority = |epochs: &[Epoch]| {
-            epochs.iter().any(|epoch| epochs.iter().filter(|other| *other == epoch).count() >= QUORUM_SIZE)
+        let Responses { voters, values } = responses;
+        voters.resize(map.groups.len(), BTreeSet::new());
+        let has_majority = |voters: &BTreeSet<(Epoch, NodeId)>| {
+            let count_voters = |epoch| voters.iter().filter(|(other, _)| other == epoch).count();
+            voters.iter().any(|(epoch, _)| count_voters(epoch) >= QUORUM_SIZE)
         };
-        while let Some(group) = epochs.iter().position(|epochs| !has_majority(epochs)) {
-            let response = responses.next().await.ok_or_else(|| (group, epochs[group].clone()))?;
-            if let Ok((groups, value)) = response {
-                groups.into_iter().for_each(|(group, epoch)| epochs[group.0 as usize].push(epoch));
+        while let Some(group) = voters.iter().position(|voters| !has_majority(voters)) {
+            if let (node, Ok((groups, value))) = calls.next().await.ok_or(group)? {
+                groups
+                    .into_iter()
+                    .for_each(|(group, epoch)| _ = voters[group.0 as usize].insert((epoch, node)));
                 values.push(value);
             }
         }
-        Ok(values)
+        Ok(())
     }
 
     /// Runs the blocking `scan_index` on the groups in which this node votes, after all earlier writes are indexed.
@@ -95,5 +109,86 @@ impl Repositories {
                 return Ok((groups, value));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use http::{Request, Response};
+    use parking_lot::Mutex;
+    use refquorum_transport::body::create_full_body;
+    use refquorum_transport::*;
+    use refquorum_types::RepositoryName;
+
+    use super::*;
+    use crate::encoding::encode_value;
+    use crate::environment::PeerNetwork;
+    use crate::repository::listing::ListNames;
+    use crate::test_network::{forward_methods, start_node_with_network};
+    use crate::test_node::TestNode;
+
+    /// Answers each [`ListNames`] after [`MAP_PROPAGATION_TIMEOUT`], with the next epoch of its receiver.
+    struct SlowNetwork(Transport, Mutex<Vec<(&'static str, u64)>>);
+
+    impl PeerNetwork for SlowNetwork {
+        fn send_request(
+            &self,
+            node: NodeId,
+            request: Request<Body>,
+        ) -> BoxFuture<'_, Result<Response<Body>, RequestError>> {
+            if request.uri().path() != ListNames::PATH {
+                return Box::pin(self.0.send_request(node, request));
+            }
+            let mut epochs = self.1.lock();
+            let index = epochs.iter().position(|(name, _)| NodeId::from_name(name) == node);
+            let groups = Vec::from_iter(index.map(|index| (GroupId(0), Epoch(epochs.remove(index).1))));
+            Box::pin(async move {
+                tokio::time::sleep(MAP_PROPAGATION_TIMEOUT).await;
+                let response = (groups, BTreeSet::<RepositoryName>::new());
+                Ok(Response::new(create_full_body(encode_value(&response))))
+            })
+        }
+
+        forward_methods! {
+            start_serving(handler: Arc<dyn PeerHandler>);
+            set_peers(peers: Vec<Peer>);
+            enqueue_frame(to: NodeId, frame: Frame) -> bool;
+            flush();
+            request_heartbeats();
+            get_write_delay() -> Duration;
+            probe_peer(node: NodeId, timeout: Duration) -> BoxFuture<'_, bool>;
+            reload_credentials(credentials: &Credentials) -> Result<(), TransportError>;
+            get_local_address() -> SocketAddr;
+            get_statistics() -> Statistics;
+            shutdown() -> BoxFuture<'_, ()>;
+        }
+
+        /// A loaded machine must not make a peer unresponsive.
+        fn get_round_trip(&self, _node: NodeId) -> Option<Duration> {
+            Some(Duration::from_millis(1))
+        }
+    }
+
+    /// Lists through "a", whose peers answer with `epochs` in order, and afterwards without the group.
+    async fn list_with_epochs(epochs: &[(&'static str, u64)]) -> Result<()> {
+        let create_network = |transport| SlowNetwork(transport, Mutex::new(epochs.to_vec()));
+        let start_node = async |config| start_node_with_network(config, create_network).await;
+        let nodes = TestNode::start_cluster_with(start_node).await;
+        nodes[0].cluster.repositories.list_repositories("", None, 1).await.map(drop)
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn repeats_a_slow_query_and_combines_the_responses_of_one_epoch() {
+        let first_epochs = [("b", 101), ("c", 101), ("d", 100), ("e", 100)];
+        let second_epochs = [("b", 102), ("c", 102), ("d", 101), ("e", 101)];
+        list_with_epochs(&[first_epochs, second_epochs].concat()).await.unwrap();
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn counts_the_repeated_responses_of_a_node_once() {
+        let result = list_with_epochs(&[("b", 100), ("c", 100)].repeat(3)).await;
+        assert!(matches!(result, Err(crate::Error::NoQuorum(_))), "result={result:?}");
     }
 }
