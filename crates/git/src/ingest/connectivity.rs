@@ -11,15 +11,13 @@ use refquorum_types::{ObjectFormat, ObjectId};
 
 use super::Limits;
 use super::fsck::check_special_file;
-use super::table::{EntryList, MAX_IMPLIED_OBJECT_COUNT, PackTable};
+use super::table::{EntryList, PackTable};
 use super::tree_depth::TreeGraph;
 use crate::content::Content;
 use crate::error::check_kind;
 use crate::object::{Commit, TreeDiff, TreeEntry, visit_links};
 use crate::{BYTES_PER_OID, EntrySource, ObjectKind, ObjectReader, OidMap, OidSet, Result, StoredEntry};
 
-/// Up to this many open links to trees and blobs, lookups cost less than reading the parent's trees.
-const MAX_DIRECT_LOOKUP_COUNT: usize = 2;
 /// Ignoring further parents of a commit only costs lookups.
 const MAX_PAIRED_PARENT_COUNT: usize = 4;
 /// Above these counts, pairing trees for the depth check costs more than reading the stored subtrees.
@@ -148,25 +146,21 @@ fn check_links(
     }
     // A link of the wrong kind stays open, and fails at its lookup.
     open_links.retain(|oid, kind| *kind != ObjectKind::Commit && implied_objects.get(oid) != Some(kind));
-    if open_links.len() > MAX_DIRECT_LOOKUP_COUNT {
+    external_bases.retain(|oid, _| !implied_objects.contains_key(oid));
+    // Even where a lookup would cost less, a prerequisite that no parent implies costs the push a round trip.
+    if !open_links.is_empty() || !external_bases.is_empty() {
         let mut queued_trees = OidSet::default();
         for root_trees in pair_root_trees(&reader, entries, external_trees.clone())? {
-            if open_links.is_empty() {
+            if open_links.is_empty() && external_bases.is_empty() {
                 break;
             }
-            visit_replaced_trees(
-                &reader,
-                &overlay,
-                root_trees,
-                &mut queued_trees,
-                |_, (oid, kind), is_replaced| {
-                    let is_open = open_links.get(&oid) == Some(&kind) && open_links.remove(&oid).is_some();
-                    if is_open || is_replaced && implied_objects.len() < MAX_IMPLIED_OBJECT_COUNT {
-                        implied_objects.insert(oid, kind);
-                    }
-                    !open_links.is_empty()
-                },
-            )?;
+            visit_replaced_trees(&reader, &overlay, root_trees, &mut queued_trees, |_, (oid, kind)| {
+                if open_links.get(&oid) == Some(&kind) {
+                    open_links.remove(&oid);
+                }
+                external_bases.remove(&oid);
+                !open_links.is_empty() || !external_bases.is_empty()
+            })?;
         }
     }
     for (oid, kind) in open_links.extract_if(|_, _| true) {
@@ -174,7 +168,7 @@ fn check_links(
         external_bases.remove(&oid);
         prerequisites.push(oid);
     }
-    for (oid, is_confirmed) in external_bases.drain().filter(|(oid, _)| !implied_objects.contains_key(oid)) {
+    for (oid, is_confirmed) in external_bases.drain() {
         if !is_confirmed {
             store_reader.get_entry(&oid)?;
         }
@@ -224,15 +218,15 @@ fn pair_root_trees(
 }
 
 /// Visits the links of the stored trees at the paths where the pack has new trees, below `root_trees`, a new
-/// and a stored tree. `visit_link` gets the stored tree and each link, and with `true` again each link that the new
-/// tree replaces. It returns whether to continue after the current tree. The new trees in `queued_trees` are skipped, or
-/// each commit of a long history would visit the changes of all earlier ones.
+/// and a stored tree. `visit_link` gets the stored tree and each link. It returns whether to continue after the
+/// current tree. The new trees in `queued_trees` are skipped, or each commit of a long history would visit the changes
+/// of all earlier ones.
 fn visit_replaced_trees(
     reader: &ObjectReader<'_>,
     overlay: &PackOverlay<'_>,
     root_trees: (ObjectId, ObjectId),
     queued_trees: &mut OidSet,
-    mut visit_link: impl FnMut(ObjectId, (ObjectId, ObjectKind), bool) -> bool,
+    mut visit_link: impl FnMut(ObjectId, (ObjectId, ObjectKind)) -> bool,
 ) -> Result<()> {
     let format = reader.get_object_format();
     let mut continues = true;
@@ -244,13 +238,12 @@ fn visit_replaced_trees(
         // A cached tree is not read, but many new trees can replace it.
         overlay.count_inflated_size(old_data.len() as u64)?;
         visit_links(format, ObjectKind::Tree, &old_data, |oid, kind| {
-            continues = visit_link(old_oid, (oid, kind), false);
+            continues = visit_link(old_oid, (oid, kind));
         })
         .map_err(|error| error.attach_object(&old_oid, ObjectKind::Tree))?;
         for change in TreeDiff::new(format, &old_data, &reader.load_data(&new_oid, ObjectKind::Tree)?) {
             let change = change.map_err(|error| error.attach_object(&new_oid, ObjectKind::Tree))?;
             let Some(link) = change.old.and_then(TreeEntry::get_link) else { continue };
-            continues = visit_link(old_oid, link, true);
             let new_tree = change.new.filter(|new| new.mode.is_tree());
             pending.extend(new_tree.map(|new| (new.oid, link.0)).filter(&mut queue_tree));
         }
@@ -276,7 +269,7 @@ fn check_tree_depths(
         let pairs = pair_root_trees(reader, entries, external_trees)?;
         let mut queued_trees = OidSet::default();
         pairs.into_iter().take(MAX_PAIRED_ROOT_COUNT).try_for_each(|pair| {
-            visit_replaced_trees(reader, overlay, pair, &mut queued_trees, |parent, (oid, kind), _| {
+            visit_replaced_trees(reader, overlay, pair, &mut queued_trees, |parent, (oid, kind)| {
                 if kind == ObjectKind::Tree {
                     graph.add_stored_link(parent, oid);
                 }

@@ -94,6 +94,26 @@ fn needs_only_the_parent_commit_for_a_typical_push() {
 }
 
 #[test]
+fn needs_only_the_parent_commit_for_a_few_links_or_a_delta_base() {
+    let repository = Repository::new(SHA1);
+    let (parent, _) = repository.commit_files(None, &[("a", "first"), ("b", "second")]);
+    let [first, second, third] = ["first", "second", "third"].map(|text| compute_oid(Blob, text.as_bytes()));
+    for entries in
+        [&[(FileMode::FILE, "b", third)][..], &[(FileMode::FILE, "a", first), (FileMode::FILE, "b", third)]]
+    {
+        let (mut writer, tree) = (PackWriter::new(SHA1), create_tree(entries));
+        let header = format!("tree {}\nparent {parent}\n", compute_oid(Tree, &tree));
+        writer.add_object(
+            Commit,
+            format!("{header}author a <a> 0 +0000\ncommitter a <a> 0 +0000\n\nb\n").as_bytes(),
+        );
+        writer.add_object(Tree, &tree);
+        writer.add_ref_delta(&second, &create_delta(b"second", b"third"));
+        assert_eq!(repository.store_pack(writer.finish_pack().unwrap()).unwrap().prerequisites, [parent]);
+    }
+}
+
+#[test]
 fn bounds_delta_chains_across_pushes() {
     let repository = Repository::new(SHA1);
     let mut parent = None;

@@ -132,8 +132,8 @@ struct Push<'a> {
     pins: Vec<Pin>,
     /// The settings under which a pack was stored without a barrier, so that they may have been outdated.
     assumed_settings: Option<MutableSettings>,
-    /// The stored commits that the attachment links to.
-    parent_oids: Vec<ObjectId>,
+    /// The stored objects on which the attachment depends.
+    prerequisites: Vec<ObjectId>,
     pushed_pack: Option<Arc<PushedPack>>,
 }
 
@@ -251,7 +251,7 @@ impl<'a> Push<'a> {
             turn: None,
             pins: Vec::new(),
             assumed_settings: None,
-            parent_oids: Vec::new(),
+            prerequisites: Vec::new(),
             pushed_pack: None,
         };
         let mut seen_names = HashSet::default();
@@ -402,7 +402,7 @@ impl<'a> Push<'a> {
         let stored_oids = match attachment.as_ref().is_none_or(Bytes::is_empty) {
             true => self.list_oids(|command| &command.new),
             false if self.commands.is_empty() => Vec::new(),
-            false => std::mem::take(&mut self.parent_oids),
+            false => std::mem::take(&mut self.prerequisites),
         };
         Box::pin(self.replicate_new_values(stored_oids)).await?;
         self.commit_commands(attachment.unwrap_or_default()).await?;

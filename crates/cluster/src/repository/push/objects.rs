@@ -44,8 +44,8 @@ struct StoredPack {
     pin: Pin,
     /// The attachment of the Accept, if the pack is small.
     attachment: Option<Bytes>,
-    /// The commits among the prerequisites of `attachment`.
-    parent_oids: Vec<ObjectId>,
+    /// The stored objects on which `attachment` depends.
+    prerequisites: Vec<ObjectId>,
     pushed_pack: Option<Arc<PushedPack>>,
 }
 
@@ -90,17 +90,13 @@ impl Repository {
         }
         let attachment =
             if pack.manifest.entries.is_empty() { Some(Bytes::new()) } else { encode_attachment(&pack) };
-        let mut parent_oids = Vec::new();
-        for oid in pack.manifest.prerequisites.iter().filter(|_| attachment.is_some()) {
-            let header = reader.find_header(oid)?;
-            parent_oids
-                .extend(header.is_some_and(|header| header.kind == ObjectKind::Commit).then_some(*oid));
-        }
+        let prerequisites =
+            attachment.as_ref().map_or_else(Vec::new, |_| pack.manifest.prerequisites.clone());
         let pushed_pack =
             self.repositories.transfer.pushed_packs.register_pack(&self.handle.id, &pack, new_oids)?;
         let _permit = self.handle.transfer.gate.acquire_permit()?;
         match self.handle.objects.insert_pushed_pack(pack, self.get_settings().max_stored_size) {
-            Ok(pin) => Ok(Ok(StoredPack { pin, attachment, parent_oids, pushed_pack })),
+            Ok(pin) => Ok(Ok(StoredPack { pin, attachment, prerequisites, pushed_pack })),
             Err(InsertError::SizeLimit { size, limit }) => {
                 Err(GitError::LimitExceeded { name: MAX_STORED_SIZE_NAME, limit, actual: size })
             }
@@ -149,12 +145,12 @@ impl Push<'_> {
                 result => (inline_result, self.assumed_settings) = (result?.ok(), Some(settings)),
             }
         }
-        let StoredPack { pin, attachment, parent_oids, pushed_pack } = match inline_result {
+        let StoredPack { pin, attachment, prerequisites, pushed_pack } = match inline_result {
             Some(stored) => stored,
             None => Box::pin(self.complete_and_store_pack(data)).await?,
         };
         self.pins.push(pin);
-        (self.parent_oids, self.pushed_pack) = (parent_oids, pushed_pack);
+        (self.prerequisites, self.pushed_pack) = (prerequisites, pushed_pack);
         Ok(attachment)
     }
 
@@ -338,7 +334,7 @@ impl Push<'_> {
 mod tests {
     use futures_util::FutureExt;
     use refquorum_git::object::Signature;
-    use refquorum_git::{CommitRequest, build_commit};
+    use refquorum_git::{CommitRequest, PackWriter, build_commit, hash_object};
     use refquorum_types::{ObjectFormat, RefName, RepositoryName};
 
     use super::*;
@@ -347,16 +343,22 @@ mod tests {
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn proposes_a_stored_commit_only_once_a_majority_has_it() {
-        check_copies_precede_proposal(false).await;
+        check_copies_precede_proposal(None).await;
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn proposes_a_small_pack_only_once_a_majority_has_its_parent() {
-        check_copies_precede_proposal(true).await;
+        check_copies_precede_proposal(Some(ObjectKind::Commit)).await;
     }
 
-    /// Points a ref to a commit that only the coordinator stores, or with `pushes_child` to a new child of it.
-    async fn check_copies_precede_proposal(pushes_child: bool) {
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn proposes_a_small_pack_only_once_a_majority_has_its_tree() {
+        check_copies_precede_proposal(Some(ObjectKind::Tree)).await;
+    }
+
+    /// Points a ref to a commit that only the coordinator stores, or to a new commit that links to that commit or its
+    /// tree, according to `link_kind`.
+    async fn check_copies_precede_proposal(link_kind: Option<ObjectKind>) {
         let nodes = TestNode::start_cluster().await;
         let (repositories, name) =
             (&nodes[0].cluster.repositories, RepositoryName::parse_str("a/b").unwrap());
@@ -391,9 +393,17 @@ mod tests {
         }
         let child =
             build_commit(&repository.get_reader(), &CommitRequest { parent: Some(commit.oid), ..request });
-        let (new_oid, pack) = match child.unwrap() {
-            child if pushes_child => (child.oid, Some(PackData::Memory(child.pack))),
-            _ => (commit.oid, None),
+        let (new_oid, pack) = match (link_kind, child.unwrap()) {
+            (None, _) => (commit.oid, None),
+            (Some(ObjectKind::Commit), child) => (child.oid, Some(PackData::Memory(child.pack))),
+            (Some(_), _) => {
+                let tree = hash_object(ObjectFormat::Sha1, ObjectKind::Tree, b"").unwrap();
+                let content = format!("tree {tree}\nauthor a <a> 0 +0000\ncommitter a <a> 0 +0000\n\nb\n");
+                let mut writer = PackWriter::new(ObjectFormat::Sha1);
+                writer.add_object(ObjectKind::Commit, content.as_bytes());
+                let oid = hash_object(ObjectFormat::Sha1, ObjectKind::Commit, content.as_bytes()).unwrap();
+                (oid, Some(PackData::Memory(writer.finish_pack().unwrap().into())))
+            }
         };
         let updates = [RefUpdate { name: branch, old_oid: None, new_oid: Some(new_oid) }];
         let mut update = std::pin::pin!(repository.update_refs(&updates, true, pack));
