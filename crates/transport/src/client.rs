@@ -2,11 +2,12 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use http::{Request, Response};
+use http_body_util::BodyExt;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
@@ -17,9 +18,10 @@ use tokio::time::timeout;
 use crate::body::box_body;
 use crate::connector::{MAX_HANDSHAKE_TIMEOUT_FACTOR, connect_socket, perform_handshake};
 use crate::link::Link;
-use crate::lost_requests::{BusyConnections, wait_for_lost_request};
+use crate::lost_requests::{PeerProgress, wait_for_lost_connection};
 use crate::multiplex::send_short_request;
-use crate::ownership::{ConnectionId, derive_connection_id};
+use crate::ownership::derive_connection_id;
+use crate::progress::MeteredStream;
 use crate::shared::Shared;
 use crate::tls::READ_BUFFER_LENGTH;
 use crate::{Body, ConnectionKind, RequestError};
@@ -33,6 +35,8 @@ const MAX_HANDSHAKE_COUNT: usize = 16;
 /// requests of a busy node, and delayed requests need more connections, so the total must not grow with the cluster.
 const PEERS_PER_PERMIT: usize = 4;
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A request that is cancelled within the silence timeout divided by this is no sign of a lost connection.
+const CANCELLATION_TIME_DIVISOR: u32 = 4;
 const SILENCE_MESSAGE: &str = "the peer is unresponsive";
 
 /// Marks a client's request. Thousands may arrive at once, so other requests do not queue behind them.
@@ -41,7 +45,8 @@ pub struct ProxiedRequest;
 
 pub(crate) struct HttpConnection {
     pub sender: SendRequest<Body>,
-    id: ConnectionId,
+    /// See [`wait_for_lost_connection`].
+    request_token: Weak<()>,
 }
 
 /// The HTTP connections to one peer. A connection that leaves the pool closes after its current response.
@@ -51,7 +56,7 @@ pub(crate) struct ConnectionPool {
     proxy_handshake_permits: Arc<Semaphore>,
     sender_addition: Notify,
     silence_timeout: Duration,
-    pub busy_connections: BusyConnections,
+    pub peer_progress: PeerProgress,
 }
 
 struct PoolState {
@@ -73,7 +78,7 @@ impl ConnectionPool {
             proxy_handshake_permits: Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT)),
             sender_addition: Notify::new(),
             silence_timeout,
-            busy_connections: BusyConnections::default(),
+            peer_progress: PeerProgress::default(),
         }
     }
 
@@ -182,6 +187,21 @@ impl Drop for RequestGuard<'_> {
     }
 }
 
+/// Is dropped if a request ends without a response. Its caller's timeout may be too short for the detection of a lost
+/// connection, so the pool then removes those that have been idle since before it. A busy pool keeps all that it needs.
+struct UnansweredRequest<'a> {
+    pool: &'a ConnectionPool,
+    sent_at: Instant,
+}
+
+impl Drop for UnansweredRequest<'_> {
+    fn drop(&mut self) {
+        if self.sent_at.elapsed() >= self.pool.silence_timeout / CANCELLATION_TIME_DIVISOR {
+            self.pool.state.lock().senders.retain(|(time, _)| *time > self.sent_at);
+        }
+    }
+}
+
 pub(crate) async fn send_request(
     shared: &Arc<Shared>,
     link: &Arc<Link>,
@@ -209,20 +229,17 @@ pub(crate) async fn send_request(
         if link.is_silent() {
             return Err(RequestError::NotSent { node, reason: describe_failure(&SILENCE_MESSAGE) });
         }
-        let result = tokio::select! {
-            biased;
-            result = connection.sender.try_send_request(request) => result,
-            () = wait_for_lost_request(shared, link, connection.id) => {
-                // The other pooled connections are probably lost too.
-                link.pool.remove_connections();
-                let reason = describe_failure(&"the connection has lost the request or its response");
-                return Err(RequestError::MaybeSent { node, reason });
-            }
-        };
-        let mut error = match result {
+        let (request_token, unanswered_request) = (
+            connection.request_token.upgrade(),
+            UnansweredRequest { pool: &link.pool, sent_at: Instant::now() },
+        );
+        let mut error = match connection.sender.try_send_request(request).await {
             Ok(response) => {
+                std::mem::forget(unanswered_request);
                 release_sender(shared, link, connection, request_time);
-                return Ok(response.map(box_body));
+                // The closure holds the token until the body is dropped. `map_frame` would lose the size hint.
+                let hold_token = move |error| (error, &request_token).0;
+                return Ok(response.map(|body| box_body(body.map_err(hold_token))));
             }
             Err(error) => error,
         };
@@ -235,7 +252,7 @@ pub(crate) async fn send_request(
     }
 }
 
-/// Opens a connection that closes, failing its request and bodies, when the peer is silent.
+/// Opens a connection that closes, failing its request and bodies, when the peer is silent or bytes are lost.
 pub(crate) async fn open_connection(shared: &Arc<Shared>, link: &Arc<Link>) -> io::Result<HttpConnection> {
     let silence_timeout = shared.silence_timeout;
     let handshake = async {
@@ -247,19 +264,22 @@ pub(crate) async fn open_connection(shared: &Arc<Shared>, link: &Arc<Link>) -> i
         error = link.wait_for_silence() => return Err(error),
     };
     let id = derive_connection_id(connection.stream.get_ref().1)?;
-    let (sender, driver) =
-        http1::handshake(TokioIo::new(connection.stream)).await.map_err(io::Error::other)?;
-    let link = link.clone();
+    let meter = shared.connections.get_meter(link.node, id);
+    let stream = MeteredStream { stream: connection.stream, meter: meter.clone() };
+    let (sender, driver) = http1::handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
+    let (task_shared, link, task_token) = (shared.clone(), link.clone(), Arc::new(()));
+    let request_token = Arc::downgrade(&task_token);
     shared.tasks.spawn_task(async move {
         let result = tokio::select! {
             biased;
             result = driver => result.map_err(io::Error::other),
             error = link.wait_for_silence() => Err(error),
             error = connection.revocation => Err(error),
+            error = wait_for_lost_connection(&task_shared, &link, id, &meter, task_token) => Err(error),
         };
         if let Err(error) = result {
             tracing::debug!(peer = link.peer.name, %error, "outbound HTTP connection failed");
         }
     });
-    Ok(HttpConnection { sender, id })
+    Ok(HttpConnection { sender, request_token })
 }

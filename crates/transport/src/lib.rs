@@ -20,6 +20,7 @@ mod outbox;
 mod ownership;
 mod pacing;
 mod preamble;
+mod progress;
 mod reader;
 mod server;
 mod session;

@@ -7,6 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
@@ -19,24 +20,30 @@ use tokio::sync::OnceCell;
 use crate::Body;
 use crate::body::create_full_body;
 use crate::client::open_connection;
+use crate::progress::{Progress, ProgressMeter};
 use crate::shared::Shared;
 
 /// Asks the receiver for the ids of its HTTP connections with the sender.
 pub(crate) const CONNECTION_IDS_PATH: &str = "/connection-ids";
-/// The same, for those on which the receiver is preparing a response.
-pub(crate) const BUSY_CONNECTION_IDS_PATH: &str = "/busy-connection-ids";
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-refquorum-connection-id";
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) type ConnectionId = [u8; 32];
 
-/// The open HTTP connections of this node, in both directions, each with whether a handler is preparing its response.
+/// The open HTTP connections of this node, in both directions.
 #[derive(Default)]
-pub(crate) struct ConnectionRegistry(Mutex<HashMap<(NodeId, ConnectionId), bool>>);
+pub(crate) struct ConnectionRegistry(Mutex<HashMap<(NodeId, ConnectionId), Arc<ProgressMeter>>>);
 
 impl ConnectionRegistry {
-    pub fn set_busy(&self, node: NodeId, id: ConnectionId, is_busy: bool) {
-        self.0.lock().entry((node, id)).and_modify(|value| *value = is_busy);
+    /// The connection `id` must be registered.
+    pub fn get_meter(&self, node: NodeId, id: ConnectionId) -> Arc<ProgressMeter> {
+        self.0.lock()[&(node, id)].clone()
+    }
+
+    pub fn list_progress(&self, node: NodeId) -> Vec<(ConnectionId, Progress)> {
+        let connections = self.0.lock();
+        let selected = connections.iter().filter(|((other, _), _)| *other == node);
+        selected.map(|((_, id), meter)| (*id, meter.get_progress())).collect()
     }
 }
 
@@ -58,7 +65,7 @@ pub(crate) struct RegisteredConnection {
 impl RegisteredConnection {
     pub fn new<T>(shared: &Arc<Shared>, node: NodeId, tls: &rustls::ConnectionCommon<T>) -> io::Result<Self> {
         let id = derive_connection_id(tls)?;
-        shared.connections.0.lock().insert((node, id), false);
+        shared.connections.0.lock().insert((node, id), Arc::default());
         Ok(Self { shared: shared.clone(), node, id })
     }
 
@@ -66,7 +73,8 @@ impl RegisteredConnection {
     pub fn confirm_ownership<'a>(&'a self, confirmations: &Confirmations) -> BoxFuture<'a, bool> {
         let peer_ids = confirmations.0.lock().entry(self.node).or_default().clone();
         let fetch_ids = || async {
-            fetch_connection_ids(&self.shared, self.node, CONNECTION_IDS_PATH).await.unwrap_or_default()
+            let content = fetch_content(&self.shared, self.node, CONNECTION_IDS_PATH).await;
+            content.unwrap_or_default().as_chunks().0.iter().copied().collect()
         };
         async move { peer_ids.get_or_init(fetch_ids).await.contains(&self.id) }.boxed()
     }
@@ -78,25 +86,18 @@ impl Drop for RegisteredConnection {
     }
 }
 
-/// A pooled connection could be lost or have an untrusted certificate, so this opens a new one.
-pub(crate) async fn fetch_connection_ids(
-    shared: &Arc<Shared>,
-    node: NodeId,
-    path: &str,
-) -> Option<HashSet<ConnectionId>> {
-    let fetch_ids = async {
+/// Returns the response of `node` to `path`. A pooled connection could be lost or have an untrusted certificate, so
+/// this opens a new one.
+pub(crate) async fn fetch_content(shared: &Arc<Shared>, node: NodeId, path: &str) -> Option<Bytes> {
+    let send_request = async {
         let mut connection = open_connection(shared, &shared.get_link(node)?).await.ok()?;
         let request = Request::post(path).body(create_full_body("")).expect("the path is valid");
-        let content =
-            connection.sender.send_request(request).await.ok()?.into_body().collect().await.ok()?.to_bytes();
-        Some(content.as_chunks().0.iter().copied().collect())
+        Some(connection.sender.send_request(request).await.ok()?.into_body().collect().await.ok()?.to_bytes())
     };
-    tokio::time::timeout(FETCH_TIMEOUT, fetch_ids).await.ok()?
+    tokio::time::timeout(FETCH_TIMEOUT, send_request).await.ok()?
 }
 
-pub(crate) fn serve_connection_ids(shared: &Shared, node: NodeId, includes_idle: bool) -> Response<Body> {
-    let connections = shared.connections.0.lock();
-    let selected =
-        connections.iter().filter(|((other, _), is_busy)| *other == node && (includes_idle || **is_busy));
-    Response::new(create_full_body(selected.flat_map(|((_, id), _)| *id).collect::<Vec<u8>>()))
+pub(crate) fn serve_connection_ids(shared: &Shared, node: NodeId) -> Response<Body> {
+    let ids = shared.connections.list_progress(node).into_iter().flat_map(|(id, _)| id);
+    Response::new(create_full_body(ids.collect::<Vec<u8>>()))
 }

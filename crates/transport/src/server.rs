@@ -23,10 +23,11 @@ use crate::body::box_body;
 use crate::connector::Connection;
 use crate::drain::{DRAIN_PATH, serve_drain_request};
 use crate::frame::{Decoder, Echo, Message, Record};
+use crate::lost_requests::{PROGRESS_PATH, serve_progress};
 use crate::ownership::{
-    BUSY_CONNECTION_IDS_PATH, CONNECTION_IDS_PATH, ConnectionId, RegisteredConnection, derive_connection_id,
-    serve_connection_ids,
+    CONNECTION_IDS_PATH, ConnectionId, RegisteredConnection, derive_connection_id, serve_connection_ids,
 };
+use crate::progress::MeteredStream;
 use crate::session::FrameConnection;
 use crate::shared::Shared;
 use crate::tls::{READ_BUFFER_LENGTH, has_node_name, wait_for_revocation};
@@ -196,23 +197,19 @@ impl Server {
         connection: Connection<TlsStream<BufReader<TcpStream>>>,
     ) -> BoxFuture<'_, io::Result<()>> {
         let service = service_fn(move |request: http::Request<Incoming>| {
-            self.shared.connections.set_busy(node, id, true);
             let response = match request.uri().path() {
                 DRAIN_PATH => std::future::ready(serve_drain_request(&self.shared, node)).boxed(),
-                path @ (CONNECTION_IDS_PATH | BUSY_CONNECTION_IDS_PATH) => {
-                    std::future::ready(serve_connection_ids(&self.shared, node, path == CONNECTION_IDS_PATH))
-                        .boxed()
-                }
+                CONNECTION_IDS_PATH => std::future::ready(serve_connection_ids(&self.shared, node)).boxed(),
+                PROGRESS_PATH => std::future::ready(serve_progress(&self.shared, node)).boxed(),
                 _ => self.handler.handle_request(node, request.map(box_body)),
             };
-            response.map(move |response| {
-                self.shared.connections.set_busy(node, id, false);
-                Ok::<_, Infallible>(response)
-            })
+            response.map(Ok::<_, Infallible>)
         });
         let mut builder = http1::Builder::new();
         builder.header_read_timeout(None).auto_date_header(false);
-        let service = builder.serve_connection(TokioIo::new(connection.stream), service).boxed();
+        let stream =
+            MeteredStream { stream: connection.stream, meter: self.shared.connections.get_meter(node, id) };
+        let service = builder.serve_connection(TokioIo::new(stream), service).boxed();
         Box::pin(async move {
             tokio::select! {
                 biased;

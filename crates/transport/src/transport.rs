@@ -209,8 +209,8 @@ impl Transport {
 
     /// Sends `request`, whose URI is a path and query, to a node in the peer list. The transport must be started.
     ///
-    /// The request and both bodies fail when the peer is unresponsive for the silence timeout. There is no other
-    /// timeout, so a responsive peer may take any time to answer.
+    /// The request and both bodies fail when the peer is unresponsive for the silence timeout, or when their connection
+    /// has lost bytes. There is no other timeout, so a responsive peer may take any time to answer.
     pub async fn send_request(
         &self,
         to: NodeId,

@@ -21,8 +21,8 @@ use tokio::time::sleep;
 
 use crate::credentials::Authority;
 
-/// Records what it receives. `/echo` returns the request body, `/hold` stores it and never responds, and
-/// `/long` returns 1 MiB.
+/// Records what it receives. `/echo` returns the request body, `/hold` stores it and never responds,
+/// `/respond` returns the stored body, and `/long` returns 1 MiB.
 #[derive(Default)]
 pub struct RecordingHandler {
     pub frames: Mutex<Vec<(NodeId, Frame)>>,
@@ -47,6 +47,9 @@ impl PeerHandler for RecordingHandler {
         if request.uri() == "/hold" {
             *self.held_body.lock() = Some(request.into_body());
             return Box::pin(std::future::pending());
+        }
+        if request.uri() == "/respond" {
+            return Box::pin(std::future::ready(Response::new(self.held_body.lock().take().unwrap())));
         }
         if request.uri() == "/long" {
             return Box::pin(std::future::ready(Response::new(create_full_body(vec![7; 1 << 20]))));

@@ -7,7 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use refquorum_transport::Frame;
-use refquorum_transport::body::{BodyReader, create_channel_body, create_empty_body};
+use refquorum_transport::body::{
+    BodyReader, BodyWriter, create_channel_body, create_empty_body, create_full_body,
+};
 use tokio::task::spawn_blocking;
 
 use crate::credentials::Authority;
@@ -156,6 +158,57 @@ async fn fails_a_short_request_when_the_peer_is_unresponsive() {
     let (east, west, proxy) = start_pair(&Authority::new("ca")).await;
     proxy.is_paused.send_replace(true);
     assert!(east.post_short_request(&west, "/echo", Bytes::new()).await.is_err());
+}
+
+#[tokio::test]
+async fn fails_bodies_on_lost_connections_and_keeps_slow_ones() {
+    let (east, west, proxy) = start_pair(&Authority::new("ca")).await;
+    let write_bytes = |mut writer: BodyWriter, length: usize| {
+        spawn_blocking(move || {
+            writer.write_all(&vec![0; length]).and_then(|()| writer.flush()).map(|()| writer)
+        })
+    };
+    let (download_writer, body) = create_channel_body();
+    let download = east.post_body(&west, "/respond", create_empty_body());
+    *west.handler.held_body.lock() = Some(body);
+    let download = download.await.unwrap().into_body().collect();
+    let (upload_writer, body) = create_channel_body();
+    let mut upload = std::pin::pin!(east.post_body(&west, "/hold", body));
+    tokio::select! {
+        _ = &mut upload => panic!("the upload has ended"),
+        () = wait_until("the upload has arrived", || west.handler.held_body.lock().is_some()) => {}
+    }
+    let _receiver = tokio::spawn(west.handler.held_body.lock().take().unwrap().collect());
+    proxy.first_forwarded_http_index.store(proxy.connection_count.load(SeqCst), SeqCst);
+
+    // One body has a silent producer, and the other a consumer that does not read.
+    let (silent_writer, body) = create_channel_body();
+    let silent_response = east.post_body(&west, "/echo", body).await.unwrap();
+    let unread_response = east.post_body(&west, "/echo", create_full_body(vec![0; 64 << 20])).await.unwrap();
+
+    let _writers = tokio::join!(write_bytes(download_writer, 1), write_bytes(upload_writer, 1));
+    let results = tokio::time::timeout(Duration::from_secs(60), async { tokio::join!(download, upload) });
+    let (download, upload) = results.await.expect("the lost bodies fail");
+    assert!(download.is_err() && upload.unwrap_err().may_have_been_sent());
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    spawn_blocking(|| silent_writer.finish()).await.unwrap().unwrap();
+    silent_response.into_body().collect().await.unwrap();
+    assert_eq!(unread_response.into_body().collect().await.unwrap().to_bytes().len(), 64 << 20);
+}
+
+#[tokio::test]
+async fn removes_the_idle_connections_after_the_timeout_of_a_request() {
+    let (east, west, proxy) = start_pair(&Authority::new("ca")).await;
+    // The first response occupies its connection, so that the pool gets a second one.
+    let (writer, body) = create_channel_body();
+    let response = east.post_body(&west, "/echo", body).await.unwrap();
+    east.assert_echo(&west).await;
+    spawn_blocking(|| writer.finish()).await.unwrap().unwrap();
+    response.into_body().collect().await.unwrap();
+    proxy.first_forwarded_http_index.store(proxy.connection_count.load(SeqCst), SeqCst);
+    let request = east.post_body(&west, "/echo", create_empty_body());
+    tokio::time::timeout(Duration::from_millis(500), request).await.expect_err("the connection is lost");
+    east.assert_echo(&west).await;
 }
 
 #[tokio::test]
