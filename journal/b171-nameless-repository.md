@@ -1,7 +1,8 @@
-# B171: a repository has no name after a recovery (open)
+# B171: a repository had no name after a recovery
 
 - **Finder:** a model that read the fix of B26.
-- **Symptom:** an acknowledged commit that the recovery's source has stored is in no listed repository.
-- **Cause:** the source had voted for the commit before it caught up with the catalog. A repository that was never renamed has its name only in its entry, and the check of names starts from the roots.
-- **Not built:** giving such a repository a substitute name. That needs the proof of a majority that no entry leads to it.
-- **Test:** the expected failure `recovery_leaves_repository_nameless`.
+- **Symptom:** an acknowledged commit that the recovery's source had stored was in no listed repository.
+- **Cause:** the source had voted for the commit before it caught up with the catalog. A repository that was never renamed has its name only in its entry, and the check of names started from the roots.
+- **Fix:** in a recovered group, each voter lists the repositories with refs to which none of its entries leads. If no register or vote of a majority has the entry either, and the root still has no record, the repository is renamed to `refquorum-recovered/SERIAL`. No disk has its former name.
+- **Cost:** after a recovery, one more scan of the catalog entries of each recovered group, and a new peer request. A cluster with an earlier recovery repeats the check once after the upgrade.
+- **Test:** `refquorum-cluster-simulation`, `sequences::recovery::repository_gets_a_name_if_the_source_of_a_recovery_lacks_its_entry`.

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::harness::*;
 
@@ -207,4 +207,24 @@ fn resolution_changes_no_other_ref_of_a_discarded_push_without_a_choice() {
     cluster.run_admin(&format!("{line} --related-refs keep"));
     remote.wait_until_converged(WEST_2);
     remote.assert_refs(&[(MAIN, kept_oid), ("refs/heads/release", first_oid), ("refs/tags/v", first_oid)]);
+}
+
+/// Each side has revoked another token.
+#[test]
+fn resolves_a_divergence_of_the_system_registers_only_with_a_signature() {
+    let (cluster, revoked_ids) = start_fixture("diverged-system", &[]);
+    wait_for_metric(&cluster, 1);
+    assert_contains(&cluster.run_admin("cluster divergence list"), "system");
+    let (token, request) = (&cluster.description.admin_token, json!({"id": "system", "keep": WEST_2}));
+    let path = "cluster/divergences/resolve";
+    cluster.call_api_with_token(token, EAST_1, "POST", path, &request).expect_status(403);
+    wait_until("west-2 reaches all voters", || {
+        cluster.call_api(EAST_1, "POST", path, &request).status == 200
+    });
+    for node_name in NODES {
+        wait_until(&format!("{node_name} lists the revocations of both sides"), || {
+            let listing = cluster.call_api(node_name, "GET", "tokens/revocations", &Value::Null).text;
+            revoked_ids.as_array().unwrap().iter().all(|id| listing.contains(id.as_str().unwrap()))
+        });
+    }
 }

@@ -22,7 +22,8 @@ pub(crate) struct ConnectionArguments {
     /// File that holds an admin token; without it, the token is $REFQUORUM_TOKEN
     #[arg(long, value_name = "FILE", global = true, env = "REFQUORUM_TOKEN_FILE")]
     token_file: Option<PathBuf>,
-    /// The nodes' token key file, which `cluster declare-lost` and `cluster recover --accept-data-loss` need
+    /// The nodes' token key file, which `cluster declare-lost`, `cluster recover --accept-data-loss` and
+    /// `cluster divergence resolve system` need
     #[arg(long, value_name = "FILE", global = true)]
     token_key_file: Option<PathBuf>,
     /// Certificates that HTTPS trusts instead of the system's

@@ -26,6 +26,8 @@ use crate::repository::history::has_history;
 use crate::rpc::{Router, Rpc, RpcResult, Service};
 use crate::{Error, NodeContext, Result};
 
+/// The id of a divergence of the cluster's own registers.
+pub const SYSTEM_DIVERGENCE_ID: &str = "system";
 /// Bounds the wait until a majority has merged a resolution.
 const SPREAD_TIMEOUT: Duration = Duration::from_mins(1);
 const SPREAD_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -93,7 +95,7 @@ impl Service for Divergences {
 
 fn format_id(repository: &RepositoryId) -> String {
     match &repository.key {
-        RepositoryKey::System => "system".into(),
+        RepositoryKey::System => SYSTEM_DIVERGENCE_ID.into(),
         RepositoryKey::CatalogEntry(name) => format!("name:{name}"),
         RepositoryKey::Git { serial, .. } => serial.iter().map(|byte| format!("{byte:02x}")).collect(),
     }
@@ -336,7 +338,9 @@ impl Divergences {
                 .call_replica(handle, weight, move |replica| replica.resolve_divergence(&copies, &values))
         };
         let deleted_names = loop {
-            if let Some(WriterToken { id, expires_at }) = token {
+            // Diverged system registers refuse this check. The request for their resolution is signed instead.
+            if let Some(WriterToken { id, expires_at }) = token.filter(|_| handle.id != RepositoryId::SYSTEM)
+            {
                 self.replicas.check_token(RepositoryId::SYSTEM, id, expires_at).await?;
             }
             let wants = match try_resolution().await {

@@ -62,7 +62,7 @@ impl From<MembershipError> for Error {
 
 impl Error {
     /// Returns whether a diverged replica has refused the request. A peer reports that cause as text.
-    pub(crate) fn is_divergence(&self) -> bool {
+    pub fn is_divergence(&self) -> bool {
         matches!(self, Self::NoQuorum(cause) if cause.contains(&ReadError::Diverged.to_string()))
     }
 

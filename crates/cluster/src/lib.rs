@@ -28,6 +28,7 @@ mod test_node;
 pub use context::NodeContext;
 pub use divergence::{
     DivergedReplica, DivergenceDescription, Divergences, RelatedRefsAction, ResolutionReport,
+    SYSTEM_DIVERGENCE_ID,
 };
 pub use environment::BackgroundRuntime;
 pub use error::{Error, Result, StartError};

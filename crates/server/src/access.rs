@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use refquorum_cluster::{Error as ClusterError, TokenCheck};
 use refquorum_config::SIGNATURE_HEADER;
+use refquorum_types::RepositoryName;
 
 use crate::call::{Call, parse_repository_name};
 use crate::error::{Error, Result};
@@ -62,6 +63,8 @@ impl Call<'_> {
             AdminRoute::DescribeCluster | AdminRoute::DeclareNodeLost(_) | AdminRoute::RecoverGroups => {
                 return Ok(());
             }
+            // The check depends on the `id` in the body.
+            AdminRoute::ResolveDivergence => return Ok(()),
             AdminRoute::CreateRepository(name)
             | AdminRoute::UpdateRepository(name)
             | AdminRoute::DeleteRepository(name)
@@ -77,12 +80,22 @@ impl Call<'_> {
             | AdminRoute::RemoveNode(_)
             | AdminRoute::CreateDedication(_)
             | AdminRoute::ListDivergences
-            | AdminRoute::ResolveDivergence
             | AdminRoute::DeleteGroupDedication(_)
             | AdminRoute::DeleteDedication(_) => None,
         };
+        match self.confirm_token(name.as_ref()).await {
+            // The listing must show a divergence of the system registers, which then have no majority.
+            Err(Error::Cluster(error)) if route == AdminRoute::ListDivergences && error.is_divergence() => {
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    /// Asks a majority of the group of `name`, or without a name, of the system group, whether the token is revoked.
+    pub async fn confirm_token(&self, name: Option<&RepositoryName>) -> Result<()> {
         let (id, expires_at) = (self.claims.get_id(), self.claims.get_expiry_time());
-        self.server.cluster.repositories.check_token(name.as_ref(), id, expires_at).await?;
+        self.server.cluster.repositories.check_token(name, id, expires_at).await?;
         self.check_token()
     }
 }

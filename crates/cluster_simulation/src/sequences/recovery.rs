@@ -376,3 +376,83 @@ fn settles_after_a_recovery_with_many_deleted_repositories_of_one_name() {
             .map(drop)
     });
 }
+
+#[test]
+fn purge_reaches_the_repositories_below_a_lost_deletion_if_the_name_is_in_use() {
+    for is_renamed in [false, true] {
+        run_sequence(&SECOND_NODE_SET, 2, async move |simulation| {
+            let name = simulation.create_repository_in_group("stack", 0).await;
+            let oid = simulation.push_commit("east-1", &name, true).await?;
+            simulation.send_request("east-1", &name, Request::DeleteRepository).await?;
+            let other_name = simulation.create_repository_in_group("other", 1).await;
+            let node_names = simulation.create_images_of_group_1().await;
+            simulation.rename_repository(&other_name, &name).await?;
+            simulation.send_request("east-1", &name, Request::DeleteRepository).await?;
+            simulation.create_repository("east-1", &name).await?;
+            simulation.recover_from_images(&node_names, &[]).await;
+            simulation.repair_cluster().await?;
+
+            // Both operations must pass the link on: a rename to the entry, and a deletion to the root.
+            if !is_renamed {
+                simulation.send_request("east-1", &name, Request::DeleteRepository).await?;
+                simulation.send_request("east-1", &name, Request::UndeleteRepository).await?;
+            }
+            simulation.rename_repository(&name, "simulation/moved").await?;
+            simulation.send_request("east-1", &name, Request::UndeleteRepository).await?;
+            simulation.assert_branch(&name, Some(&oid)).await
+        });
+    }
+}
+
+#[test]
+fn deleted_repositories_keep_their_name_and_order_if_a_recovery_loses_the_entry_and_a_deletion() {
+    run_sequence(&SECOND_NODE_SET, 2, async |simulation| {
+        let (name, mut repositories) = (simulation.find_free_name("stack", 1).await?, Vec::new());
+        for (index, group) in [0, 1, 0].into_iter().enumerate() {
+            let old_name = simulation.create_repository_in_group(&format!("deleted-{index}"), group).await;
+            repositories.push((simulation.push_commit("east-1", &old_name, true).await?, old_name));
+        }
+        let node_names = simulation.create_images_of_group_1().await;
+        for (_, old_name) in &repositories {
+            simulation.rename_repository(old_name, &name).await?;
+            simulation.send_request("east-1", &name, Request::DeleteRepository).await?;
+        }
+        simulation.recover_from_images(&node_names, &[]).await;
+        simulation.repair_cluster().await?;
+        for (oid, old_name) in [&repositories[2], &repositories[0]] {
+            simulation.send_request("east-1", &name, Request::UndeleteRepository).await?;
+            simulation.assert_branch(&name, Some(oid)).await?;
+            simulation.rename_repository(&name, old_name).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn repository_gets_a_name_if_the_source_of_a_recovery_lacks_its_entry() {
+    run_sequence(&[], 1, async |simulation| {
+        let (name, source) = ("simulation/nameless", simulation.get_machine("east-1"));
+        simulation.push_commit("east-1", REPOSITORY, false).await?;
+        source.kill_process();
+        simulation.create_repository("east-2", name).await?;
+        sleep(REACTION_TIME).await;
+        simulation.apply_to_machines(&["west-2", "far-1"], Machine::kill_process);
+        simulation.network.blocked_requests.lock().push((source.node, "/changes"));
+        source.start_process(false);
+        let oid = simulation.push_commit("east-2", name, true).await?;
+        simulation.record_losses(&simulation.machines, true);
+        simulation.erase_machines(&FOUNDER_NAMES[1..]);
+        simulation.network.blocked_requests.lock().clear();
+        simulation.start_nodes(&FOUNDER_NAMES[1..]);
+        sleep(REACTION_TIME).await;
+        simulation.run_recovery("west-2", &[]).await;
+        simulation.repair_cluster().await?;
+
+        let listing = run_command(source, async |cluster| {
+            cluster.repositories.list_repositories("refquorum-recovered/", None, 10).await
+        });
+        let names = listing.await.unwrap().names;
+        assert_eq!(names.len(), 1, "names={names:?}");
+        simulation.assert_branch(names[0].as_str(), Some(&oid)).await
+    });
+}

@@ -1,7 +1,7 @@
 //! Lists and resolves diverged replicas. `docs/operations.md` describes the procedure.
 
 use http::StatusCode;
-use refquorum_cluster::{RelatedRefsAction, ResolutionReport};
+use refquorum_cluster::{RelatedRefsAction, ResolutionReport, SYSTEM_DIVERGENCE_ID};
 use serde::Deserialize;
 use serde_json::json;
 use utoipa::ToSchema;
@@ -34,7 +34,8 @@ pub(crate) async fn list_divergences(call: &Call<'_>) -> Result<Response> {
     Ok(build_json_response(StatusCode::OK, &json!({"divergences": divergences})))
 }
 
-/// End a divergence with the values of one replica. Needs an admin token.
+/// End a divergence with the values of one replica. Needs an admin token, and for the `id` `system` the header
+/// `Refquorum-Signature`.
 #[utoipa::path(post, path = "/cluster/divergences/resolve", request_body = ResolutionRequest, responses(
     (status = 200, description = "A majority serves the repository again. `reverted_refs` and `unreverted_refs` are \
         the result of `related_refs=revert`. The directory/file rule leaves `conflicting_refs` deleted. \
@@ -42,6 +43,11 @@ pub(crate) async fn list_divergences(call: &Call<'_>) -> Result<Response> {
 ))]
 pub(crate) async fn resolve_divergence(call: &Call<'_>) -> Result<Response> {
     let ResolutionRequest { id, keep, skip_unreachable, related_refs } = call.parse_json().await?;
+    // The revocation list is one of the system registers, so no replica of a diverged one is certain to have it all.
+    match id == SYSTEM_DIVERGENCE_ID {
+        true => call.check_signature()?,
+        false => call.confirm_token(None).await?,
+    }
     let ResolutionReport { reverted_refs, unreverted_refs, conflicting_refs, ambiguous_refs } = call
         .server
         .cluster

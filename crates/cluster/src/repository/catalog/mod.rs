@@ -9,6 +9,7 @@ mod deletion;
 pub(crate) mod expiry;
 pub(crate) mod name_check;
 pub(crate) mod name_repair;
+pub(crate) mod nameless;
 mod records;
 pub(crate) mod renamed;
 mod resolution;
@@ -233,6 +234,12 @@ impl Repositories {
             let free_name = self.prepare_entry_replacement(new_name).await?;
             // The root is read before the new entry is written, so whoever finds that entry can fail this rename.
             let resolution = self.resolve_valid_name(name).await?;
+            // After the rename, only the old entry has the predecessor.
+            if resolution.has_outdated_predecessor {
+                let swap = self.swap_entry(name, Some(resolution.entry_bytes), Some(&resolution.entry));
+                swap.await.map_err(refuse_if_unknown)?;
+                continue;
+            }
             let entry = CatalogEntry {
                 name: new_name.clone(),
                 rename_nonce: Some(self.context.environment.generate_random()),

@@ -14,7 +14,7 @@ use crate::rpc::{Rpc, RpcResult};
 use crate::{Error, Repositories, Result};
 
 /// The key, in the node's metadata, of the latest recovery epoch under which a majority of every group was checked.
-const CONFIRMED_EPOCH_KEY: &[u8] = b"confirmed_name_check";
+const CONFIRMED_EPOCH_KEY: &[u8] = b"confirmed_repository_check";
 
 /// Asks for the groups whose names the receiver has checked under `recovery_epoch`.
 #[derive(Clone, Serialize, Deserialize)]

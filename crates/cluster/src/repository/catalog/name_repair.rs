@@ -1,8 +1,8 @@
 //! Gives a name again to each repository whose catalog entry a recovery has lost.
 //!
 //! The entry and the root of a renamed repository can be in different groups, of which a recovery may roll back one.
-//! After each recovery, every voter therefore compares the roots of its groups with the catalog. A repair is a rename,
-//! so it is safe beside the operations of clients and the repairs of the other voters.
+//! After each recovery, every voter therefore compares the roots of its groups with the catalog. A repair is a rename
+//! or a swap of one root, so it is safe beside the operations of clients and the repairs of the other voters.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -11,26 +11,26 @@ use std::time::Duration;
 
 use rand::RngExt;
 use refquorum_membership::View;
-use refquorum_replication::SeatCopy;
+use refquorum_replication::{SeatCopy, Value};
 use refquorum_storage::Storage;
 use refquorum_types::{Epoch, GroupId, RefName, RepositoryId, RepositoryKey, RepositoryName};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::build_contention_error;
-use super::records::{CatalogEntry, ROOT_NAME, RepositoryState, Root, RootRecord};
+use super::records::{CatalogEntry, MutableSettings, ROOT_NAME, RepositoryState, Root, RootRecord};
 use super::resolution::{FreeName, ObservedRoot};
 use crate::encoding::{decode_value, encode_value};
 use crate::replica_host::read_stored_seat_copy;
 use crate::{Error, Repositories, Result};
 
 /// The node's metadata has such a key for each group, with the recovery epoch under which it was last checked.
-const CHECK_KEY_PREFIX: &[u8] = b"checked_names/";
+const CHECK_KEY_PREFIX: &[u8] = b"checked_repositories/";
 /// The delay is random, because concurrent repairs of one repository can fail each other.
 const POLL_INTERVAL: std::ops::Range<Duration> = Duration::from_millis(100)..Duration::from_millis(500);
 const PAGE_LENGTH: usize = 512;
 /// Leaves room for the suffix of a substitute name.
 const MAX_STEM_LENGTH: usize = 72;
-/// The root of a repository that version 0.1.0 renamed does not have the default branch.
+/// Only the entry has the default branch of a repository whose root has no record.
 const SUBSTITUTE_DEFAULT_BRANCH: &str = "refs/heads/main";
 
 /// Returns the groups in which the node votes, and whose names it has not checked since the latest recovery.
@@ -46,13 +46,18 @@ pub(crate) fn list_unchecked_groups(storage: &Storage, view: &View) -> io::Resul
         .collect())
 }
 
-/// Returns the record of a live or retained repository that has had a rename, a deletion or a change of its settings.
+/// Returns the record of a repository that has had a rename, a deletion or a change of its settings, until its erasure.
 fn find_record(repository: &RepositoryId, root: &Root) -> Option<RootRecord> {
-    let Root::Named { name, .. } = root else {
-        return root.get_record().filter(|record| record.state != RepositoryState::Purged).cloned();
-    };
+    match root {
+        Root::Named { name, .. } => Some(build_substitute_record(repository, name.clone())),
+        root => root.get_record().cloned(),
+    }
+}
+
+/// Returns the record of a live repository whose entry is lost, and whose root has no record.
+pub(super) fn build_substitute_record(repository: &RepositoryId, name: RepositoryName) -> RootRecord {
     let entry = CatalogEntry {
-        name: name.clone(),
+        name,
         repository: repository.clone(),
         default_branch: RefName::from_trusted(SUBSTITUTE_DEFAULT_BRANCH),
         rename_nonce: None,
@@ -62,23 +67,29 @@ fn find_record(repository: &RepositoryId, root: &Root) -> Option<RootRecord> {
         rename_count: 0,
         has_only_valid_objects: false,
     };
-    Some(RootRecord { entry, state: RepositoryState::Live, settings: root.get_settings() })
+    RootRecord { entry, state: RepositoryState::Live, settings: MutableSettings::default() }
+}
+
+/// Returns the stored value of the register `name`, and those of the votes for it.
+pub(super) fn iterate_values<'a>(
+    copy: &'a SeatCopy,
+    name: &'a RefName,
+) -> impl Iterator<Item = Option<&'a Value>> {
+    let registers = copy.registers.iter().map(|(name, register)| (name, &register.value));
+    let writes =
+        copy.votes.iter().flat_map(|vote| &vote.transaction.writes).map(|write| (&write.name, &write.value));
+    registers.chain(writes).filter(move |(other, _)| *other == name).map(|(_, value)| value.as_ref())
 }
 
 /// Returns whether the stored root, or a vote for it, has a name that a recovery may have affected.
 fn is_affected(view: &View, repository: &RepositoryId, copy: &SeatCopy) -> bool {
     let Some(map) = &view.state.map else { return false };
-    let registers = copy.registers.iter().map(|(name, register)| (name, &register.value));
-    let writes =
-        copy.votes.iter().flat_map(|vote| &vote.transaction.writes).map(|write| (&write.name, &write.value));
-    let values = registers.chain(writes).filter(|(name, _)| **name == *ROOT_NAME);
-    let mut records =
-        values.filter_map(|(_, value)| find_record(repository, &Root::decode_register(value.as_ref()).ok()?));
+    let mut records = iterate_values(copy, &ROOT_NAME)
+        .filter_map(|value| find_record(repository, &Root::decode_register(value).ok()?));
     records.any(|record| {
         let groups = [repository.group, map.get_group_for_name(&record.entry.name)];
         // A deleted repository is reached through those that were deleted later, which can be in any group.
-        record.state == RepositoryState::Retained
-            || groups.iter().any(|group| map.recoveries.contains_key(group))
+        record.state != RepositoryState::Live || groups.iter().any(|group| map.recoveries.contains_key(group))
     })
 }
 
@@ -114,11 +125,14 @@ impl Repositories {
         }
     }
 
-    async fn repair_groups(&self, view: &Arc<View>, progress: &mut Progress) -> Result<()> {
+    async fn repair_groups(self: &Arc<Self>, view: &Arc<View>, progress: &mut Progress) -> Result<()> {
         let (storage, mut result) = (&self.context.storage, Ok(()));
         storage.wait_until_indexed(storage.get_last_position()).await;
         for group in list_unchecked_groups(storage, view)? {
-            let group_result = self.repair_group(view, group, progress).await;
+            let mut group_result = self.repair_group(view, group, progress).await;
+            if view.state.map.as_ref().is_some_and(|map| map.recoveries.contains_key(&group)) {
+                group_result = group_result.and(self.repair_nameless_repositories(group).await);
+            }
             // A node that has lost the seat meanwhile may have removed repositories.
             if group_result.is_ok() && self.context.membership.get_voting_group(group).is_some() {
                 let value = view.recovery_epoch.map(|epoch| encode_value(&(group, epoch)));
@@ -213,8 +227,9 @@ impl Repositories {
         }
     }
 
-    /// Returns the name of `record`, unless that would displace another repository, live or deleted. `last_deleted` is
-    /// the predecessor under that name. Returns `None` if the repository has become reachable without a rename.
+    /// Returns the name of `record`, or a substitute if both it and another repository of that name are live.
+    /// `last_deleted` is the predecessor under that name. Returns `None` if the repository has become reachable without
+    /// a rename.
     async fn select_name(&self, record: &RootRecord) -> Result<Option<(RepositoryName, FreeName)>> {
         let CatalogEntry { name, predecessor, .. } = &record.entry;
         match self.prepare_entry_replacement(name).await {
@@ -234,35 +249,53 @@ impl Repositories {
             Err(Error::RepositoryExists(_)) => {}
             Err(error) => return Err(error),
         }
-        if self.is_reachable_by_name(record, &mut Vec::new()).await?
-            || (record.state == RepositoryState::Retained && self.link_into_stack(&record.entry).await?)
-        {
+        if record.state != RepositoryState::Live {
+            return self.link_into_stack(&record.entry).await.map(|()| None);
+        }
+        if self.is_reachable_by_name(record, &mut Vec::new()).await? {
             return Ok(None);
         }
         let name = build_substitute_name(&record.entry);
         Ok(Some((name.clone(), self.prepare_entry_replacement(&name).await?)))
     }
 
-    /// Makes the deleted repository of `entry` the predecessor of one in the stack of its name, in place of one of its
-    /// own predecessors or of one whose deletion is lost. Returns whether the stack has it afterwards.
-    async fn link_into_stack(&self, entry: &CatalogEntry) -> Result<bool> {
-        let CatalogEntry { name, repository, predecessor, .. } = entry;
-        let top =
-            self.resolve_name(name).await?.and_then(|resolution| resolution.get_last_deleted().cloned());
-        let mut stack = self.read_deleted_chain(name, top).await?;
-        if stack.iter().any(|(root, _)| root.repository == *repository) {
-            return Ok(true);
+    /// Inserts the deleted repository of `entry` and its predecessors into the stack of its name. Each call swaps one
+    /// root and hides no repository. It fails if the insertion needs a further swap.
+    async fn link_into_stack(&self, entry: &CatalogEntry) -> Result<()> {
+        let CatalogEntry { name, repository, .. } = entry;
+        let resolution = self.resolve_name(name).await?.ok_or_else(|| build_contention_error(name))?;
+        let mut stack = self.read_deleted_chain(name, resolution.get_last_deleted().cloned()).await?;
+        let mut own_chain = self.read_deleted_chain(name, Some(repository.clone())).await?;
+        if own_chain.is_empty() || stack.iter().any(|(root, _)| root.repository == *repository) {
+            return Ok(());
         }
-        let own_chain = self.read_deleted_chain(name, predecessor.clone()).await?;
-        let own_ids: BTreeSet<_> = own_chain.iter().map(|(root, _)| &root.repository).collect();
+        // The two may end with the same repositories.
+        let [stack_ids, own_ids] = [&stack, &own_chain]
+            .map(|chain| chain.iter().map(|(root, _)| root.repository.clone()).collect::<BTreeSet<_>>());
         stack.retain(|(root, _)| !own_ids.contains(&root.repository));
-        let Some((root, mut successor)) = stack.pop() else { return Ok(false) };
-        if successor.entry.predecessor.replace(repository.clone()).is_none() {
-            return Ok(false);
+        own_chain.retain(|(root, _)| !stack_ids.contains(&root.repository));
+        let index = find_insertion_index(&stack, own_chain[0].1.state);
+        if let Some((older_root, _)) = stack.get(index) {
+            let (root, mut record) = own_chain.pop().expect("the chain has the repository of the entry");
+            record.entry.predecessor = Some(older_root.repository.clone());
+            self.swap_record(&root, record).await?;
+            return Err(build_contention_error(name));
         }
-        match self.swap_record(&root, successor).await? {
-            true => Ok(true),
-            false => Err(build_contention_error(name)),
-        }
+        let owner_record = resolution.is_valid().then(|| resolution.build_record());
+        let successor = stack.pop().or(owner_record.map(|record| (resolution.root, record)));
+        let (root, mut record) = successor.ok_or_else(|| build_contention_error(name))?;
+        record.entry.predecessor = Some(repository.clone());
+        self.swap_record(&root, record).await?.then_some(()).ok_or_else(|| build_contention_error(name))
+    }
+}
+
+/// Returns how many repositories of `stack` were deleted after an unreachable one in `state`.
+///
+/// A stack whose bottom never had a predecessor has lost only later deletions. Purges and expiry proceed from the bottom.
+fn find_insertion_index(stack: &[(ObservedRoot, RootRecord)], state: RepositoryState) -> usize {
+    let has_first_deletion = stack.last().is_some_and(|(_, record)| record.entry.predecessor.is_none());
+    match has_first_deletion && state == RepositoryState::Retained {
+        true => 0,
+        false => stack.iter().take_while(|(_, record)| record.state == RepositoryState::Retained).count(),
     }
 }

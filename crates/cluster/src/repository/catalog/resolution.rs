@@ -18,8 +18,11 @@ pub(super) struct ObservedRoot {
 
 /// An entry and the root of its repository, read in that order.
 pub(super) struct Resolution {
+    /// A valid entry has the `predecessor` of its root, which a repair after a recovery may have changed.
     pub entry: CatalogEntry,
     pub entry_bytes: Bytes,
+    /// Whether `entry_bytes` has another `predecessor` than `entry`.
+    pub has_outdated_predecessor: bool,
     pub root: ObservedRoot,
 }
 
@@ -106,9 +109,13 @@ impl Repositories {
         let request = ReadRegister { repository: self.get_catalog_id(name)?, name: ENTRY_NAME.clone() };
         let (entry_bytes, version) = self.read_catalog_register(request).await?;
         let Some(entry_bytes) = entry_bytes else { return Ok((None, version)) };
-        let entry: CatalogEntry = decode_for_update(&entry_bytes)?;
-        let root = self.read_root(&entry.repository).await?;
-        Ok((Some(Resolution { entry, entry_bytes, root }), version))
+        let mut entry: CatalogEntry = decode_for_update(&entry_bytes)?;
+        let (root, mut has_outdated_predecessor) = (self.read_root(&entry.repository).await?, false);
+        if let Some(record) = root.value.get_record().filter(|_| root.value.validates_entry(&entry)) {
+            has_outdated_predecessor = entry.predecessor != record.entry.predecessor;
+            entry.predecessor = record.entry.predecessor.clone();
+        }
+        Ok((Some(Resolution { entry, entry_bytes, has_outdated_predecessor, root }), version))
     }
 
     pub(crate) async fn observe_name(&self, name: &RepositoryName) -> Result<NameObservation> {

@@ -1,0 +1,138 @@
+//! Names the repositories whose refs a recovery has kept without the entry of their creation.
+//!
+//! Until its root has a record, only that entry has the name of a repository. It is in the repository's own group, and is
+//! committed before any ref and replaced only after a write of the root. So if no replica of a majority has it, and the
+//! root has no record afterwards, no name leads to the repository.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use refquorum_replication::Value;
+use refquorum_storage::Storage;
+use refquorum_types::{Epoch, GroupId, NodeId, RepositoryId, RepositoryKey, RepositoryName};
+use serde::{Deserialize, Serialize};
+
+use super::build_contention_error;
+use super::name_repair::{build_substitute_record, iterate_values};
+use super::records::{CatalogEntry, ENTRY_NAME, ROOT_NAME, Root};
+use crate::encoding::decode_value;
+use crate::replica_host::read_stored_seat_copy;
+use crate::repository::group_query::GroupResponse;
+use crate::rpc::{Rpc, RpcResult};
+use crate::{Repositories, Result};
+
+const SUBSTITUTE_OWNER: &str = "refquorum-recovered";
+
+/// Passes each stored or voted entry of a creation in `group` to `visit_entry`, with whether no vote may replace it.
+fn visit_creation_entries(
+    storage: &Storage,
+    group: GroupId,
+    mut visit_entry: impl FnMut(CatalogEntry, bool),
+) -> io::Result<()> {
+    for name in storage.list_catalog_names(group, "", None, usize::MAX)? {
+        let catalog_id = RepositoryId { group, key: RepositoryKey::CatalogEntry(name) };
+        let copy = read_stored_seat_copy(storage, &catalog_id)?;
+        for bytes in iterate_values(&copy, &ENTRY_NAME).flatten().filter_map(Value::get_data) {
+            let entry: CatalogEntry = decode_value(bytes)?;
+            if Root::ABSENT.validates_entry(&entry) {
+                visit_entry(entry, copy.votes.is_empty());
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns the repositories of `group` that have had a ref, and whose name the local state does not prove.
+fn list_candidates(storage: &Storage, group: GroupId) -> io::Result<BTreeSet<RepositoryId>> {
+    let mut repositories = BTreeSet::from_iter(storage.list_repositories(group, None, usize::MAX)?);
+    repositories.retain(|repository| matches!(repository.key, RepositoryKey::Git { .. }));
+    visit_creation_entries(storage, group, |entry, is_final| {
+        if is_final {
+            repositories.remove(&entry.repository);
+        }
+    })?;
+    let mut candidates = BTreeSet::new();
+    for repository in repositories {
+        let copy = read_stored_seat_copy(storage, &repository)?;
+        let (roots, refs): (Vec<_>, Vec<_>) =
+            copy.registers.iter().partition(|(name, _)| *name == *ROOT_NAME);
+        let root = Root::decode_register(roots.first().and_then(|(_, register)| register.value.as_ref()))?;
+        if matches!(root, Root::Unchanged { .. }) && !(refs.is_empty() && copy.votes.is_empty()) {
+            candidates.insert(repository);
+        }
+    }
+    Ok(candidates)
+}
+
+/// Asks for the names under which the receiver's registers or votes show the creation of one of `repositories`.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct FindCreationNames {
+    group: GroupId,
+    repositories: BTreeSet<RepositoryId>,
+}
+
+impl Rpc for FindCreationNames {
+    const PATH: &'static str = "/find-creation-names";
+    const TIMEOUT: Duration = Duration::from_mins(5);
+    type Service = Repositories;
+    type Response = GroupResponse<BTreeSet<RepositoryName>>;
+
+    async fn execute(self, repositories: &Arc<Repositories>, _caller: NodeId) -> RpcResult<Self::Response> {
+        let storage = repositories.context.storage.clone();
+        let find_names = move |_: &[(GroupId, Epoch)]| {
+            let mut names = BTreeSet::new();
+            visit_creation_entries(&storage, self.group, |entry, _| {
+                names.extend(self.repositories.contains(&entry.repository).then_some(entry.name));
+            })?;
+            Ok(names)
+        };
+        repositories.scan_voting_groups(find_names).await
+    }
+}
+
+impl Repositories {
+    /// Continues after the failure of a repository, and returns the first error.
+    pub(super) async fn repair_nameless_repositories(self: &Arc<Self>, group: GroupId) -> Result<()> {
+        let storage = self.context.storage.clone();
+        let mut repositories = self.context.run_blocking(move || list_candidates(&storage, group)).await?;
+        if repositories.is_empty() {
+            return Ok(());
+        }
+        let responses =
+            self.query_all_groups(FindCreationNames { group, repositories: repositories.clone() });
+        for name in responses.await?.into_iter().flatten().collect::<BTreeSet<_>>() {
+            if let Some(entry) =
+                self.read_entry(&name).await?.filter(|entry| Root::ABSENT.validates_entry(entry))
+            {
+                repositories.remove(&entry.repository);
+            }
+        }
+        let mut result = Ok(());
+        for repository in repositories {
+            result = result.and(self.assign_substitute_name(&repository).await);
+        }
+        result
+    }
+
+    async fn assign_substitute_name(&self, repository: &RepositoryId) -> Result<()> {
+        let RepositoryKey::Git { serial, .. } = &repository.key else { return Ok(()) };
+        let serial: String = serial.iter().map(|byte| format!("{byte:02x}")).collect();
+        let name =
+            RepositoryName::parse_str(&format!("{SUBSTITUTE_OWNER}/{serial}")).expect("the name is valid");
+        let free_name = self.prepare_entry_replacement(&name).await;
+        let root = self.read_root(repository).await?;
+        if !matches!(root.value, Root::Unchanged { .. }) {
+            return Ok(());
+        }
+        let (free_name, mut record) = (free_name?, build_substitute_record(repository, name.clone()));
+        record.entry.rename_nonce = Some(self.context.environment.generate_random());
+        record.entry.predecessor = free_name.last_deleted;
+        if !self.assign_name(free_name.entry_bytes, &root, record).await? {
+            return Err(build_contention_error(&name));
+        }
+        tracing::warn!(%name, "named a repository whose creation a recovery has lost");
+        Ok(())
+    }
+}
