@@ -8,6 +8,7 @@
   It only delays other nodes' Prepares, so no safety rule changes.
 - **Failed attempt:** At first each push subtracted from one count of all losses, so pushes to other branches erased real rejections. An independent reviewer (a model) found that.
 - **Result:** One stock Git client at the far site that pulls and pushes against four near writers won 10 times in 60 s, and never before (one run each, on a loaded machine).
-- **Left:** The advertisement does not tell which ref the client wants. With a wildcard token, a ref other than the default branch counts only rejected pushes.
+- **Other refs:** The advertisement does not tell which ref the client wants, so with a wildcard token only the default branch counted. Once 16 advertisements of a scope have had no push,
+  further ones count for its four most updated refs. In the script, the far node then won `release` 22 times in 30 s (one run). A wrong estimate delays a ref like any unused reservation.
 - **Cost:** While a far client competes, near updates of that ref wait for up to 0.44 s per reservation. In that run they committed 1,746 times instead of 2,350.
-- **Tests:** `admission::starvation::tests` in `refquorum-cluster`, and `keeps_a_reservation_for_the_round_trips_of_a_pull_and_a_push` in `refquorum-simulation`.
+- **Tests:** `admission::starvation::tests` and `admission::contended_refs::tests` in `refquorum-cluster`, and `keeps_a_reservation_for_the_round_trips_of_a_pull_and_a_push` in `refquorum-simulation`.

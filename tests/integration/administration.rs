@@ -166,3 +166,13 @@ fn waits_for_a_cluster_that_refuses_connections_until_the_timeout() {
     assert_contains(&expect_failure(&mut create_wait_command("1s")), "has not settled within --timeout");
     assert!(start_time.elapsed() < TIMEOUT, "elapsed={:?}", start_time.elapsed());
 }
+
+#[test]
+fn status_shows_a_node_without_a_majority_as_isolated() {
+    let cluster = TestCluster::start_private(&["--set=group_count=8"]);
+    cluster.wait_until_settled(EAST_1);
+    cluster.kill_nodes(&[WEST_1, WEST_2, FAR_1]);
+    let read_readiness = || cluster.send_request(EAST_1, "GET", "/readyz", &[], &[]).unwrap().text;
+    wait_until("/readyz names the cause", || read_readiness().contains("reaches no majority"));
+    assert_eq!(find_row(&cluster.run_admin("cluster status"), EAST_1)[3..5], ["isolated", "8/8"]);
+}

@@ -140,6 +140,10 @@ fn start_balancer(
 fn check_load_balancer(template: &str, create_balancer_command: impl Fn(&Path) -> Command) {
     let cluster = TestCluster::start_private(&[]);
     let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let patterns = [0, 1, 2, 3].map(|index| {
+        format!("refs/heads/{index}{}", "/a".repeat(25) + &format!("/{}", "a".repeat(230)).repeat(4))
+    });
+    let long_token = remote.issue_token(&patterns.each_ref().map(String::as_str), 3600).token.clone();
     let balancer = start_balancer(&cluster, &remote, template, create_balancer_command, |address| address);
     let (nodes, key_path) = (&balancer.nodes, balancer.key_file.to_str().unwrap());
     local.run_git(&["config", "http.sslCAInfo", key_path]);
@@ -155,6 +159,12 @@ fn check_load_balancer(template: &str, create_balancer_command: impl Fn(&Path) -
     push_commits(1, 30_000_000);
     let clone = GitRepository::clone_remote(&[&format!("--config=http.sslCAInfo={key_path}"), &url]);
     assert_eq!(clone.resolve_revision("main"), local.resolve_revision("main"));
+
+    // The longest name of a file, with every byte encoded, beside a long token.
+    let file_url =
+        format!("https://{}/api/v1/repos/{}/files/{}", balancer.address, remote.name, "%61".repeat(4096));
+    let request = create_agent(Some(&balancer.key_file)).unwrap().get(&file_url);
+    assert_eq!(request.header("Authorization", format!("Bearer {long_token}")).call().unwrap().status(), 404);
 
     let check_service = || {
         std::thread::sleep(DETECTION_TIME);

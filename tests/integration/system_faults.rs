@@ -21,7 +21,11 @@ fn keeps_the_guarantees_while_clocks_jump() {
     let nodes = NODES.map(|node_name| PreloadedNode::replace_process(&cluster, node_name));
     let short_lived_remote = cluster.create_remote().issue_token(&[], 3600);
     nodes[0].set_clock_offset(DAY_SECONDS);
-    short_lived_remote.send_get(NODES[0], "").expect_error(401);
+    let read_day = |node_name| {
+        let response = short_lived_remote.send_get(node_name, "");
+        response.headers["date"].to_str().unwrap()[.."Mon, 01".len()].to_owned()
+    };
+    assert_ne!(read_day(NODES[1]), read_day(NODES[0]), "the offset has no effect");
 
     let parent = create_directory();
     let mut command = create_command(&["check", "--seed=1", "--clients-per-node=1", "--duration=5s"]);

@@ -140,6 +140,27 @@ fn one_clock_ends_no_revocation() {
 }
 
 #[test]
+fn one_clock_decides_no_expiry() {
+    let cluster = TestCluster::start_private(SMALL_CLUSTER);
+    let node = PreloadedNode::replace_process(&cluster, WEST_1);
+    let remote = cluster.create_remote();
+    // A write follows the node's first measurement of the clocks.
+    wait_until("the node writes", || {
+        remote.call_api(WEST_1, "PATCH", "", &json!({"max_stored_size": 1_000_000})).status == 200
+    });
+    let (mut agent, expiring_agent) = (remote.issue_token(&[], 3600), remote.issue_token(&[], 1));
+    node.set_clock_offset(3 * 3600);
+    agent.wait_for_refs(WEST_1);
+
+    node.set_clock_offset(-3 * 3600);
+    wait_until("the token has expired", || expiring_agent.send_get(WEST_1, "").status == 401);
+    let request = json!({"repository": remote.name, "ttl_seconds": 3600});
+    let issued = cluster.call_api(WEST_1, "POST", "tokens", &request).expect_json(201);
+    agent.token = issued["token"].as_str().unwrap().into();
+    agent.wait_for_refs(EAST_1);
+}
+
+#[test]
 fn bearer_token_alone_neither_recovers_nor_declares() {
     let cluster = TestCluster::start_private(SMALL_CLUSTER);
     let token = &cluster.description.admin_token;

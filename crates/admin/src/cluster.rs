@@ -133,6 +133,7 @@ struct NodeStatus {
 struct NodeReport {
     is_ready: bool,
     voting_seat_count: u64,
+    joining_seat_count: u64,
     missing_repository_count: u64,
     copied_bytes: u64,
     stored_bytes: u64,
@@ -144,6 +145,11 @@ impl NodeStatus {
         match &self.report {
             Some(report) if report.missing_repository_count > 0 => "incomplete",
             Some(report) if report.is_ready => "ready",
+            Some(report)
+                if report.joining_seat_count == 0 && report.voting_seat_count >= self.seat_count.max(1) =>
+            {
+                "isolated"
+            }
             Some(_) => "joining",
             None => "unreachable",
         }

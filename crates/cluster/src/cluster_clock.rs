@@ -83,8 +83,8 @@ impl NodeContext {
         Some(self.get_system_time().clamp(bounds.min_median + elapsed, bounds.max_median + elapsed))
     }
 
-    /// Like [`Self::get_cluster_time`], with the local clock as the default. A wrong result may only delay a deletion.
-    pub(crate) fn estimate_cluster_time(&self) -> SystemTime {
+    /// Like [`Self::get_cluster_time`], with the local clock as the default. No deletion may rely on it alone.
+    pub fn estimate_cluster_time(&self) -> SystemTime {
         self.get_cluster_time().unwrap_or_else(|| self.get_system_time())
     }
 

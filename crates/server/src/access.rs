@@ -13,12 +13,12 @@ use crate::node::Server;
 use crate::route::AdminRoute;
 use crate::token::Claims;
 
-/// Checks the token against this node's keys, clock and revocation list. After a read, that list is current.
+/// Checks the token against this node's keys, cluster time and revocation list. After a read, that list is current.
 /// Only the node that the client called checks the expiry, so that it can proxy an upload that began in time.
 pub(crate) fn check_token(server: &Server, claims: &Claims, checks_expiry: bool) -> Result<()> {
     server.tokens.check_verifying_key(claims)?;
     if checks_expiry {
-        claims.check_expiry()?;
+        claims.check_expiry(server.cluster.context.estimate_cluster_time())?;
     }
     match server.cluster.context.is_token_revoked(claims.get_id(), claims.get_expiry_time()) {
         true => Err(ClusterError::RevokedToken.into()),

@@ -255,10 +255,10 @@ fn check_serving(server: &Server) -> Result<Response> {
 fn serve_public_route(server: &Server, route: PublicRoute) -> Result<Response> {
     match route {
         PublicRoute::Health => Ok(build_ok_response(TEXT_TYPE, "ok\n")),
-        PublicRoute::Readiness if !server.cluster.context.is_ready() => {
-            Err(ClusterError::NoQuorum("the node does not yet vote in every seat that it holds".into())
-                .into())
-        }
+        PublicRoute::Readiness if !server.cluster.context.is_ready() => Err(ClusterError::NoQuorum(
+            "the node does not vote in every seat that it holds, or reaches no majority of a group".into(),
+        )
+        .into()),
         PublicRoute::Readiness => check_running(server).map(|()| build_ok_response(TEXT_TYPE, "ready\n")),
         PublicRoute::Serving => check_serving(server),
         PublicRoute::Metrics => {

@@ -75,6 +75,25 @@ impl ContendedRefs {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::RefUpdate;
+    use crate::test_node::{TestNode, push_blob_to_ref, wait_until};
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn names_a_ref_that_another_coordinator_keeps_updating() {
+        let nodes = TestNode::start_cluster().await;
+        let (replicas, name) =
+            (TestNode::create_repository(&nodes).await, RefName::from_trusted("refs/tags/latest"));
+        for _ in 0..MIN_UPDATE_COUNT {
+            let oid = push_blob_to_ref(&replicas[0], name.clone(), 16).await.unwrap();
+            replicas[1].read_all_refs().await.unwrap();
+            let deletion = RefUpdate { name: name.clone(), old_oid: Some(oid), new_oid: None };
+            assert_eq!(replicas[0].update_refs(&[deletion], true, None).await.unwrap(), [Ok(())]);
+        }
+        wait_until("the ref is contended", || {
+            replicas[1].record_scope_advertisement(1, |_| true) == [name.clone()]
+        })
+        .await;
+    }
 
     #[test]
     fn names_the_contended_refs_of_a_scope_only_for_abandoned_advertisements() {

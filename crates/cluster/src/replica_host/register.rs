@@ -132,9 +132,11 @@ impl Rpc for AuthorizedSwap {
         if let Err(error) = replicas.check_update_space(handle.id.group, change) {
             return Ok(SwapOutcome::LowDiskSpace(error.to_string()));
         }
-        let mut outcome = match token.is_none() || replicas.confirm_revocations(&handle).await.is_ok() {
-            true => replicas.update_registers(&handle, request).await,
-            false => UpdateOutcome::Refused,
+        let confirmation = if token.is_some() { replicas.confirm_revocations(&handle).await } else { Ok(()) };
+        let mut outcome = match confirmation {
+            Ok(()) => replicas.update_registers(&handle, request).await,
+            Err(ReadError::Lagging) => return Ok(SwapOutcome::Lagging),
+            Err(_) => UpdateOutcome::Refused,
         };
         let transaction = latest_transaction.lock().expect("no holder of the lock panics").take();
         if let Some(transaction) = transaction.filter(|_| outcome == UpdateOutcome::Unknown && !is_voter()) {
@@ -156,6 +158,8 @@ impl Rpc for AuthorizedSwap {
                 _ => SwapOutcome::Stale,
             },
             UpdateOutcome::Superseded if !is_token_valid() => SwapOutcome::Revoked,
+            // The authorization has failed because this node lacks a revocation list.
+            UpdateOutcome::Superseded if token.is_some() => SwapOutcome::Lagging,
             UpdateOutcome::Refused if !is_voter() => SwapOutcome::NotVoter,
             UpdateOutcome::Refused if !handle.list_ahead_peers().is_empty() => SwapOutcome::Lagging,
             UpdateOutcome::Refused | UpdateOutcome::Superseded => SwapOutcome::Refused,

@@ -89,7 +89,8 @@ impl Rpc for CheckToken {
         match replicas.clone().renew_confirmation(replicas.open_voting_replica(&self.repository).await?).await
         {
             Ok(()) => Ok(Ok(replicas.context.is_token_revoked(self.token_id, self.expires_at))),
-            Err(ReadError::NotVoter) => Err(ReadError::NotVoter.into()),
+            // The caller asks the next voter.
+            Err(error @ (ReadError::NotVoter | ReadError::Lagging)) => Err(error.into()),
             Err(error) => Ok(Err(error.to_string())),
         }
     }
@@ -185,5 +186,29 @@ impl ReplicaHost {
             true => Err(Error::RevokedToken),
             false => Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica_host::register::SwapRegister;
+    use crate::test_node::TestNode;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn moves_on_from_a_coordinator_that_cannot_adopt_a_revocation() {
+        let nodes = TestNode::start_cluster().await;
+        let (replicas, repository) = (&nodes[0].cluster.repositories.replicas, RepositoryId::SYSTEM);
+        let (revocations, peer) = (&replicas.revocations, nodes[1].cluster.context.node_id);
+        *revocations.last_announcement.lock() = Some((peer, Timestamp::MAX));
+        revocations.announced_version.store(u64::MAX, Release);
+        revocations.get_confirmation(repository.group).valid_until.store(0, Release);
+
+        let token = WriterToken { id: 1, expires_at: u64::MAX };
+        let check_result = replicas.check_token(repository.clone(), token.id, token.expires_at).await;
+        let (name, new) = (RefName::from_trusted("test"), Some("value".into()));
+        let swap = SwapRegister { repository, name, expected: None, new, removes_descendants: false };
+        let results = (check_result, token.authorize_writes(replicas.swap_register(swap)).await);
+        assert!(matches!(results, (Ok(()), Ok(true))), "results={results:?}");
     }
 }

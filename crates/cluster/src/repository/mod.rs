@@ -60,6 +60,7 @@ pub struct Repositories {
     clone_tips: CloneTips,
     unshallowed_commits: UnshallowedCommits,
     large_update_bytes: tokio::sync::Semaphore,
+    observed_locks: push::ObservedLocks,
     /// Set by the server while one repository has hot writes and another one has requests.
     pub has_contention: Arc<AtomicBool>,
 }
@@ -96,6 +97,7 @@ impl Repositories {
             collector: Arc::new(Collector::new(replicas.clone())),
             names: NameCache::default(),
             large_update_bytes: tokio::sync::Semaphore::new(push::MAX_LARGE_SIZE_IN_FLIGHT),
+            observed_locks: push::ObservedLocks::default(),
             clone_tips: CloneTips::default(),
             unshallowed_commits: UnshallowedCommits::default(),
             has_contention: Arc::default(),

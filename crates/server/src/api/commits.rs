@@ -121,7 +121,7 @@ impl CreateCommitRequest {
             }
             message += &format!("\nIdempotency-Key: {key}\n");
         }
-        let unix_seconds = (get_unix_milliseconds() / 1000).cast_signed();
+        let unix_seconds = (get_unix_milliseconds(std::time::SystemTime::now()) / 1000).cast_signed();
         let changes = self.changes.into_iter().map(Change::into_file_change);
         Ok(CommitRequest {
             parent,

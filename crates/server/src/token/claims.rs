@@ -40,14 +40,14 @@ pub(crate) enum Grant {
     },
 }
 
-pub(crate) fn get_unix_milliseconds() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+pub(crate) fn get_unix_milliseconds(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
 impl Claims {
-    pub fn new(grant: Grant, ttl: Duration) -> Self {
+    pub fn new(grant: Grant, ttl: Duration, now: SystemTime) -> Self {
         let ttl_milliseconds = u64::try_from(ttl.as_millis()).unwrap_or(u64::MAX);
-        let expiry_unix_milliseconds = get_unix_milliseconds().saturating_add(ttl_milliseconds);
+        let expiry_unix_milliseconds = get_unix_milliseconds(now).saturating_add(ttl_milliseconds);
         Self { id: rand::random(), expiry_unix_milliseconds, grant, base_oid: None, verifying_key: None }
     }
 
@@ -60,8 +60,8 @@ impl Claims {
         self.expiry_unix_milliseconds.div_ceil(1000)
     }
 
-    pub fn check_expiry(&self) -> Result<()> {
-        match get_unix_milliseconds() < self.expiry_unix_milliseconds {
+    pub fn check_expiry(&self, now: SystemTime) -> Result<()> {
+        match get_unix_milliseconds(now) < self.expiry_unix_milliseconds {
             true => Ok(()),
             false => Err(build_unauthorized_error("the token has expired")),
         }
@@ -133,7 +133,8 @@ mod tests {
         for (key, expected) in [(None, false), (Some(build_key(1)), true), (Some(build_key(2)), false)] {
             let (name, write_scope) =
                 (RepositoryName::parse_str("a/b").unwrap(), WriteScope::new(Vec::new()));
-            let claims = Claims::new(Grant::Repository { name, key, write_scope }, Duration::MAX);
+            let claims =
+                Claims::new(Grant::Repository { name, key, write_scope }, Duration::MAX, SystemTime::now());
             assert_eq!(claims.check_key(&build_key(1)).is_ok(), expected, "{claims:?}");
         }
     }

@@ -4,7 +4,7 @@ mod claims;
 mod scope;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use aws_lc_rs::{digest, hmac};
 use base64::Engine;
@@ -26,7 +26,7 @@ const CACHE_ENTRY_SIZE: u64 = 256;
 
 /// Returns an admin token that is valid for `ttl` on every node that has the signing key of `keys`.
 pub fn sign_admin_token(keys: &TokenKeys, ttl: Duration) -> String {
-    sign_claims(keys, &Claims::new(Grant::Admin, ttl))
+    sign_claims(keys, &Claims::new(Grant::Admin, ttl, SystemTime::now()))
 }
 
 fn sign_claims(keys: &TokenKeys, claims: &Claims) -> String {
@@ -172,7 +172,7 @@ mod tests {
     fn verify_text(authority: &TokenAuthority, header: &str) -> Result<(), String> {
         let claims = authority.verify_header(Some(&header.parse().unwrap()));
         claims
-            .and_then(|claims| claims.check_expiry().and(claims.check_admin()))
+            .and_then(|claims| claims.check_expiry(SystemTime::now()).and(claims.check_admin()))
             .map_err(|error| error.to_string())
     }
 

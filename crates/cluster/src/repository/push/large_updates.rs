@@ -3,8 +3,10 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use foldhash::HashMap;
+use parking_lot::Mutex;
 use refquorum_replication::{Command, ReadError, Registers, Selector, UpdateOutcome, UpdateRequest, Value};
-use refquorum_types::{QUORUM_SIZE, RefName};
+use refquorum_types::{QUORUM_SIZE, RefName, RepositoryId};
 use tokio::sync::{MutexGuard, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
 
@@ -28,6 +30,23 @@ const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// No ref has this name, because a component of a ref name cannot start with a period.
 static LOCK_NAME: LazyLock<RefName> = LazyLock::new(|| RefName::from_trusted("refs/.lock"));
+
+/// The nonces for which this node has waited, each with the time at which it first did. They outlast a request, or a
+/// client that gives up before [`LOCK_TIMEOUT`] would never replace one.
+#[derive(Default)]
+pub(crate) struct ObservedLocks(Mutex<HashMap<RepositoryId, (Option<Value>, Instant)>>);
+
+impl ObservedLocks {
+    /// Returns the time since the first of the consecutive calls with `nonce`.
+    fn measure_age(&self, repository: &RepositoryId, nonce: Option<&Value>) -> Duration {
+        let mut locks = self.0.lock();
+        let observation = locks.entry(repository.clone()).or_insert((None, Instant::now()));
+        if observation.0.as_ref() != nonce {
+            *observation = (nonce.cloned(), Instant::now());
+        }
+        observation.1.elapsed()
+    }
+}
 
 /// Permits one update to be in flight.
 #[derive(Default)]
@@ -68,20 +87,18 @@ impl Lock<'_> {
 
     async fn write_nonce(&self) -> Result<()> {
         let Repository { repositories, handle, .. } = self.repository;
-        let (mut holder, mut changed_at, mut has_contention) = (None, Instant::now(), false);
+        let mut has_contention = false;
         loop {
             let registers = handle.get_registers();
             self.repository.check_root(&registers)?;
             let expected = registers.get_value(LOCK_NAME.as_str()).cloned();
+            let lock_age = repositories.observed_locks.measure_age(&handle.id, expected.as_ref());
             // An attempt with an unknown outcome has committed.
             if expected.as_ref() == Some(&self.nonce) {
                 return Ok(());
             }
             has_contention |= expected.is_some();
-            if holder != expected {
-                (holder, changed_at) = (expected.clone(), Instant::now());
-            }
-            if expected.is_none() || changed_at.elapsed() >= LOCK_TIMEOUT {
+            if expected.is_none() || lock_age >= LOCK_TIMEOUT {
                 let commands =
                     vec![Command { name: LOCK_NAME.clone(), expected, new: Some(self.nonce.clone()) }];
                 let request =
@@ -199,6 +216,7 @@ impl Repository {
             let nonce = Value::Data(nonce.map(u64::to_le_bytes).concat().into());
             let lock = Lock { repository: self, nonce, _local_guard };
             lock.write_nonce().await?;
+            self.repositories.observed_locks.0.lock().remove(&self.handle.id);
             if growth > 0 {
                 // The lock orders this update after the large ones only.
                 self.wait_for_current_size().await?;
@@ -208,5 +226,25 @@ impl Repository {
         Box::pin(timeout(LARGE_WAIT_TIMEOUT, acquire_lock))
             .await
             .map_err(|_| build_error(LARGE_WAIT_TIMEOUT))?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_node::TestNode;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn continues_the_wait_for_a_lock_in_the_next_request() {
+        let nodes = TestNode::start_cluster().await;
+        let repository = &TestNode::create_repository(&nodes).await[0];
+        let Repository { repositories, handle, .. } = repository;
+        let command =
+            Command { name: LOCK_NAME.clone(), expected: None, new: Some(Value::Data(vec![0; 16].into())) };
+        let request = UpdateRequest { commands: vec![command], ..UpdateRequest::default() };
+        assert_eq!(repositories.replicas.update_registers(handle, request).await, UpdateOutcome::Committed);
+        let try_lock = || timeout(LOCK_TIMEOUT * 2 / 3, repository.admit_update(MAX_SMALL_SIZE + 1, 0));
+        assert!(try_lock().await.is_err());
+        assert!(try_lock().await.expect("the wait has restarted").is_ok());
     }
 }

@@ -19,7 +19,7 @@ use refquorum_storage::Pin;
 use refquorum_types::{MAX_REF_NAME_DEPTH, ObjectId, RefName, RefTarget, iterate_ancestors};
 use tokio::time::Instant;
 
-pub(super) use self::large_updates::MAX_LARGE_SIZE_IN_FLIGHT;
+pub(super) use self::large_updates::{MAX_LARGE_SIZE_IN_FLIGHT, ObservedLocks};
 use self::large_updates::{MAX_SMALL_SIZE, MAX_TRANSACTION_SIZE};
 pub use self::objects::MAX_INLINE_PACK_SIZE;
 use crate::admission::Turn;
