@@ -249,12 +249,13 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B167 (K9): a slow download fails if its blob is moved and then packed (open)](b167-reencoded-entry.md)
 - [B168: an unreadable `FORMAT` file fails every start (open)](b168-unreadable-format-file.md)
 - [B169: a recovery from full replicas keeps half of an atomic push (open)](b169-recovery-from-full-replicas-splits-push.md)
-- [B170: a recovery splits the deleted repositories of a name (open)](b170-recovery-splits-deleted-repositories.md)
-- [B171: a repository has no name after a recovery (open)](b171-nameless-repository.md)
+- [B170: a recovery split the deleted repositories of a name](b170-recovery-splits-deleted-repositories.md)
+- [B171: a repository had no name after a recovery](b171-nameless-repository.md)
 - [B172: a revoked token resolved a divergence](b172-revoked-token-resolves-divergence.md)
-- [B173: a divergence with the ID `system` cannot be resolved (open)](b173-system-divergence.md)
+- [B173: a divergence with the ID `system` could not be resolved](b173-system-divergence.md)
 - [B174: an export failed if its clone outlasted its token](b174-export-after-long-clone.md)
 - [B175: a drain refuses a slow listing of repositories (open)](b175-drain-refuses-slow-listing.md)
+- [B180: commands failed on a cluster with HTTPS](b180-local-cluster-with-https.md)
 - [K7: damage to the newest log data looks like a shorter log](k007-damaged-log-tail.md)
 - [K14: one unexplained "repository not found"](k014-repository-not-found.md)
 - [K18: an erasure can fail or leave remains](k018-limits-of-an-erasure.md)

@@ -19,6 +19,7 @@ mod default_branch;
 mod deletion;
 mod deployment;
 mod dev_cluster;
+mod dev_tls;
 mod disk_space;
 mod disks;
 mod divergence;

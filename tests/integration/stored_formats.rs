@@ -159,6 +159,11 @@ fn opens_a_cluster_of_format_4_that_crashed_during_a_move() {
     check_crash_fixture("format-4-crash");
 }
 
+#[test]
+fn opens_a_cluster_of_format_5_that_crashed_during_a_move() {
+    check_crash_fixture("format-5-crash");
+}
+
 fn check_crash_fixture(fixture: &str) {
     let cluster = start_six_nodes(fixture);
     extract_crash_fixture(&cluster, fixture);

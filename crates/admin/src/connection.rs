@@ -40,7 +40,7 @@ pub(crate) struct ConnectionArguments {
 impl ConnectionArguments {
     pub fn create_client(self) -> Result<Client> {
         let urls = self.urls.or_else(|| std::env::var("REFQUORUM_URL").ok());
-        let (urls, token, dev_keys) = match (self.directory, urls) {
+        let (urls, token, dev_keys, dev_ca_file) = match (self.directory, urls) {
             (Some(directory), _) => describe_dev_cluster(&directory)?,
             (None, Some(urls)) => {
                 let parse_url = |url| parse_base_url(url, self.allow_plain_http);
@@ -48,12 +48,13 @@ impl ConnectionArguments {
                     urls.split(',').map(parse_url).collect::<Result<_>>()?,
                     read_token(self.token_file.as_deref())?,
                     None,
+                    None,
                 )
             }
             (None, None) => describe_dev_cluster(Path::new(DEFAULT_DEV_DIRECTORY))
                 .context("no cluster is selected: pass --url or --dir, or set REFQUORUM_URL")?,
         };
-        let ca_file = self.ca_file.map(std::path::absolute).transpose()?;
+        let ca_file = self.ca_file.or(dev_ca_file).map(std::path::absolute).transpose()?;
         let mut client = Client::new(create_agent(ca_file.as_deref())?, urls, token, ca_file);
         client.token_keys =
             self.token_key_file.map(|path| TokenKeys::load_file(&path)).transpose()?.or(dev_keys);
@@ -61,13 +62,17 @@ impl ConnectionArguments {
     }
 }
 
-fn describe_dev_cluster(directory: &Path) -> Result<(Vec<String>, String, Option<TokenKeys>)> {
+/// The URLs, the admin token, the token keys and the CA file of a local cluster.
+type DevConnection = (Vec<String>, String, Option<TokenKeys>, Option<PathBuf>);
+
+fn describe_dev_cluster(directory: &Path) -> Result<DevConnection> {
     let cluster = DevCluster::new(directory);
     let description = cluster.read_description()?;
     let running_nodes = description.nodes.into_iter().filter(|node| node.pid.is_some());
     let urls: Vec<_> = running_nodes.map(|node| node.url).collect();
     ensure!(!urls.is_empty(), "no node of the cluster in {} is running", directory.display());
-    Ok((urls, description.admin_token, TokenKeys::load_file(&cluster.get_token_key_file()).ok()))
+    let token_keys = TokenKeys::load_file(&cluster.get_token_key_file()).ok();
+    Ok((urls, description.admin_token, token_keys, description.ca_file))
 }
 
 fn read_token(token_file: Option<&Path>) -> Result<String> {

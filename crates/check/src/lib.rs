@@ -104,7 +104,15 @@ pub fn run_check(arguments: &CheckArguments) -> Result<ExitCode> {
     let create_workload =
         |description| Workload::create_repositories(&recorder, description, seed, &skipped_clients);
     if let Some(path) = &arguments.cluster {
-        let workload = create_workload(ClusterDescription::read_file(path)?)?;
+        let description = ClusterDescription::read_file(path)?;
+        for node in &description.nodes {
+            anyhow::ensure!(
+                node.url.starts_with("http://"),
+                "the check needs http:// URLs, but url={}",
+                node.url
+            );
+        }
+        let workload = create_workload(description)?;
         record_history(&workload, None, &directory, arguments)?;
     } else {
         let options = [

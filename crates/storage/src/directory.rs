@@ -11,7 +11,7 @@ use crate::OpenError;
 use crate::error::{create_corruption_error, is_inode_damage};
 
 /// The format that this release writes. See `docs/formats.md`.
-pub const DISK_FORMAT_VERSION: u16 = 5;
+pub const DISK_FORMAT_VERSION: u16 = 6;
 /// The oldest format that this release reads.
 const MIN_DISK_FORMAT_VERSION: u16 = 2;
 

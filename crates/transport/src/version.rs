@@ -4,7 +4,7 @@ use std::io;
 use std::ops::RangeInclusive;
 
 /// The versions of the peer protocol that this release speaks. See `docs/formats.md`.
-pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 5..=5;
+pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 6..=6;
 
 const NAME_PREFIX: &str = "refquorum/";
 
