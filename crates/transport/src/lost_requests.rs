@@ -29,7 +29,9 @@ const MAX_MISS_COUNT: u32 = 3;
 
 /// The latest answer of one peer, which all waiting requests share, with the time of its arrival.
 #[derive(Default)]
-pub(crate) struct PeerProgress(Mutex<Option<(Instant, Option<HashMap<ConnectionId, Progress>>)>>);
+pub(crate) struct PeerProgress(Mutex<Option<(Instant, Option<ProgressTable>)>>);
+
+type ProgressTable = HashMap<ConnectionId, Progress>;
 
 pub(crate) fn serve_progress(shared: &Shared, node: NodeId) -> Response<Body> {
     Response::new(create_full_body(encode_value(&shared.connections.list_progress(node))))
