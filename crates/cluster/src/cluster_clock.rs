@@ -1,6 +1,8 @@
 //! The time of day according to most of five nodes, so that no single clock dates or deletes replicated data.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::join_all;
@@ -22,6 +24,10 @@ pub(crate) struct ClusterClock {
     measurement: RwLock<Option<(ClockBounds, Instant)>>,
     /// Held by the request that takes the first measurement.
     first_measurement_lock: tokio::sync::Mutex<()>,
+    /// The highest cluster time in any protocol message since the latest measurement, and since the one before, which
+    /// covers a measurement that a suspension has interrupted. Each is in microseconds since the Unix epoch, less the
+    /// monotonic time since the start of the node.
+    peer_offsets: [AtomicU64; 2],
 }
 
 /// What the clocks showed at the end of a measurement.
@@ -83,9 +89,27 @@ impl NodeContext {
         Some(self.get_system_time().clamp(bounds.min_median + elapsed, bounds.max_median + elapsed))
     }
 
-    /// Like [`Self::get_cluster_time`], with the local clock as the default. No deletion may rely on it alone.
-    pub fn estimate_cluster_time(&self) -> SystemTime {
-        self.get_cluster_time().unwrap_or_else(|| self.get_system_time())
+    /// Records the cluster time of the sender of a protocol message. Must precede the delivery of the message.
+    pub(crate) fn observe_peer_time(&self, time: SystemTime) {
+        let unix_time = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let offset = unix_time.saturating_sub(self.started_at.elapsed()).as_micros() as u64;
+        self.cluster_clock.peer_offsets[0].fetch_max(offset, SeqCst);
+    }
+
+    /// Returns the time that dates a change: the cluster time, with the local clock as the default, or a later one
+    /// that a peer has sent. The monotonic clock can miss a suspension, but after a barrier this time precedes the
+    /// barrier only if those of three nodes do. One node can make it too late, so nothing may expire by it.
+    pub(crate) fn estimate_cluster_time(&self) -> SystemTime {
+        let [latest, previous] = self.cluster_clock.peer_offsets.each_ref().map(|offset| offset.load(SeqCst));
+        let peer_time = Duration::from_micros(latest.max(previous)) + self.started_at.elapsed();
+        let own_time = self.get_cluster_time().unwrap_or_else(|| self.get_system_time());
+        own_time.max(SystemTime::UNIX_EPOCH + peer_time)
+    }
+
+    /// Returns the median of the local clock, the cluster time and the peers' time, of which one fault changes only one.
+    pub fn get_token_time(&self) -> SystemTime {
+        let local_time = self.get_system_time();
+        local_time.min(self.estimate_cluster_time()).max(self.get_cluster_time().unwrap_or(local_time))
     }
 
     /// Returns a time that three clocks have reached.
@@ -115,6 +139,10 @@ impl NodeContext {
             .map(|(time, sent_at, received_at)| (time + (now - received_at), time + (now - sent_at)));
         let Some(bounds) = ClockBounds::from_ranges(ranges) else { return false };
         *self.cluster_clock.measurement.write() = Some((bounds, now));
+        let [latest, previous] = &self.cluster_clock.peer_offsets;
+        let offset = latest.load(SeqCst);
+        previous.store(offset, SeqCst);
+        latest.compare_exchange(offset, 0, SeqCst, SeqCst).ok();
         true
     }
 
@@ -152,7 +180,40 @@ impl NodeContext {
 
 #[cfg(test)]
 mod tests {
+    use refquorum_types::RefName;
+
     use super::*;
+    use crate::RefUpdate;
+    use crate::test_network::{PendingFailures, start_faulty_node};
+    use crate::test_node::{TestNode, push_blob_to_ref};
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn dates_a_change_by_the_peers_after_a_suspension_of_its_coordinator() {
+        let failures = PendingFailures::default();
+        let nodes =
+            TestNode::start_cluster_with(async |config| start_faulty_node(config, failures.clone()).await)
+                .await;
+        let (replicas, name) =
+            (TestNode::create_repository(&nodes).await, RefName::from_trusted("refs/tags/a"));
+        let oid = push_blob_to_ref(&replicas[0], name.clone(), 16).await.unwrap();
+        for node in &nodes {
+            node.cluster.context.require_cluster_time().await.unwrap();
+        }
+
+        failures.lock().extend([ReadClock::PATH; 10_000]);
+        let (clock, start_time) =
+            (&nodes[0].cluster.context.cluster_clock, nodes[1].cluster.context.get_system_time());
+        let past = start_time - Duration::from_hours(1);
+        let bounds = ClockBounds { min_median: past, max_median: past, confirmed_time: past };
+        *clock.measurement.write() = Some((bounds, Instant::now()));
+        clock.peer_offsets.iter().for_each(|offset| offset.store(0, SeqCst));
+        let repository =
+            nodes[0].cluster.repositories.open_repository(replicas[0].get_name(), 0).await.unwrap();
+        let deletion = RefUpdate { name: name.clone(), old_oid: Some(oid), new_oid: None };
+        assert_eq!(repository.update_refs(&[deletion], true, None).await.unwrap(), [Ok(())]);
+        let time = replicas[1].list_history(&name, None, 1).await.unwrap().changes[0].time;
+        assert!(time >= start_time - Duration::from_mins(1), "time={time:?}, start_time={start_time:?}");
+    }
 
     #[test]
     fn excludes_a_minority_of_wrong_clocks() {

@@ -1,7 +1,7 @@
 //! Delivers the protocol messages of peers to their replicas.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use refquorum_replication::Message;
@@ -28,6 +28,8 @@ pub(crate) struct Envelope {
     /// The sender's mark, if the message implies its vote.
     pub position: Option<RunPosition>,
     pub revocation_version: u64,
+    /// The sender's own, without what it has observed of others.
+    pub cluster_time: Option<SystemTime>,
     /// That of the sender's replica.
     #[serde(with = "refquorum_types::added_field")]
     pub erasure_count: u64,
@@ -52,6 +54,7 @@ impl ReplicaHost {
             revocation_version,
             erasure_count,
             purge_count,
+            cluster_time: self.context.get_cluster_time(),
         })
         .into()
     }
@@ -121,6 +124,7 @@ impl ReplicaHost {
         attachment: Bytes,
     ) {
         handle.purge_count.raise_count(envelope.purge_count);
+        envelope.cluster_time.into_iter().for_each(|time| self.context.observe_peer_time(time));
         let Envelope { epoch, message, revocation_version, erasure_count, .. } = envelope;
         self.observe_revocation_version(sender, revocation_version);
         // Each Accept has the cluster time of its coordinator, and needs promises, which it requests again.

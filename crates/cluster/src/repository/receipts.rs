@@ -117,16 +117,17 @@ fn build_commands<'a>(
     expected: Option<&Value>,
     other_registers: impl Iterator<Item = (&'a RefName, &'a Value)>,
     receipt: Receipt,
+    now: SystemTime,
 ) -> Result<Vec<Command>> {
     let (mut commands, mut receipts) = (Vec::new(), vec![receipt]);
     if let Some(data) = expected.and_then(Value::get_data) {
         receipts.extend(decode_for_update::<Vec<Receipt>>(data)?);
     } else {
         for (name, value) in other_registers.take(SWEPT_REGISTER_COUNT) {
-            commands.extend(build_expiry_command(name, value, receipt.time)?);
+            commands.extend(build_expiry_command(name, value, now)?);
         }
     }
-    receipts.retain(|other| !other.is_expired(receipt.time));
+    receipts.retain(|other| !other.is_expired(now));
     receipts.truncate(MAX_RECEIPTS_PER_REF);
     commands.push(Command {
         name: name.clone(),
@@ -177,8 +178,11 @@ impl Repository {
         is_duplicate: CommitPredicate,
     ) -> Result<Result<Option<ObjectId>, RefError>> {
         let (context, oid) = (&self.repositories.context, update.new_oid.expect("the update is to a commit"));
-        // This time also expires other receipts, so it must not depend on one clock.
-        let receipt = Receipt { digest, oid, tree, time: context.require_cluster_time().await? };
+        // This time expires other receipts, so it must not depend on one clock.
+        let now = context.require_cluster_time().await?;
+        // The barrier reveals a suspension of this node, which would date the receipt too early.
+        self.confirm_root().await?;
+        let receipt = Receipt { digest, oid, tree, time: context.estimate_cluster_time() };
         let (name, mut rejection) = (build_register_name(&update.name), None);
         loop {
             // The update fails unless the register of receipts is as in this snapshot.
@@ -205,7 +209,7 @@ impl Repository {
                 let start = cursor.clone().unwrap_or_else(|| name.clone());
                 let others = iterate_registers(&registers, &start)
                     .inspect(|(name, _)| *cursor = Some((*name).clone()));
-                build_commands(&name, registers.get_value(name.as_str()), others, receipt)?
+                build_commands(&name, registers.get_value(name.as_str()), others, receipt, now)?
             };
             // A lagging replica may receive the hashed register only when the update makes it catch up.
             let hashed_name = build_hashed_name(&update.name);
@@ -243,7 +247,8 @@ mod tests {
         if decode_receipts(registers.get(&name)).unwrap().iter().any(|other| other.digest == digest) {
             return false;
         }
-        let commands = build_commands(&name, registers.get(&name), registers.iter(), receipt).unwrap();
+        let commands =
+            build_commands(&name, registers.get(&name), registers.iter(), receipt, receipt.time).unwrap();
         for Command { name, expected, new } in commands {
             assert_eq!(registers.remove(&name), expected);
             registers.extend(new.map(|value| (name, value)));

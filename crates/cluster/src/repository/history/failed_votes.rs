@@ -78,7 +78,7 @@ impl Collector {
     /// Returns whether `horizon` has a time that can lie between a replacement and an unexpired failed vote.
     pub(super) fn has_recent_purge(&self, horizon: Horizon) -> bool {
         let (context, time) = (&self.context, horizon.get_unix_time());
-        let now = context.estimate_cluster_time();
+        let now = context.get_confirmed_time();
         !time.is_zero() && !is_expired(SystemTime::UNIX_EPOCH + time, now, context.config.retention)
     }
 

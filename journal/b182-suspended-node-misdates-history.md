@@ -1,0 +1,11 @@
+# B182: a node that resumed from a suspension dated its updates before it
+
+- **Finder:** an independent tester (a model).
+- **Symptom:** After a pause of 20 s in which its clocks had stopped, a node dated a forced push 20 s early. `gc --retention 15s` then removed a value that was 0.2 s old.
+- **Cause:** Between two measurements, the cluster time of a node follows its own monotonic clock, and that alone dated its Accepts and receipts.
+- **Fix:** Every protocol message has its sender's cluster time. A change is dated no earlier than the highest recent one. Each write has a barrier after its arrival, so its date precedes that arrival only if three nodes are behind.
+  One node can make that time too late, which only prolongs a retention: expiry and horizons do not use it, and no node passes it on.
+- **Not chosen:** Acceptors that refuse an old time would also refuse slow large transactions. Discarding the measurement at each disagreement would let one wrong peer stop a node's writes.
+- **Left:** If its time of day has stopped too, such a node accepts a token that expired during the suspension until its next measurement, within 5 s.
+- **Cost:** About 10 bytes per protocol message, and a change of the peer protocol.
+- **Test:** `cluster_clock::tests::dates_a_change_by_the_peers_after_a_suspension_of_its_coordinator` in `refquorum-cluster`.
