@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Child, Command, Stdio};
 
 use serde_json::{Value, json};
 
@@ -452,4 +453,64 @@ fn exports_a_repository_whose_clone_outlasts_its_token() {
     wrap_git(&mut export, directory.path(), hook);
     expect_success(&mut export);
     assert_eq!(restore_refs(&cluster, &directory, "outlasted/a"), expected_refs);
+}
+
+/// Starts an export of `name` that stops before it writes the bundle, until the file `resume` exists in `directory`.
+fn spawn_suspended_export(cluster: &TestCluster, directory: &Path, name: &str) -> Child {
+    let mut export = create_repo_command(cluster, directory, &format!("export backup {name} --work-dir ."));
+    let hook = r#"case "$*" in *"bundle create"*)
+        touch "$directory/suspended"
+        while [ -e "$directory/suspended" ] && [ ! -e "$directory/resume" ]; do sleep 0.05; done
+        [ -e "$directory/resume" ] || exit 1
+    esac"#;
+    wrap_git(&mut export, directory, hook);
+    let process = export.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    wait_until("the export has its clone", || directory.join("suspended").exists());
+    process
+}
+
+#[test]
+fn earlier_export_does_not_replace_the_files_of_an_overlapping_one() {
+    let (cluster, directory, name) = (TestCluster::get_shared(), create_directory(), "overlap/a");
+    let remote = cluster.open_remote(name);
+    create_distinct_repository(&cluster, name);
+    create_distinct_repository(&cluster, "overlap/b");
+    let mut first_export = spawn_suspended_export(&cluster, directory.path(), name);
+    expect_success(&mut create_repo_command(&cluster, &directory, "export backup overlap/b"));
+    remote.create_commit(EAST_1, &build_file_commit("refs/heads/later", None, "later"));
+    let expected = remote.list_refs(EAST_1);
+    let mut command = create_repo_command(&cluster, &directory, &format!("export backup {name}"));
+    let mut second_export = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    // The first line is the summary, or the message that the export waits.
+    let mut error_output = BufReader::new(second_export.stderr.take().unwrap());
+    error_output.read_line(&mut String::new()).unwrap();
+    fs::write(directory.path().join("resume"), "").unwrap();
+    assert!(first_export.wait().unwrap().success() && second_export.wait().unwrap().success());
+    assert_eq!(restore_refs(&cluster, directory.path().join("backup"), name), expected);
+}
+
+#[test]
+fn removes_the_temporary_files_of_a_killed_export() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    for name in ["leftover/a", "leftover/.tmpAbCdEf"] {
+        create_distinct_repository(&cluster, name);
+    }
+    let mut killed_export = spawn_suspended_export(&cluster, directory.path(), "leftover/a");
+    killed_export.kill().unwrap();
+    killed_export.wait().unwrap();
+    fs::remove_file(directory.path().join("suspended")).unwrap();
+    // Release 0.4.0 wrote the first three, and another program the last.
+    let backup_directory = directory.path().join("backup");
+    fs::create_dir(backup_directory.join("other")).unwrap();
+    for path in ["leftover/.lock", "leftover/.tmp012345", "leftover/.tmp012345.lock", "other/.tmp012345"] {
+        fs::write(backup_directory.join(path), "").unwrap();
+    }
+    let mut export = create_repo_command(&cluster, &directory, "export backup leftover/.tmpAbCdEf");
+    expect_success(&mut export);
+    let output = expect_success(Command::new("find").args(["-type", "f"]).current_dir(backup_directory));
+    let mut paths: Vec<_> = output.lines().filter(|path| !path.ends_with("/.lock")).collect();
+    paths.sort_unstable();
+    let expected =
+        "./@revocations.json ./leftover/.tmpAbCdEf.bundle ./leftover/.tmpAbCdEf.json ./other/.tmp012345";
+    assert_eq!(paths.join(" "), expected);
 }

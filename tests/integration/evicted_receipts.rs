@@ -1,5 +1,7 @@
 //! Duplicates of keyed commits whose receipts a node could evict or expire.
 
+use std::time::UNIX_EPOCH;
+
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -122,4 +124,34 @@ fn answers_a_duplicate_whose_old_oid_a_reused_key_has_created_again() {
     });
     remote.update_refs(EAST_1, &[(&name, Some(&last_oid), Some(&first_oid))]).expect_status(200);
     assert_eq!(remote.call_api(EAST_1, "POST", "/commits", &request).expect_json(200)["oid"], oid);
+}
+
+#[test]
+fn answers_a_duplicate_whose_old_oid_the_newest_receipt_has_created_again() {
+    let cluster = TestCluster::start_private(&["--set=group_count=1"]);
+    let (remote, node) = (cluster.create_remote(), PreloadedNode::replace_process(&cluster, EAST_1));
+    let build_request = |old_oid: &str, key: &str| {
+        let mut request = build_file_commit(BRANCH, Some(old_oid), key);
+        request["idempotency_key"] = json!(key);
+        request
+    };
+    let base_oid = remote.create_commit(EAST_1, &build_file_commit(BRANCH, None, "base"));
+    let mut first_request = build_request(&base_oid, "first");
+    let first_oid = remote.create_commit(EAST_1, &first_request);
+    let request = build_request(&first_oid, "second");
+    let expected_oid = remote.create_commit(EAST_1, &request);
+    let mut last_oid = (0..32).fold(expected_oid.clone(), |old_oid, index| {
+        remote.create_commit(EAST_1, &build_request(&old_oid, &index.to_string()))
+    });
+    let commit = remote.send_get(EAST_1, &format!("/commits/{first_oid}")).expect_json(200);
+    let commit_time: i64 = commit["committer"].as_str().unwrap().rsplit(' ').nth(1).unwrap().parse().unwrap();
+    wait_until("the reused key creates the first commit again", || {
+        node.set_clock_offset(commit_time - UNIX_EPOCH.elapsed().unwrap().as_secs().cast_signed());
+        (first_request["old_oid"], first_request["parent_oid"]) = (json!(last_oid), json!(base_oid));
+        last_oid = remote.create_commit(EAST_1, &first_request);
+        last_oid == first_oid
+    });
+    assert_eq!(remote.call_api(EAST_1, "POST", "/commits", &request).expect_json(200)["oid"], expected_oid);
+    remote.create_commit(EAST_1, &build_request(&first_oid, "last"));
+    assert_eq!(remote.call_api(WEST_1, "POST", "/commits", &request).expect_json(200)["oid"], expected_oid);
 }

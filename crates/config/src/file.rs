@@ -7,6 +7,9 @@ use std::path::Path;
 
 use crate::ConfigError;
 
+/// Starts the name of a file that is not complete yet. No repository name contains `@`.
+pub const TEMPORARY_FILE_PREFIX: &str = ".refquorum@";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileAccess {
     /// Mode 0644.
@@ -41,8 +44,10 @@ fn write_atomically(path: &Path, contents: &str, access: FileAccess, may_replace
         FileAccess::Public => 0o644,
         FileAccess::Secret => 0o600,
     };
-    let mut file =
-        tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(directory)?;
+    let mut file = tempfile::Builder::new()
+        .prefix(TEMPORARY_FILE_PREFIX)
+        .permissions(Permissions::from_mode(mode))
+        .tempfile_in(directory)?;
     file.write_all(contents.as_bytes())?;
     file.as_file().sync_all()?;
     if may_replace { file.persist(&path) } else { file.persist_noclobber(&path) }

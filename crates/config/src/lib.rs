@@ -12,7 +12,7 @@ mod validation;
 
 pub use certificates::{CertificateAuthority, KeyAndCertificate};
 pub use error::ConfigError;
-pub use file::{FileAccess, read_text, replace_file};
+pub use file::{FileAccess, TEMPORARY_FILE_PREFIX, read_text, replace_file};
 pub use node::{
     CacheConfig, HttpConfig, HttpsConfig, Limits, LogFormat, NodeConfig, PackingConfig, PeerConfig,
     PeerNetworkConfig,

@@ -43,6 +43,8 @@ pub struct CommitRequest {
 pub struct BuiltCommit {
     pub oid: ObjectId,
     pub tree: ObjectId,
+    /// The committer time of the parent in Unix seconds, or 0 without a parent.
+    pub parent_time: i64,
     /// A thin pack of the new objects, for [`crate::index_pack`].
     pub pack: Bytes,
 }
@@ -70,10 +72,11 @@ pub fn build_commit(reader: &ObjectReader<'_>, request: &CommitRequest) -> Resul
     reader.charge_bytes(estimate_path_memory(&request.changes))?;
     let mut root = PathChanges::default();
     request.changes.iter().try_for_each(|change| root.insert_change(change))?;
-    let mut parent_tree = None;
+    let (mut parent_tree, mut parent_time) = (None, 0);
     if let Some(parent) = &request.parent {
         check_kind(parent, ObjectKind::Commit, reader.get_entry(parent)?.header.kind)?;
-        parent_tree = Some(reader.load_commit(parent, |commit| commit.tree)?);
+        (parent_tree, parent_time) =
+            reader.load_commit(parent, |commit| (Some(commit.tree), commit.get_commit_time()))?;
     }
     let mut builder =
         Builder { reader, pack: PackWriter::new(reader.get_object_format()), oids: OidSet::default() };
@@ -92,7 +95,7 @@ pub fn build_commit(reader: &ObjectReader<'_>, request: &CommitRequest) -> Resul
         commit.push(b'\n');
     }
     let oid = builder.add_object(ObjectKind::Commit, &commit, None)?;
-    Ok(BuiltCommit { oid, tree, pack: builder.pack.finish_pack()?.into() })
+    Ok(BuiltCommit { oid, tree, parent_time, pack: builder.pack.finish_pack()?.into() })
 }
 
 /// Returns the memory that the builder needs for the distinct names and directories of `changes`.

@@ -13,6 +13,7 @@ use tempfile::{TempDir, TempPath};
 
 use super::TransferArguments;
 use super::export_files::{ExportFiles, Metadata, compute_checksum};
+use super::export_locks::DirectoryLock;
 use super::git::{GitCommand, RefListing, list_source_refs};
 use super::import::{DestinationArguments, Import, PENDING_SIZE_LIMIT};
 use super::revocations::{export_revocations, restore_revocations};
@@ -59,12 +60,12 @@ pub(crate) fn export_repositories(
     required_ids.remove("");
     let mut pending_ids: BTreeMap<_, _> = listing.into_iter().collect();
     selection.add_named_repositories(&mut pending_ids)?;
-    fs::create_dir_all(export_directory)
-        .with_context(|| format!("cannot create {}", export_directory.display()))?;
+    let directory_lock = DirectoryLock::lock_directory(export_directory)
+        .with_context(|| format!("cannot create or lock {}", export_directory.display()))?;
     // The repository that was exported, or has failed, under each name.
     let (processed_ids, mut result) = (Mutex::new(HashMap::new()), Ok(()));
     let export_if_present = |(name, listed_id): &(RepositoryName, String), bar: &ProgressBar| {
-        let result = Export { client, arguments, name, bar }.export_repository();
+        let result = Export { client, arguments, name, bar }.export_repository(&directory_lock);
         let is_named = selection.selectors.iter().any(|selector| selector.as_str() == name.as_str());
         let result = if is_named { result.map(Some) } else { allow_missing_repository(result) };
         let record_id = |id: &String| _ = processed_ids.lock().insert(name.clone(), id.clone());
@@ -94,7 +95,7 @@ pub(crate) fn export_repositories(
         let Some((name, _)) = pending_ids.first_key_value() else { break };
         ensure!(listing_count < MAX_LISTING_COUNT, "{name} has no export, because it is renamed repeatedly");
     }
-    result.and(export_revocations(client, export_directory))
+    result.and(export_revocations(client, export_directory, &directory_lock))
 }
 
 /// The export of the repository that has `name`.
@@ -107,7 +108,8 @@ struct Export<'a> {
 
 impl Export<'_> {
     /// Returns the id of the repository, and the outcome.
-    fn export_repository(&self) -> Result<(String, Outcome)> {
+    fn export_repository(&self, directory_lock: &DirectoryLock) -> Result<(String, Outcome)> {
+        let _lock = directory_lock.lock_item(self.name.as_str(), self.bar)?;
         let files = ExportFiles::new(&self.arguments.export_directory, self.name);
         // The requests of an attempt use a token that is bound to one repository, so a rename cannot mix two.
         let export_from_url = |url: &str| {
@@ -130,7 +132,7 @@ impl Export<'_> {
         match &clone {
             // The clone is one atomic view, which may be later than the listing.
             Some(clone) => listing = self.write_files(&files, &description, clone.path())?,
-            None => drop(files.recover_files()?),
+            None => files.recover_files()?,
         }
         let mut defects = describe_unclonable_refs(self.client, self.name, false)?;
         defects.extend(listing.invalid_names.iter().map(|name| format!("{name}: invalid ref name")));

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
-use refquorum_config::{FileAccess, read_text, replace_file};
+use refquorum_config::{FileAccess, TEMPORARY_FILE_PREFIX, read_text, replace_file};
 use refquorum_types::RepositoryName;
 use serde::{Deserialize, Serialize};
 use tempfile::{NamedTempFile, TempPath};
@@ -19,8 +19,7 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::client::RepositorySettings;
 
 /// Has one export directory per repository whose name another one has taken. It is not a valid owner.
-const REPLACED_DIRECTORY: &str = "@replaced";
-const LOCK_FILE: &str = ".lock";
+pub(super) const REPLACED_DIRECTORY: &str = "@replaced";
 const READ_BUFFER_SIZE: usize = 1 << 20;
 
 /// What a bundle cannot express. Releases before 0.3.0 wrote none of the optional fields.
@@ -52,6 +51,7 @@ fn remove_if_present(path: &Path) -> io::Result<()> {
     if path.try_exists()? { fs::remove_file(path) } else { Ok(()) }
 }
 
+/// A caller that changes the files must hold the item lock of `name`.
 pub(super) struct ExportFiles<'a> {
     export_directory: &'a Path,
     name: &'a RepositoryName,
@@ -103,15 +103,11 @@ impl<'a> ExportFiles<'a> {
 
     pub fn create_temporary_file(&self) -> Result<TempPath> {
         fs::create_dir_all(self.get_owner_directory())?;
-        Ok(NamedTempFile::new_in(self.get_owner_directory())?.into_temp_path())
+        Ok(NamedTempFile::with_prefix_in(TEMPORARY_FILE_PREFIX, self.get_owner_directory())?.into_temp_path())
     }
 
-    /// Completes or discards an export that was interrupted. The returned lock excludes other writers of the
-    /// owner's directory.
-    pub fn recover_files(&self) -> Result<File> {
-        fs::create_dir_all(self.get_owner_directory())?;
-        let lock = File::create(self.get_owner_directory().join(LOCK_FILE))?;
-        lock.lock()?;
+    /// Completes or discards an export that was interrupted.
+    pub fn recover_files(&self) -> Result<()> {
         if self.new_bundle_file.try_exists()? {
             let metadata = self.metadata_file.try_exists()?.then(|| self.read_metadata()).transpose()?;
             match metadata {
@@ -119,7 +115,7 @@ impl<'a> ExportFiles<'a> {
                 _ => fs::remove_file(&self.new_bundle_file)?,
             }
         }
-        Ok(lock)
+        Ok(())
     }
 
     fn publish_bundle(&self) -> io::Result<()> {
@@ -135,7 +131,7 @@ impl<'a> ExportFiles<'a> {
         bundle: Option<TempPath>,
         is_superseded: impl Fn(&Metadata, &Path) -> bool,
     ) -> Result<()> {
-        let _lock = self.recover_files()?;
+        self.recover_files()?;
         match self.read_metadata() {
             Ok(stored) if stored.id == metadata.id => {}
             Ok(stored) if let Some(other_name) = self.find_other_case(&stored) => anyhow::bail!(

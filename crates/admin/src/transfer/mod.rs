@@ -2,6 +2,7 @@
 
 pub(crate) mod export;
 mod export_files;
+mod export_locks;
 mod git;
 pub(crate) mod import;
 mod push;

@@ -4,11 +4,13 @@ use std::collections::HashSet;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use indicatif::ProgressBar;
 use refquorum_config::{FileAccess, read_text, replace_file};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use ureq::http::Method;
 
+use super::export_locks::DirectoryLock;
 use crate::client::Client;
 
 /// In the export directory. No owner has such a name.
@@ -27,7 +29,12 @@ struct RevocationList {
     revocations: Vec<Revocation>,
 }
 
-pub(super) fn export_revocations(client: &Client, export_directory: &Path) -> Result<()> {
+pub(super) fn export_revocations(
+    client: &Client,
+    export_directory: &Path,
+    directory_lock: &DirectoryLock,
+) -> Result<()> {
+    let _lock = directory_lock.lock_item(FILE_NAME, &ProgressBar::hidden())?;
     let list: RevocationList = client.get_json(LIST_PATH).context("cannot list the revoked tokens")?;
     let text = serde_json::to_string(&list)? + "\n";
     Ok(replace_file(&export_directory.join(FILE_NAME), &text, FileAccess::Public)?)

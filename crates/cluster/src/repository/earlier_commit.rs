@@ -46,12 +46,14 @@ fn inspect_commit<T>(
 }
 
 impl Repository {
-    /// The commits of the remaining `receipts`, newest first, were created after every evicted request.
+    /// The commits of the remaining `receipts`, newest first, were created after every evicted request, unless one is
+    /// equal to an earlier commit. `may_be_archived` is false only if the request is no duplicate of an archived one.
     pub(super) async fn find_earlier_commit(
         &self,
         update: &RefUpdate,
         digest: RequestDigest,
         receipts: &[Receipt],
+        may_be_archived: bool,
         is_duplicate: &CommitPredicate,
     ) -> Result<SearchResult> {
         // A reused key can create an earlier commit again within its second, so after a reset only the newest counts.
@@ -64,8 +66,12 @@ impl Repository {
             Some(oid) => self.list_older_ancestors(oid, newer_commits).await?,
             None => Some(Ancestry::default()),
         };
-        // The `old_oid` did not exist yet when the evicted requests committed. This is the usual case.
-        let Some(Ancestry { commit_time, ancestors }) = ancestry else { return Ok(SearchResult::Absent) };
+        // In the usual case, `old_oid` did not exist yet when the evicted requests committed.
+        let Some(Ancestry { commit_time, ancestors }) = ancestry else {
+            let receipt =
+                if may_be_archived { self.find_any_receipt(&update.name, digest).await? } else { None };
+            return Ok(receipt.map_or(SearchResult::Absent, |receipt| SearchResult::Found(receipt.oid)));
+        };
         let snapshot = self.read_refs([Selector::Name(update.name.clone())]).await?;
         if let Some(receipt) = self.find_any_receipt(&update.name, digest).await? {
             return Ok(SearchResult::Found(receipt.oid));

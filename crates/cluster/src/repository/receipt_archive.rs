@@ -180,7 +180,13 @@ mod tests {
         let (repository, now) = (RepositoryId { group: GroupId(0), key }, SystemTime::now());
         let (oid, mut batch) = (ObjectFormat::Sha1.to_hash_kind().null(), StateBatch::new());
         for (version, time) in [(1, now - 2 * RECEIPT_RETENTION), (2, now)] {
-            let receipt = Receipt { digest: RequestDigest::from_bytes(b""), oid, tree: oid, time };
+            let receipt = Receipt {
+                digest: RequestDigest::from_bytes(b""),
+                oid,
+                tree: oid,
+                time,
+                max_parent_time: None,
+            };
             let position = ArchivePosition { register_hash: 0, version };
             ArchiveEntry { position, receipt }.add_to_batch(&mut batch);
         }

@@ -4,10 +4,9 @@
 //! the ref, so of two updates with one request digest at most one commits, whatever value the ref has.
 //! The older receipts are in the [archive](super::receipt_archive).
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use bytes::Bytes;
-use refquorum_git::{ObjectKind, PackData, hash_object};
+use refquorum_git::{BuiltCommit, ObjectKind, PackData, hash_object};
 use refquorum_replication::{Command, Guard, Registers, Value};
 use refquorum_types::{ObjectFormat, ObjectId, RefName};
 use serde::{Deserialize, Serialize};
@@ -42,9 +41,20 @@ pub struct Receipt {
     pub oid: ObjectId,
     pub tree: ObjectId,
     pub time: SystemTime,
+    /// The latest committer time of the parents of this request and of all earlier ones to the ref, in Unix seconds.
+    /// Duplicates have one parent, so a request with a later parent is a duplicate of none of them.
+    #[serde(with = "refquorum_types::added_field")]
+    pub(super) max_parent_time: Option<i64>,
 }
 
 impl Receipt {
+    /// For a receipt of versions up to 0.4.0, which lacks the field, this assumes that no parent was in the future.
+    fn get_max_parent_time(&self) -> i64 {
+        let get_unix_seconds =
+            || self.time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs().cast_signed();
+        self.max_parent_time.unwrap_or_else(get_unix_seconds)
+    }
+
     pub(super) fn is_expired(&self, now: SystemTime) -> bool {
         self.time + RECEIPT_RETENTION <= now
     }
@@ -121,6 +131,7 @@ fn build_commands<'a>(
     let (mut commands, mut receipts) = (Vec::new(), vec![receipt]);
     if let Some(data) = expected.and_then(Value::get_data) {
         receipts.extend(decode_for_update::<Vec<Receipt>>(data)?);
+        receipts[0].max_parent_time = receipts.iter().map(Receipt::get_max_parent_time).max();
     } else {
         for (name, value) in other_registers.take(SWEPT_REGISTER_COUNT) {
             commands.extend(build_expiry_command(name, value, receipt.time)?);
@@ -171,24 +182,34 @@ impl Repository {
     pub async fn update_ref_once(
         &self,
         update: &RefUpdate,
-        pack: Bytes,
+        BuiltCommit { oid, tree, parent_time, pack }: BuiltCommit,
         digest: RequestDigest,
-        tree: ObjectId,
         is_duplicate: CommitPredicate,
     ) -> Result<Result<Option<ObjectId>, RefError>> {
-        let (context, oid) = (&self.repositories.context, update.new_oid.expect("the update is to a commit"));
         // This time also expires other receipts, so it must not depend on one clock.
-        let receipt = Receipt { digest, oid, tree, time: context.require_cluster_time().await? };
-        let (name, mut rejection) = (build_register_name(&update.name), None);
+        let time = self.repositories.context.require_cluster_time().await?;
+        let receipt = Receipt { digest, oid, tree, time, max_parent_time: Some(parent_time) };
+        let (name, hashed_name) = (build_register_name(&update.name), build_hashed_name(&update.name));
+        let mut rejection = None;
         loop {
             // The update fails unless the register of receipts is as in this snapshot.
             let registers = self.handle.get_registers();
             if find_receipt(&registers, &update.name, receipt.digest)?.is_some() {
                 return Ok(Err(RefError::Duplicate));
             }
-            let receipts = decode_receipts(registers.get_value(name.as_str()))?;
+            let mut receipts = decode_receipts(registers.get_value(name.as_str()))?;
+            let may_be_archived = receipts
+                .get(MAX_RECEIPTS_PER_REF - 1)
+                .is_some_and(|oldest| parent_time <= oldest.get_max_parent_time());
+            let hashed_receipts = decode_receipts(registers.get_value(hashed_name.as_str()))?;
+            // The receipts that it has evicted expire before its oldest.
+            if hashed_receipts.get(MAX_RECEIPTS_PER_REF - 1).is_some_and(|oldest| !oldest.is_expired(time)) {
+                receipts.extend(hashed_receipts);
+            }
             if receipts.len() >= MAX_RECEIPTS_PER_REF {
-                match Box::pin(self.find_earlier_commit(update, digest, &receipts, &is_duplicate)).await? {
+                let search =
+                    self.find_earlier_commit(update, digest, &receipts, may_be_archived, &is_duplicate);
+                match Box::pin(search).await? {
                     SearchResult::Found(oid) => return Ok(Ok(Some(oid))),
                     SearchResult::Stale(error) if rejection.is_none() => {
                         rejection = Some(error);
@@ -208,9 +229,10 @@ impl Repository {
                 build_commands(&name, registers.get_value(name.as_str()), others, receipt)?
             };
             // A lagging replica may receive the hashed register only when the update makes it catch up.
-            let hashed_name = build_hashed_name(&update.name);
-            let guard =
-                Guard { expected: registers.get_value(hashed_name.as_str()).cloned(), name: hashed_name };
+            let guard = Guard {
+                expected: registers.get_value(hashed_name.as_str()).cloned(),
+                name: hashed_name.clone(),
+            };
             let (updates, pack) = (std::slice::from_ref(update), Some(PackData::Memory(pack.clone())));
             let results = self.update_refs_and_registers(updates, commands, Some(guard), true, pack).await?;
             match find_final_result(results) {
@@ -238,8 +260,8 @@ mod tests {
         let (name, oid) =
             (build_register_name(&RefName::from_trusted(name)), ObjectFormat::Sha1.to_hash_kind().null());
         let digest = RequestDigest::from_bytes(&request.to_le_bytes());
-        let receipt =
-            Receipt { digest, oid, tree: oid, time: SystemTime::UNIX_EPOCH + Duration::from_hours(hours) };
+        let time = UNIX_EPOCH + Duration::from_hours(hours);
+        let receipt = Receipt { digest, oid, tree: oid, time, max_parent_time: None };
         if decode_receipts(registers.get(&name)).unwrap().iter().any(|other| other.digest == digest) {
             return false;
         }
@@ -296,7 +318,7 @@ mod tests {
     /// Returns the creation of a register of about `size` bytes.
     fn build_creation(name: RefName, size: usize, time: SystemTime) -> Command {
         let oid = ObjectFormat::Sha1.to_hash_kind().null();
-        let receipt = Receipt { digest: RequestDigest([0; 16]), oid, tree: oid, time };
+        let receipt = Receipt { digest: RequestDigest([0; 16]), oid, tree: oid, time, max_parent_time: None };
         let receipts = vec![receipt; size.div_ceil(encode_value(&receipt).len())];
         Command { name, expected: None, new: Some(Value::Data(encode_value(&receipts).into())) }
     }

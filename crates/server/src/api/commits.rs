@@ -194,15 +194,14 @@ async fn apply_request(
         let request = request.into_commit_request(parent)?;
         Ok((build_commit(&reader, &request)?, request))
     };
-    let (BuiltCommit { oid, tree, pack }, request) =
+    let (commit @ BuiltCommit { oid, tree, .. }, request) =
         call.server.blocking_tasks.run_commit_task(repository.get_id(), build_pack).await?;
     let update = RefUpdate { name: name.clone(), old_oid, new_oid: Some(oid) };
     let Some(digest) = digest else {
-        apply_transaction(repository, &[update], Some(PackData::Memory(pack))).await?;
+        apply_transaction(repository, &[update], Some(PackData::Memory(commit.pack))).await?;
         return Ok((StatusCode::CREATED, oid, tree));
     };
-    match repository.update_ref_once(&update, pack, digest, tree, build_duplicate_test(request, tree)).await?
-    {
+    match repository.update_ref_once(&update, commit, digest, build_duplicate_test(request, tree)).await? {
         Ok(None) => Ok((StatusCode::CREATED, oid, tree)),
         Ok(Some(earlier_oid)) => call.check_token().map(|()| (StatusCode::OK, earlier_oid, tree)),
         Err(error) => Err(Error::from_ref_error(name, &error)),
