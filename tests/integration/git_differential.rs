@@ -139,6 +139,25 @@ impl<'a> Scenario<'a> {
         "--quiet".into()
     }
 
+    /// Returns the commits `count` generations behind the client's shallow commits that the origin's refs reach, without
+    /// those that `wants` reach before a shallow commit. Version 0 lists them before it learns what the client has.
+    fn compute_deepened_boundary(&self, wants: &[String], count: usize) -> BTreeSet<String> {
+        let (shallow_oids, graph) = (self.read_shallow_oids(), read_graph(&self.origin, "--all"));
+        let mut boundary: BTreeSet<_> = graph.keys().filter(|oid| shallow_oids.contains(*oid)).collect();
+        let mut visited = boundary.clone();
+        for _ in 0..count {
+            boundary =
+                boundary.iter().flat_map(|oid| &graph[*oid]).filter(|oid| visited.insert(oid)).collect();
+        }
+        let (mut pending, mut complete_oids) = (Vec::from_iter(wants), BTreeSet::new());
+        while let Some(oid) = pending.pop() {
+            if !shallow_oids.contains(oid) && complete_oids.insert(oid) {
+                pending.extend(&graph[oid]);
+            }
+        }
+        boundary.difference(&complete_oids).map(|oid| (*oid).clone()).collect()
+    }
+
     /// Runs one fetch in the client, and in a copy of it against stock Git.
     fn compare_fetch(&mut self, nodes: [&'static str; 2]) {
         let name = if self.random.random_bool(0.25) { "refs/heads/*".into() } else { self.choose_branch() };
@@ -182,6 +201,13 @@ impl<'a> Scenario<'a> {
         // Version 0 cannot deepen without shortening another ref, as stock Git does.
         if version.ends_with('0') && String::from_utf8_lossy(&output.stderr).contains("shortens a branch") {
             assert_eq!(read_graph(&self.client, "--all"), old_graph, "{}", self.log);
+            let has_parents = |oid: &String| old_graph.get(oid).is_some_and(|parents| !parents.is_empty());
+            assert!(
+                option.starts_with("--deepen")
+                    && self.compute_deepened_boundary(&wants, count).iter().any(has_parents),
+                "{}\nthe rejected boundary shortens no ref: {output:?}",
+                self.log
+            );
             output = self.run_alternating(version_2_command, nodes);
         }
         let context = format!("{}\nactual={output:?}\nexpected={expected_output:?}", self.log);
