@@ -10,3 +10,15 @@
 - **Cost:** A keyed commit after a reset or deletion of a ref with 32 receipts asks a majority for the receipt, and reads that ref's history. Each keyed commit to a ref with 32 receipts writes two more keys, about 300 bytes before compression, which stay until the first collection after 24 hours. Two new state keys and two peer requests.
 - **Test:** `outcomes::answers_every_duplicate_after_many_keyed_commits_and_a_deletion`, `outcomes::keyed_commits_to_one_ref_use_a_bounded_size`, `evicted_receipts::*`.
 - **Same mistake:** a keyed commit through a node whose clock was a day ahead expired the ref's other receipts. Receipts now use the cluster's time. Test: `outcomes::one_clock_expires_no_receipt`.
+
+## The remaining cases
+
+- **Reproduced on 0.4.0:** 201 for a duplicate if a reused key has created its `old_oid` again, as the newest receipt, after 32 keyed commits in one second. A node's clock that steps back does the same at any rate.
+  Also 201 for a duplicate that 0.1.0 had evicted, although the history had it.
+- **Cause:** The search was skipped for the commit of the newest receipt, which was assumed to be new. It also ran only for a full register with the current name, and 0.1.0 used a hashed one.
+- **Fix:** Each receipt has the latest committer time of the parents of all keyed requests to its ref. Duplicates have one parent, so only a request with a later parent than every evicted one skips the archive. No clock enters that comparison. A full hashed register starts the search too.
+- **Cost:** One added field, about 10 bytes per receipt. One round trip to a majority for a keyed commit whose parent is not later than that time: on a ref with over 32 keyed commits in a second, or after a parent with a date in the future.
+- **Tests:** `evicted_receipts::answers_a_duplicate_whose_old_oid_the_newest_receipt_has_created_again`; for 0.1.0, `--control` of the script below.
+- **Given up:** a commit from before 0.4.0 whose receipt was evicted, and whose change the history has dropped. After an erasure no replica has the receipt, the change or the commit, so a duplicate cannot be told from a new request, and its oid is unknown.
+  Only refusing all keyed commits to such refs for 24 hours would prevent it. Script: `keyed_commit_from_before_upgrade_commits_again`.
+- **Limit:** Receipts that 0.4.0 stored lack the field, and count as if no parent was later than the receipt.

@@ -1,9 +1,12 @@
-# B149: libcurl sends a JSON write again (open)
+# B149: libcurl sends a JSON write again (given up)
 
 - **Finder:** a model, while fixing B136 and B137.
 - **Symptom:** curl reports 409 `stale_ref` for a commit that its own request has made, if it talks to a node directly.
 - **Cause:** libcurl repeats any request whose reused connection closes without a response. The node answers each of the two requests correctly.
-- **Considered, not built:** A node cannot know that the next request of a connection is a write, so it would have to close every connection after each response,
-  which costs each of the 40,000 reads per second a TLS handshake. Closing a reused connection before its write is executed suits libcurl, but gives every other client an unknown outcome.
+- **Failed attempt, built and run:** As for Git (B136), the node closed the connection after every response that a write can follow, which for the JSON API is each one. The script passed.
+  With TLS and 300 lookups/s, in a development build on a shared machine, the median at a near site rose from 2.5 to 5.2 ms, the five nodes from 0.66 to 0.84 cores, and the client from 0.07 to 0.32.
+  At the main job's 19,200 lookups/s that extrapolates to 11 more cores in the nodes, for all clients and also behind a balancer. The attempt was undone.
+- **No narrower rule:** Agents read and write with one token. libcurl sends no `User-Agent` by default, so it cannot be recognized. Refusing or dropping a write on a reused connection fails the valid writes of other clients.
+  An interim response before the commit may be lost with the final one. The repeated request has the same bytes as another client's competing one, whose stale `old_oid` must be rejected.
 - **What protects users:** `CURLOPT_FRESH_CONNECT`, an idempotency key for commits, or the shipped HAProxy file (B137). Git is not affected (B136).
 - **Test:** `tests/known_bugs/run B149`.
