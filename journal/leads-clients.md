@@ -2,13 +2,13 @@
 
 ## Records that are never removed
 
-These were decided from the code; nothing was run.
+The first two were decided from the code; nothing was run.
 
 - **Stale catalog entries** break no promise. An entry is valid only while its root agrees, so a stale one gives no answer. There is at most one per name, on disk, and the next repository of that name replaces it. It can make a page of a listing short or empty, as the API states.
 - **`clonable/` keys** break none. Each node has at most one per repository, with only its id, and no later repository has that id.
-- **Revocations by id without `expires_at`** must stay, because the token may be valid for years and a revocation lasts until it has expired. They count towards the limit of 50,000, after which a revocation gets 422. The manual now says so.
+- **Revocations by id without `expires_at`** did: [B177](b177-revocations-by-id.md).
 
 ## `git_differential` could not see a false rejection
 
 It repeated in version 2 each version 0 fetch that got the `--deepen` error. It now first computes the boundary itself, and requires that the clone has the parents of one of its commits.
-The default seeds have nine such rejections. A server that was changed to reject by all refs instead of the haves fails the test.
+The default seeds have nine such rejections. A server that was changed to reject every new boundary fails that assertion.

@@ -31,3 +31,28 @@ fn restore_into_a_new_cluster_keeps_a_token_revoked() {
         assert_eq!([&revoked_token, &valid_token].map(|token| get_status(node_name, token)), [401, 200]);
     }
 }
+
+#[test]
+fn export_keeps_the_unexpired_revocations_of_another_cluster() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    let (remote, path) = (cluster.create_remote(), directory.path().join("@revocations.json"));
+    let [expired, unexpired] = [("a", 1), ("b", u64::from(u32::MAX))]
+        .map(|(digit, expires_at)| json!({"id": digit.repeat(32), "expires_at": expires_at}));
+    std::fs::write(&path, json!({"revocations": [expired, unexpired]}).to_string()).unwrap();
+    let mut export = cluster.create_admin_command(&format!("repo export . {}", remote.name));
+    expect_success(export.current_dir(&directory));
+    let list: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+    let revocations = list["revocations"].as_array().unwrap();
+    assert_eq!([expired, unexpired].map(|entry| revocations.contains(&entry)), [false, true]);
+}
+
+#[test]
+fn revocation_by_id_has_the_expiry_of_its_token() {
+    let cluster = TestCluster::get_shared();
+    let request = json!({"repository": cluster.create_remote().name});
+    let issued = cluster.call_api(EAST_1, "POST", "tokens", &request).expect_json(201);
+    cluster.run_admin(&format!("token revoke --id {}", issued["id"].as_str().unwrap()));
+    let list = cluster.call_api(WEST_1, "GET", "tokens/revocations", &Value::Null).expect_json(200);
+    let expected = json!({"id": issued["id"], "expires_at": issued["expires_at"]});
+    assert!(list["revocations"].as_array().unwrap().contains(&expected), "list={list}");
+}

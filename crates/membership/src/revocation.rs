@@ -7,8 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{MembershipError, Result};
 
+/// Applies separately to the entries with `UNKNOWN_EXPIRY`, which are never pruned, and to the others.
 const MAX_REVOCATION_COUNT: usize = 50_000;
-/// An entry outlives its token by this many seconds, so that clock skew does not make it valid again.
+const UNKNOWN_EXPIRY: u64 = u64::MAX;
+/// An entry outlives its token by this many seconds, unless the list is full, so that clock skew does not make it valid again.
 const EXPIRY_MARGIN_SECONDS: u64 = 3600;
 
 /// A token that one list revokes is revoked by every list that is derived from it.
@@ -26,8 +28,9 @@ pub struct Revocations {
     unknown_fields: UnknownFields,
 }
 
-fn is_prunable(expires_at: u64, now: u64) -> bool {
-    expires_at.saturating_add(EXPIRY_MARGIN_SECONDS) < now
+/// Counts the entries whose expiry time is known, or those whose expiry time is not.
+fn count_entries(expiry_times: &BTreeMap<u128, u64>, has_expiry: bool) -> usize {
+    expiry_times.values().filter(|time| (**time != UNKNOWN_EXPIRY) == has_expiry).count()
 }
 
 impl Revocations {
@@ -49,14 +52,20 @@ impl Revocations {
             return Ok(None);
         }
         let Self { mut expiry_times, pruned_until, .. } = merged.unwrap_or_else(|| self.clone());
-        let pruned_entries = expiry_times.extract_if(.., |_, time| is_prunable(*time, now));
+        let is_full = count_entries(&expiry_times, true) + tokens.len() > MAX_REVOCATION_COUNT;
+        let margin = if is_full { 0 } else { EXPIRY_MARGIN_SECONDS };
+        let pruned_entries = expiry_times.extract_if(.., |_, time| time.saturating_add(margin) < now);
         let pruned_until = pruned_entries.map(|(_, time)| time).fold(pruned_until, u64::max);
-        for (id, expires_at) in tokens {
+        for (id, expires_at) in tokens.iter().copied() {
             expiry_times.entry(id).and_modify(|time| *time = expires_at.max(*time)).or_insert(expires_at);
-            if expiry_times.len() > MAX_REVOCATION_COUNT {
-                return Err(MembershipError::Invalid(format!(
-                    "{MAX_REVOCATION_COUNT} unexpired tokens are already revoked; rotate the token key instead"
-                )));
+        }
+        for (has_expiry, explanation) in [
+            (true, "unexpired tokens are already revoked; rotate the token key instead"),
+            (false, "ids are already revoked without an expiry; pass expires_at, or the token itself"),
+        ] {
+            let has_new_entry = tokens.iter().any(|(_, time)| (*time != UNKNOWN_EXPIRY) == has_expiry);
+            if has_new_entry && count_entries(&expiry_times, has_expiry) > MAX_REVOCATION_COUNT {
+                return Err(MembershipError::Invalid(format!("{MAX_REVOCATION_COUNT} {explanation}")));
             }
         }
         let version = self.version.max(adopted.version).max(bypass_version) + 1;
@@ -116,6 +125,24 @@ mod tests {
             assert_eq!((next.version, next.expiry_times.contains_key(&1)), (2, expected), "now={now}");
             assert!(next.contains_token(1, 100) && !next.contains_token(3, 101), "now={now}");
             assert!(next.merge_list(&list).is_none(), "now={now}");
+        }
+    }
+
+    #[test]
+    fn full_list_rejects_only_while_its_tokens_are_unexpired() {
+        for (stored_expiry, new_expiry, now, expected) in [
+            (100, 200, 100, false),
+            (100, 200, 101, true),
+            (u64::MAX, 200, 0, true),
+            (u64::MAX, u64::MAX, 0, false),
+        ] {
+            let tokens: Vec<_> = (1..=MAX_REVOCATION_COUNT as u128).map(|id| (id, stored_expiry)).collect();
+            let list = Revocations::from_tokens(&tokens);
+            let next = list.build_next_version(&list, Some((0, new_expiry)), now, 0).ok().flatten();
+            assert_eq!(next.is_some(), expected, "stored_expiry={stored_expiry}, now={now}");
+            assert!(
+                next.is_none_or(|next| next.contains_token(1, stored_expiry) && next.contains_token(0, 200))
+            );
         }
     }
 

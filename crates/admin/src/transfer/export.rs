@@ -62,6 +62,8 @@ pub(crate) fn export_repositories(
     selection.add_named_repositories(&mut pending_ids)?;
     let directory_lock = DirectoryLock::lock_directory(export_directory)
         .with_context(|| format!("cannot create or lock {}", export_directory.display()))?;
+    // A killed run must not leave repositories without the revocations. The last step reports a failure.
+    _ = export_revocations(client, export_directory, &directory_lock);
     // The repository that was exported, or has failed, under each name.
     let (processed_ids, mut result) = (Mutex::new(HashMap::new()), Ok(()));
     let export_if_present = |(name, listed_id): &(RepositoryName, String), bar: &ProgressBar| {

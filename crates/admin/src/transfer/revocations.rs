@@ -1,7 +1,9 @@
 //! Exports and restores the revocations, so that a new cluster with the same token key rejects the revoked tokens.
 
 use std::collections::HashSet;
+use std::fs;
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
@@ -17,8 +19,10 @@ use crate::client::Client;
 const FILE_NAME: &str = "@revocations.json";
 const LIST_PATH: &str = "tokens/revocations";
 const MAX_BATCH_LENGTH: usize = 1000;
+/// An entry of the file outlives its token by this many seconds, in case the local clock is ahead.
+const EXPIRY_MARGIN_SECONDS: u64 = 24 * 3600;
 
-#[derive(PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 struct Revocation {
     id: String,
     expires_at: u64,
@@ -29,15 +33,28 @@ struct RevocationList {
     revocations: Vec<Revocation>,
 }
 
+/// Keeps the unexpired entries of the file, because the cluster may be a new one that has not been restored yet.
 pub(super) fn export_revocations(
     client: &Client,
     export_directory: &Path,
     directory_lock: &DirectoryLock,
 ) -> Result<()> {
     let _lock = directory_lock.lock_item(FILE_NAME, &ProgressBar::hidden())?;
-    let list: RevocationList = client.get_json(LIST_PATH).context("cannot list the revoked tokens")?;
+    let mut list: RevocationList = client.get_json(LIST_PATH).context("cannot list the revoked tokens")?;
+    let (path, now) = (export_directory.join(FILE_NAME), UNIX_EPOCH.elapsed()?.as_secs());
+    if path.try_exists()? {
+        let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        // A damaged file is replaced, like a damaged bundle.
+        let stored =
+            serde_json::from_slice(&bytes).map_or(Vec::new(), |stored: RevocationList| stored.revocations);
+        let is_unexpired =
+            |stored: &Revocation| stored.expires_at.saturating_add(EXPIRY_MARGIN_SECONDS) >= now;
+        list.revocations.extend(stored.into_iter().filter(is_unexpired));
+    }
+    list.revocations.sort_unstable();
+    list.revocations.dedup();
     let text = serde_json::to_string(&list)? + "\n";
-    Ok(replace_file(&export_directory.join(FILE_NAME), &text, FileAccess::Public)?)
+    Ok(replace_file(&path, &text, FileAccess::Public)?)
 }
 
 /// Adds the exported revocations that the cluster lacks. The exports of releases up to 0.3.0 have none.

@@ -11,7 +11,7 @@ use super::parse_oid_field;
 use crate::call::Call;
 use crate::error::{Error, Result};
 use crate::response::{Response, build_empty_response, build_json_response};
-use crate::token::{Claims, Grant, RefPattern, WriteScope};
+use crate::token::{Claims, Grant, RefPattern, WriteScope, find_expiry_time};
 
 const DEFAULT_TTL_SECONDS: u64 = 3600;
 const MAX_TTL_SECONDS: u64 = 10 * 366 * 24 * 3600;
@@ -107,7 +107,7 @@ pub(crate) async fn list_revocations(call: &Call<'_>) -> Result<Response> {
 struct RevocationRequest {
     token: Option<String>,
     id: Option<String>,
-    /// With `id`: the token's `expires_at`, after which the revocation is forgotten. Without it, it never is.
+    /// With `id`: the token's `expires_at`, after which the revocation is forgotten. Ids since 0.5.0 include it.
     expires_at: Option<u64>,
     /// Several tokens, as `GET /tokens/revocations` lists them.
     revocations: Option<Vec<Revocation>>,
@@ -131,9 +131,9 @@ pub(crate) async fn keep_revocation(call: &Call<'_>) {
 
 /// Returns the id and the expiry time of each token to revoke.
 async fn parse_revocation(call: &Call<'_>) -> Result<Vec<(u128, u64)>> {
-    let parse_entry = |Revocation { id, expires_at }| {
+    let parse_id = |id: String| {
         let id = u128::from_str_radix(&id, 16).ok().filter(|_| id.len() == 32);
-        Ok((id.ok_or_else(|| Error::from_invalid("id is not 32 hexadecimal digits"))?, expires_at))
+        id.ok_or_else(|| Error::from_invalid("id is not 32 hexadecimal digits"))
     };
     match call.parse_json().await? {
         RevocationRequest { token: Some(token), id: None, expires_at: None, revocations: None } => {
@@ -142,10 +142,14 @@ async fn parse_revocation(call: &Call<'_>) -> Result<Vec<(u128, u64)>> {
             Ok(vec![(claims.get_id(), claims.get_expiry_time())])
         }
         RevocationRequest { token: None, id: Some(id), expires_at, revocations: None } => {
-            Ok(vec![parse_entry(Revocation { id, expires_at: expires_at.unwrap_or(u64::MAX) })?])
+            let id = parse_id(id)?;
+            Ok(vec![(id, expires_at.or(find_expiry_time(id)).unwrap_or(u64::MAX))])
         }
         RevocationRequest { token: None, id: None, expires_at: None, revocations: Some(revocations) } => {
-            revocations.into_iter().map(parse_entry).collect()
+            revocations
+                .into_iter()
+                .map(|Revocation { id, expires_at }| Ok((parse_id(id)?, expires_at)))
+                .collect()
         }
         _ => Err(Error::from_invalid(
             "expected either token, or id with an optional expires_at, or revocations",

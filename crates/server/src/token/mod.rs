@@ -9,7 +9,7 @@ use std::time::Duration;
 use aws_lc_rs::{digest, hmac};
 use base64::Engine;
 use base64::engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD};
-pub(crate) use claims::{Claims, Grant, get_unix_milliseconds};
+pub(crate) use claims::{Claims, Grant, find_expiry_time, get_unix_milliseconds};
 use http::{HeaderValue, StatusCode};
 use parking_lot::RwLock;
 use quick_cache::Weighter;
