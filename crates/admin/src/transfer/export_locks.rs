@@ -4,6 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
@@ -17,6 +18,9 @@ const LOCK_DIRECTORY: &str = ".locks";
 /// Every running export has a shared lock on this file in `LOCK_DIRECTORY`. Releases 0.3.0 and 0.4.0 left such a file
 /// in the directory of each owner.
 const LOCK_FILE: &str = ".lock";
+/// A stopped export must not keep the later ones from ending.
+const LOCK_TIMEOUT: Duration = Duration::from_mins(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Protects the temporary files of one run from their removal by another.
 pub(super) struct DirectoryLock {
@@ -71,14 +75,21 @@ impl DirectoryLock {
         Ok(Self { lock_directory, _marker_file: marker_file, _file: file })
     }
 
-    /// Waits until no other run has the lock of `item_name`, which is the name of a repository or a file.
+    /// Waits up to `LOCK_TIMEOUT` until no other run has the lock of `item_name`, which is the name of a repository or a file.
     pub fn lock_item(&self, item_name: &str, bar: &ProgressBar) -> Result<ItemLock> {
         let path = self.lock_directory.join(item_name.replace('/', "@"));
+        let deadline = Instant::now() + LOCK_TIMEOUT;
         let lock_file = || loop {
             let file = open_lock_file(&path)?;
             if !try_lock_file(&file)? {
                 bar.suspend(|| eprintln!("waiting for another export of {item_name}"));
-                file.lock()?;
+                while !try_lock_file(&file)? {
+                    if Instant::now() >= deadline {
+                        let message = format!("another export still has the lock after {LOCK_TIMEOUT:?}");
+                        return Err(io::Error::new(ErrorKind::TimedOut, message));
+                    }
+                    std::thread::sleep(POLL_INTERVAL);
+                }
             }
             // The previous holder removes the file.
             match fs::metadata(&path) {
