@@ -1,8 +1,6 @@
 //! The time of day according to most of five nodes, so that no single clock dates or deletes replicated data.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::join_all;
@@ -24,10 +22,24 @@ pub(crate) struct ClusterClock {
     measurement: RwLock<Option<(ClockBounds, Instant)>>,
     /// Held by the request that takes the first measurement.
     first_measurement_lock: tokio::sync::Mutex<()>,
-    /// The highest cluster time in any protocol message since the latest measurement, and since the one before, which
-    /// covers a measurement that a suspension has interrupted. Each is in microseconds since the Unix epoch, less the
-    /// monotonic time since the start of the node.
-    peer_offsets: [AtomicU64; 2],
+    /// Those since the latest measurement, and those of the interval before it, because a suspension may have
+    /// interrupted that measurement.
+    peer_times: RwLock<[PeerTimes; 2]>,
+}
+
+/// The highest cluster times that peers have sent, each less the monotonic time since the start of this node.
+#[derive(Clone, Copy, Default)]
+struct PeerTimes {
+    highest: Option<(SystemTime, NodeId)>,
+    /// The highest that two peers have reached.
+    confirmed: Option<SystemTime>,
+}
+
+impl PeerTimes {
+    fn add_time(self, time: SystemTime, sender: NodeId) -> Self {
+        let other_time = self.highest.filter(|(_, node)| *node != sender).map(|(other, _)| other.min(time));
+        Self { highest: self.highest.max(Some((time, sender))), confirmed: self.confirmed.max(other_time) }
+    }
 }
 
 /// What the clocks showed at the end of a measurement.
@@ -89,27 +101,32 @@ impl NodeContext {
         Some(self.get_system_time().clamp(bounds.min_median + elapsed, bounds.max_median + elapsed))
     }
 
-    /// Records the cluster time of the sender of a protocol message. Must precede the delivery of the message.
-    pub(crate) fn observe_peer_time(&self, time: SystemTime) {
-        let unix_time = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        let offset = unix_time.saturating_sub(self.started_at.elapsed()).as_micros() as u64;
-        self.cluster_clock.peer_offsets[0].fetch_max(offset, SeqCst);
+    /// Records the cluster time in a heartbeat or a protocol message. Must precede the delivery of the message.
+    pub(crate) fn observe_peer_time(&self, sender: NodeId, time: Option<SystemTime>) {
+        if let Some(start_time) = time.and_then(|time| time.checked_sub(self.started_at.elapsed())) {
+            let [latest, _] = &mut *self.cluster_clock.peer_times.write();
+            *latest = latest.add_time(start_time, sender);
+        }
     }
 
-    /// Returns the time that dates a change: the cluster time, with the local clock as the default, or a later one
-    /// that a peer has sent. The monotonic clock can miss a suspension, but after a barrier this time precedes the
-    /// barrier only if those of three nodes do. One node can make it too late, so nothing may expire by it.
-    pub(crate) fn estimate_cluster_time(&self) -> SystemTime {
-        let [latest, previous] = self.cluster_clock.peer_offsets.each_ref().map(|offset| offset.load(SeqCst));
-        let peer_time = Duration::from_micros(latest.max(previous)) + self.started_at.elapsed();
+    /// Returns the cluster time, with the local clock as the default, or the selected time of the peers if that is later.
+    fn raise_cluster_time(&self, select_time: fn(PeerTimes) -> Option<SystemTime>) -> SystemTime {
+        let [latest, previous] = self.cluster_clock.peer_times.read().map(select_time);
         let own_time = self.get_cluster_time().unwrap_or_else(|| self.get_system_time());
-        own_time.max(SystemTime::UNIX_EPOCH + peer_time)
+        latest
+            .max(previous)
+            .map_or(own_time, |start_time| own_time.max(start_time + self.started_at.elapsed()))
     }
 
-    /// Returns the median of the local clock, the cluster time and the peers' time, of which one fault changes only one.
+    /// Returns the time that dates a change. The monotonic clock can miss a suspension, but after a barrier this time
+    /// precedes the barrier only if those of three nodes do. One node can make it too late, so nothing may expire by it.
+    pub(crate) fn estimate_cluster_time(&self) -> SystemTime {
+        self.raise_cluster_time(|times| times.highest.map(|(time, _)| time))
+    }
+
+    /// Returns the time by which tokens expire. After a barrier, it includes a suspension of this node.
     pub fn get_token_time(&self) -> SystemTime {
-        let local_time = self.get_system_time();
-        local_time.min(self.estimate_cluster_time()).max(self.get_cluster_time().unwrap_or(local_time))
+        self.raise_cluster_time(|times| times.confirmed)
     }
 
     /// Returns a time that three clocks have reached.
@@ -139,10 +156,8 @@ impl NodeContext {
             .map(|(time, sent_at, received_at)| (time + (now - received_at), time + (now - sent_at)));
         let Some(bounds) = ClockBounds::from_ranges(ranges) else { return false };
         *self.cluster_clock.measurement.write() = Some((bounds, now));
-        let [latest, previous] = &self.cluster_clock.peer_offsets;
-        let offset = latest.load(SeqCst);
-        previous.store(offset, SeqCst);
-        latest.compare_exchange(offset, 0, SeqCst, SeqCst).ok();
+        let [latest, previous] = &mut *self.cluster_clock.peer_times.write();
+        *previous = std::mem::take(latest);
         true
     }
 
@@ -206,13 +221,27 @@ mod tests {
         let past = start_time - Duration::from_hours(1);
         let bounds = ClockBounds { min_median: past, max_median: past, confirmed_time: past };
         *clock.measurement.write() = Some((bounds, Instant::now()));
-        clock.peer_offsets.iter().for_each(|offset| offset.store(0, SeqCst));
+        *clock.peer_times.write() = Default::default();
         let repository =
             nodes[0].cluster.repositories.open_repository(replicas[0].get_name(), 0).await.unwrap();
         let deletion = RefUpdate { name: name.clone(), old_oid: Some(oid), new_oid: None };
         assert_eq!(repository.update_refs(&[deletion], true, None).await.unwrap(), [Ok(())]);
         let time = replicas[1].list_history(&name, None, 1).await.unwrap().changes[0].time;
-        assert!(time >= start_time - Duration::from_mins(1), "time={time:?}, start_time={start_time:?}");
+        for time in [time, nodes[0].cluster.context.get_token_time()] {
+            assert!(time >= start_time - Duration::from_mins(1), "time={time:?}, start_time={start_time:?}");
+        }
+    }
+
+    #[test]
+    fn confirms_only_a_time_that_two_peers_have_reached() {
+        let build_time = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
+        let mut times = PeerTimes::default();
+        for (seconds, sender, expected) in
+            [(90, 1, None), (99, 1, None), (50, 2, Some(50)), (99, 1, Some(50)), (100, 3, Some(99))]
+        {
+            times = times.add_time(build_time(seconds), NodeId(sender));
+            assert_eq!(times.confirmed, expected.map(build_time), "seconds={seconds}, sender={sender}");
+        }
     }
 
     #[test]

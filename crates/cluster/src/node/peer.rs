@@ -1,6 +1,7 @@
 //! Dispatches the frames, heartbeats and requests of peers.
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use http::{Request, Response, Uri};
@@ -24,6 +25,7 @@ struct Heartbeat {
     membership: Report,
     connectivity: Connectivity,
     advertised_address: String,
+    cluster_time: Option<SystemTime>,
 }
 
 pub(crate) struct PeerEndpoint(pub Arc<Cluster>);
@@ -49,6 +51,7 @@ impl PeerHandler for PeerEndpoint {
             disk_space: context.storage.get_disk_space(),
             membership: context.membership.build_report(receiver),
             advertised_address: context.config.peer_network.advertised_address.clone(),
+            cluster_time: context.get_cluster_time(),
         };
         encode_value(&heartbeat).into()
     }
@@ -60,6 +63,7 @@ impl PeerHandler for PeerEndpoint {
                 if !self.0.context.membership.is_foreign_peer(sender) {
                     self.0.membership.record_peer_address(sender, heartbeat.advertised_address);
                     self.0.context.ballot_clock.observe_round(heartbeat.ballot_round);
+                    self.0.context.observe_peer_time(sender, heartbeat.cluster_time);
                     self.0.context.record_connectivity(sender, heartbeat.connectivity);
                     self.0.anti_entropy.record_position(sender, heartbeat.indexed_position);
                     self.0.transfer.record_disk_space(sender, heartbeat.disk_space);

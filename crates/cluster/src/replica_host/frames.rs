@@ -124,7 +124,7 @@ impl ReplicaHost {
         attachment: Bytes,
     ) {
         handle.purge_count.raise_count(envelope.purge_count);
-        envelope.cluster_time.into_iter().for_each(|time| self.context.observe_peer_time(time));
+        self.context.observe_peer_time(sender, envelope.cluster_time);
         let Envelope { epoch, message, revocation_version, erasure_count, .. } = envelope;
         self.observe_revocation_version(sender, revocation_version);
         // Each Accept has the cluster time of its coordinator, and needs promises, which it requests again.
