@@ -14,11 +14,9 @@
 ## The remaining cases
 
 - **Reproduced on 0.4.0:** 201 for a duplicate if a reused key has created its `old_oid` again, as the newest receipt, after 32 keyed commits in one second. A node's clock that steps back does the same at any rate.
-  Also 201 for a duplicate that 0.1.0 had evicted, although the history had it.
-- **Cause:** The search was skipped for the commit of the newest receipt, which was assumed to be new. It also ran only for a full register with the current name, and 0.1.0 used a hashed one.
-- **Fix:** Each receipt has the latest committer time of the parents of all keyed requests to its ref. Duplicates have one parent, so only a request with a later parent than every evicted one skips the archive. No clock enters that comparison. A full hashed register starts the search too.
-- **Cost:** One added field, about 10 bytes per receipt. One round trip to a majority for a keyed commit whose parent is not later than that time: on a ref with over 32 keyed commits in a second, or after a parent with a date in the future.
-- **Tests:** `evicted_receipts::answers_a_duplicate_whose_old_oid_the_newest_receipt_has_created_again`; for 0.1.0, `--control` of the script below.
-- **Given up:** a commit from before 0.4.0 whose receipt was evicted, and whose change the history has dropped. After an erasure no replica has the receipt, the change or the commit, so a duplicate cannot be told from a new request, and its oid is unknown.
-  Only refusing all keyed commits to such refs for 24 hours would prevent it. Script: `keyed_commit_from_before_upgrade_commits_again`.
-- **Limit:** Receipts that 0.4.0 stored lack the field, and count as if no parent was later than the receipt.
+- **Cause:** The search was skipped for the commit of the newest receipt, which was assumed to be new.
+- **Fix:** Each receipt has the latest committer time of the parents of all keyed requests to its ref. Duplicates have one parent, so only a request with a later parent than every evicted one skips the archive. This replaces the test of ancestry.
+- **Cost:** One added field, about 10 bytes per receipt. One round trip to a majority for a keyed commit whose parent is not later than that time: on a ref with over 32 keyed commits in a second, after a parent with a date in the future, and for a day after the ref's last receipt of 0.4.0.
+- **Test:** `evicted_receipts::answers_a_duplicate_whose_old_oid_the_newest_receipt_has_created_again`.
+- **Given up:** a commit from before 0.4.0 whose receipt was evicted, also reproduced. No replica has its request any more. The search of the history took new requests for duplicates, and [was removed](b186-new-request-taken-for-duplicate.md).
+  Only refusing all keyed commits to such refs for 24 hours would prevent the second commit. Script: `keyed_commit_from_before_upgrade_commits_again`.

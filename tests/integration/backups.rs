@@ -514,3 +514,37 @@ fn removes_the_temporary_files_of_a_killed_export() {
         "./@revocations.json ./leftover/.tmpAbCdEf.bundle ./leftover/.tmpAbCdEf.json ./other/.tmp012345";
     assert_eq!(paths.join(" "), expected);
 }
+
+#[test]
+fn export_keeps_the_files_of_an_unfinished_restore() {
+    let (cluster, directory, name) = (TestCluster::get_shared(), create_directory(), "unfinished/a");
+    let expected = create_distinct_repository(&cluster, name);
+    let mut export = create_repo_command(&cluster, &directory, "export . unfinished");
+    expect_success(&mut export);
+    cluster.run_admin("repo delete unfinished/a");
+    let (mut restore, hook_directory) =
+        (create_repo_command(&cluster, &directory, "restore ."), create_directory());
+    wrap_git(&mut restore, hook_directory.path(), "[ \"$1\" = pack-objects ] && exit 1");
+    expect_failure(&mut restore);
+    assert_contains(&expect_failure(&mut export), "restore of this repository has not finished");
+    expect_success(&mut create_repo_command(&cluster, &directory, "restore ."));
+    assert_eq!(cluster.open_remote(name).list_refs(WEST_1), expected);
+    assert_settings(&cluster, name, ["main", "sha1"]);
+    expect_success(&mut export);
+}
+
+#[test]
+fn restore_of_a_deleted_branch_keeps_the_removed_limit() {
+    let (cluster, directory, branch) = (TestCluster::get_shared(), create_directory(), "refs/heads/topic");
+    let remote = cluster.create_remote();
+    let oid = remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "content"));
+    remote.update_refs(EAST_1, &[(branch, None, Some(&oid))]).expect_status(200);
+    remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": 1})).expect_status(200);
+    expect_success(&mut create_repo_command(&cluster, &directory, &format!("export . {}", remote.name)));
+    remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": null})).expect_status(200);
+    remote.update_refs(EAST_1, &[(branch, Some(&oid), None)]).expect_status(200);
+    let mut restore = create_repo_command(&cluster, &directory, "restore .");
+    assert_contains(&expect_failure(&mut restore), "max_stored_size differs");
+    assert_eq!(remote.send_get(EAST_1, "").expect_json(200)["max_stored_size"], Value::Null);
+    assert_eq!(remote.list_refs(EAST_1)[branch], oid);
+}

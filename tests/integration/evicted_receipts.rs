@@ -155,3 +155,18 @@ fn answers_a_duplicate_whose_old_oid_the_newest_receipt_has_created_again() {
     remote.create_commit(EAST_1, &build_request(&first_oid, "last"));
     assert_eq!(remote.call_api(WEST_1, "POST", "/commits", &request).expect_json(200)["oid"], expected_oid);
 }
+
+#[test]
+fn commits_a_new_request_although_its_ref_had_an_equal_commit() {
+    let cluster = TestCluster::get_shared();
+    let remote = cluster.create_remote();
+    let base_oid = create_deleted_commits(&remote).pop().unwrap().1;
+    let mut request = build_file_commit("refs/heads/other", None, "task");
+    (request["parent_oid"], request["idempotency_key"]) = (json!(base_oid), json!("task"));
+    let other_oid = remote.create_commit(EAST_1, &request);
+    remote.update_refs(EAST_1, &[(BRANCH, None, Some(&other_oid))]).expect_status(200);
+    remote.update_refs(EAST_1, &[(BRANCH, Some(&other_oid), None)]).expect_status(200);
+    request["ref"] = json!(BRANCH);
+    let oid = remote.create_commit(EAST_1, &request);
+    assert_eq!(remote.list_refs(WEST_1)[BRANCH], oid);
+}

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use refquorum_config::{SIGNATURE_HEADER, TokenKeys};
 use refquorum_types::{ObjectFormat, RepositoryName};
 use serde::de::DeserializeOwned;
@@ -232,8 +232,18 @@ impl Client {
     }
 
     pub fn set_size_limit(&self, name: &RepositoryName, max_stored_size: Option<u64>) -> Result<Value> {
-        let request = serde_json::json!({"max_stored_size": max_stored_size});
-        self.call_api(Method::PATCH, &format!("repos/{name}"), &request)
+        self.update_settings(name, &serde_json::json!({"max_stored_size": max_stored_size}))
+    }
+
+    /// A change of settings states no old value, so one that is delayed can undo a later one. Its unknown outcome
+    /// therefore gives an error that is not a [`RequestError`], which no caller repeats.
+    pub fn update_settings(&self, name: &RepositoryName, settings: &Value) -> Result<Value> {
+        self.call_api(Method::PATCH, &format!("repos/{name}"), settings).map_err(|error| match error.downcast_ref() {
+            Some(cause @ (RequestError::Transport { .. } | RequestError::Status { status: 500.., .. })) if !cause.is_refusal() => {
+                anyhow!("{cause}; the change {settings} may still take effect, so check the settings once that node runs again")
+            }
+            _ => error,
+        })
     }
 
     pub fn find_description(&self, name: &RepositoryName) -> Result<Option<RepositoryDescription>> {

@@ -15,7 +15,7 @@ use super::TransferArguments;
 use super::export_files::{ExportFiles, Metadata, compute_checksum};
 use super::export_locks::DirectoryLock;
 use super::git::{GitCommand, RefListing, list_source_refs};
-use super::import::{DestinationArguments, Import, PENDING_SIZE_LIMIT};
+use super::import::{DestinationArguments, Import, PENDING_SIZE_LIMIT, is_restore_unfinished};
 use super::revocations::{export_revocations, restore_revocations};
 use super::source::Source;
 use crate::bulk::{Outcome, Selection};
@@ -131,6 +131,12 @@ impl Export<'_> {
         };
         let (description, mut listing, clone) =
             self.client.run_with_failover(|error| !is_missing_repository(error), export_from_url)?;
+        let has_other_id = |stored: Metadata| stored.id.as_ref() != Some(&description.id);
+        ensure!(
+            !(is_restore_unfinished(&description) && files.read_metadata().is_ok_and(has_other_id)),
+            "a restore of this repository has not finished, so its files are kept: repeat the restore, or set the \
+             default branch and the size limit"
+        );
         match &clone {
             // The clone is one atomic view, which may be later than the listing.
             Some(clone) => listing = self.write_files(&files, &description, clone.path())?,
@@ -284,8 +290,14 @@ pub(crate) fn restore_repositories(
     let restore_repository = |(name, file_name): &(RepositoryName, RepositoryName), bar: &ProgressBar| {
         let files = ExportFiles::new(export_directory, file_name);
         let metadata = files.read_metadata()?;
-        let import =
-            Import { client, name, destination, bar, precedes_limit: metadata.max_stored_size.is_some() };
+        let import = Import {
+            client,
+            name,
+            destination,
+            bar,
+            precedes_limit: metadata.max_stored_size.is_some(),
+            is_restore: true,
+        };
         let outcome = match metadata.has_bundle {
             true => import
                 .import_source(&Source::from_path(files.find_bundle(&metadata)?)?, Some(metadata.settings)),
@@ -296,9 +308,7 @@ pub(crate) fn restore_repositories(
         // Older exports have no id, and do not record the limit.
         if metadata.id.is_some() && limit != metadata.max_stored_size {
             ensure!(
-                destination.overwrite
-                    || limit == Some(PENDING_SIZE_LIMIT)
-                    || (outcome.status == "imported" && limit.is_none()),
+                destination.overwrite || limit == Some(PENDING_SIZE_LIMIT),
                 "the refs are restored, but max_stored_size differs from the export: pass --overwrite to replace it"
             );
             client.set_size_limit(name, metadata.max_stored_size)?;

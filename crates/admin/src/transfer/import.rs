@@ -19,6 +19,13 @@ use crate::repository::parse_object_format;
 
 /// Limits nothing, but tells an interrupted restore from a repository whose limit was removed after its restore.
 pub(super) const PENDING_SIZE_LIMIT: u64 = i64::MAX as u64;
+/// The default branch of a repository that a restore has created, until it has its refs.
+const PENDING_BRANCH: &str = "restore-in-progress";
+
+pub(super) fn is_restore_unfinished(description: &RepositoryDescription) -> bool {
+    description.settings.default_branch == PENDING_BRANCH
+        || description.max_stored_size == Some(PENDING_SIZE_LIMIT)
+}
 
 #[derive(clap::Args)]
 pub struct ImportArguments {
@@ -55,6 +62,8 @@ pub(super) struct Import<'a> {
     pub bar: &'a ProgressBar,
     /// The caller sets a size limit afterwards, so a new or still empty repository without one first gets [`PENDING_SIZE_LIMIT`].
     pub precedes_limit: bool,
+    /// A new repository first gets [`PENDING_BRANCH`].
+    pub is_restore: bool,
 }
 
 pub(crate) fn import_repositories(
@@ -74,7 +83,8 @@ pub(crate) fn import_repositories(
         &entries,
         |(name, _)| name,
         |(name, source), bar| {
-            Import { client, name, destination, bar, precedes_limit: false }.import_source(source, None)
+            Import { client, name, destination, bar, precedes_limit: false, is_restore: false }
+                .import_source(source, None)
         },
     )
 }
@@ -189,8 +199,9 @@ impl Import<'_> {
     fn prepare_destination(&self, settings: &RepositorySettings) -> Result<bool> {
         let Some(existing) = self.client.find_description(self.name)?.map(|description| description.settings)
         else {
+            let branch = if self.is_restore { PENDING_BRANCH } else { &settings.default_branch };
             // The cluster would strip a prefix `refs/heads/` of the short name.
-            let default_branch = format!("refs/heads/{}", settings.default_branch);
+            let default_branch = format!("refs/heads/{branch}");
             let settings = RepositorySettings { default_branch, ..*settings };
             return self.client.create_repository(self.name, &settings).map(|_| true);
         };
@@ -201,7 +212,8 @@ impl Import<'_> {
             settings.object_format.as_str()
         );
         ensure!(
-            existing.default_branch == settings.default_branch || self.destination.overwrite,
+            [&settings.default_branch, PENDING_BRANCH].contains(&&*existing.default_branch)
+                || self.destination.overwrite,
             "the repository exists with default branch {}, but the source has {}: pass --overwrite to replace it",
             existing.default_branch,
             settings.default_branch

@@ -228,6 +228,16 @@ mod tests {
     }
 
     #[test]
+    fn repeats_no_change_of_settings_whose_outcome_is_unknown() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let urls = vec![format!("http://{}", listener.local_addr().unwrap())];
+        let client = Client::new(refquorum_client::create_agent(None).unwrap(), urls, "token".into(), None);
+        std::thread::spawn(move || listener.accept().unwrap().0.read_exact(&mut [0]));
+        let error = client.set_size_limit(&RepositoryName::parse_str("a/b").unwrap(), None).unwrap_err();
+        assert!(!is_push_retryable(&error), "error={error}");
+    }
+
+    #[test]
     fn accepts_no_mutation_of_a_rejection() {
         let mut random = StdRng::seed_from_u64(1);
         for _ in 0..5000 {

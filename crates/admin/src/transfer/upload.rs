@@ -63,12 +63,8 @@ impl Upload<'_> {
 
     fn set_default_branch(&mut self, branch: &str) -> Result<()> {
         if self.remote_default_branch != branch {
-            let path = format!("repos/{}", self.push.name);
-            self.push.client.call_api::<Value>(
-                Method::PATCH,
-                &path,
-                &json!({"default_branch": format!("refs/heads/{branch}")}),
-            )?;
+            let settings = json!({"default_branch": format!("refs/heads/{branch}")});
+            self.push.client.update_settings(self.push.name, &settings)?;
             self.remote_default_branch = branch.into();
         }
         Ok(())

@@ -11,7 +11,6 @@ use refquorum_replication::{Command, Guard, Registers, Value};
 use refquorum_types::{ObjectFormat, ObjectId, RefName};
 use serde::{Deserialize, Serialize};
 
-use super::earlier_commit::{CommitPredicate, SearchResult};
 use crate::encoding::{decode_for_update, decode_value, encode_value};
 use crate::{RefError, RefUpdate, Repository, Result};
 
@@ -48,16 +47,24 @@ pub struct Receipt {
 }
 
 impl Receipt {
-    /// For a receipt of versions up to 0.4.0, which lacks the field, this assumes that no parent was in the future.
+    /// Versions up to 0.4.0 did not store the field. The expiry stands in for it, because no later time is in the past
+    /// while the receipt is valid.
     fn get_max_parent_time(&self) -> i64 {
-        let get_unix_seconds =
-            || self.time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs().cast_signed();
-        self.max_parent_time.unwrap_or_else(get_unix_seconds)
+        self.max_parent_time.unwrap_or_else(|| convert_to_unix_seconds(self.time + RECEIPT_RETENTION))
+    }
+
+    /// Returns false only if a request at `now` is no duplicate of this one, or of an earlier one that has not expired.
+    fn may_cover_request(&self, parent_time: i64, now: SystemTime) -> bool {
+        parent_time <= self.get_max_parent_time() || parent_time > convert_to_unix_seconds(now)
     }
 
     pub(super) fn is_expired(&self, now: SystemTime) -> bool {
         self.time + RECEIPT_RETENTION <= now
     }
+}
+
+fn convert_to_unix_seconds(time: SystemTime) -> i64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs().cast_signed()
 }
 
 /// Returns the common prefix of the registers of the refs that start with `ref_prefix`.
@@ -178,45 +185,30 @@ impl Repository {
 
     /// Applies `update` and stores a receipt atomically. Fails with [`RefError::Duplicate`] if the ref has
     /// a receipt with the same digest. Changes nothing and returns the earlier commit if that receipt has been
-    /// evicted. `is_duplicate` recognizes the commit of a receipt that was not archived.
+    /// evicted.
     pub async fn update_ref_once(
         &self,
         update: &RefUpdate,
         BuiltCommit { oid, tree, parent_time, pack }: BuiltCommit,
         digest: RequestDigest,
-        is_duplicate: CommitPredicate,
     ) -> Result<Result<Option<ObjectId>, RefError>> {
         // This time also expires other receipts, so it must not depend on one clock.
         let time = self.repositories.context.require_cluster_time().await?;
         let receipt = Receipt { digest, oid, tree, time, max_parent_time: Some(parent_time) };
-        let (name, hashed_name) = (build_register_name(&update.name), build_hashed_name(&update.name));
-        let mut rejection = None;
+        let (name, mut rejection) = (build_register_name(&update.name), None);
         loop {
             // The update fails unless the register of receipts is as in this snapshot.
             let registers = self.handle.get_registers();
             if find_receipt(&registers, &update.name, receipt.digest)?.is_some() {
                 return Ok(Err(RefError::Duplicate));
             }
-            let mut receipts = decode_receipts(registers.get_value(name.as_str()))?;
-            let may_be_archived = receipts
-                .get(MAX_RECEIPTS_PER_REF - 1)
-                .is_some_and(|oldest| parent_time <= oldest.get_max_parent_time());
-            let hashed_receipts = decode_receipts(registers.get_value(hashed_name.as_str()))?;
-            // The receipts that it has evicted expire before its oldest.
-            if hashed_receipts.get(MAX_RECEIPTS_PER_REF - 1).is_some_and(|oldest| !oldest.is_expired(time)) {
-                receipts.extend(hashed_receipts);
-            }
-            if receipts.len() >= MAX_RECEIPTS_PER_REF {
-                let search =
-                    self.find_earlier_commit(update, digest, &receipts, may_be_archived, &is_duplicate);
-                match Box::pin(search).await? {
-                    SearchResult::Found(oid) => return Ok(Ok(Some(oid))),
-                    SearchResult::Stale(error) if rejection.is_none() => {
-                        rejection = Some(error);
-                        continue;
-                    }
-                    SearchResult::Stale(_) | SearchResult::Absent => {}
-                }
+            let oldest_receipt = find_next_eviction(&name, registers.get_value(name.as_str()));
+            if oldest_receipt.is_some_and(|oldest| oldest.may_cover_request(parent_time, time))
+                && let Some(earlier) = Box::pin(self.find_any_receipt(&update.name, digest)).await?
+            {
+                // The caller's check of the token needs a current revocation list.
+                self.read_refs([]).await?;
+                return Ok(Ok(Some(earlier.oid)));
             }
             if let Some(error) = rejection {
                 return Ok(Err(error));
@@ -229,10 +221,9 @@ impl Repository {
                 build_commands(&name, registers.get_value(name.as_str()), others, receipt)?
             };
             // A lagging replica may receive the hashed register only when the update makes it catch up.
-            let guard = Guard {
-                expected: registers.get_value(hashed_name.as_str()).cloned(),
-                name: hashed_name.clone(),
-            };
+            let hashed_name = build_hashed_name(&update.name);
+            let guard =
+                Guard { expected: registers.get_value(hashed_name.as_str()).cloned(), name: hashed_name };
             let (updates, pack) = (std::slice::from_ref(update), Some(PackData::Memory(pack.clone())));
             let results = self.update_refs_and_registers(updates, commands, Some(guard), true, pack).await?;
             match find_final_result(results) {
@@ -298,6 +289,17 @@ mod tests {
             registers.keys().map(RefName::as_str).collect::<Vec<_>>(),
             ["refs/.receipts/a:", "refs/.receipts/b:"]
         );
+    }
+
+    #[test]
+    fn receipt_without_a_parent_time_covers_every_request_until_its_expiry() {
+        let (oid, time) = (ObjectFormat::Sha1.to_hash_kind().null(), UNIX_EPOCH);
+        let receipt = Receipt { digest: RequestDigest([0; 16]), oid, tree: oid, time, max_parent_time: None };
+        let expiry = time + RECEIPT_RETENTION;
+        assert!(
+            [0, 86_400, 86_401].iter().all(|parent_time| receipt.may_cover_request(*parent_time, expiry))
+        );
+        assert!(!receipt.may_cover_request(86_401, expiry + Duration::from_secs(1)));
     }
 
     #[test]

@@ -1,9 +1,6 @@
 //! Creates a commit from file changes, and moves a branch to it.
 //!
 //! A request with an idempotency key stores a receipt with its update, from which a retry is answered.
-//! The key is also a trailer of the message, so a retry without a receipt can find the commit in the history.
-
-use std::sync::Arc;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
@@ -11,10 +8,9 @@ use bytes::Bytes;
 use http::{Method, Request, StatusCode};
 use http_body_util::BodyExt;
 use refquorum_cluster::{
-    CommitPredicate, Error as ClusterError, Forwarded, RefError, RefUpdate, Repository, RequestDigest,
-    Selector,
+    Error as ClusterError, Forwarded, RefError, RefUpdate, Repository, RequestDigest, Selector,
 };
-use refquorum_git::object::{Commit, FileMode, Signature};
+use refquorum_git::object::{FileMode, Signature};
 use refquorum_git::{BuiltCommit, CommitRequest, FileChange, PackData, ShortagePolicy, build_commit};
 use refquorum_transport::body::create_full_body;
 use refquorum_types::{NodeId, ObjectId, RefName};
@@ -191,17 +187,16 @@ async fn apply_request(
     let reservation = call.server.budgets.request_memory.create_reservation(ShortagePolicy::WaitOrFail);
     let build_pack = move || {
         let reader = task_repository.get_reader().with_reservation(&reservation);
-        let request = request.into_commit_request(parent)?;
-        Ok((build_commit(&reader, &request)?, request))
+        Ok(build_commit(&reader, &request.into_commit_request(parent)?)?)
     };
-    let (commit @ BuiltCommit { oid, tree, .. }, request) =
+    let commit @ BuiltCommit { oid, tree, .. } =
         call.server.blocking_tasks.run_commit_task(repository.get_id(), build_pack).await?;
     let update = RefUpdate { name: name.clone(), old_oid, new_oid: Some(oid) };
     let Some(digest) = digest else {
         apply_transaction(repository, &[update], Some(PackData::Memory(commit.pack))).await?;
         return Ok((StatusCode::CREATED, oid, tree));
     };
-    match repository.update_ref_once(&update, commit, digest, build_duplicate_test(request, tree)).await? {
+    match repository.update_ref_once(&update, commit, digest).await? {
         Ok(None) => Ok((StatusCode::CREATED, oid, tree)),
         Ok(Some(earlier_oid)) => call.check_token().map(|()| (StatusCode::OK, earlier_oid, tree)),
         Err(error) => Err(Error::from_ref_error(name, &error)),
@@ -220,19 +215,6 @@ async fn explain_missing_parent(
     Ok(match actual == expected {
         true => refquorum_git::Error::MissingObject { oid: parent }.into(),
         false => Error::from_ref_error(name, &RefError::Stale { expected, actual }),
-    })
-}
-
-fn build_duplicate_test(request: CommitRequest, tree: ObjectId) -> CommitPredicate {
-    let CommitRequest { parent, author, committer, message, .. } = request;
-    let [author, committer] =
-        [author, committer].map(|Signature { name, email, .. }| format!("{name} <{email}> "));
-    Arc::new(move |commit: &Commit<'_>| {
-        commit.tree == tree
-            && commit.parents[..] == *parent.as_slice()
-            && commit.get_message() == message.as_bytes()
-            && commit.author.starts_with(author.as_bytes())
-            && commit.committer.starts_with(committer.as_bytes())
     })
 }
 
