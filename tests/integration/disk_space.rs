@@ -396,3 +396,52 @@ fn recovery_keeps_a_ref_whose_creation_a_full_source_has_missed() {
     });
     wait_for_ref(&remote, EAST_1, "main", &expected_oid);
 }
+
+fn wait_until_merged(remote: &Remote) {
+    wait_until("all replicas have merged the refs", || {
+        let listing = remote.send_get(EAST_1, "/replicas").expect_json(200);
+        let replicas = listing["replicas"].as_array().unwrap();
+        replicas.iter().all(|replica| replica["ref_digest"] == replicas[0]["ref_digest"])
+    });
+}
+
+/// Runs `run_requests` after an atomic push that east-2 and west-2 cannot store, and recovers from those two.
+fn assert_recovery_undoes_atomic_push(run_requests: impl FnOnce(&Remote, &GitRepository)) {
+    let cluster = start_on_small_disks();
+    let (remote, local) = create_repository(&cluster);
+    let (main_oid, release_oid) = (local.resolve_revision("main"), push_branch(&remote, "release", 1));
+    remote.wait_until_converged(EAST_1);
+    [EAST_2, WEST_2].iter().for_each(|node_name| set_free_space(&cluster, node_name, 20 * MIB));
+    local.commit_file("file", generate_random_bytes(6 << 20));
+    local.run_git(&["push", "--atomic", &remote.get_url(EAST_1), "main", ":release"]);
+    wait_until_merged(&remote);
+    run_requests(&remote, &local);
+    wait_until_merged(&remote);
+    cluster.erase_nodes(&[EAST_1, WEST_1, FAR_1]);
+    crate::recovery::start_nodes(&cluster, &[EAST_1, WEST_1, FAR_1], EAST_2);
+    wait_until("the recovery starts", || {
+        let line = "cluster recover --accept-data-loss --related-refs revert";
+        cluster.create_admin_command(line).output().unwrap().status.success()
+    });
+    for node_name in NODES {
+        wait_for_ref(&remote, node_name, "main", &main_oid);
+        wait_for_ref(&remote, node_name, "release", &release_oid);
+    }
+    remote.wait_until_converged(EAST_1);
+}
+
+#[test]
+fn recovery_from_full_replicas_undoes_a_whole_push_after_another_push_and_an_erasure() {
+    assert_recovery_undoes_atomic_push(|remote, local| {
+        assert_eq!(push_file(remote, local, EAST_1, b"next"), None);
+        let request = json!({"retention_seconds": 3600, "erase": true});
+        remote.call_api(EAST_1, "POST", "/gc", &request).expect_status(200);
+    });
+}
+
+#[test]
+fn recovery_from_full_replicas_undoes_a_whole_push_after_a_write_of_the_root() {
+    assert_recovery_undoes_atomic_push(|remote, _| {
+        remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": DISK_BYTES})).expect_status(200);
+    });
+}

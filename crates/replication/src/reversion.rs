@@ -14,6 +14,8 @@ impl<H: Host> Replica<H> {
     /// The host calls this only while the repository has fewer than three intact replicas, before a recovery.
     pub fn revert_registers(&mut self, reversions: Vec<(RefName, Option<Register>)>, lost_oids: &[ObjectId]) {
         self.run_step(|replica| {
+            let oids = reversions.iter().filter_map(|(_, register)| register.as_ref()?.get_oid());
+            replica.tolerate_absent_objects(&oids.collect::<Vec<_>>());
             for (name, register) in reversions {
                 let sequence = Self::advance_sequence(&mut replica.host, &mut replica.latest_sequence);
                 let stored = register.map(|register| Arc::new(StoredRegister { register, sequence }));

@@ -16,6 +16,7 @@ mod recovery;
 mod registration;
 pub(crate) mod relays;
 mod restart;
+mod reversion_plans;
 mod reverted_values;
 mod revocation;
 mod seat_copy;
@@ -207,7 +208,8 @@ impl Service for MembershipDriver {
         router.add_rpc::<synchronization::OfferState>(self);
         router.add_rpc::<unreadable_refs::CheckRefs>(self);
         router.add_rpc::<unreadable_refs::ListDamagedRepositories>(self);
-        router.add_rpc::<unreadable_refs::ReadVersions>(self);
+        router.add_rpc::<reversion_plans::ReadKeptValues>(self);
+        router.add_rpc::<reversion_plans::RevertRefs>(self);
     }
 }
 

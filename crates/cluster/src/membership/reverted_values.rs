@@ -6,10 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::SystemTime;
 
-use refquorum_replication::{Register, Registers, TransactionId};
-use refquorum_types::{ObjectId, RefName};
+use refquorum_replication::{Registers, TransactionId};
+use refquorum_types::{ObjectId, RefName, iterate_ancestors};
 
-use crate::repository::history::entries::{HistoryEntry, build_key_prefix, decode_name};
+use crate::repository::history::entries::{HistoryEntry, build_key, build_key_prefix, decode_name};
+use crate::repository::history::fallback_values::FallbackValue;
 use crate::repository::history::has_history;
 
 /// Identifies the transaction that wrote a value.
@@ -18,6 +19,8 @@ enum Writer {
     Id(TransactionId),
     /// An entry has no id, but all entries of one transaction have its time, and all its values its version.
     TimeAndVersion(SystemTime, u64),
+    /// The time of a merge without objects, any of whose values may be from one transaction.
+    Merge(SystemTime),
 }
 
 #[derive(Clone, Copy)]
@@ -33,8 +36,8 @@ pub(super) struct Findings {
     pub registers: Registers,
     /// Sorted by key, which lists the newest entry of a ref first.
     pub history: Vec<(Vec<u8>, HistoryEntry)>,
-    /// The registers of the fallback values in `history`, by key.
-    pub fallback_registers: BTreeMap<Vec<u8>, Option<Register>>,
+    /// By their key in `history`.
+    pub fallback_values: BTreeMap<Vec<u8>, FallbackValue>,
     /// The values of registers, votes and history entries that cannot be read.
     pub lost_oids: BTreeSet<ObjectId>,
 }
@@ -55,17 +58,20 @@ impl Findings {
 
     /// Returns the unreadable refs, and with `includes_related` the other refs of the undone transactions.
     pub fn select_reversions(&self, includes_related: bool) -> Reversions {
+        let mut names = BTreeSet::from_iter(self.registers.iterate_prefix("").map(|(name, _)| name.clone()));
+        // A write of its directory may have dropped the tombstone of a deleted ref.
+        let deletions = self.history.iter().filter(|(_, entry)| entry.new_oid == Some(None));
+        names.extend(deletions.filter_map(|(key, _)| decode_name(key).ok()));
+        names.retain(has_history);
         let mut undone_writers = BTreeSet::new();
         loop {
             let (mut reversions, mut writers) = (Reversions::new(), Vec::new());
-            for (name, register) in self.registers.iterate_prefix("").filter(|(name, _)| has_history(name)) {
-                let (skipped_writers, value) = self.select_value(name, register, &undone_writers);
+            for name in &names {
+                let (skipped_writers, value) = self.select_value(name, &undone_writers);
                 if !skipped_writers.is_empty() {
-                    // A ref that was deleted cannot return while its name is the directory of another.
-                    let has_descendant =
-                        self.registers.iterate_descendants(name).any(|(_, other)| other.value.is_some());
-                    reversions.insert(name.clone(), value.filter(|_| !has_descendant));
-                    if self.is_lost(register.get_oid()) || reversions[name].is_some() {
+                    let value = value.filter(|_| !self.has_name_conflict(name, &reversions));
+                    reversions.insert(name.clone(), value);
+                    if self.is_lost(self.get_oid(name.as_str())) || value.is_some() {
                         writers.extend(skipped_writers);
                     }
                 }
@@ -73,31 +79,26 @@ impl Findings {
             let previous_count = undone_writers.len();
             undone_writers.extend(writers);
             if !includes_related || undone_writers.len() == previous_count {
-                reversions.extend(
-                    self.list_dropped_names(&undone_writers)
-                        .filter(|_| includes_related)
-                        .map(|name| (name, None)),
-                );
                 return reversions;
             }
         }
     }
 
-    /// Lists the refs that an undone transaction has deleted, and whose tombstones a write of their directory has
-    /// dropped. No version lies between that write and their absence, so they cannot return.
-    fn list_dropped_names(&self, undone_writers: &BTreeSet<Writer>) -> impl Iterator<Item = RefName> {
-        let undone_times: BTreeSet<_> = undone_writers
-            .iter()
-            .filter_map(
-                |writer| if let Writer::TimeAndVersion(time, _) = writer { Some(*time) } else { None },
-            )
-            .collect();
-        let deletions = self.history.iter().filter(move |(_, entry)| {
-            entry.new_oid == Some(None)
-                && entry.transaction_time.is_some_and(|time| undone_times.contains(&time))
-        });
-        let names = deletions.filter_map(|(key, _)| decode_name(key).ok());
-        names.filter(|name| self.registers.get_register(name.as_str()).is_none())
+    pub fn get_oid(&self, name: &str) -> Option<ObjectId> {
+        self.registers.get_register(name)?.get_oid()
+    }
+
+    /// Returns whether the return of a deleted ref may break the directory/file rule.
+    fn has_name_conflict(&self, name: &RefName, reversions: &Reversions) -> bool {
+        let may_be_live = |other: &str| self.get_oid(other).is_some() || reversions.contains_key(other);
+        !may_be_live(name.as_str())
+            && (iterate_ancestors(name.as_str()).any(may_be_live)
+                || self.registers.iterate_descendants(name).any(|(_, other)| other.value.is_some()))
+    }
+
+    /// Returns the merge without objects that has replaced the entry with `key`.
+    fn find_merge(&self, key: &[u8]) -> Option<Writer> {
+        self.fallback_values.get(key).map(|value| Writer::Merge(value.entry.time))
     }
 
     /// Finds the latest value of a ref that is readable and not undone, and returns it after the writers of the later
@@ -106,27 +107,35 @@ impl Findings {
     fn select_value(
         &self,
         name: &RefName,
-        register: &Register,
         undone_writers: &BTreeSet<Writer>,
     ) -> (Vec<Writer>, Option<RefValue>) {
         let mut entries = self.iterate_entries(name).map(|(_, entry)| entry).peekable();
-        let (mut writers, mut start_index) = (vec![Writer::Id(register.transaction)], 0);
-        let mut value = RefValue { oid: register.get_oid(), version: register.version };
+        let register = self.registers.get_register(name.as_str());
+        let mut writers = Vec::from_iter(register.map(|register| Writer::Id(register.transaction)));
+        let (current_oid, mut start_index) = (self.get_oid(name.as_str()), 0);
+        let mut value = RefValue { oid: current_oid, version: self.registers.get_version(name.as_str()) };
+        let is_undone = |writer: &Writer| match *writer {
+            // The version of a dropped tombstone is unknown.
+            Writer::TimeAndVersion(time, _) if register.is_none() => {
+                let range = Writer::TimeAndVersion(time, 0)..=Writer::TimeAndVersion(time, u64::MAX);
+                undone_writers.range(range).next().is_some()
+            }
+            _ => undone_writers.contains(writer),
+        };
         loop {
             let change = entries.next_if(|entry| {
                 entry.get_new_oid().map_or(entry.version + 1 == value.version, |oid| oid == value.oid)
             });
             let time = change.and_then(|change| change.transaction_time);
             writers.extend(time.map(|time| Writer::TimeAndVersion(time, value.version)));
-            if !self.is_lost(value.oid)
-                && !writers[start_index..].iter().any(|writer| undone_writers.contains(writer))
-            {
+            writers.extend(change.and_then(|change| self.find_merge(&build_key(name, change.version))));
+            if !self.is_lost(value.oid) && !writers[start_index..].iter().any(is_undone) {
                 writers.truncate(start_index);
                 return (writers, Some(value));
             }
             value = match (change, entries.peek().copied()) {
                 (Some(change), _) => RefValue { oid: change.oid, version: change.version },
-                (None, Some(entry)) if self.is_lost(register.get_oid()) => match entry.get_new_oid() {
+                (None, Some(entry)) if self.is_lost(current_oid) => match entry.get_new_oid() {
                     Some(oid) => RefValue { oid, version: entry.version + 1 },
                     None => {
                         entries.next();
@@ -144,11 +153,10 @@ impl Findings {
 mod tests {
     use std::time::Duration;
 
-    use refquorum_replication::{AcceptTime, ReplacementCause, Value};
+    use refquorum_replication::{AcceptTime, Register, ReplacementCause, Value};
     use refquorum_types::RefTarget;
 
     use super::*;
-    use crate::repository::history::entries::build_key;
 
     fn build_oid(value: u8) -> Option<ObjectId> {
         (value > 0).then(|| ObjectId::from([value; 20]))
@@ -174,7 +182,7 @@ mod tests {
         let mut snapshot = Registers::default();
         snapshot.merge_registers(registers.into_iter().collect());
         let (history, lost_oids) = (history.into_iter().collect(), build_oid(9).into_iter().collect());
-        Findings { registers: snapshot, history, fallback_registers: BTreeMap::new(), lost_oids }
+        Findings { registers: snapshot, history, fallback_values: BTreeMap::new(), lost_oids }
     }
 
     #[test]
@@ -209,12 +217,13 @@ mod tests {
     }
 
     #[test]
-    fn names_a_deleted_ref_whose_tombstone_is_dropped() {
+    fn restores_a_deleted_ref_whose_tombstone_is_dropped() {
         let mut findings = build_findings(&[&[("a", 1), ("d/b", 1)], &[("a", 9), ("d/b", 0)]]);
         let directory =
             Register { version: 3, value: None, transaction: TransactionId { proposer: 1, counter: 3 } };
         findings.registers.merge_registers(vec![(RefName::from_trusted("refs/d"), directory)]);
         assert!(findings.registers.get_register("refs/d/b").is_none());
-        assert!(findings.select_reversions(true)[&RefName::from_trusted("refs/d/b")].is_none());
+        let value = findings.select_reversions(true)[&RefName::from_trusted("refs/d/b")];
+        assert_eq!(value.map(|value| value.oid), Some(build_oid(1)));
     }
 }

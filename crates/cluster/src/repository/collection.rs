@@ -12,9 +12,7 @@ use tokio::time::Instant;
 
 use super::catalog::expiry::read_expiry_time;
 use super::catalog::{ROOT_NAME, is_deletion_marker};
-use super::history::entries::HistoryEntry;
-use super::history::fallback_values::list_fallback_values;
-use super::history::{Horizon, is_expired, prune_history, visit_history_oids};
+use super::history::{is_expired, prune_history, visit_history_oids};
 use crate::environment::BlockingPool;
 use crate::replica_host::{ReplicaHandle, ReplicaHost, read_stored_value};
 use crate::{NodeContext, Repositories, Repository, Result};
@@ -105,11 +103,14 @@ impl Collector {
         mode: CollectionMode,
     ) -> io::Result<u64> {
         self.prune_failed_votes(&handle.id).await?;
+        if matches!(mode, CollectionMode::Exhaustive) {
+            self.release_purged_fallback_values(&handle.id).await?;
+        }
         let (collector, retention) =
             (self.clone(), retention.unwrap_or_default().max(self.context.config.retention));
         let collect = move || {
             let (storage, get_roots) =
-                (&collector.context.storage, || collector.list_roots(&handle, retention, mode));
+                (&collector.context.storage, || collector.list_roots(&handle, retention));
             let removed_count = match mode {
                 CollectionMode::Compacting => storage.collect_and_compact_garbage(&handle.id, get_roots)?,
                 CollectionMode::Background => storage.collect_garbage(&handle.id, get_roots)?,
@@ -141,7 +142,6 @@ impl Collector {
         &'a self,
         handle: &'a ReplicaHandle,
         retention: Duration,
-        mode: CollectionMode,
     ) -> io::Result<ReplicaRoots<'a>> {
         let replica = handle.lock_replica();
         let (registers, mut roots) = (replica.get_registers().clone(), replica.collect_vote_oids());
@@ -159,12 +159,9 @@ impl Collector {
         let confirmed_time = self.context.get_confirmed_time();
         let has_expired = |time| !keeps_history || is_expired(time, confirmed_time, retention);
         let history_start = prune_history(storage, &handle.id, has_expired)?;
-        // An erasure may have preceded the merge that recorded a fallback value.
-        let fallback_entries = self.prune_fallback_values(&handle.id, |time| {
-            matches!(mode, CollectionMode::Exhaustive) || has_expired(time)
-        })?;
-        roots.extend(fallback_entries.iter().filter_map(|entry| entry.oid));
-        let start_times = fallback_entries.iter().map(HistoryEntry::get_retention_start).chain(history_start);
+        let fallback_roots = self.prune_fallback_values(&handle.id, has_expired)?;
+        roots.extend(fallback_roots.iter().map(|(oid, _)| oid));
+        let start_times = fallback_roots.iter().map(|(_, time)| *time).chain(history_start);
         if let Some(oldest_time) = start_times.min().or(vote_time) {
             // The queue of due times follows the local clock.
             let delay = (oldest_time + self.context.config.retention).duration_since(cluster_time);
@@ -188,31 +185,6 @@ impl Collector {
             oids: roots,
             has_history: history_start.is_some(),
         })
-    }
-
-    /// Like [`prune_history`], and deletes all once the replica is complete. Returns the remaining ones.
-    fn prune_fallback_values(
-        &self,
-        repository: &RepositoryId,
-        is_expired: impl Fn(SystemTime) -> bool,
-    ) -> io::Result<Vec<HistoryEntry>> {
-        let (storage, mut batch, mut entries) = (&self.context.storage, StateBatch::new(), Vec::new());
-        let (values, horizon) =
-            (list_fallback_values(storage, repository)?, Horizon::read_stored(storage, repository)?);
-        let is_complete = !self.context.incomplete_replicas.contains_replica(repository);
-        for value in values {
-            match is_complete
-                || is_expired(value.entry.get_retention_start())
-                || horizon.is_purged(&value.entry)
-            {
-                true => value.delete_value(&mut batch),
-                false => entries.push(value.entry),
-            }
-        }
-        if !batch.is_empty() {
-            storage.block_until_indexed(storage.append_batch(repository, batch))?;
-        }
-        Ok(entries)
     }
 
     pub(crate) async fn run_collections(self: Arc<Self>, repositories: Arc<Repositories>) {
@@ -320,7 +292,7 @@ mod tests {
 
     use super::*;
     use crate::RepositorySettings;
-    use crate::repository::history::entries::{build_key, encode_entry};
+    use crate::repository::history::entries::{HistoryEntry, build_key, encode_entry};
     use crate::test_node::TestNode;
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -342,10 +314,7 @@ mod tests {
         storage.wait_until_indexed(storage.append_batch(&handle.id, batch)).await;
 
         let list_page_lengths = move || {
-            let (roots, mut lengths) = (
-                collector.list_roots(&handle, Duration::from_hours(1), CollectionMode::Background)?,
-                Vec::new(),
-            );
+            let (roots, mut lengths) = (collector.list_roots(&handle, Duration::from_hours(1))?, Vec::new());
             roots.visit_roots(&mut |page| {
                 lengths.push(page.len() as u64);
                 Ok(())

@@ -20,6 +20,7 @@ use tokio::time::Instant;
 
 use super::catalog::{ROOT_NAME, is_deletion_marker};
 use super::collection::{CollectionMode, Collector, PIN_TIMEOUT};
+use super::history::fallback_values::FindRetainedValues;
 use super::history::{FindAbsentEntries, HORIZON_NAME, Horizon};
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::BlockingPool;
@@ -110,6 +111,7 @@ impl Service for Collector {
     fn add_routes(self: &Arc<Self>, router: &mut Router) {
         router.add_rpc::<EraseGarbage>(self);
         router.add_rpc::<FindAbsentEntries>(self);
+        router.add_rpc::<FindRetainedValues>(self);
     }
 }
 

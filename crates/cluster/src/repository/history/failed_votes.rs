@@ -40,8 +40,10 @@ impl Rpc for FindAbsentEntries {
         context.storage.wait_until_indexed(position).await;
         let (storage, horizon) = (context.storage.clone(), Horizon::from_registers(&registers));
         let is_absent = move |(name, entry): (RefName, HistoryEntry)| {
+            // A replica that applies the creation of a ref records the version before that of the transaction.
+            let end_version = if entry.oid.is_some() { entry.version + 1 } else { u64::MAX };
             Ok(registers.get_version(name.as_str()) > entry.version
-                && !has_retained_entry(&storage, &handle.id, horizon, &name, &entry)?)
+                && !has_retained_entry(&storage, &handle.id, horizon, &name, &entry, end_version)?)
         };
         let results =
             context.run_blocking(|| entries.into_iter().map(is_absent).collect::<io::Result<_>>()).await?;
@@ -51,15 +53,15 @@ impl Rpc for FindAbsentEntries {
     }
 }
 
-fn has_retained_entry(
+/// Searches the versions from that of `expected` to below `end_version`.
+pub(super) fn has_retained_entry(
     storage: &Storage,
     repository: &RepositoryId,
     horizon: Horizon,
     name: &RefName,
     expected: &HistoryEntry,
+    mut end_version: u64,
 ) -> io::Result<bool> {
-    // A replica that applies the creation of a ref records the version before that of the transaction.
-    let mut end_version = if expected.oid.is_some() { expected.version + 1 } else { u64::MAX };
     loop {
         let limit = PAGE_SIZE.min((end_version - expected.version).try_into().unwrap_or(PAGE_SIZE));
         let entries = scan_entries(storage, repository, name, end_version, limit)?;

@@ -1,31 +1,61 @@
-//! The last readable value of each ref that a replica has merged without its objects. A recovery returns to it if no
-//! source has those objects. It expires like an entry, but is neither listed nor copied, because its replacement is
-//! unknown.
+//! The undo log of a replica that merges refs without their objects: the replaced register of every ref that such a
+//! merge changes. A recovery undoes the merge if no source has those objects. The replica does not know the
+//! transactions of a merge, so these values are neither listed nor copied.
 
 use std::io;
+use std::sync::Arc;
+use std::time::SystemTime;
 
+use futures_util::future::join_all;
 use refquorum_replication::{Record, Register, ReplacementCause};
 use refquorum_storage::{ObjectStore, StateBatch, Storage};
-use refquorum_types::RepositoryId;
+use refquorum_types::{NodeId, ObjectId, RefName, RepositoryId};
+use serde::{Deserialize, Serialize};
 
-use super::entries::{HistoryEntry, build_key, decode_entry, encode_entry};
+use super::entries::{HistoryEntry, build_key, decode_entry, decode_name, encode_entry};
+use super::failed_votes::has_retained_entry;
+use super::{Horizon, has_history};
 use crate::NodeContext;
 use crate::encoding::{decode_value, encode_value};
+use crate::repository::Collector;
+use crate::rpc::{Rpc, RpcResult, Service};
 
 /// Precedes the key that the value would have in the history.
 const KEY_PREFIX: &[u8] = b"f";
+const PAGE_SIZE: usize = 1024;
 
 pub(crate) struct FallbackValue {
     pub history_key: Vec<u8>,
+    /// Its `time` identifies the merge.
     pub entry: HistoryEntry,
     /// `None` if the name was absent.
     pub register: Option<Register>,
+    /// The objects were absent or are erased. The value then only shows that its merge has changed the ref.
+    is_released: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredValue {
+    entry: Vec<u8>,
+    register: Option<Register>,
+    #[serde(with = "refquorum_types::added_field")]
+    is_released: bool,
 }
 
 impl FallbackValue {
-    pub fn delete_value(&self, batch: &mut StateBatch) {
-        batch.delete_key(&[KEY_PREFIX, &self.history_key].concat());
+    fn put_value(&self, batch: &mut StateBatch) {
+        let (entry, register) = (encode_entry(&self.entry), self.register.clone());
+        let stored = StoredValue { entry, register, is_released: self.is_released };
+        batch.put_key(&[KEY_PREFIX, &self.history_key].concat(), &encode_value(&stored));
     }
+
+    fn get_root(&self) -> Option<ObjectId> {
+        self.entry.oid.filter(|_| !self.is_released)
+    }
+}
+
+pub(crate) fn delete_fallback_value(batch: &mut StateBatch, history_key: &[u8]) {
+    batch.delete_key(&[KEY_PREFIX, history_key].concat());
 }
 
 /// Adds the fallback values for the `records` of one step to their `batch`. `purge_count` is that of the replica.
@@ -36,35 +66,139 @@ pub(crate) fn record_fallback_values(
     objects: &ObjectStore,
     context: &NodeContext,
 ) {
-    let is_readable = |register: &Register| {
-        register.get_oid().is_none_or(|oid| objects.touch_objects(&[oid]).unwrap_or(false))
-    };
+    let is_absent =
+        |oid: Option<ObjectId>| oid.is_some_and(|oid| !objects.touch_objects(&[oid]).unwrap_or(false));
+    let mut changes = Vec::new();
     for record in records {
-        if let Record::Register { name, old, new: Some(new) } = record
-            && let register = old.as_ref().map(|old| &old.register)
-            && register.is_none_or(|old| old.version < new.register.version && is_readable(old))
-            && !is_readable(&new.register)
-        {
-            let version = register.map_or(new.register.version - 1, |old| old.version);
-            let (oid, time) = (register.and_then(Register::get_oid), context.estimate_cluster_time());
-            let entry = HistoryEntry {
-                purge_count,
-                ..HistoryEntry::new(version, oid, ReplacementCause::Missed, time)
-            };
-            let key = [KEY_PREFIX, &build_key(name, version)].concat();
-            batch.put_key(&key, &encode_value(&(encode_entry(&entry), register)));
+        let Record::Register { name, old, new } = record else { continue };
+        let [old, new] = [old, new].map(|stored| stored.as_ref().map(|stored| &stored.register));
+        let [oid, new_oid] = [old, new].map(|register| register?.get_oid());
+        // A write of a directory keeps the `transaction` of its descendants, and a reversion raises no version.
+        let is_write = old
+            .zip(new)
+            .is_none_or(|(old, new)| old.version < new.version && old.transaction != new.transaction);
+        if has_history(name) && is_write && oid.or(new_oid).is_some() {
+            let version = old.map(|old| old.version).or_else(|| Some(new?.version - 1)).unwrap_or(0);
+            changes.push((name, version, old, new_oid));
         }
+    }
+    if !changes.iter().any(|(.., new_oid)| is_absent(*new_oid)) {
+        return;
+    }
+    let time = context.estimate_cluster_time();
+    for (name, version, register, new_oid) in changes {
+        let oid = register.and_then(Register::get_oid);
+        let entry = HistoryEntry {
+            purge_count,
+            new_oid: Some(new_oid),
+            ..HistoryEntry::new(version, oid, ReplacementCause::Missed, time)
+        };
+        let (history_key, register) = (build_key(name, version), register.cloned());
+        FallbackValue { history_key, entry, register, is_released: is_absent(oid) }.put_value(batch);
     }
 }
 
-pub(crate) fn list_fallback_values(
+/// Passes each indexed value to `visit_value`, and stores the changes that it adds to the batch. Blocks.
+pub(crate) fn visit_fallback_values(
     storage: &Storage,
     repository: &RepositoryId,
-) -> io::Result<Vec<FallbackValue>> {
-    let decode_fallback = |(key, value): (Vec<u8>, Vec<u8>)| {
-        let (history_key, (entry_bytes, register)): (_, (Vec<u8>, _)) =
-            (key[KEY_PREFIX.len()..].to_vec(), decode_value(&value)?);
-        Ok(FallbackValue { entry: decode_entry(&history_key, &entry_bytes)?, history_key, register })
-    };
-    storage.scan_state(repository, KEY_PREFIX, None, usize::MAX)?.into_iter().map(decode_fallback).collect()
+    mut visit_value: impl FnMut(FallbackValue, &mut StateBatch),
+) -> io::Result<()> {
+    let mut start_after = None::<Vec<u8>>;
+    loop {
+        let mut page = storage.scan_state(repository, KEY_PREFIX, start_after.as_deref(), PAGE_SIZE)?;
+        let mut batch = StateBatch::new();
+        for (key, value) in &page {
+            let StoredValue { entry, register, is_released } = decode_value(value)?;
+            let history_key = key[KEY_PREFIX.len()..].to_vec();
+            let entry = decode_entry(&history_key, &entry)?;
+            visit_value(FallbackValue { history_key, entry, register, is_released }, &mut batch);
+        }
+        if !batch.is_empty() {
+            storage.block_until_indexed(storage.append_batch(repository, batch))?;
+        }
+        let Some((last_key, _)) = page.pop() else { return Ok(()) };
+        start_after = Some(last_key);
+    }
+}
+
+/// Asks for each entry whether the receiver's history has its value after the purges of the horizon.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct FindRetainedValues(RepositoryId, Horizon, Vec<(RefName, HistoryEntry)>);
+
+impl Rpc for FindRetainedValues {
+    const PATH: &'static str = "/find-retained-values";
+    type Service = Collector;
+    type Response = Vec<bool>;
+
+    async fn execute(self, collector: &Arc<Collector>, _caller: NodeId) -> RpcResult<Vec<bool>> {
+        let (storage, Self(repository, horizon, entries)) = (collector.context.storage.clone(), self);
+        storage.wait_until_indexed(storage.get_last_position()).await;
+        // A write of its directory may have raised the version of the value before its replacement.
+        let is_retained = move |(name, entry): (RefName, HistoryEntry)| {
+            has_retained_entry(&storage, &repository, horizon, &name, &entry, u64::MAX)
+        };
+        let find_values = || entries.into_iter().map(is_retained).collect::<io::Result<_>>();
+        Ok(collector.context.run_blocking(find_values).await?)
+    }
+}
+
+impl Collector {
+    /// Deletes the values whose merge has expired, or all once the replica is complete. Returns the objects of the
+    /// unpurged ones, each with its retention start. Blocks.
+    pub(crate) fn prune_fallback_values(
+        &self,
+        repository: &RepositoryId,
+        is_expired: impl Fn(SystemTime) -> bool,
+    ) -> io::Result<Vec<(ObjectId, SystemTime)>> {
+        let (storage, mut roots) = (&self.context.storage, Vec::new());
+        let horizon = Horizon::read_stored(storage, repository)?;
+        visit_fallback_values(storage, repository, |value, batch| {
+            let start_time = value.entry.get_retention_start();
+            if is_expired(start_time) || !self.context.incomplete_replicas.contains_replica(repository) {
+                delete_fallback_value(batch, &value.history_key);
+            } else if !horizon.is_purged(&value.entry) {
+                roots.extend(value.get_root().map(|oid| (oid, start_time)));
+            }
+        })?;
+        Ok(roots)
+    }
+
+    /// Releases the objects of the values that no voter has in its history. A merge can follow the replacement of a
+    /// value by any time, so its own time does not show whether an erasure covers the value.
+    pub(crate) async fn release_purged_fallback_values(
+        self: &Arc<Self>,
+        repository: &RepositoryId,
+    ) -> io::Result<()> {
+        let storage = &self.context.storage;
+        storage.wait_until_indexed(storage.get_last_position()).await;
+        let (task_storage, id) = (storage.clone(), repository.clone());
+        let list_values = move || {
+            let mut values = Vec::new();
+            visit_fallback_values(&task_storage, &id, |value, _| {
+                values.extend(value.get_root().map(|_| value))
+            })?;
+            io::Result::Ok(values)
+        };
+        let mut values = self.context.run_blocking(list_values).await?;
+        let horizon = Horizon::read_stored(storage, repository)?;
+        for page in values.chunks_mut(PAGE_SIZE) {
+            let entries =
+                page.iter().map(|value| Ok((decode_name(&value.history_key)?, value.entry.clone())));
+            let request =
+                FindRetainedValues(repository.clone(), horizon, entries.collect::<io::Result<_>>()?);
+            let voters = self.context.list_coordinators(repository.group);
+            let calls: Vec<_> = voters.map(|node| self.call_node(node, request.clone())).collect();
+            let responses: Vec<_> = join_all(calls).await.into_iter().flatten().collect();
+            let mut batch = StateBatch::new();
+            for (index, value) in page.iter_mut().enumerate() {
+                if !responses.iter().any(|flags| flags[index]) {
+                    value.is_released = true;
+                    value.put_value(&mut batch);
+                }
+            }
+            storage.wait_until_indexed(storage.append_batch(repository, batch)).await;
+        }
+        Ok(())
+    }
 }
