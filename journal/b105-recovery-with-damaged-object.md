@@ -10,7 +10,7 @@
   push has replaced keeps that value, and so does one whose previous value has expired. See `damaged_objects::recovery_reverts_a_whole_push_only_if_the_operator_selects_that`.
 - **Regression on the way:** a source that had caught up on the push lacked its entries, and deleted the related ref, as a reviewer (a model) showed. A readable ref is no longer reverted
   across a gap, and an unreadable one returns to the last value before it; see `reverts_only_an_unreadable_ref_across_a_gap_in_the_history`.
-  A ref that the push deleted cannot return after a rename or tombstone purge. The report names it as not revertible; see `names_a_deleted_ref_whose_tombstone_is_dropped`.
+  A ref that the push deleted also returns after a rename or tombstone purge (B169); see `restores_a_deleted_ref_whose_tombstone_is_dropped`.
 - **No report:** if every source had lost a repository, a further recovery emptied it without a word. The report now has `absent_repository_count`.
 - **Speed:** one request per peer and damaged object made the command take 131 s for 2,000 objects. A repair now asks each peer about 1,024 at once.
 - **Rejected:** a tombstone under a higher version, which could hide or diverge from a readable value of another source.

@@ -445,3 +445,24 @@ fn recovery_from_full_replicas_undoes_a_whole_push_after_a_write_of_the_root() {
         remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": DISK_BYTES})).expect_status(200);
     });
 }
+
+#[test]
+fn refuses_an_update_whose_replaced_value_no_running_majority_can_store() {
+    let cluster = start_on_small_disks();
+    let (remote, local) = create_repository(&cluster);
+    let old_oid = local.resolve_revision("main");
+    remote.wait_until_converged(EAST_1);
+    [EAST_2, WEST_2].iter().for_each(|node_name| set_free_space(&cluster, node_name, 30 * MIB));
+    let large_oid = push_branch(&remote, "large", 12 * MIB);
+    wait_until_merged(&remote);
+    cluster.kill_nodes(&[EAST_1, FAR_1]);
+    // It then has only heartbeats from after the merges.
+    cluster.restart_nodes(&[EAST_1]);
+    for node_name in [EAST_1, EAST_2] {
+        let rewind = [("refs/heads/large", Some(&*large_oid), Some(&*old_oid))];
+        remote.update_refs(node_name, &rewind).expect_status(503);
+        wait_for_ref(&remote, node_name, "large", &large_oid);
+    }
+    let creation = [("refs/heads/new", None, Some(&*old_oid))];
+    wait_until("another ref is updated", || remote.update_refs(EAST_1, &creation).status == 200);
+}

@@ -24,6 +24,8 @@ struct Heartbeat {
     membership: Report,
     connectivity: Connectivity,
     advertised_address: String,
+    #[serde(with = "refquorum_types::added_field")]
+    has_incomplete_replicas: bool,
 }
 
 pub(crate) struct PeerEndpoint(pub Arc<Cluster>);
@@ -49,6 +51,7 @@ impl PeerHandler for PeerEndpoint {
             disk_space: context.storage.get_disk_space(),
             membership: context.membership.build_report(receiver),
             advertised_address: context.config.peer_network.advertised_address.clone(),
+            has_incomplete_replicas: context.incomplete_replicas.has_replicas(),
         };
         encode_value(&heartbeat).into()
     }
@@ -63,6 +66,7 @@ impl PeerHandler for PeerEndpoint {
                     self.0.context.record_connectivity(sender, heartbeat.connectivity);
                     self.0.anti_entropy.record_position(sender, heartbeat.indexed_position);
                     self.0.transfer.record_disk_space(sender, heartbeat.disk_space);
+                    self.0.context.incomplete_replicas.record_peer(sender, heartbeat.has_incomplete_replicas);
                 }
             }
             Err(error) => tracing::warn!(%sender, %error, "dropped a heartbeat"),

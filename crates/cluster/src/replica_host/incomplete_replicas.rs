@@ -1,6 +1,6 @@
 //! Tracks the replicas that have merged registers without their objects, and fetches those once they fit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Bound;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use refquorum_storage::Storage;
-use refquorum_types::RepositoryId;
+use refquorum_types::{NodeId, QUORUM_SIZE, RepositoryId};
 use tokio::time::Instant;
 
 use super::ReplicaHost;
@@ -31,6 +31,8 @@ pub(crate) struct IncompleteReplicas {
     merge_counts: RwLock<BTreeMap<RepositoryId, u64>>,
     /// Spares each vote and read the lock.
     is_empty: AtomicBool,
+    /// The peers whose last heartbeat has reported an incomplete replica of any repository.
+    peers: RwLock<BTreeSet<NodeId>>,
 }
 
 fn build_key(repository: &RepositoryId) -> Vec<u8> {
@@ -41,11 +43,29 @@ impl IncompleteReplicas {
     pub fn load_stored(storage: Arc<Storage>) -> io::Result<Self> {
         let entries = storage.scan_metadata(KEY_PREFIX)?;
         let counts = entries.iter().map(|(_, id)| Ok((decode_value(id)?, 0))).collect::<io::Result<_>>()?;
-        Ok(Self { storage, merge_counts: RwLock::new(counts), is_empty: entries.is_empty().into() })
+        Ok(Self {
+            storage,
+            merge_counts: RwLock::new(counts),
+            is_empty: entries.is_empty().into(),
+            peers: RwLock::default(),
+        })
     }
 
     pub fn contains_replica(&self, repository: &RepositoryId) -> bool {
-        !self.is_empty.load(Ordering::Acquire) && self.merge_counts.read().contains_key(repository)
+        self.has_replicas() && self.merge_counts.read().contains_key(repository)
+    }
+
+    pub fn has_replicas(&self) -> bool {
+        !self.is_empty.load(Ordering::Acquire)
+    }
+
+    pub fn record_peer(&self, peer: NodeId, has_replicas: bool) {
+        let mut peers = self.peers.write();
+        if has_replicas {
+            peers.insert(peer)
+        } else {
+            peers.remove(&peer)
+        };
     }
 
     pub fn list_replicas(&self) -> Vec<RepositoryId> {
@@ -92,6 +112,19 @@ impl FailedFetches {
 }
 
 impl ReplicaHost {
+    /// Returns whether a majority may need the vote of an incomplete replica, now or after one undetected failure.
+    pub(crate) fn may_need_incomplete_replica(&self, repository: &RepositoryId) -> bool {
+        let replicas = &self.context.incomplete_replicas;
+        let is_complete = !replicas.contains_replica(repository);
+        if is_complete && replicas.peers.read().is_empty() {
+            return false;
+        }
+        let peers = self.context.list_responsive_replicas(repository.group);
+        let complete_count = usize::from(is_complete)
+            + peers.iter().filter(|peer| !replicas.peers.read().contains(peer)).count();
+        complete_count <= QUORUM_SIZE.min(peers.len())
+    }
+
     pub(super) async fn run_completions(self: Arc<Self>) {
         let incomplete_replicas = &self.context.incomplete_replicas;
         let (mut cursor, mut failures) = (None, FailedFetches::default());

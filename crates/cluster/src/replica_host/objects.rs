@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt, TryFutureExt};
 use refquorum_replication::{FetchKind, FetchRequest, Replica};
 use refquorum_storage::Pin;
 use refquorum_types::{NodeId, ObjectId, QUORUM_SIZE, RepositoryId};
@@ -50,25 +50,29 @@ impl Rpc for PullObjects {
 
 impl ReplicaHost {
     /// Copies the objects that no attachment carries to a majority before their transaction starts, so that the
-    /// transaction is undecided, and blocks readers, for a round trip only.
+    /// transaction is undecided, and blocks readers, for a round trip only. `own_copy` returns whether this replica
+    /// has the objects.
     pub(crate) async fn replicate_objects(
         self: &Arc<Self>,
         handle: &ReplicaHandle,
         wants: Vec<ObjectId>,
         haves: Vec<ObjectId>,
+        own_copy: impl Future<Output = bool>,
     ) -> Result<()> {
         let request = PullObjects { repository: handle.id.clone(), wants, haves };
         let peers = self.context.list_responsive_replicas(handle.id.group).into_iter();
-        let mut pulls: FuturesUnordered<_> =
-            peers.map(|peer| self.call_node(peer, request.clone())).collect();
-        let (started_at, mut copy_count) = (Instant::now(), 1);
+        let mut pulls: FuturesUnordered<_> = peers
+            .map(|peer| self.call_node(peer, request.clone()).unwrap_or_else(|_| false).left_future())
+            .collect();
+        pulls.push(own_copy.right_future());
+        let (started_at, mut copy_count) = (Instant::now(), 0);
         while copy_count < QUORUM_SIZE {
-            let Some(result) = pulls.next().await else {
+            let Some(has_copy) = pulls.next().await else {
                 return Err(self.context.build_no_quorum_error(format!(
                     "{copy_count} of the required {QUORUM_SIZE} replicas stored the objects"
                 )));
             };
-            copy_count += usize::from(matches!(result, Ok(true)));
+            copy_count += usize::from(has_copy);
         }
         // A replica that is still fetching at the commit has to delay or proxy its reads of the ref.
         tokio::time::timeout(started_at.elapsed() / 2, pulls.count()).await.ok();

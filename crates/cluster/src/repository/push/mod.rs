@@ -405,6 +405,9 @@ impl<'a> Push<'a> {
             false => std::mem::take(&mut self.parent_oids),
         };
         Box::pin(self.replicate_new_values(stored_oids)).await?;
+        if repository.repositories.replicas.may_need_incomplete_replica(&repository.handle.id) {
+            Box::pin(self.replicate_replaced_values()).await?;
+        }
         self.commit_commands(attachment.unwrap_or_default()).await?;
         if let Some(share) = share.filter(|_| !self.commands.is_empty()) {
             share.record_commit(Instant::now());
@@ -425,7 +428,7 @@ impl<'a> Push<'a> {
             return Ok(());
         }
         haves.extend(self.pushed_pack.iter().flat_map(|pack| &pack.prerequisites));
-        repositories.replicas.replicate_objects(handle, wants, haves).await
+        repositories.replicas.replicate_objects(handle, wants, haves, std::future::ready(true)).await
     }
 
     fn list_oids(&self, get_value: fn(&Command) -> &Option<Value>) -> Vec<ObjectId> {
