@@ -1,9 +1,9 @@
-//! Tells a bad sector of the log or the index from an outage of the disk, which must never discard a node.
+//! Tells a bad sector of the log, the index or the format marker from an outage of the disk, which must never discard a node.
 
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::fs::Advice;
@@ -27,12 +27,22 @@ fn read_uncached(path: &Path) -> io::Result<()> {
 }
 
 impl Directory {
-    /// Returns whether each read of `path` during `duration` fails, while the disk delivers the format marker between
+    /// Returns the format marker, or a log segment if that is `path`.
+    fn find_reference_file(&self, path: &Path) -> io::Result<PathBuf> {
+        if path != self.get_format_path() {
+            return Ok(self.get_format_path());
+        }
+        let paths = fs::read_dir(&self.log)?.filter_map(|entry| Some(entry.ok()?.path()));
+        let segments = paths.filter(|path| path.metadata().is_ok_and(|metadata| metadata.len() > 0));
+        segments.min().ok_or_else(|| io::Error::other(format!("cannot read {}", path.display())))
+    }
+
+    /// Returns whether each read of `path` during `duration` fails, while the disk delivers another file between
     /// them. Fails if it does not, or once `stop_signal` is stopped.
     pub fn has_bad_sector(&self, path: &Path, duration: Duration, stop_signal: &Signal) -> io::Result<bool> {
         for _ in 0..ATTEMPT_COUNT {
             match read_uncached(path) {
-                Err(error) if is_device_error(&error) => read_uncached(&self.get_format_path())?,
+                Err(error) if is_device_error(&error) => read_uncached(&self.find_reference_file(path)?)?,
                 result => return result.map(|()| false),
             }
             stop_signal.pause_task(duration / ATTEMPT_COUNT)?;
@@ -40,18 +50,19 @@ impl Directory {
         Ok(true)
     }
 
-    /// Fails with [`OpenError::Corrupt`] if a file of the log or the index has a bad sector.
+    /// Fails with [`OpenError::Corrupt`] if the format marker, or a file of the log or the index, has a bad sector.
     pub fn check_sectors(&self, duration: Duration) -> Result<(), OpenError> {
-        for directory in [&self.log, &self.index, &self.index.join("tables")] {
-            for entry in fs::read_dir(directory)? {
-                let path = entry?.path();
-                if path.is_file() && self.has_bad_sector(&path, duration, &Signal::default())? {
-                    return Err(OpenError::Corrupt(format!(
-                        "{} has been unreadable for {duration:?}",
-                        path.display()
-                    )));
-                }
+        let check_file = |path: &Path| match path.is_file()
+            && self.has_bad_sector(path, duration, &Signal::default())?
+        {
+            true => {
+                Err(OpenError::Corrupt(format!("{} has been unreadable for {duration:?}", path.display())))
             }
+            false => Ok(()),
+        };
+        check_file(&self.get_format_path())?;
+        for directory in [&self.log, &self.index, &self.index.join("tables")] {
+            fs::read_dir(directory)?.try_for_each(|entry| check_file(&entry?.path()))?;
         }
         Ok(())
     }

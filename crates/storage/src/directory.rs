@@ -22,8 +22,13 @@ const NEW_FORMAT_FILE: &str = "FORMAT.new";
 const DAMAGE_FILE: &str = "DAMAGED";
 const UNREADABLE_FILE: &str = "UNREADABLE";
 const LOCK_FILE: &str = "LOCK";
+/// Holds the storage if its parent has an entry with a damaged inode, which can be neither moved nor replaced.
+const RELOCATED_DIRECTORY: &str = "relocated";
+const SUBDIRECTORIES: [&str; 4] = ["log", "index", "data", "spool"];
 
 pub struct Directory {
+    /// The data directory, which has the lock.
+    outer_root: PathBuf,
     root: PathBuf,
     pub log: PathBuf,
     pub index: PathBuf,
@@ -51,16 +56,27 @@ impl Drop for DirectoryLock {
 impl Directory {
     pub fn new(root: &Path) -> io::Result<Self> {
         fs::create_dir_all(root)?;
-        let root = root.canonicalize()?;
-        let [log, index, data, spool] = ["log", "index", "data", "spool"].map(|name| root.join(name));
-        Ok(Self { root, log, index, data, spool })
+        let outer_root = root.canonicalize()?;
+        let mut root = outer_root.clone();
+        while root.join(RELOCATED_DIRECTORY).try_exists()? {
+            root.push(RELOCATED_DIRECTORY);
+        }
+        let [log, index, data, spool] = SUBDIRECTORIES.map(|name| root.join(name));
+        Ok(Self { outer_root, root, log, index, data, spool })
+    }
+
+    /// Lists the subdirectories that [`Self::move_contents`] had to leave.
+    pub fn list_abandoned_directories(&self) -> Vec<PathBuf> {
+        let parents = self.root.ancestors().skip(1).take_while(|parent| parent.starts_with(&self.outer_root));
+        let paths = parents.flat_map(|parent| SUBDIRECTORIES.map(|name| parent.join(name)));
+        paths.filter(|path| !matches!(path.try_exists(), Ok(false))).collect()
     }
 
     pub fn acquire_lock(&self) -> Result<DirectoryLock, OpenError> {
-        let file = File::create(self.root.join(LOCK_FILE))?;
+        let file = File::create(self.outer_root.join(LOCK_FILE))?;
         match file.try_lock() {
             Ok(()) => Ok(DirectoryLock(file)),
-            Err(TryLockError::WouldBlock) => Err(OpenError::Locked(self.root.clone())),
+            Err(TryLockError::WouldBlock) => Err(OpenError::Locked(self.outer_root.clone())),
             Err(TryLockError::Error(error)) => Err(error.into()),
         }
     }
@@ -119,13 +135,6 @@ impl Directory {
         Ok(())
     }
 
-    /// Returns false if [`Self::move_contents`] would fail halfway because of a damaged inode.
-    pub fn can_move_contents(&self) -> bool {
-        [&self.index, &self.log, &self.data, &self.spool, &self.get_format_path()]
-            .iter()
-            .all(|path| path.try_exists().is_ok())
-    }
-
     /// Deletes what an interrupted creation has left, which contains no record.
     pub fn revert_creation(&self) -> io::Result<()> {
         if self.root.join(NEW_FORMAT_FILE).try_exists()? && !self.root.join(FORMAT_FILE).try_exists()? {
@@ -162,15 +171,23 @@ impl Directory {
     pub fn move_contents(&self, destination: &Path) -> io::Result<()> {
         fs::create_dir(destination)?;
         let [format_file, damage_file] = [FORMAT_FILE, DAMAGE_FILE].map(|name| self.root.join(name));
-        for path in [&self.index, &self.log, &self.data, &format_file, &damage_file] {
-            if let Some(name) = path.file_name()
-                && path.try_exists()?
-            {
-                fs::rename(path, destination.join(name))?;
-                sync_directory(&self.root)?;
+        let mut has_damaged_inode = false;
+        for path in [&self.index, &self.log, &self.data, &self.spool, &format_file, &damage_file] {
+            match path.try_exists() {
+                Ok(true) if let Some(name) = path.file_name() => {
+                    fs::rename(path, destination.join(name))?;
+                    sync_directory(&self.root)?;
+                }
+                Err(error) if is_inode_damage(&error) => has_damaged_inode = true,
+                result => _ = result?,
             }
         }
-        sync_directory(destination)
+        sync_directory(destination)?;
+        if has_damaged_inode {
+            fs::create_dir(self.root.join(RELOCATED_DIRECTORY))?;
+            sync_directory(&self.root)?;
+        }
+        Ok(())
     }
 
     /// Makes every later open fail with [`OpenError::Corrupt`].

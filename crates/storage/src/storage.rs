@@ -1,7 +1,7 @@
 //! The lifecycle and the write interface of a node's storage.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -75,7 +75,7 @@ impl Storage {
             directory.check_sectors(bad_sector_timeout)?;
         }
         let (engine, thread_state) = result.map_err(|error| match error {
-            OpenError::Io(error) if is_inode_damage(&error) && directory.can_move_contents() => {
+            OpenError::Io(error) if is_inode_damage(&error) => {
                 OpenError::Corrupt(format!("the file system reports a damaged file: {error}"))
             }
             error => error,
@@ -101,6 +101,11 @@ impl Storage {
         let directory = Directory::new(data_directory)?;
         let _lock = directory.acquire_lock()?;
         Ok(directory.move_contents(destination)?)
+    }
+
+    /// Lists the damaged directories that [`Self::move_contents`] has left in `data_directory`.
+    pub fn list_abandoned_directories(data_directory: &Path) -> io::Result<Vec<PathBuf>> {
+        Ok(Directory::new(data_directory)?.list_abandoned_directories())
     }
 
     fn start_threads(&self, state: ThreadState) -> io::Result<()> {

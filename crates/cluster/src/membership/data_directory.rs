@@ -40,5 +40,6 @@ pub(crate) fn list_quarantine_directories(data_directory: &Path) -> io::Result<V
             directories.push(entry.path());
         }
     }
+    directories.extend(Storage::list_abandoned_directories(data_directory)?);
     Ok(directories)
 }

@@ -66,7 +66,9 @@ impl PeerHandler for PeerEndpoint {
                     self.0.context.record_connectivity(sender, heartbeat.connectivity);
                     self.0.anti_entropy.record_position(sender, heartbeat.indexed_position);
                     self.0.transfer.record_disk_space(sender, heartbeat.disk_space);
-                    self.0.context.incomplete_replicas.record_peer(sender, heartbeat.has_incomplete_replicas);
+                    let may_lack_objects =
+                        heartbeat.has_incomplete_replicas || self.0.transfer.is_peer_in_reserve(sender);
+                    self.0.context.incomplete_replicas.record_peer(sender, may_lack_objects);
                 }
             }
             Err(error) => tracing::warn!(%sender, %error, "dropped a heartbeat"),

@@ -31,7 +31,7 @@ pub(crate) struct IncompleteReplicas {
     merge_counts: RwLock<BTreeMap<RepositoryId, u64>>,
     /// Spares each vote and read the lock.
     is_empty: AtomicBool,
-    /// The peers whose last heartbeat has reported an incomplete replica of any repository.
+    /// The peers whose last heartbeat has reported an incomplete replica of any repository, or no space for objects.
     peers: RwLock<BTreeSet<NodeId>>,
 }
 
@@ -59,9 +59,9 @@ impl IncompleteReplicas {
         !self.is_empty.load(Ordering::Acquire)
     }
 
-    pub fn record_peer(&self, peer: NodeId, has_replicas: bool) {
+    pub fn record_peer(&self, peer: NodeId, may_lack_objects: bool) {
         let mut peers = self.peers.write();
-        if has_replicas {
+        if may_lack_objects {
             peers.insert(peer)
         } else {
             peers.remove(&peer)
@@ -112,7 +112,7 @@ impl FailedFetches {
 }
 
 impl ReplicaHost {
-    /// Returns whether a majority may need the vote of an incomplete replica, now or after one undetected failure.
+    /// Returns whether a majority may need the vote of a replica that lacks objects or space for them, now or after one undetected failure.
     pub(crate) fn may_need_incomplete_replica(&self, repository: &RepositoryId) -> bool {
         let replicas = &self.context.incomplete_replicas;
         let is_complete = !replicas.contains_replica(repository);

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use foldhash::HashMap;
 use parking_lot::Mutex;
 use refquorum_git::{
     CacheKey, EntrySource, ObjectCache, ObjectReader, PackData, PackEntry, ReachableSet, StoredEntry,
@@ -346,10 +345,7 @@ impl ObjectStore {
         if oids.is_empty() {
             return Ok(());
         }
-        self.pins
-            .lock()
-            .superseded
-            .push(SupersededStreams { pin_id_bound: u64::MAX, streams: HashMap::default() });
+        self.pins.lock().superseded.push(SupersededStreams { pin_id_bound: u64::MAX, ..Default::default() });
         let result = self.replace_deltas(reader, oids, shares_bases, pacer);
         let mut table = self.pins.lock();
         let next_pin_id = table.next_pin_id;

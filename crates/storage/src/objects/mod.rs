@@ -206,6 +206,11 @@ impl ObjectStore {
 
     fn read_superseded_stream(&self, entry: &StoredEntry, start: u64, buffer: &mut [u8]) -> io::Result<()> {
         let key = (entry.oid, entry.header.crc32);
+        let location =
+            self.pins.lock().superseded.iter().find_map(|superseded| superseded.locations.get(&key).copied());
+        if location.is_some_and(|location| self.read_location(&location, start, buffer).is_ok()) {
+            return Ok(());
+        }
         let stream =
             self.pins.lock().superseded.iter().find_map(|superseded| superseded.streams.get(&key).cloned());
         let stream = stream.ok_or_else(|| {

@@ -10,7 +10,7 @@ use std::{fmt, io};
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use refquorum_git::EntrySource;
+use refquorum_git::{EntrySource, StoredEntry};
 use refquorum_types::ObjectId;
 
 use super::{ObjectStore, OidSet};
@@ -42,10 +42,13 @@ struct RetainedFile {
 }
 
 /// The old streams of rewritten entries, by oid and CRC, for readers that still hold those entries.
+#[derive(Default)]
 pub(super) struct SupersededStreams {
     /// The streams are dropped once no pin has a lower id.
     pub pin_id_bound: u64,
     pub streams: HashMap<(ObjectId, u32), Bytes>,
+    /// The last locations of packed young entries, which are in retained files.
+    pub locations: HashMap<(ObjectId, u32), StoredEntry>,
 }
 
 impl PinTable {
@@ -150,6 +153,21 @@ impl ObjectStore {
             may_have_removed_objects: may_have_removed_objects(file),
         });
         self.pins.lock().retained_files.extend(files);
+    }
+
+    /// Lets the current pins find the young entries of `oids` after their deletion. A reader may hold a location from
+    /// before a compaction, whose file is not retained.
+    pub(super) fn record_locations_for_pins(&self, oids: impl Iterator<Item = ObjectId>) -> io::Result<()> {
+        if self.pins.lock().pins.is_empty() {
+            return Ok(());
+        }
+        let (pin, mut locations) = (self.register_pin([].into()), HashMap::default());
+        for oid in oids {
+            locations.extend(self.find_young_entry(&oid)?.map(|entry| ((oid, entry.header.crc32), entry)));
+        }
+        let superseded = SupersededStreams { pin_id_bound: pin.id, locations, ..Default::default() };
+        self.pins.lock().superseded.push(superseded);
+        Ok(())
     }
 
     /// Follows a removal of objects, of which any retained file may have a copy.

@@ -12,7 +12,7 @@ use refquorum_storage::{Corruption, OpenError, Storage};
 use refquorum_types::ObjectId;
 
 use crate::fixture::*;
-use crate::system_calls::{SHORT_WRITE_DIRECTORIES, run_with_read_hook};
+use crate::system_calls::{DAMAGED_INODE_PATHS, SHORT_WRITE_DIRECTORIES, run_with_read_hook};
 
 /// Fails the reads of `action` in `subdirectory` whose indexes are in `failing_indexes`. Also returns whether it had any.
 fn run_with_read_errors<T>(
@@ -115,7 +115,7 @@ fn takes_an_unreadable_log_or_index_for_damage() {
     let original = Fixture::new();
     store_repository(&original.open_storage(), 10);
     let fault = || (Errno::EIO, 0..usize::MAX);
-    for subdirectory in ["log", "index", "index/tables"] {
+    for subdirectory in ["log", "index", "index/tables", "FORMAT"] {
         let fixture = original.copy_directory();
         let (result, _) =
             run_with_read_errors(&fixture, subdirectory, fault(), || fixture.try_open_storage());
@@ -250,5 +250,25 @@ fn fails_an_erasure_while_an_unused_file_has_a_damaged_inode() {
         let (result, _) =
             run_with_read_errors(&fixture, subdirectory, fault, || storage.erase_dead_bytes(&[REPOSITORY]));
         assert!(result.is_err_and(|error| error.to_string().contains("1000")), "subdirectory={subdirectory}");
+    }
+}
+
+#[test]
+fn creates_a_new_storage_beside_an_entry_whose_damaged_inode_cannot_move() {
+    for name in ["FORMAT", "data", "spool"] {
+        let fixture = Fixture::new();
+        store_repository(&fixture.open_storage(), 1);
+        let (root, path) = (&fixture.options.data_directory, fixture.get_path(name).canonicalize().unwrap());
+        DAMAGED_INODE_PATHS.lock().push(path.clone());
+        Storage::move_contents(root, &fixture.get_path("damaged")).unwrap();
+        let storage = fixture.open_storage();
+        assert_eq!(storage.get_state(&REPOSITORY, b"key").unwrap(), None, "name={name}");
+        let tree = store_repository(&storage, 2);
+        storage.close_storage();
+        assert_eq!(Storage::list_abandoned_directories(root).unwrap().contains(&path), name != "FORMAT");
+
+        // A check of the file system repairs the inode.
+        DAMAGED_INODE_PATHS.lock().retain(|other| *other != path);
+        assert_repository(&fixture.open_storage(), tree, 2);
     }
 }

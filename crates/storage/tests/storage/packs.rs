@@ -320,6 +320,27 @@ fn keeps_a_young_entry_readable_for_a_pin_after_its_object_is_reencoded() {
 }
 
 #[test]
+fn keeps_a_young_entry_readable_for_a_pin_after_it_is_moved_and_then_reencoded() {
+    let fixture = Fixture::with_small_packs();
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let contents = (1..5).map(|version| generate_bytes(1, 10_000 + version));
+    let mut builder = PackBuilder::default();
+    let oid = builder.add_blob(&contents.clone().next_back().unwrap());
+    builder.add_blob(&generate_bytes(2, 100_000));
+    store.insert_pack(builder.build_pack()).unwrap();
+    let (_pin, entry) = (store.pin_objects(&[oid]).unwrap(), store.find_entry(&oid).unwrap().unwrap());
+    storage.collect_and_compact_garbage(&REPOSITORY, || Ok(vec![oid])).unwrap();
+    assert!(!fixture.get_path(&format!("data/{}", entry.file)).exists());
+    pack_versions(&store, contents);
+    storage.compact_data_files().unwrap();
+    assert!(store.find_entry(&oid).unwrap().unwrap().header.delta.is_some());
+    let mut stream = vec![0; entry.header.compressed_size as usize];
+    store.read_entry(&entry, 0, &mut stream).unwrap();
+    assert_eq!(crc32fast::hash(&stream), entry.header.crc32);
+}
+
+#[test]
 fn rewrites_a_damaged_pack_from_repaired_objects() {
     let fixture = Fixture::with_small_packs();
     let storage = fixture.open_storage();

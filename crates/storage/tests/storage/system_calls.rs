@@ -1,7 +1,7 @@
-//! Intercepts reads and writes. This executable defines `read`, `pread64` and `write`, in place of the C library.
+//! Intercepts reads and writes. This executable defines `read`, `pread64`, `write` and `statx`, in place of the C library.
 
 use std::cell::RefCell;
-use std::ffi::{c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use std::path::{Path, PathBuf};
 
 use nix::errno::Errno;
@@ -17,6 +17,9 @@ thread_local! {
 
 /// Each `write` to a file in one of these stores only half of its buffer.
 pub static SHORT_WRITE_DIRECTORIES: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
+
+/// `statx` of these paths fails as for a damaged inode.
+pub static DAMAGED_INODE_PATHS: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
 
 /// Runs `hook` before each read that `action` makes on this thread.
 pub fn run_with_read_hook<T>(
@@ -72,4 +75,23 @@ unsafe extern "C" fn write(descriptor: c_int, buffer: *const c_void, length: usi
         libc::syscall(libc::SYS_write, descriptor, buffer, if is_short { length.div_ceil(2) } else { length })
             as isize
     }
+}
+
+#[expect(unsafe_code, reason = "it replaces a function of the C library")]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn statx(
+    directory: c_int,
+    path: *const c_char,
+    flags: c_int,
+    mask: c_uint,
+    output: *mut c_void,
+) -> c_int {
+    // SAFETY: a path that is not null is a C string.
+    let name = (!path.is_null()).then(|| unsafe { CStr::from_ptr(path) }.to_string_lossy());
+    if name.is_some_and(|name| DAMAGED_INODE_PATHS.lock().iter().any(|path| path == Path::new(&*name))) {
+        Errno::EBADMSG.set();
+        return -1;
+    }
+    // SAFETY: the arguments are those of the caller.
+    unsafe { libc::syscall(libc::SYS_statx, directory, path, flags, mask, output) as c_int }
 }

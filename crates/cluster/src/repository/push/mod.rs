@@ -406,7 +406,7 @@ impl<'a> Push<'a> {
         };
         Box::pin(self.replicate_new_values(stored_oids)).await?;
         if repository.repositories.replicas.may_need_incomplete_replica(&repository.handle.id) {
-            Box::pin(self.replicate_replaced_values()).await?;
+            Box::pin(self.replicate_all_values()).await?;
         }
         self.commit_commands(attachment.unwrap_or_default()).await?;
         if let Some(share) = share.filter(|_| !self.commands.is_empty()) {

@@ -225,17 +225,18 @@ impl Push<'_> {
         repositories.replicas.check_update_space(handle.id.group, change)
     }
 
-    /// Copies the current values to a majority. No replica votes without them, and an update that no majority can store
+    /// Copies the old and new values to a majority. No replica votes without them, and an update that no majority can store
     /// would stay undecided and block its refs.
-    pub(super) async fn replicate_replaced_values(&self) -> Result<()> {
+    pub(super) async fn replicate_all_values(&self) -> Result<()> {
         let Repository { repositories, handle, .. } = self.repository;
-        let oids = self.list_oids(|command| &command.expected);
+        let haves = self.list_oids(|command| &command.expected);
+        let oids = [haves.clone(), self.list_oids(|command| &command.new)].concat();
         if oids.is_empty() {
             return Ok(());
         }
         let own_copy =
             async { self.repository.pin_retained_objects(&oids).await.is_ok_and(|pin| pin.is_complete()) };
-        repositories.replicas.replicate_objects(handle, oids.clone(), Vec::new(), own_copy).await
+        repositories.replicas.replicate_objects(handle, oids.clone(), haves, own_copy).await
     }
 
     /// Pins the new objects, checks their kinds, and adds the peeled targets of tags. An object is missing if the

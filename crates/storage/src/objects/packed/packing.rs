@@ -8,7 +8,7 @@ use std::io;
 use std::ops::Range;
 
 use refquorum_git::packed::{PackPlan, PackSize, PackedHistory, UnpackedCommits};
-use refquorum_git::{EntrySource, ObjectKind};
+use refquorum_git::{EntrySource, ObjectKind, StoredEntry};
 use refquorum_types::{LogPosition, ObjectId, RefName, RepositoryId};
 
 use super::MaintenanceSource;
@@ -28,6 +28,25 @@ const MIN_LARGE_PIN_LENGTH: usize = 2048;
 const MIN_DEDUPLICATED_BYTES: u64 = 512;
 /// A collection is due at once if a segment has duplicated 1 in this many bytes of the branch packs.
 const DUPLICATE_SHARE_DIVISOR: u64 = 32;
+/// A reader gets a smaller entry with one read, directly after its lookup.
+const MIN_STREAMED_BYTES: u64 = 8 << 10;
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct YoungEntry {
+    oid: ObjectId,
+    file: u64,
+    is_streamed: bool,
+}
+
+impl YoungEntry {
+    fn from_entry(entry: &StoredEntry) -> Self {
+        Self {
+            oid: entry.oid,
+            file: entry.file,
+            is_streamed: entry.header.compressed_size >= MIN_STREAMED_BYTES,
+        }
+    }
+}
 
 impl Storage {
     /// Lists the repositories for which [`ObjectStore::run_due_packing`] has work. It does no I/O.
@@ -184,7 +203,11 @@ impl ObjectStore {
                 let entry = entry?;
                 let is_duplicate = entry.header.compressed_size >= MIN_DEDUPLICATED_BYTES
                     && packs.find_oldest_entry(&entry.oid, usize::MAX)?.is_some();
-                if is_duplicate { duplicates.push((entry.oid, entry.file)) } else { entries.push(entry) }
+                if is_duplicate {
+                    duplicates.push(YoungEntry::from_entry(&entry))
+                } else {
+                    entries.push(entry)
+                }
             }
             self.delete_young_entries(source, duplicates)?;
             self.add_pack(
@@ -209,7 +232,7 @@ impl ObjectStore {
             if update.packs.find_pack_index(entry.file).is_some() {
                 promoted_bytes += entry.header.compressed_size;
             } else {
-                young_entries.push((entry.oid, entry.file));
+                young_entries.push(YoungEntry::from_entry(entry));
             }
         }
         let (branch, tip) = segment.unzip();
@@ -234,15 +257,18 @@ impl ObjectStore {
         update_locators(source)
     }
 
-    /// Deletes `entries`, each an oid and its data file, from the young tier. The packs must have them.
+    /// Deletes `entries` from the young tier. The packs must have them.
     fn delete_young_entries(
         &self,
         source: &MaintenanceSource<'_>,
-        mut entries: Vec<(ObjectId, u64)>,
+        mut entries: Vec<YoungEntry>,
     ) -> io::Result<()> {
         // The indexer looks up each entry, which is fastest in key order.
         entries.sort_unstable();
-        let files: BTreeSet<_> = entries.iter().map(|(_, file)| *file).collect();
+        let files: BTreeSet<_> = entries.iter().map(|entry| entry.file).collect();
+        self.record_locations_for_pins(
+            entries.iter().filter(|entry| entry.is_streamed).map(|entry| entry.oid),
+        )?;
         let has_dead_bytes = |file: &u64| {
             self.engine.data_files.get_usage(*file).is_none_or(|usage| usage.live_bytes < usage.total_bytes)
         };
@@ -250,7 +276,7 @@ impl ObjectStore {
         let mut previous_position = LogPosition::default();
         for batch in entries.chunks(self.engine.options.deletion_batch_length) {
             source.pace_step()?;
-            let batch: OidSet = batch.iter().map(|(oid, _)| *oid).collect();
+            let batch: OidSet = batch.iter().map(|entry| entry.oid).collect();
             let record = self.encode_deletion(&batch);
             let position = self.delete_entries(&mut self.overlay.write(), batch, record);
             self.engine.block_until_indexed(std::mem::replace(&mut previous_position, position))?;
