@@ -66,7 +66,7 @@ pub enum RepositoryCommand {
     Gc {
         #[command(flatten)]
         repository: NameArgument,
-        /// Keep only the values that a ref had within this time, and erase the others from every node
+        /// Keep only the values that a ref had within this time, rounded up to seconds, and erase the others from every node
         #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
         retention: Option<Duration>,
     },
@@ -207,8 +207,13 @@ struct Erasure {
     replicas: Vec<ReplicaErasure>,
 }
 
+/// A shorter retention would erase values that the operator wants to keep.
+fn round_up_to_seconds(retention: Duration) -> u64 {
+    retention.as_secs().saturating_add((retention.subsec_nanos() > 0).into())
+}
+
 fn erase_garbage(client: &Client, output: Output, name: &RepositoryName, retention: Duration) -> Result<()> {
-    let request = json!({"retention_seconds": retention.as_secs(), "erase": true});
+    let request = json!({"retention_seconds": round_up_to_seconds(retention), "erase": true});
     let Erasure { replicas } =
         call_erasing_route(client, Method::POST, &format!("repos/{name}/gc"), &request)?;
     let rows = replicas.iter().map(|row| [row.node.clone(), row.removed_object_count.to_string()]);
@@ -245,4 +250,14 @@ fn collect_garbage(client: &Client, output: Output, name: &RepositoryName) -> Re
     }
     ensure!(messages.is_empty(), messages.join("\n"));
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn never_shortens_the_retention_of_an_erasure() {
+        assert_eq!([0, 500, 1000, 1001].map(Duration::from_millis).map(round_up_to_seconds), [0, 1, 1, 2]);
+    }
 }

@@ -61,6 +61,7 @@ impl Storage {
     pub fn erase_dead_bytes(&self, repositories: &[RepositoryId]) -> io::Result<()> {
         let _guard = self.engine.erasure_lock.lock();
         compact_files_of_repositories(&self.engine, repositories)?;
+        self.engine.data_files.repeat_failed_deletions()?;
         self.erase_log()?;
         self.engine
             .directory

@@ -77,7 +77,7 @@ impl ArchiveEntry {
         [self.position.build_key(), index_key.concat()]
     }
 
-    /// Schedules no collection for the expiry: the latest due time of a repository postpones all earlier ones.
+    /// Schedules no collection for the expiry: the first collection after it removes the entry.
     pub fn add_to_batch(&self, batch: &mut StateBatch) {
         let value = encode_value(self);
         self.build_keys().iter().for_each(|key| batch.put_key(key, &value));

@@ -74,6 +74,9 @@ impl<'a> Applier<'a> {
                             earliest_due_ms: old.map_or(due_ms, |old| old.earliest_due_ms.min(due_ms)),
                             latest_due_ms: old.map_or(due_ms, |old| old.latest_due_ms.max(due_ms)),
                             position,
+                            next_due_ms: Some(
+                                old.and_then(|old| old.next_due_ms).map_or(due_ms, |next| next.min(due_ms)),
+                            ),
                         })
                     })?;
                 }
@@ -101,11 +104,20 @@ impl<'a> Applier<'a> {
                     }
                 }
             }
-            Header::BeginCollection { repository } => self.get_object_usage(&repository)?.added_bytes = 0,
+            Header::BeginCollection { repository } => {
+                self.get_object_usage(&repository)?.added_bytes = 0;
+                self.update_schedule(&repository, |old| {
+                    old.map(|old| Schedule { next_due_ms: None, ..old })
+                })?;
+            }
             Header::FinishCollection { repository, start_position, start_ms } => {
                 self.update_schedule(&repository, |old| {
-                    old.filter(|old| old.position > start_position || old.latest_due_ms > start_ms)
-                        .map(|old| Schedule { earliest_due_ms: old.latest_due_ms, ..old })
+                    old.filter(|old| old.position > start_position || old.latest_due_ms > start_ms).map(
+                        |old| Schedule {
+                            earliest_due_ms: old.next_due_ms.unwrap_or(old.latest_due_ms),
+                            ..old
+                        },
+                    )
                 })?;
             }
             Header::BeginRemoval { repository, precedes_reuse } => {

@@ -244,4 +244,7 @@ pub struct Schedule {
     pub latest_due_ms: u64,
     /// The last record that scheduled a collection.
     pub position: LogPosition,
+    /// The earliest time that was scheduled since the last collection began, which that collection does not cover.
+    #[serde(with = "refquorum_types::added_field")]
+    pub next_due_ms: Option<u64>,
 }

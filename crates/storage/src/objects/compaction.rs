@@ -349,9 +349,12 @@ impl<'a> Output<'a> {
             return self.move_intact_entries(copy_groups, limiter);
         }
         let payload = self.groups[0].0.adopt_payload(writer.into_inner()?)?;
-        copy_groups
-            .into_iter()
-            .try_for_each(|(store, copies)| self.switch_to_copies(store, copies, payload.clone()))
+        // Each group needs its record even after an error, because no erasure would find its bytes otherwise.
+        let mut result = Ok(());
+        for (store, copies) in copy_groups {
+            result = result.and(self.switch_to_copies(store, copies, payload.clone()));
+        }
+        result
     }
 
     /// Passes each chunk and its end offset to `write_chunk`. A damaged entry is reported and stays where it is.

@@ -49,6 +49,8 @@ pub struct DataFiles {
     /// The compactor closes these, because freeing a large file takes milliseconds.
     released_files: Mutex<Vec<Arc<File>>>,
     usages: Mutex<Usages>,
+    /// The files whose deletion has failed. No record names them any more.
+    undeleted_files: Mutex<BTreeSet<u64>>,
     /// The files whose dead ranges may read as zeros.
     deallocated_files: RwLock<BTreeSet<u64>>,
     pub hidden_files: RwLock<HashMap<u64, HiddenState>>,
@@ -78,6 +80,7 @@ impl DataFiles {
             retained_files: Mutex::default(),
             released_files: Mutex::default(),
             usages: Mutex::default(),
+            undeleted_files: Mutex::default(),
             deallocated_files: RwLock::default(),
             hidden_files: RwLock::default(),
             shared_file: Mutex::new(SharedFile::new(options)),
@@ -197,7 +200,27 @@ impl DataFiles {
     pub fn delete_file(&self, file: u64) -> io::Result<()> {
         let result = remove_unused_file(&self.get_path(file));
         self.descriptors.remove(&file);
+        let mut undeleted_files = self.undeleted_files.lock();
+        if result.is_ok() {
+            undeleted_files.remove(&file)
+        } else {
+            undeleted_files.insert(file)
+        };
         result
+    }
+
+    /// Continues after an error, so that [`Self::repeat_failed_deletions`] knows each remaining file.
+    pub fn delete_files(&self, files: impl IntoIterator<Item = u64>) -> io::Result<()> {
+        let mut result = Ok(());
+        for file in files {
+            result = result.and(self.delete_file(file));
+        }
+        result
+    }
+
+    pub fn repeat_failed_deletions(&self) -> io::Result<()> {
+        let files = self.undeleted_files.lock().clone();
+        self.delete_files(files)
     }
 
     pub fn sync_files(&self, files: &[Arc<File>]) -> io::Result<()> {

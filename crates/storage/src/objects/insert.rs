@@ -74,9 +74,17 @@ impl ObjectStore {
         let has_deep_chain =
             manifest.entries.iter().any(|entry| entry.header.get_depth() > MAX_TOLERATED_DELTA_DEPTH);
         match self.prepare_payload(data)? {
-            Payload::File { file, .. } if manifest.entries.len() > MAX_RECORD_ENTRY_COUNT => self
-                .insert_bulk(file, manifest.entries)
-                .inspect_err(|_| self.engine.data_files.abandon_file(file))?,
+            Payload::File { file, .. } if manifest.entries.len() > MAX_RECORD_ENTRY_COUNT => {
+                self.insert_bulk(file, manifest.entries).inspect_err(|_| {
+                    // The erasure finds a file by its records, and the insertion may have appended none.
+                    self.discard_payload(
+                        &mut self.overlay.write(),
+                        &[],
+                        &Payload::File { file, is_hidden: true },
+                    );
+                    self.engine.data_files.abandon_file(file);
+                })?
+            }
             payload => _ = self.store_new_entries(&manifest.entries, payload)?,
         }
         if has_deep_chain {
@@ -147,7 +155,8 @@ impl ObjectStore {
     fn store_new_entries(&self, entries: &[PackEntry], payload: Payload) -> io::Result<LogPosition> {
         let compared_entries = if matches!(payload, Payload::File { .. }) { entries } else { &[] };
         let is_packed = |entry: &PackEntry| Ok(self.find_packed_entry(&entry.oid)?.is_some());
-        let are_packed: Vec<_> = compared_entries.iter().map(is_packed).collect::<io::Result<_>>()?;
+        let are_packed: Vec<_> = (compared_entries.iter().map(is_packed).collect::<io::Result<_>>())
+            .inspect_err(|_| self.discard_payload(&mut self.overlay.write(), entries, &payload))?;
         self.store_entries(entries, payload, |index, current| {
             current.is_none() && are_packed.get(index) != Some(&true)
         })
@@ -166,11 +175,13 @@ impl ObjectStore {
         let find_indexed =
             || engine.index.get_entries(&self.repository, entries.iter().map(|entry| &entry.oid));
         let indexed_position = engine.index_queue.get_indexed_position();
-        let mut indexed_entries = find_indexed()?;
+        let mut result = find_indexed();
         let mut overlay = self.overlay.write();
         if overlay.evicted_position > indexed_position {
-            indexed_entries = find_indexed()?;
+            result = result.and_then(|_| find_indexed());
         }
+        let indexed_entries =
+            result.inspect_err(|_| self.discard_payload(&mut overlay, entries, &payload))?;
 
         let mut replaced = Replaced::Nothing;
         let mut selected = Vec::with_capacity(entries.len());
@@ -188,6 +199,11 @@ impl ObjectStore {
             }
         }
         Ok(self.append_entries(&mut overlay, entries, selected, payload, replaced))
+    }
+
+    /// Records `entries` as dead bytes of their file, so that a compaction or an erasure finds them.
+    fn discard_payload(&self, overlay: &mut Overlay, entries: &[PackEntry], payload: &Payload) {
+        self.append_entries(overlay, entries, Vec::new(), payload.clone(), Replaced::Nothing);
     }
 
     /// Replaces each of `originals` that is still current with the copy at the same index. They are in one file

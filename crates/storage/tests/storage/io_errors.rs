@@ -272,3 +272,45 @@ fn creates_a_new_storage_beside_an_entry_whose_damaged_inode_cannot_move() {
         assert_repository(&fixture.open_storage(), tree, 2);
     }
 }
+
+#[test]
+fn erases_a_file_whose_deletion_has_failed() {
+    let fixture = Fixture::new();
+    let storage = fixture.open_storage();
+    insert_blob(&storage.open_objects(&REPOSITORY), &generate_bytes(1, 1000));
+    index_all_records(&storage);
+    let (path, moved_path) = (fixture.list_files("data").remove(0), fixture.get_path("moved"));
+    // The `unlink` of a directory fails.
+    fs::rename(&path, &moved_path).unwrap();
+    fs::create_dir(&path).unwrap();
+    assert_eq!(storage.collect_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap(), 1);
+    for _ in 0..2 {
+        storage.erase_dead_bytes(&[REPOSITORY]).unwrap_err();
+    }
+    fs::remove_dir(&path).unwrap();
+    fs::rename(&moved_path, &path).unwrap();
+    storage.erase_dead_bytes(&[REPOSITORY]).unwrap();
+    assert!(!path.exists());
+}
+
+#[test]
+fn erases_the_file_of_an_insertion_whose_lookup_has_failed() {
+    let original = Fixture::new();
+    store_repository(&original.open_storage(), 1000);
+    for read_index in 0.. {
+        let (fixture, mut builder) = (original.copy_directory(), PackBuilder::default());
+        let (storage, expected_files) = (fixture.open_storage(), fixture.list_files("data"));
+        // The lookup of a stored object passes the Bloom filter.
+        (0..20).for_each(|seed| _ = builder.add_blob(&generate_bytes(seed, 10)));
+        builder.add_blob(&generate_bytes(100, 3 << 20));
+        let (store, fault) = (storage.open_objects(&REPOSITORY), (Errno::ENOMEM, read_index..usize::MAX));
+        if run_with_read_errors(&fixture, "index", fault, || store.insert_pack(builder.build_pack()))
+            .0
+            .is_ok()
+        {
+            return assert!(read_index > 0);
+        }
+        storage.erase_dead_bytes(&[REPOSITORY]).unwrap();
+        assert_eq!(fixture.list_files("data"), expected_files, "read_index={read_index}");
+    }
+}

@@ -207,6 +207,15 @@ fn keeps_the_due_times_that_a_collection_does_not_cover() {
     storage.collect_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap();
     assert_eq!(list_due_times(SystemTime::now()), []);
     assert_eq!(list_due_times(future), [future]);
+
+    let get_roots = || {
+        schedule_collection(past);
+        Ok(Vec::new())
+    };
+    storage.collect_garbage(&REPOSITORY, get_roots).unwrap();
+    assert_eq!(list_due_times(future), [past]);
+    storage.collect_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap();
+    assert_eq!(list_due_times(future), [future]);
 }
 
 #[test]

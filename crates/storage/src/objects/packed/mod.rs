@@ -128,7 +128,7 @@ impl ObjectStore {
 
         self.retain_files_for_pins(old_files.keys().copied(), |_| false);
         engine.block_until_indexed(position)?;
-        old_files.into_keys().try_for_each(|file| engine.data_files.delete_file(file))?;
+        engine.data_files.delete_files(old_files.into_keys())?;
         Ok(true)
     }
 }

@@ -159,7 +159,7 @@ impl<'a> ManifestUpdate<'a> {
 impl Drop for ManifestUpdate<'_> {
     fn drop(&mut self) {
         let data_files = &self.source.store.engine.data_files;
-        self.uncommitted_files.iter().for_each(|file| _ = data_files.delete_file(*file));
+        _ = data_files.delete_files(self.uncommitted_files.drain(..));
     }
 }
 
