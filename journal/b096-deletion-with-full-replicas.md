@@ -10,7 +10,8 @@
   tester (a model) showed. The replica now keeps that register as a fallback value (`disk_space::recovery_from_full_replicas_keeps_their_last_readable_values`).
   Its guessed version for an absent name then deleted a ref of another source (`disk_space::recovery_keeps_a_ref_whose_creation_a_full_source_has_missed`).
 - **Second fix:** with two incomplete replicas and a third holder down, an update of a ref whose value they lack stayed undecided, and blocked that ref and the
-  root. Heartbeats now report incomplete replicas. If at most three other replicas run, the coordinator first copies the replaced values to a majority, at the cost of a round trip
-  (`disk_space::refuses_an_update_whose_replaced_value_no_running_majority_can_store`). A holder that fails between that copy and its vote still leaves the update undecided until it returns.
+  root. Heartbeats now report incomplete replicas. If one runs, or a peer is in its reserve, and at most three other replicas run, the coordinator first copies the
+  old and new values to a majority, at the cost of a round trip (`disk_space::refuses_an_update_whose_replaced_value_no_running_majority_can_store`). The update still stays
+  undecided until a holder returns if that holder fails between the copy and its vote, or before the full replicas have tried to fetch the value.
 - **Cost:** a new metadata key and a new state key. A fallback value expires with `retention` or a purge of the history.
 - **Tests:** `disk_space::deletes_restores_and_collects_a_repository_that_three_replicas_cannot_store`, and the fault `FillDisks` of the protocol's simulation.

@@ -1,8 +1,10 @@
-# B167 (K9): a slow download fails if its blob is moved and then packed (open)
+# B167 (K9): a slow download failed if its blob was moved and then packed
 
 - **Finder:** a model, by reading the code, and later with a script. The other case of K9, an erasure, was B46.
-- **Symptom:** The download of a reachable file of 24 MiB ends after less than 1 MiB, in 2 of 2 runs. The client sees the truncation, and no data is lost.
-- **Cause:** A reader keeps the location that it has looked up. A compaction deletes that file, and each later read finds the moved entry by its checksum.
-  A packing then stores the blob as a delta and keeps the second file open, whose location the reader does not have. Fetches stream large entries in the same way.
-- **Not tried:** The compaction could keep the old file open for earlier pins, as the packing does. An erasure would then have to wait for those readers too.
-- **Test:** the expected failure `packing_aborts_download_of_moved_blob`.
+- **Symptom:** the download of a reachable file of 24 MiB ended after less than 1 MiB.
+- **Cause:** a reader keeps the location that it has looked up. A compaction deleted that file, and each later read found the moved entry by its checksum.
+  A packing then stored the blob as a delta and kept the second file open, whose location the reader did not have.
+- **Fix:** the packing records the last location of each entry of 8 KiB or more, until the older pins are dropped.
+- **Rejected:** keeping the first file open. An erasure would have to wait for the readers of every repository in that file.
+- **Cost:** one lookup and about 130 bytes per such entry, while a request is in progress.
+- **Test:** `packs::keeps_a_young_entry_readable_for_a_pin_after_it_is_moved_and_then_reencoded`.

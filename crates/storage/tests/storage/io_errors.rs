@@ -302,12 +302,9 @@ fn erases_the_file_of_an_insertion_whose_lookup_has_failed() {
         let (storage, expected_files) = (fixture.open_storage(), fixture.list_files("data"));
         // The lookup of a stored object passes the Bloom filter.
         (0..20).for_each(|seed| _ = builder.add_blob(&generate_bytes(seed, 10)));
-        builder.add_blob(&generate_bytes(100, 3 << 20));
+        let pack = builder.build_file_pack(&storage);
         let (store, fault) = (storage.open_objects(&REPOSITORY), (Errno::ENOMEM, read_index..usize::MAX));
-        if run_with_read_errors(&fixture, "index", fault, || store.insert_pack(builder.build_pack()))
-            .0
-            .is_ok()
-        {
+        if run_with_read_errors(&fixture, "index", fault, || store.insert_pack(pack)).0.is_ok() {
             return assert!(read_index > 0);
         }
         storage.erase_dead_bytes(&[REPOSITORY]).unwrap();
