@@ -164,7 +164,9 @@ fn starts_and_purges_on_a_disk_without_a_free_byte() {
     cluster.restart_nodes(&node_names);
     local.assert_mirrored_at(&remote.get_url(EAST_1));
     remote.call_api(EAST_1, "DELETE", "?purge=true", &Value::Null).expect_status(204);
-    let (remote, local) = (cluster.create_remote(), GitRepository::create_with_history(20));
+    let (remote, local) = (cluster.open_remote("tests/new"), GitRepository::create_with_history(20));
+    // The peers report the freed space with their next heartbeats.
+    wait_until("the creation succeeds", || remote.call_api(EAST_1, "PUT", "", &Value::Null).status == 201);
     wait_until("a push succeeds", || push_file(&remote, &local, EAST_1, b"content").is_none());
     assert_eq!(list_pids(&cluster).len(), NODES.len());
 }
