@@ -12,7 +12,7 @@ use refquorum_storage::{Corruption, OpenError, Storage};
 use refquorum_types::ObjectId;
 
 use crate::fixture::*;
-use crate::system_calls::{SHORT_WRITE_DIRECTORIES, run_with_read_hook};
+use crate::system_calls::{DAMAGED_INODE_PATHS, SHORT_WRITE_DIRECTORIES, run_with_read_hook};
 
 /// Fails the reads of `action` in `subdirectory` whose indexes are in `failing_indexes`. Also returns whether it had any.
 fn run_with_read_errors<T>(
@@ -115,7 +115,7 @@ fn takes_an_unreadable_log_or_index_for_damage() {
     let original = Fixture::new();
     store_repository(&original.open_storage(), 10);
     let fault = || (Errno::EIO, 0..usize::MAX);
-    for subdirectory in ["log", "index", "index/tables"] {
+    for subdirectory in ["log", "index", "index/tables", "FORMAT"] {
         let fixture = original.copy_directory();
         let (result, _) =
             run_with_read_errors(&fixture, subdirectory, fault(), || fixture.try_open_storage());
@@ -250,5 +250,64 @@ fn fails_an_erasure_while_an_unused_file_has_a_damaged_inode() {
         let (result, _) =
             run_with_read_errors(&fixture, subdirectory, fault, || storage.erase_dead_bytes(&[REPOSITORY]));
         assert!(result.is_err_and(|error| error.to_string().contains("1000")), "subdirectory={subdirectory}");
+    }
+}
+
+#[test]
+fn creates_a_new_storage_beside_an_entry_whose_damaged_inode_cannot_move() {
+    for name in ["FORMAT", "data", "spool"] {
+        let fixture = Fixture::new();
+        store_repository(&fixture.open_storage(), 1);
+        let (root, path) = (&fixture.options.data_directory, fixture.get_path(name).canonicalize().unwrap());
+        DAMAGED_INODE_PATHS.lock().push(path.clone());
+        Storage::move_contents(root, &fixture.get_path("damaged")).unwrap();
+        let storage = fixture.open_storage();
+        assert_eq!(storage.get_state(&REPOSITORY, b"key").unwrap(), None, "name={name}");
+        let tree = store_repository(&storage, 2);
+        storage.close_storage();
+        assert_eq!(Storage::list_abandoned_directories(root).unwrap().contains(&path), name != "FORMAT");
+
+        // A check of the file system repairs the inode.
+        DAMAGED_INODE_PATHS.lock().retain(|other| *other != path);
+        assert_repository(&fixture.open_storage(), tree, 2);
+    }
+}
+
+#[test]
+fn erases_a_file_whose_deletion_has_failed() {
+    let fixture = Fixture::new();
+    let storage = fixture.open_storage();
+    insert_blob(&storage.open_objects(&REPOSITORY), &generate_bytes(1, 1000));
+    index_all_records(&storage);
+    let (path, moved_path) = (fixture.list_files("data").remove(0), fixture.get_path("moved"));
+    // The `unlink` of a directory fails.
+    fs::rename(&path, &moved_path).unwrap();
+    fs::create_dir(&path).unwrap();
+    assert_eq!(storage.collect_garbage(&REPOSITORY, || Ok(Vec::new())).unwrap(), 1);
+    for _ in 0..2 {
+        storage.erase_dead_bytes(&[REPOSITORY]).unwrap_err();
+    }
+    fs::remove_dir(&path).unwrap();
+    fs::rename(&moved_path, &path).unwrap();
+    storage.erase_dead_bytes(&[REPOSITORY]).unwrap();
+    assert!(!path.exists());
+}
+
+#[test]
+fn erases_the_file_of_an_insertion_whose_lookup_has_failed() {
+    let original = Fixture::new();
+    store_repository(&original.open_storage(), 1000);
+    for read_index in 0.. {
+        let (fixture, mut builder) = (original.copy_directory(), PackBuilder::default());
+        let (storage, expected_files) = (fixture.open_storage(), fixture.list_files("data"));
+        // The lookup of a stored object passes the Bloom filter.
+        (0..20).for_each(|seed| _ = builder.add_blob(&generate_bytes(seed, 10)));
+        let pack = builder.build_file_pack(&storage);
+        let (store, fault) = (storage.open_objects(&REPOSITORY), (Errno::ENOMEM, read_index..usize::MAX));
+        if run_with_read_errors(&fixture, "index", fault, || store.insert_pack(pack)).0.is_ok() {
+            return assert!(read_index > 0);
+        }
+        storage.erase_dead_bytes(&[REPOSITORY]).unwrap();
+        assert_eq!(fixture.list_files("data"), expected_files, "read_index={read_index}");
     }
 }
