@@ -1,11 +1,13 @@
 //! Lists the repositories whose replicas have diverged, and resolves one for an operator.
 
+mod corrections;
 mod history_comparison;
 mod names;
 mod previous_values;
 mod replaced_pushes;
 #[cfg(test)]
 mod tests;
+mod unattributed_writes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -18,6 +20,7 @@ use refquorum_types::{NodeId, QUORUM_SIZE, RefName, RepositoryId, RepositoryKey}
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 
+use self::corrections::Correction;
 pub(crate) use self::names::DivergedNames;
 use crate::replica_host::revocation::WriterToken;
 use crate::replica_host::{ReadOptions, ReplicaHandle, ReplicaHost, list_diverged_repositories};
@@ -68,7 +71,7 @@ pub struct ResolutionReport {
     pub unreverted_refs: Vec<RefName>,
     /// These are deleted, or stay deleted, because another ref is their directory or lies in it.
     pub conflicting_refs: Vec<RefName>,
-    /// These keep their values, because the history does not show which of two contradicting pushes is discarded.
+    /// These keep their values, because the history does not show whether their push is discarded.
     pub ambiguous_refs: Vec<RefName>,
 }
 
@@ -85,6 +88,7 @@ impl Service for Divergences {
         router.add_rpc::<ListDivergences>(self);
         router.add_rpc::<ExportDiverged>(self);
         router.add_rpc::<ResolveDivergence>(self);
+        router.add_rpc::<corrections::StoreCorrections>(self);
         router.add_rpc::<history_comparison::CompareChanges>(self);
         router.add_rpc::<previous_values::ReadChanges>(self);
         router.add_rpc::<replaced_pushes::ListAdjacentWrites>(self);
@@ -202,7 +206,7 @@ impl Rpc for ResolveDivergence {
             );
         }
         let copies: Arc<[SeatCopy]> = copies.into();
-        let (mut writes, ambiguous_refs) =
+        let (mut writes, ambiguous_refs, corrections) =
             service.list_discarded_writes(&handle, &sources, copies.clone()).await?;
         let related_names: Vec<_> =
             writes.iter().filter(|write| has_history(&write.name)).map(|write| write.name.as_str()).collect();
@@ -216,6 +220,7 @@ impl Rpc for ResolveDivergence {
             Some(RelatedRefsAction::Keep) => writes.retain(|write| !has_history(&write.name)),
             _ => {}
         }
+        service.send_corrections(repository, &sources, corrections).await;
         let report = match service.store_resolution(&handle, &sources, copies, writes, self.token).await {
             Err(error) if matches!(error.downcast_ref(), Some(Error::RevokedToken)) => {
                 return Ok(Err(error.to_string()));
@@ -285,28 +290,30 @@ impl Divergences {
         }
     }
 
-    /// Also returns the names of [`ResolutionReport::ambiguous_refs`].
+    /// Also returns the names of [`ResolutionReport::ambiguous_refs`], and the corrections of the history.
     async fn list_discarded_writes(
         self: &Arc<Self>,
         handle: &Arc<ReplicaHandle>,
         sources: &[NodeId],
         copies: Arc<[SeatCopy]>,
-    ) -> RpcResult<(Vec<DiscardedWrite>, Vec<RefName>)> {
+    ) -> RpcResult<(Vec<DiscardedWrite>, Vec<RefName>, Vec<Correction>)> {
         let (weight, task_copies) = (copies.iter().map(|copy| copy.registers.len()).sum(), copies.clone());
         let preview = self
             .replicas
             .call_replica(handle, weight, move |replica| replica.preview_resolution(&task_copies));
         let related = self.find_replaced_pushes(&handle.id, sources, &preview.await).await?;
+        let unattributed_names = self.find_unattributed_writes(handle, sources, copies.clone()).await?;
         let lists = self.replicas.call_replica(handle, weight, move |replica| {
             [related.discarded, related.ambiguous]
                 .map(|writes| replica.list_discarded_writes(&copies, &writes))
         });
         let [discarded, candidates] = lists.await;
         let discarded_names: BTreeSet<_> = discarded.iter().map(|write| &write.name).collect();
-        let names = candidates.into_iter().map(|write| write.name);
+        let names: BTreeSet<_> =
+            candidates.into_iter().map(|write| write.name).chain(unattributed_names).collect();
         let ambiguous_names =
-            names.filter(|name| has_history(name) && !discarded_names.contains(name)).collect();
-        Ok((discarded, ambiguous_names))
+            names.into_iter().filter(|name| has_history(name) && !discarded_names.contains(name)).collect();
+        Ok((discarded, ambiguous_names, related.corrections))
     }
 
     async fn store_resolution(

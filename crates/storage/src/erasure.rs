@@ -1,5 +1,6 @@
 //! Removes the bytes of deleted objects from the data files and the log.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -59,8 +60,14 @@ impl Storage {
     /// Blocks until no file of the storage has the bytes of an object that was removed from `repositories`
     /// before the call, except the unlinked ones of [`Self::close_replaced_files`]. After a crash during the call, call it again.
     pub fn erase_dead_bytes(&self, repositories: &[RepositoryId]) -> io::Result<()> {
+        let repositories = BTreeSet::from_iter(repositories);
+        self.erase_selected_bytes(|repository| repositories.contains(repository))
+    }
+
+    /// Like [`Self::erase_dead_bytes`], for the repositories that satisfy `is_selected`, including removed ones.
+    pub fn erase_selected_bytes(&self, is_selected: impl Fn(&RepositoryId) -> bool) -> io::Result<()> {
         let _guard = self.engine.erasure_lock.lock();
-        compact_files_of_repositories(&self.engine, repositories)?;
+        compact_files_of_repositories(&self.engine, is_selected)?;
         self.erase_log()?;
         self.engine
             .directory

@@ -16,12 +16,12 @@ use crate::replica_host::ReplicaHandle;
 use crate::repository::history::entries::{HistoryEntry, scan_entries};
 use crate::rpc::{Rpc, RpcResult, Service};
 
-const NAMES_PER_REQUEST: usize = 16;
+pub(super) const NAMES_PER_REQUEST: usize = 16;
 const MAX_ENTRY_COUNT: usize = 1024;
 
 /// Returns for each name the entries that lead to the version, newest first, or none unless version 0.1.0 wrote that.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct ReadChanges(RepositoryId, Vec<(RefName, u64)>);
+pub(super) struct ReadChanges(pub RepositoryId, pub Vec<(RefName, u64)>);
 
 impl Rpc for ReadChanges {
     const PATH: &'static str = "/read-changes";

@@ -14,6 +14,7 @@ use refquorum_types::{NodeId, ObjectId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 
 use super::Divergences;
+use super::corrections::{Correction, list_corrections};
 use crate::repository::history::entries::{
     HISTORY_PREFIX, HistoryEntry, decode_entry, decode_name, scan_entries,
 };
@@ -29,6 +30,7 @@ pub(super) struct RelatedWrites {
     pub discarded: Vec<KnownWrite>,
     /// Those of both sides, if the history does not show that the kept node's side leads to the resolved value.
     pub ambiguous: Vec<KnownWrite>,
+    pub corrections: Vec<Correction>,
 }
 
 /// Asks for the names and versions at which the receiver's history contradicts that of one of the nodes.
@@ -144,11 +146,13 @@ impl Divergences {
             }
         }
         let (mut discarded_writes, mut ambiguous_writes) = (BTreeSet::new(), BTreeSet::new());
+        let mut corrections = Vec::new();
         for (name, versions) in contradictions {
             let min_version = versions.first().expect("a contradiction has a version") - 1;
             let own_entries = self.read_all_entries(repository, &nodes[..1], &name, min_version).await?;
             let mut entries = self.read_all_entries(repository, sources, &name, min_version).await?;
             entries.extend(own_entries.iter().cloned());
+            corrections.extend(list_corrections(&name, entries.clone()));
             let oid = resolved.get_register(name.as_str()).and_then(Register::get_oid);
             let ancestry = collect_ancestry(entries.clone(), oid);
             for version in versions {
@@ -171,6 +175,7 @@ impl Divergences {
             }
         }
         Ok(RelatedWrites {
+            corrections,
             discarded: self
                 .list_adjacent_writes(repository, &nodes, discarded_writes.into_iter().collect())
                 .await?,

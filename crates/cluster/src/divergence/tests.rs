@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use refquorum_git::{ObjectKind, PackData, PackWriter, hash_object};
-use refquorum_replication::TransactionId;
+use refquorum_replication::{Register, TransactionId};
 use refquorum_storage::StateBatch;
 use refquorum_types::{ObjectFormat, ObjectId, RepositoryName};
 
@@ -60,6 +60,11 @@ async fn push_values(repository: &Repository, updates: &[(&str, u8, u8)]) {
 
 /// Returns five replicas with the merged registers. The first two have the history of the discarded side.
 async fn create_replicas() -> (Vec<TestNode>, Vec<Repository>) {
+    create_scaled_replicas(1).await
+}
+
+/// `time_factor` multiplies the intervals between the changes.
+async fn create_scaled_replicas(time_factor: u64) -> (Vec<TestNode>, Vec<Repository>) {
     let (nodes, name) = (TestNode::start_cluster().await, RepositoryName::parse_str("a/b").unwrap());
     let default_branch = RefName::from_trusted("refs/heads/main");
     let settings = RepositorySettings { default_branch, object_format: ObjectFormat::Sha1 };
@@ -91,7 +96,7 @@ async fn create_replicas() -> (Vec<TestNode>, Vec<Repository>) {
         for (tag, version, old, new, microseconds) in COMMON_CHANGES.into_iter().chain(changes) {
             let key = [&build_key_prefix(&build_name(tag))[..], &(!(base_version + version)).to_be_bytes()]
                 .concat();
-            let time = start_time + Duration::from_micros(microseconds);
+            let time = start_time + Duration::from_micros(microseconds * time_factor);
             batch.put_key(&key, &encode_value(&(compute_oid(old), compute_oid(new), time)));
         }
         storage.wait_until_indexed(storage.append_batch(id, batch)).await;
@@ -170,4 +175,62 @@ async fn reverts_only_the_other_refs_of_a_replaced_push_and_reports_a_name_confl
             "tag={tag}"
         );
     }
+}
+
+async fn delete_history(node: &TestNode, repository: &RepositoryId) {
+    let (storage, mut batch) = (&node.cluster.context.storage, StateBatch::new());
+    storage.wait_until_indexed(storage.get_last_position()).await;
+    let entries = storage.scan_state(repository, HISTORY_PREFIX, None, usize::MAX).unwrap();
+    entries.iter().for_each(|(key, _)| batch.delete_key(key));
+    storage.wait_until_indexed(storage.append_batch(repository, batch)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn resolution_corrects_the_history_of_the_discarded_side() {
+    let (nodes, replicas) = create_scaled_replicas(100).await;
+    resolve_divergence(&nodes, &replicas, 4).await;
+    for node in &nodes[2..] {
+        delete_history(node, replicas[0].get_id()).await;
+    }
+    wait_until("the first replica has merged the resolution", || get_base_version(&replicas[0]) >= 1 << 40)
+        .await;
+    let page = replicas[0].list_history(&build_name("main"), None, 10).await.unwrap();
+    let actual: Vec<_> = page.changes.iter().map(|change| (change.old_oid, change.new_oid)).collect();
+    assert_eq!(actual, [(3, 4), (1, 2), (0, 1)].map(|(old, new)| (compute_oid(old), compute_oid(new))));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn names_the_refs_of_the_discarded_side_that_no_history_attributes_to_a_push() {
+    let (nodes, replicas) = create_replicas().await;
+    let (id, registers) = (replicas[0].get_id(), replicas[0].get_local_refs().0);
+    let version = get_base_version(&replicas[0]) + 10;
+    let divergence = Divergence {
+        name: build_name("main"),
+        version: version + 1,
+        transactions: [TransactionId { proposer: 0, counter: 0 }; 2],
+    };
+    for node in &nodes {
+        let service = &node.cluster.divergences;
+        let request = ExportDiverged(id.clone(), divergence.clone());
+        request.execute(service, service.get_context().node_id).await.unwrap();
+    }
+    let build_register = |tag, version, counter, source_tag| {
+        let value = registers.get_value(build_name(source_tag).as_str()).cloned();
+        (build_name(tag), Register { version, value, transaction: TransactionId { proposer: 1, counter } })
+    };
+    for (index, node) in nodes.iter().enumerate() {
+        let registers = match index < 2 {
+            true => vec![
+                build_register("main", version + 1, 2, "other"),
+                build_register("related", version, 1, "main"),
+            ],
+            false => vec![build_register("main", version + 1, 3, "main")],
+        };
+        let (copies, host) = ([SeatCopy { registers, ..SeatCopy::default() }], &node.cluster.replicas);
+        let handle = host.open_replica(id).await.unwrap();
+        host.call_replica(&handle, 0, move |replica| replica.import_seat_copies(&copies)).await.unwrap();
+        delete_history(node, id).await;
+    }
+    let report = resolve_divergence(&nodes, &replicas, 4).await;
+    assert_eq!((report.reverted_refs, report.ambiguous_refs), (vec![], vec![build_name("related")]));
 }

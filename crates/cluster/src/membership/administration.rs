@@ -66,7 +66,7 @@ pub struct NodeReport {
     pub joining_seat_count: usize,
     /// Pending moves to this node.
     pub incoming_seat_count: usize,
-    /// Groups in which the node has no seat any more, and whose data it has not removed yet.
+    /// Groups in which the node has no seat any more, and whose data it has not removed, or after a reboot erased, yet.
     pub retained_group_count: usize,
     /// Repositories that the seat copies could not read, and for which the node does not vote.
     pub missing_repository_count: usize,
@@ -97,13 +97,15 @@ impl Rpc for DescribeNode {
     async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<NodeReport> {
         let context = &driver.context;
         let (view, storage) = (context.membership.view.load_full(), context.storage.get_statistics());
+        let mut retained_groups = driver.list_unerased_groups(&view)?;
+        retained_groups.extend(view.iterate_retained_groups());
         Ok(NodeReport {
             map_version: view.state.get_map_version(),
             is_ready: driver.context.is_ready(),
             voting_seat_count: view.voting_groups.count_groups(),
             joining_seat_count: view.joining_groups.count_groups(),
             incoming_seat_count: view.preparing_groups.count_groups() + view.prepared_groups.count_groups(),
-            retained_group_count: view.iterate_retained_groups().count(),
+            retained_group_count: retained_groups.len(),
             missing_repository_count: view.iterate_missing_repositories().count(),
             unchecked_group_count: list_unchecked_groups(&context.storage, &view)?.len(),
             copied_repository_count: driver.context.counters.copied_repositories.get(),

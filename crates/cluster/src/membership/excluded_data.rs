@@ -21,13 +21,14 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::MembershipDriver;
 use crate::encoding::encode_value;
 use crate::repository::catalog::{find_stored_name, is_deletion_marker};
+use crate::repository::history::has_history;
 use crate::rpc::{Rpc, RpcResult, Service};
 
 const DIRECTORY_NAME: &str = "excluded";
 const PAGE_LENGTH: usize = 512;
 const CACHE_SIZE: u64 = 16 << 20;
 
-type BundleRefs = Vec<(String, ObjectId)>;
+pub(super) type BundleRefs = Vec<(String, ObjectId)>;
 
 /// Returns the directory for the bundles of `repository`, which may not exist.
 pub(crate) fn build_bundle_directory(data_directory: &Path, repository: &RepositoryId) -> PathBuf {
@@ -50,7 +51,14 @@ fn hash_refs(refs: &BundleRefs) -> u128 {
     xxh3_128(&encode_value(refs))
 }
 
-/// Asks which of the caller's repositories need no bundle: the receiver has the same refs, or they are purged. The
+/// The versions reveal the updates whose values only the history has.
+fn hash_replica(copy: &SeatCopy) -> u128 {
+    let registers = copy.registers.iter().filter(|(name, _)| has_history(name));
+    let versions: Vec<_> = registers.map(|(name, register)| (name, register.version)).collect();
+    xxh3_128(&encode_value(&(list_refs(copy), versions)))
+}
+
+/// Asks which of the caller's repositories need no bundle: the receiver has the same refs and versions, or they are purged. The
 /// response is `None` if the receiver has no data of `generation`.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct CompareRefs {
@@ -80,7 +88,7 @@ impl Rpc for CompareRefs {
                     .registers
                     .iter()
                     .any(|(name, register)| is_deletion_marker(name, register.value.as_ref()));
-                if is_purged || hash_refs(&list_refs(&copy)) == hash {
+                if is_purged || hash_replica(&copy) == hash {
                     redundant_repositories.insert(repository);
                 }
             }
@@ -154,8 +162,9 @@ impl MembershipDriver {
                 let (last, mut hashes) = (page.last().cloned(), Vec::new());
                 page.retain(|repository| matches!(repository.key, RepositoryKey::Git { .. }));
                 for repository in page {
-                    let refs = list_refs(&driver.read_seat_copy(&repository)?);
-                    hashes.extend((!refs.is_empty()).then(|| (repository, hash_refs(&refs))));
+                    let copy = driver.read_seat_copy(&repository)?;
+                    let is_empty = copy.registers.is_empty() && copy.votes.is_empty();
+                    hashes.extend((!is_empty).then(|| (repository, hash_replica(&copy))));
                 }
                 io::Result::Ok((hashes, last))
             };
@@ -164,43 +173,49 @@ impl MembershipDriver {
             if start_after.is_none() {
                 return Ok(());
             }
-            for repository in
-                self.list_differing_repositories(map, CompareRefs { group, generation, hashes }).await?
-            {
-                let driver = self.clone();
-                self.context.run_blocking(move || driver.save_bundle(&repository)).await?;
+            let (member, repositories) =
+                self.list_differing_repositories(map, CompareRefs { group, generation, hashes }).await?;
+            for repository in repositories {
+                let (driver, history_refs) =
+                    (self.clone(), self.list_excluded_values(&repository, member).await?);
+                self.context.run_blocking(move || driver.save_bundle(&repository, history_refs)).await?;
             }
         }
     }
 
+    /// Also returns the member that has compared them, unless none has data.
     async fn list_differing_repositories(
         self: &Arc<Self>,
         map: &ClusterMap,
         request: CompareRefs,
-    ) -> RpcResult<Vec<RepositoryId>> {
+    ) -> RpcResult<(Option<NodeId>, Vec<RepositoryId>)> {
         let (view, group) = (self.context.membership.get_view(), request.group);
         let mut members = Vec::from_iter(map.list_members(group));
         members.retain(|node| !request.hashes.is_empty() && view.is_reachable(&*self.context, *node));
         members.sort_by_key(|node| !view.has_complete_copy(&*self.context, group, *node));
-        let mut result = Ok(BTreeSet::new());
+        let mut result = Ok((None, BTreeSet::new()));
         for node in members {
             match self.call_node(node, request.clone()).await {
                 Ok(Some(redundant_repositories)) => {
-                    result = Ok(redundant_repositories);
+                    result = Ok((Some(node), redundant_repositories));
                     break;
                 }
                 Ok(None) => {}
                 Err(error) => result = Err(error),
             }
         }
-        let (redundant_repositories, repositories) = (result?, request.hashes.into_iter().map(|(id, _)| id));
-        Ok(repositories.filter(|id| !redundant_repositories.contains(id)).collect())
+        let ((member, redundant_repositories), repositories) =
+            (result?, request.hashes.into_iter().map(|(id, _)| id));
+        Ok((member, repositories.filter(|id| !redundant_repositories.contains(id)).collect()))
     }
 
     /// Blocks. The file name has the hash of the refs, so a repetition keeps the bundle of an interrupted removal.
-    fn save_bundle(&self, repository: &RepositoryId) -> RpcResult<()> {
+    fn save_bundle(&self, repository: &RepositoryId, history_refs: BundleRefs) -> RpcResult<()> {
         let (storage, data_directory) = (&self.context.storage, &self.context.config.data_directory);
-        let refs = list_refs(&self.read_seat_copy(repository)?);
+        let refs = [list_refs(&self.read_seat_copy(repository)?), history_refs].concat();
+        if refs.is_empty() {
+            return Ok(());
+        }
         let name = find_stored_name(storage, repository)?.map(|name| name.as_str().replace('/', "+"));
         let directory = build_bundle_directory(data_directory, repository);
         let path = directory.join(format!(

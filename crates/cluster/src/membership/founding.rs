@@ -1,6 +1,7 @@
 //! `refquorum init` and `refquorum create-cluster`, and the creation of the first map once all founders run.
 
-use std::fs::File;
+use std::fs::{self, File};
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -158,6 +159,13 @@ impl MembershipDriver {
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+        // The request must not outlast the storage, which a repair or a reinstallation may replace alone.
+        if self.context.membership.get_map().is_some()
+            && let Err(error) = fs::remove_file(config.get_founding_request_file())
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            tracing::warn!(%error, "cannot delete the request of `refquorum create-cluster`");
+        }
     }
 
     async fn build_initial_map(&self) -> Result<ClusterMap, PlacementError> {
@@ -195,8 +203,6 @@ impl MembershipDriver {
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
-
     use super::*;
 
     fn create_config() -> (tempfile::TempDir, NodeConfig) {

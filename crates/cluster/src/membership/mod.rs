@@ -5,6 +5,7 @@ mod administration;
 mod data_directory;
 mod declaration;
 mod excluded_data;
+mod excluded_history;
 mod founding;
 mod history_copy;
 mod marks;
@@ -15,6 +16,7 @@ mod receipt_copy;
 mod recovery;
 mod registration;
 pub(crate) mod relays;
+mod removed_groups;
 mod restart;
 mod reverted_values;
 mod revocation;
@@ -193,6 +195,7 @@ impl Service for MembershipDriver {
         router.add_rpc::<administration::DescribeNode>(self);
         router.add_rpc::<declaration::RecordDeclaration>(self);
         router.add_rpc::<excluded_data::CompareRefs>(self);
+        router.add_rpc::<excluded_history::FindKnownEntries>(self);
         router.add_rpc::<founding::PromiseFounding>(self);
         router.add_rpc::<history_copy::ExportHistory>(self);
         router.add_rpc::<receipt_copy::ExportReceipts>(self);
@@ -233,6 +236,7 @@ impl MembershipDriver {
         self.context.spawn_task(self.clone().run_register_polls());
         self.context.spawn_task(self.clone().run_revocation_commits());
         self.context.spawn_task(self.clone().run_seat_tasks());
+        self.context.spawn_task(self.clone().run_removed_group_erasures());
         self.context.spawn_task(self.clone().run_rebalancer());
     }
 }

@@ -66,6 +66,8 @@ impl Importer<'_> {
             self.driver.context.counters.copied_repositories.inc();
         }
         let mut remaining_repositories = Vec::new();
+        let pending_copies: Vec<_> = pending_imports.iter().map(|import| &import.copies).collect();
+        let source = self.select_batch_source(&pending_copies);
         while !pending_imports.is_empty() {
             let build_request = |import: &Import| PackRequest {
                 repository: import.handle.id.clone(),
@@ -74,7 +76,7 @@ impl Importer<'_> {
                 boundary: Boundary::Unknown,
             };
             let request = ExportPacks(pending_imports.iter().map(build_request).collect());
-            let packs = self.driver.call_node(self.sources.claims[0].0, request).await?;
+            let packs = self.driver.call_node(source, request).await?;
             let imports = pending_imports.drain(..packs.len()).zip(packs).collect();
             for import in self.store_packs(imports).await? {
                 match import.pin.is_complete() {
@@ -89,6 +91,16 @@ impl Importer<'_> {
             remaining_repositories.extend(repositories);
         }
         Ok(remaining_repositories)
+    }
+
+    /// Returns the nearest source that has at least half as many of the repositories as any other. The members of a
+    /// merge can have empty disks.
+    fn select_batch_source(&self, repositories: &[&Copies]) -> NodeId {
+        let count_repositories =
+            |index: usize| repositories.iter().filter(|copies| !copies[index].registers.is_empty()).count();
+        let counts: Vec<_> = (0..self.sources.claims.len()).map(count_repositories).collect();
+        let index = counts.iter().position(|count| counts.iter().all(|other| 2 * count >= *other));
+        self.sources.claims[index.expect("the highest count qualifies")].0
     }
 
     /// Fetches from each source in turn. If they have collected objects of the snapshot meanwhile, it takes a

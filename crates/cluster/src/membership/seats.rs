@@ -1,14 +1,12 @@
 //! Schedules the copies for the seats that this node has gained, and removes the data of those that it has lost.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use refquorum_membership::{Occupancy, Phase, SeatTask, View};
-use refquorum_storage::Storage;
+use refquorum_membership::{Occupancy, SeatTask, View};
 use refquorum_types::GroupId;
 use tokio::time::Instant;
 
@@ -29,17 +27,6 @@ const MISSING_REPOSITORY_RETRY_DELAY: Duration = Duration::from_secs(2);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 /// Damaged contents are deleted before the end of the rebuild if less than this part of the disk is free.
 const MIN_FREE_SPACE_DIVISOR: u64 = 4;
-
-/// Restored data may have objects that an erasure has since removed, and no merge tells the node of that erasure.
-fn remove_repositories(storage: &Storage, group: GroupId, is_restored: bool) -> io::Result<()> {
-    let repositories =
-        if is_restored { storage.list_repositories(group, None, usize::MAX)? } else { Vec::new() };
-    storage.remove_group(group)?;
-    if is_restored && let Err(error) = storage.erase_dead_bytes(&repositories) {
-        tracing::warn!(?group, %error, "cannot erase the bytes of restored data; repeat any erasure of its repositories");
-    }
-    Ok(())
-}
 
 impl MembershipDriver {
     /// Runs at most one task per group at a time, so that a removal never overlaps a copy.
@@ -128,7 +115,7 @@ impl MembershipDriver {
         if expected.as_ref().is_some_and(|own| own.is_obsolete(&map, group)) {
             self.save_excluded_refs(&map, group).await?;
         }
-        let is_restored = expected.as_ref().is_some_and(|own| own.phase == Phase::RolledBack);
+        let storage_id = expected.as_ref().map(|own| own.storage_id);
         if !self.update_state(move |state| state.begin_removal(group, expected.as_ref())).await {
             return Err("the data has become a source of a recovery".into());
         }
@@ -138,13 +125,15 @@ impl MembershipDriver {
         };
         unload_group().await.then_some(()).ok_or("a replica is still in use")?;
         let storage = self.context.storage.clone();
-        let result =
-            self.context.run_blocking(move || remove_repositories(&storage, group, is_restored)).await;
+        let result = self.context.run_blocking(move || storage.remove_group(group)).await;
         // A replica that was loaded meanwhile has registers whose objects are gone. No copy may merge into it.
         while !unload_group().await {
             tokio::time::sleep(RETRY_DELAY).await;
         }
         result?;
+        if let Some(storage_id) = storage_id {
+            self.record_removal(group, storage_id).await;
+        }
         self.update_state(move |state| _ = state.occupancies.remove(&group)).await;
         Ok(())
     }

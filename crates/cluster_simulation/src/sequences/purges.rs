@@ -244,3 +244,48 @@ fn restored_node_without_a_seat_erases_the_bytes_of_its_groups() {
         Ok(())
     });
 }
+
+#[test]
+fn restored_node_erases_the_bytes_of_a_group_that_it_removed_before_the_backup() {
+    run_sequence(&["east-3"], 6, async |simulation| {
+        let wait_until_idle = async || {
+            let is_idle = |status: &ClusterStatus| {
+                let mut reports = status.nodes.iter().map(|node| node.report.as_ref());
+                status.is_settled
+                    && reports.all(|report| report.is_some_and(|own| own.retained_group_count == 0))
+            };
+            simulation.wait_for_status("west-1", "no node retains a group", is_idle).await
+        };
+        simulation.change_node_through("west-1", "east-3", NodeCommand::Drain).await;
+        wait_until_idle().await?;
+        // The groups share a data file, which the removal of some of them does not delete.
+        let mut repositories = Vec::new();
+        for group in 0..6 {
+            let name = simulation.create_repository_in_group(&format!("group-{group}"), group).await;
+            let push = simulation.workload.build_push(&name, &REF_NAMES[..1], true);
+            repositories.push((name, push.pack.as_ref().unwrap().rchunks(20).nth(1).unwrap().to_vec()));
+            assert!(simulation.send_call(simulation.get_machine("east-1"), push).await.is_success());
+        }
+        simulation.change_node_through("west-1", "east-3", NodeCommand::Activate).await;
+        sleep(REACTION_TIME).await;
+        wait_until_idle().await?;
+        let machine = simulation.get_machine("east-1");
+        let (name, secret) = loop {
+            let (name, secret) = repositories.pop().expect("a seat of east-1 has moved");
+            if !simulation.list_replica_names(&name).await.contains(&machine.name) {
+                break (name, secret);
+            }
+        };
+        machine.create_image();
+        assert!(contains_bytes(machine.get_data_directory(), &secret));
+
+        simulation.push_commit("west-1", &name, true).await?;
+        let build_erasure = || Call { erases_bytes: true, ..Call::new(&name, Request::CollectGarbage) };
+        simulation.repeat_until_answered(simulation.get_machine("west-1"), build_erasure).await?;
+        machine.restore_random_image(Scope::WholeMachine);
+        machine.start_process(false);
+        wait_until_idle().await?;
+        assert!(!contains_bytes(machine.get_data_directory(), &secret));
+        Ok(())
+    });
+}

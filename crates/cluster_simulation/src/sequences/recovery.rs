@@ -456,3 +456,54 @@ fn repository_gets_a_name_if_the_source_of_a_recovery_lacks_its_entry() {
         simulation.assert_branch(names[0].as_str(), Some(&oid)).await
     });
 }
+
+#[test]
+fn bundle_has_the_excluded_values_that_a_later_push_has_replaced() {
+    run_sequence(&[], 1, async |simulation| {
+        let shared_oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
+        simulation.push_commit("east-1", REPOSITORY, true).await?;
+        sleep(REACTION_TIME).await;
+        simulation.apply_to_machines(&["west-2", "far-1"], Machine::kill_process);
+        let replaced_oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
+        simulation.push_commit("east-1", REPOSITORY, true).await?;
+        sleep(REACTION_TIME).await;
+        simulation.record_losses(&simulation.machines, true);
+        simulation.get_machine("east-1").kill_process();
+        simulation.erase_machines(&["east-2", "west-1"]);
+        simulation.start_nodes(&FOUNDER_NAMES[1..]);
+        sleep(REACTION_TIME).await;
+        simulation.run_recovery("west-2", &["east-1"]).await;
+        sleep(REACTION_TIME).await;
+        simulation.settle_cluster().await?;
+
+        let find_entry = |path: &std::path::Path| path.read_dir().unwrap().next().unwrap().unwrap().path();
+        let directory = simulation.get_machine("east-1").get_data_directory().join("excluded");
+        let content = std::fs::read(find_entry(&find_entry(&directory))).unwrap();
+        let has_ref = |oid| String::from_utf8_lossy(&content).contains(&format!("\n{oid} refs/history/"));
+        assert_eq!([shared_oid, replaced_oid].map(has_ref), [false, true]);
+        Ok(())
+    });
+}
+
+#[test]
+fn small_repositories_are_copied_in_batches_although_the_nearest_member_is_empty() {
+    run_sequence(&[], 1, async |simulation| {
+        let oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
+        sleep(REACTION_TIME).await;
+        simulation.record_losses(&simulation.machines, true);
+        simulation.erase_machines(&FOUNDER_NAMES[..4]);
+        // Only the import of a single repository needs these.
+        *simulation.network.blocked_requests.lock() = FOUNDER_NAMES
+            .into_iter()
+            .flat_map(|name| ["/history", "/pack"].map(|path| (NodeId::from_name(name), path)))
+            .collect();
+        simulation.start_nodes(&FOUNDER_NAMES[..4]);
+        sleep(REACTION_TIME).await;
+        simulation.run_recovery("far-1", &[]).await;
+        let has_recovered = |status: &ClusterStatus| status.is_settled && !status.lineage.is_empty();
+        let status = simulation.wait_for_status("far-1", "the cluster is settled", has_recovered).await?;
+        assert!(status.nodes.iter().all(|node| node.report.as_ref().unwrap().missing_repository_count == 0));
+        simulation.network.blocked_requests.lock().clear();
+        simulation.assert_branch(REPOSITORY, Some(&oid)).await
+    });
+}

@@ -171,3 +171,11 @@ fn drain_leaves_no_outcome_of_a_catalog_write_unknown() {
         join3(drain_node, join_all((0..3).map(run_client)), join_all((0..2).map(list_names))).await.0
     });
 }
+
+#[test]
+fn founding_consumes_its_request() {
+    run_sequence(&[], 1, async |simulation| {
+        assert!(!simulation.get_machine("east-1").get_data_directory().join("CREATE_CLUSTER").exists());
+        Ok(())
+    });
+}

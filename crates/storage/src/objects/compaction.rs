@@ -76,21 +76,23 @@ pub fn compact_listed_files(engine: &Arc<Engine>, files: BTreeSet<u64>) -> io::R
     )
 }
 
-/// Compacts each file that has any dead bytes and has received a pack of one of `repositories`. The index does not
+/// Compacts each file that has any dead bytes and has received a pack of a selected repository. The index does not
 /// tell whose bytes are dead: a duplicate never had an entry.
-pub fn compact_files_of_repositories(engine: &Arc<Engine>, repositories: &[RepositoryId]) -> io::Result<()> {
+pub fn compact_files_of_repositories(
+    engine: &Arc<Engine>,
+    is_selected: impl Fn(&RepositoryId) -> bool,
+) -> io::Result<()> {
     let has_dead_bytes = |usage: &FileUsage| !usage.is_hidden && usage.live_bytes < usage.total_bytes;
     let list_files = || {
         engine.block_until_all_indexed()?;
         let (data_files, pacer) = (&engine.data_files, engine.write_load.create_pacer(Urgency::Requested));
-        let (repositories, mut files) =
-            (HashSet::from_iter(repositories), BTreeSet::from_iter(truncate_file_tails(engine, &pacer)?));
+        let mut files = BTreeSet::from_iter(truncate_file_tails(engine, &pacer)?);
         for file in data_files.list_files() {
             if data_files.get_hidden_state(file) == Some(HiddenState::Abandoned) {
                 files.insert(file);
             } else if data_files.get_usage(file).is_some_and(|usage| has_dead_bytes(&usage)) {
                 visit_extents(engine, file, &pacer, |_, extent| {
-                    files.extend(repositories.contains(&extent.repository).then_some(file));
+                    files.extend(is_selected(&extent.repository).then_some(file));
                     Ok(())
                 })?;
             }
