@@ -12,7 +12,10 @@
   if the kept node's own entry leads to the value. Otherwise the refs are `ambiguous_refs`, and stay; see `reverts_no_ref_unless_the_side_of_the_kept_node_leads_to_the_resolved_value`.
 - **First attempt:** taking those refs from the kept node is not enough. If version 0.1.0 ran on after the fault, it has merged them into every replica.
   Their previous values then come from its history entries, which also preserves an update that preceded the discarded one.
-- **No fix:** once those entries have expired, no disk has the previous value. The ref keeps its value, and the command says so. With a replaced ref, nothing then shows the push.
+- **Without a history:** the refs that only the other side has, with a version below its diverged register, are named as `ambiguous_refs`, and the log has their previous values. The merge after the upgrade
+  mixes the sides, so it records them first; a comparison only at the resolution found nothing. See `divergence::tests::names_the_refs_of_the_discarded_side_that_no_history_attributes_to_a_push`.
+- **Given up:** reverting those refs. A register has only the id of its last transaction, so `{main=A, release=A}` and then `main=D` leave the same registers as `release=A`, `main=A` and `main=D` in three pushes.
+  A reversion would delete an acknowledged update in the second run. If 0.1.0 or an earlier upgrade has merged the sides, all replicas have the ref, and it cannot even be named. Nor does any disk then have its previous value.
 - **Cost:** four more peer requests, and three more fields in the response. A resolution compares the histories of 0.1.0 again. A resolution with related refs needs the new option.
 - **Tests:** `divergence::resolution_reverts_all_refs_of_a_discarded_atomic_push`, `divergence::resolution_changes_no_other_ref_of_a_discarded_push_without_a_choice`, and the simulation's `divergence` script,
   whose `run_divergence_after_purge` covers the version that a purge has raised.

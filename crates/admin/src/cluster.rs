@@ -171,25 +171,43 @@ impl NodeStatus {
 }
 
 impl ClusterStatus {
-    /// Estimates the seats that remain to be copied, from each node's share of its site by weight.
+    fn count_dedicated_groups(&self, node: &NodeStatus) -> u64 {
+        self.dedicated_groups.iter().filter(|group| group.nodes.contains(&node.name)).count() as u64
+    }
+
+    /// Estimates the seats that remain to be copied, from each node's dedications or its share of its site by weight.
     fn estimate_remaining_seats(&self) -> u64 {
         let estimate_for_node = |node: &NodeStatus| {
             let site_nodes = || self.nodes.iter().filter(|other| other.site == node.site);
             let site_seat_count: u64 = site_nodes().map(|other| other.seat_count).sum();
-            let site_weight: u64 = site_nodes().map(NodeStatus::get_active_weight).sum();
-            let share =
-                (site_seat_count * node.get_active_weight() / site_weight.max(1)).min(self.group_count);
-            share.saturating_sub(node.report.as_ref().map_or(0, |report| report.voting_seat_count))
+            let (dedicated_nodes, shared_nodes): (Vec<_>, Vec<_>) = site_nodes()
+                .filter(|other| other.state == "active")
+                .partition(|other| self.count_dedicated_groups(other) > 0);
+            let dedicated_seat_count =
+                dedicated_nodes.iter().map(|other| self.count_dedicated_groups(other)).sum();
+            let shared_weight: u64 = shared_nodes.iter().map(|other| other.weight).sum();
+            let share = match self.count_dedicated_groups(node) {
+                group_count @ 1.. if node.state == "active" => group_count,
+                _ => {
+                    site_seat_count.saturating_sub(dedicated_seat_count) * node.get_active_weight()
+                        / shared_weight.max(1)
+                }
+            };
+            share
+                .min(self.group_count)
+                .saturating_sub(node.report.as_ref().map_or(0, |report| report.voting_seat_count))
         };
         self.nodes.iter().map(estimate_for_node).sum()
     }
 
-    /// Describes the draining and dead nodes that hold seats although their site lacks active nodes for them.
+    /// Describes the draining and dead nodes that hold seats although their site lacks active, undedicated nodes for them.
     fn list_blocked_nodes(&self) -> impl Iterator<Item = String> {
         let lacks_successor = |node: &&NodeStatus| {
             let site_nodes = || self.nodes.iter().filter(|other| other.site == node.site);
             let site_seat_count: u64 = site_nodes().map(|other| other.seat_count).sum();
-            let active_count = site_nodes().filter(|other| other.state == "active").count() as u64;
+            let is_candidate =
+                |other: &&NodeStatus| other.state == "active" && self.count_dedicated_groups(other) == 0;
+            let active_count = site_nodes().filter(is_candidate).count() as u64;
             node.state != "active" && node.seat_count > 0 && active_count * self.group_count < site_seat_count
         };
         self.nodes.iter().filter(lacks_successor).map(|NodeStatus { name, site, state, .. }| {
@@ -346,4 +364,35 @@ pub(crate) fn run_cluster_command(client: &Client, output: Output, command: Clus
     }
     eprintln!("committed map version {map_version}; waiting until the cluster has settled");
     print_status(output, &wait_until_settled(client, map_version, &[], &change.wait)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn counts_no_dedicated_node_as_a_successor_in_other_groups() {
+        let build_status = |nodes: &[(&str, &str, u64)]| {
+            let build_node = |(name, state, seat_count): &(&str, &str, u64)| {
+                json!({
+                    "name": name, "site": "far", "peer_address": "", "weight": 100, "state": state,
+                    "is_declared_lost": false, "seat_count": seat_count,
+                })
+            };
+            ClusterStatus::deserialize(json!({
+                "cluster_id": "", "lineage": [], "map_version": 1, "group_count": 4, "is_settled": false,
+                "awaited_nodes": [], "dedicated_groups": [{"group": 1, "nodes": ["far-1"]}],
+                "nodes": Vec::from_iter(nodes.iter().map(build_node)),
+            }))
+            .unwrap()
+        };
+        let nodes = [("far-1", "active", 1), ("far-2", "dead", 3), ("far-3", "active", 0)];
+        for (node_count, expected) in [(2, (1, 1)), (3, (0, 4))] {
+            let status = build_status(&nodes[..node_count]);
+            let actual = (status.list_blocked_nodes().count(), status.estimate_remaining_seats());
+            assert_eq!(actual, expected, "node_count={node_count}");
+        }
+    }
 }

@@ -22,6 +22,7 @@ use smallvec::smallvec;
 
 use self::corrections::Correction;
 pub(crate) use self::names::DivergedNames;
+pub(crate) use self::unattributed_writes::record_unattributed_writes;
 use crate::replica_host::revocation::WriterToken;
 use crate::replica_host::{ReadOptions, ReplicaHandle, ReplicaHost, list_diverged_repositories};
 use crate::repository::catalog::find_stored_name;

@@ -28,6 +28,16 @@ impl<H: Host> Replica<H> {
             if self.promises.has_exclusive_promise(names) {
                 self.check_exclusive_protections(names, is_large_repository);
             }
+            // The peers' updates can exceed the round of each Prepare that takes longer to arrive than a heartbeat.
+            for name in names.iter().filter(|_| priority == Priority::Exclusive) {
+                self.promises.protect_next_prepare(
+                    name,
+                    ballot,
+                    coordinator,
+                    self.now + protection,
+                    self.now,
+                );
+            }
             return self.send_refusal(coordinator, ballot, None);
         }
         let votes = self.pending.collect_overlapping_votes(names);

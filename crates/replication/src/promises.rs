@@ -112,6 +112,31 @@ impl Promises {
         }
     }
 
+    /// Gives the refused exclusive Prepare of `ballot` its protection, so that the next one finds no higher promise.
+    /// This only adds a promise, which is never sent. It does nothing if `name` itself has a higher one.
+    pub fn protect_next_prepare(
+        &mut self,
+        name: &RefName,
+        ballot: Ballot,
+        coordinator: NodeId,
+        protected_until: Timestamp,
+        now: Timestamp,
+    ) {
+        let new = NamePromise {
+            ballot,
+            priority: Priority::Exclusive,
+            protected_until,
+            contested_protection: None,
+            coordinator: Some(coordinator),
+            updated_at: now,
+        };
+        match self.by_name.get_value_mut(name) {
+            Some(promise) if promise.ballot > ballot => {}
+            Some(promise) => *promise = new,
+            None => self.by_name.insert_value(name.clone(), new),
+        }
+    }
+
     /// Follows the exclusive promise of `name` to `coordinator`.
     pub fn set_coordinator(&mut self, name: &RefName, coordinator: NodeId) {
         self.by_name

@@ -249,6 +249,29 @@ fn commits_an_exclusive_write_against_streams_of_updates() {
     }
 }
 
+/// The coordinator of a large repository sends each Prepare only after a heartbeat has announced its round.
+#[test]
+fn commits_an_exclusive_write_whose_prepares_follow_higher_ballots() {
+    let simulation = &mut start_cluster(0, 0);
+    let hold_prepares = |simulation: &mut Simulation| {
+        simulation.set_message_filter(|envelope| match envelope.message {
+            Message::Prepare { priority: Priority::Exclusive, .. } => Delivery::Hold,
+            _ => Delivery::Deliver,
+        });
+    };
+    hold_prepares(simulation);
+    let rename = simulation.start_rename(0, false);
+    for name in ["refs/a/b", "refs/d"] {
+        simulation.advance_time(4 * FAR_ROUND_TRIP).unwrap();
+        simulation.start_push(1, &[name]);
+        simulation.advance_time(FAR_ROUND_TRIP).unwrap();
+        simulation.set_message_filter(|_| Delivery::Deliver);
+        hold_prepares(simulation);
+    }
+    simulation.advance_time(2 * FAR_ROUND_TRIP).unwrap();
+    assert_eq!(simulation.get_operation(rename).outcome, COMMITTED);
+}
+
 #[test]
 fn does_not_block_updates_after_an_exclusive_write_is_rejected() {
     let simulation = &mut start_cluster(0, 0);

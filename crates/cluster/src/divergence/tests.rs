@@ -188,6 +188,7 @@ async fn delete_history(node: &TestNode, repository: &RepositoryId) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn resolution_corrects_the_history_of_the_discarded_side() {
     let (nodes, replicas) = create_scaled_replicas(100).await;
+    push_values(&replicas[4], &[("replaced", 0, 3)]).await;
     resolve_divergence(&nodes, &replicas, 4).await;
     for node in &nodes[2..] {
         delete_history(node, replicas[0].get_id()).await;

@@ -14,6 +14,7 @@ use super::MembershipDriver;
 use super::history_copy::get_horizon;
 use super::seat_export::ExportPacks;
 use crate::NodeContext;
+use crate::divergence::record_unattributed_writes;
 use crate::object_transfer::division::remove_duplicates;
 use crate::object_transfer::fetch::{Boundary, PackRequest, Purpose};
 use crate::replica_host::register_space::RegisterChange;
@@ -232,6 +233,7 @@ impl Importer<'_> {
         let import_copies = move |Import { handle, mut copies, wants, pin: _pin }| {
             check_import_space(&replicas.context, &handle, &copies)?;
             handle.objects.trace_damage(&wants)?;
+            record_unattributed_writes(&replicas.context.storage, &handle, &copies);
             if kind == CopyKind::FirstPass {
                 copies.iter_mut().for_each(|copy| copy.votes.clear());
             }

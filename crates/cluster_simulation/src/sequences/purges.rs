@@ -269,15 +269,16 @@ fn restored_node_erases_the_bytes_of_a_group_that_it_removed_before_the_backup()
         simulation.change_node_through("west-1", "east-3", NodeCommand::Activate).await;
         sleep(REACTION_TIME).await;
         wait_until_idle().await?;
-        let machine = simulation.get_machine("east-1");
-        let (name, secret) = loop {
-            let (name, secret) = repositories.pop().expect("a seat of east-1 has moved");
-            if !simulation.list_replica_names(&name).await.contains(&machine.name) {
-                break (name, secret);
-            }
-        };
+        let mut remains = Vec::new();
+        for (name, secret) in repositories {
+            let replica_names = simulation.list_replica_names(&name).await;
+            let mut machines =
+                simulation.machines.iter().filter(|machine| !replica_names.contains(&machine.name));
+            let machine = machines.find(|machine| contains_bytes(machine.get_data_directory(), &secret));
+            remains.extend(machine.map(|machine| (machine, name, secret)));
+        }
+        let (machine, name, secret) = remains.pop().expect("a node has the bytes of a former seat");
         machine.create_image();
-        assert!(contains_bytes(machine.get_data_directory(), &secret));
 
         simulation.push_commit("west-1", &name, true).await?;
         let build_erasure = || Call { erases_bytes: true, ..Call::new(&name, Request::CollectGarbage) };
