@@ -47,6 +47,15 @@ impl Promises {
         !self.check_overlapping(names, |promise| promise.priority != Priority::Exclusive)
     }
 
+    /// Returns whether an exclusive Prepare of another proposer protects a name that overlaps one of `names`.
+    pub fn protects_other_proposer(&self, names: &[RefName], proposer: u64, now: Timestamp) -> bool {
+        !self.check_overlapping(names, |promise| {
+            promise.priority != Priority::Exclusive
+                || promise.protected_until <= now
+                || promise.ballot.proposer == proposer
+        })
+    }
+
     /// Returns whether `ballot` is at least every promise on a name that overlaps one of `names`.
     pub fn allows_ballot<'a>(&self, names: impl IntoIterator<Item = &'a RefName>, ballot: Ballot) -> bool {
         ballot.round > self.floor && self.check_overlapping(names, |promise| promise.ballot <= ballot)

@@ -329,6 +329,17 @@ impl<H: Host> Replica<H> {
             Goal::Purge(directory) if !self.needs_purge() && !self.allows_early_purge(directory) => {
                 Some(UpdateOutcome::Committed)
             }
+            // Each Prepare of a purge makes every replica list the directory, and would undo the other's attempt.
+            Goal::Purge(_)
+                if matches!(proposal.phase, Phase::Queued | Phase::Backoff)
+                    && self.promises.protects_other_proposer(
+                        &proposal.names,
+                        self.host.get_ballot_clock().get_proposer(),
+                        self.now,
+                    ) =>
+            {
+                Some(UpdateOutcome::Superseded)
+            }
             Goal::Update { request, has_barrier, .. }
                 if proposal.transaction.is_none() && !matches!(proposal.phase, Phase::Confirming) =>
             {
