@@ -47,6 +47,15 @@ impl Promises {
         !self.check_overlapping(names, |promise| promise.priority != Priority::Exclusive)
     }
 
+    /// Returns whether an exclusive Prepare of another proposer protects a name that overlaps one of `names`.
+    pub fn protects_other_proposer(&self, names: &[RefName], proposer: u64, now: Timestamp) -> bool {
+        !self.check_overlapping(names, |promise| {
+            promise.priority != Priority::Exclusive
+                || promise.protected_until <= now
+                || promise.ballot.proposer == proposer
+        })
+    }
+
     /// Returns whether `ballot` is at least every promise on a name that overlaps one of `names`.
     pub fn allows_ballot<'a>(&self, names: impl IntoIterator<Item = &'a RefName>, ballot: Ballot) -> bool {
         ballot.round > self.floor && self.check_overlapping(names, |promise| promise.ballot <= ballot)
@@ -107,6 +116,31 @@ impl Promises {
             Some(promise) if promise.protected_until > now && promise.priority > priority => {
                 (promise.ballot, promise.updated_at) = (ballot, now);
             }
+            Some(promise) => *promise = new,
+            None => self.by_name.insert_value(name.clone(), new),
+        }
+    }
+
+    /// Gives the refused exclusive Prepare of `ballot` its protection, so that the next one finds no higher promise.
+    /// This only adds a promise, which is never sent. It does nothing if `name` itself has a higher one.
+    pub fn protect_next_prepare(
+        &mut self,
+        name: &RefName,
+        ballot: Ballot,
+        coordinator: NodeId,
+        protected_until: Timestamp,
+        now: Timestamp,
+    ) {
+        let new = NamePromise {
+            ballot,
+            priority: Priority::Exclusive,
+            protected_until,
+            contested_protection: None,
+            coordinator: Some(coordinator),
+            updated_at: now,
+        };
+        match self.by_name.get_value_mut(name) {
+            Some(promise) if promise.ballot > ballot => {}
             Some(promise) => *promise = new,
             None => self.by_name.insert_value(name.clone(), new),
         }

@@ -14,6 +14,7 @@ use super::MembershipDriver;
 use super::history_copy::get_horizon;
 use super::seat_export::ExportPacks;
 use crate::NodeContext;
+use crate::divergence::record_unattributed_writes;
 use crate::object_transfer::division::remove_duplicates;
 use crate::object_transfer::fetch::{Boundary, PackRequest, Purpose};
 use crate::replica_host::register_space::RegisterChange;
@@ -66,6 +67,8 @@ impl Importer<'_> {
             self.driver.context.counters.copied_repositories.inc();
         }
         let mut remaining_repositories = Vec::new();
+        let pending_copies: Vec<_> = pending_imports.iter().map(|import| &import.copies).collect();
+        let source = self.select_batch_source(&pending_copies);
         while !pending_imports.is_empty() {
             let build_request = |import: &Import| PackRequest {
                 repository: import.handle.id.clone(),
@@ -74,7 +77,7 @@ impl Importer<'_> {
                 boundary: Boundary::Unknown,
             };
             let request = ExportPacks(pending_imports.iter().map(build_request).collect());
-            let packs = self.driver.call_node(self.sources.claims[0].0, request).await?;
+            let packs = self.driver.call_node(source, request).await?;
             let imports = pending_imports.drain(..packs.len()).zip(packs).collect();
             for import in self.store_packs(imports).await? {
                 match import.pin.is_complete() {
@@ -89,6 +92,16 @@ impl Importer<'_> {
             remaining_repositories.extend(repositories);
         }
         Ok(remaining_repositories)
+    }
+
+    /// Returns the nearest source that has at least half as many of the repositories as any other. The members of a
+    /// merge can have empty disks.
+    fn select_batch_source(&self, repositories: &[&Copies]) -> NodeId {
+        let count_repositories =
+            |index: usize| repositories.iter().filter(|copies| !copies[index].registers.is_empty()).count();
+        let counts: Vec<_> = (0..self.sources.claims.len()).map(count_repositories).collect();
+        let index = counts.iter().position(|count| counts.iter().all(|other| 2 * count >= *other));
+        self.sources.claims[index.expect("the highest count qualifies")].0
     }
 
     /// Fetches from each source in turn. If they have collected objects of the snapshot meanwhile, it takes a
@@ -220,6 +233,7 @@ impl Importer<'_> {
         let import_copies = move |Import { handle, mut copies, wants, pin: _pin }| {
             check_import_space(&replicas.context, &handle, &copies)?;
             handle.objects.trace_damage(&wants)?;
+            record_unattributed_writes(&replicas.context.storage, &handle, &copies);
             if kind == CopyKind::FirstPass {
                 copies.iter_mut().for_each(|copy| copy.votes.clear());
             }

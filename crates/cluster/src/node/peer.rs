@@ -26,6 +26,8 @@ struct Heartbeat {
     connectivity: Connectivity,
     advertised_address: String,
     cluster_time: Option<SystemTime>,
+    #[serde(with = "refquorum_types::added_field")]
+    has_incomplete_replicas: bool,
 }
 
 pub(crate) struct PeerEndpoint(pub Arc<Cluster>);
@@ -52,6 +54,7 @@ impl PeerHandler for PeerEndpoint {
             membership: context.membership.build_report(receiver),
             advertised_address: context.config.peer_network.advertised_address.clone(),
             cluster_time: context.get_cluster_time(),
+            has_incomplete_replicas: context.incomplete_replicas.has_replicas(),
         };
         encode_value(&heartbeat).into()
     }
@@ -67,6 +70,9 @@ impl PeerHandler for PeerEndpoint {
                     self.0.context.record_connectivity(sender, heartbeat.connectivity);
                     self.0.anti_entropy.record_position(sender, heartbeat.indexed_position);
                     self.0.transfer.record_disk_space(sender, heartbeat.disk_space);
+                    let may_lack_objects =
+                        heartbeat.has_incomplete_replicas || self.0.transfer.is_peer_in_reserve(sender);
+                    self.0.context.incomplete_replicas.record_peer(sender, may_lack_objects);
                 }
             }
             Err(error) => tracing::warn!(%sender, %error, "dropped a heartbeat"),
