@@ -49,7 +49,9 @@ impl<H: Host> Replica<H> {
         });
         let unstored = self.pending.by_id.iter().filter(|(_, pending)| pending.lacks_space);
         self.woken_transactions.extend(unstored.map(|(id, _)| *id));
-        let max_age = self.settings.request_timeout;
+        // An unresponsive peer may be the coordinator, and may have acknowledged an update for which long polls wait.
+        let has_all_peers = self.list_responsive_peers().len() == SEAT_COUNT - 1;
+        let max_age = self.settings.request_timeout / if has_all_peers { 1 } else { 3 };
         let old_pending =
             self.pending.by_id.values().filter(|pending| now >= pending.first_seen_at + max_age);
         let old_pending: Vec<_> =

@@ -549,3 +549,22 @@ fn leaves_the_settlement_of_a_large_transaction_to_the_highest_ballot() {
         measure_operation(simulation, read, Some(Outcome::Read(Ok(()))));
     }
 }
+
+/// A long poll ends only once its replica has applied the update.
+#[test]
+fn applies_the_acknowledged_update_of_a_stopped_coordinator_within_2_s_without_a_read() {
+    for delay_milliseconds in (0..1000).step_by(100) {
+        let simulation = &mut start_cluster(0, 0);
+        simulation.advance_time(Duration::from_millis(delay_milliseconds)).unwrap();
+        simulation.set_message_filter(|envelope| match envelope.message {
+            Message::Commit { .. } if envelope.sender == 0 => Delivery::Drop,
+            _ => Delivery::Deliver,
+        });
+        let push = simulation.start_push(0, &["refs/d"]);
+        assert_eq!(simulation.await_operation(push).unwrap().outcome, COMMITTED);
+        simulation.crash_node(0);
+        simulation.advance_time(Duration::from_millis(1800)).unwrap();
+        let has_update = |node| simulation.get_registers(node).unwrap().get_value("refs/d").is_some();
+        assert!((1..SEAT_COUNT).all(has_update), "delay_milliseconds={delay_milliseconds}");
+    }
+}
