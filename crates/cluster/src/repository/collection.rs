@@ -15,7 +15,7 @@ use super::catalog::{ROOT_NAME, is_deletion_marker};
 use super::history::{is_expired, prune_history, visit_history_oids};
 use crate::environment::BlockingPool;
 use crate::replica_host::{ReplicaHandle, ReplicaHost, read_stored_value};
-use crate::{NodeContext, Repositories, Repository, Result};
+use crate::{Error, NodeContext, Repositories, Repository, Result};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Due collections that one poll examines. The next poll continues after them.
@@ -53,12 +53,16 @@ impl Repository {
     /// Removes this replica's unreachable objects, frees their space and returns their count. Values that a
     /// ref had within `retention`, by default the configured one, count as reachable.
     pub async fn collect_garbage(&self, retention: Option<Duration>) -> Result<u64> {
-        self.purge_history(retention, false).await?;
-        Ok(self
-            .repositories
-            .collector
-            .collect_garbage(self.handle.clone(), retention, CollectionMode::Compacting)
-            .await?)
+        let is_purged = self.purge_history(retention, false).await?;
+        let collector = &self.repositories.collector;
+        let result =
+            collector.collect_garbage(self.handle.clone(), retention, CollectionMode::Compacting).await;
+        result.map_err(|error| match is_purged {
+            true => {
+                Error::OutcomeUnknown(format!("the history is purged, but the collection failed: {error}"))
+            }
+            false => error.into(),
+        })
     }
 }
 
@@ -324,5 +328,24 @@ mod tests {
         let lengths = repositories.context.run_blocking(list_page_lengths).await.unwrap();
         assert_eq!(lengths.iter().sum::<u64>(), entry_count);
         assert!(lengths.iter().all(|length| *length <= 1024), "lengths={lengths:?}");
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn reports_an_unknown_outcome_if_a_collection_fails_after_its_purge() {
+        let (nodes, name) = (TestNode::start_cluster().await, RepositoryName::parse_str("a/b").unwrap());
+        let (repositories, default_branch) =
+            (&nodes[0].cluster.repositories, RefName::from_trusted("refs/heads/main"));
+        let settings = RepositorySettings { default_branch, object_format: ObjectFormat::Sha1 };
+        repositories.create_repository(&name, settings).await.unwrap();
+        let (repository, mut batch) =
+            (repositories.open_repository(&name, 0).await.unwrap(), StateBatch::new());
+        batch.put_key(&build_key(&RefName::from_trusted("refs/heads/a"), 1), b"");
+        let storage = &repositories.context.storage;
+        storage.wait_until_indexed(storage.append_batch(repository.get_id(), batch)).await;
+
+        let result = repository.collect_garbage(None).await;
+        assert!(matches!(result, Err(Error::Io(_))), "result={result:?}");
+        let result = repository.collect_garbage(Some(Duration::ZERO)).await;
+        assert!(matches!(result, Err(Error::OutcomeUnknown(_))), "result={result:?}");
     }
 }

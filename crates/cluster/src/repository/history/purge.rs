@@ -157,8 +157,9 @@ impl Repository {
     }
 
     /// Reads all refs. Then makes every replica, also a future one, discard the values that refs lost more than
-    /// `retention` ago, and with `is_erasure` complete an erasure.
-    pub(crate) async fn purge_history(&self, retention: Option<Duration>, is_erasure: bool) -> Result<()> {
+    /// `retention` ago, and with `is_erasure` complete an erasure. Returns whether `retention` is shorter than the
+    /// configured one.
+    pub(crate) async fn purge_history(&self, retention: Option<Duration>, is_erasure: bool) -> Result<bool> {
         let (context, replicas) = (&self.repositories.context, &self.repositories.replicas);
         let retention = retention.filter(|retention| *retention < context.config.retention);
         self.confirm_local_root().await?;
@@ -190,7 +191,7 @@ impl Repository {
                 .await
                 .map_err(|error| Error::OutcomeUnknown(format!("the history is purged, but {error}")))?;
         }
-        Ok(())
+        Ok(retention.is_some())
     }
 
     async fn raise_horizon(&self, min_horizon: Horizon, is_erasure: bool) -> Result<()> {
