@@ -4,7 +4,6 @@
 //! packs being indexed, stored or replicated.
 
 mod concurrency_limit;
-pub(crate) mod contended_refs;
 pub(crate) mod growth;
 mod starvation;
 
@@ -18,7 +17,6 @@ use tokio::sync::{OwnedMutexGuard, Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
 use self::concurrency_limit::{ConcurrencyLimit, LimitPermit};
-use self::contended_refs::ContendedRefs;
 use self::growth::GrowthCounter;
 use self::starvation::StarvationTracker;
 use crate::{Error, Result};
@@ -54,7 +52,6 @@ pub(crate) struct Admission {
     /// The strong count of each lock is one more than the number of its holders and waiters.
     queues: Mutex<HashMap<RefName, Arc<tokio::sync::Mutex<()>>>>,
     pub starvation: StarvationTracker,
-    pub contended_refs: Arc<ContendedRefs>,
 }
 
 /// A position in the queue of a ref, and the turn itself once `guard` is set.
@@ -89,7 +86,6 @@ impl Admission {
             validation_threads: Arc::new(Semaphore::new(MAX_VALIDATION_THREAD_COUNT)),
             queues: Mutex::default(),
             starvation: StarvationTracker::default(),
-            contended_refs: Arc::default(),
         }
     }
 

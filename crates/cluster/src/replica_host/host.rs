@@ -15,12 +15,10 @@ use refquorum_types::{Epoch, Group, LogPosition, NodeId, ObjectId, RefName, Repo
 use smallvec::SmallVec;
 use tokio::sync::{Notify, oneshot};
 
-use super::ReplicaHandle;
 use super::large_messages::{SendQueues, is_large_message};
 use super::recent_pins::RecentPins;
 use super::records::{encode_records, index_divergence};
 use super::register_space::RegisterChange;
-use crate::admission::contended_refs::ContendedRefs;
 use crate::context::{BALLOT_CEILING_KEY, NodeContext};
 use crate::encoding::encode_value;
 use crate::object_transfer::TransferTarget;
@@ -47,7 +45,6 @@ pub(crate) struct NodeHost {
     /// The result of `get_group`, with the membership revision for which it holds.
     cached_group: Option<(u64, Option<Group>)>,
     transfer: Arc<TransferTarget>,
-    contended_refs: Arc<ContendedRefs>,
     /// The newest one that the replica has applied or voted for.
     history_horizon: Horizon,
     purge_count: Arc<KnownPurgeCount>,
@@ -60,19 +57,26 @@ pub(crate) struct NodeHost {
 }
 
 impl NodeHost {
-    pub(super) fn new(context: Arc<NodeContext>, handle: &ReplicaHandle, state: &StoredState) -> Self {
+    pub(super) fn new(
+        context: Arc<NodeContext>,
+        repository: RepositoryId,
+        objects: Arc<ObjectStore>,
+        send_queues: Arc<SendQueues>,
+        transfer: Arc<TransferTarget>,
+        purge_count: Arc<KnownPurgeCount>,
+        state: &StoredState,
+    ) -> Self {
         let stored = state.registers.iter().find(|(name, _)| name.as_str() == HORIZON_NAME);
         let horizon = Horizon::from_value(stored.and_then(|(_, stored)| stored.register.value.as_ref()));
-        handle.purge_count.raise_count(horizon.purge_count);
+        purge_count.raise_count(horizon.purge_count);
         Self {
-            purge_count: handle.purge_count.clone(),
+            purge_count,
             context,
-            repository: handle.id.clone(),
-            objects: handle.objects.clone(),
-            send_queues: handle.send_queues.clone(),
+            repository,
+            objects,
+            send_queues,
             cached_group: None,
-            transfer: handle.transfer.clone(),
-            contended_refs: handle.admission.contended_refs.clone(),
+            transfer,
             history_horizon: state.votes.iter().map(Horizon::from_vote).fold(horizon, Horizon::merge_horizon),
             watchers: HashMap::default(),
             recent_pins: RecentPins::default(),
@@ -184,9 +188,6 @@ impl Host for NodeHost {
         for record in &records {
             if let Record::Register { name, new: Some(new), .. } = record {
                 update_insertion_gate(&self.transfer.gate, name, &new.register);
-                if new.register.get_oid().is_some() {
-                    self.contended_refs.record_update(name);
-                }
                 if name.as_str() == HORIZON_NAME {
                     let horizon = Horizon::from_value(new.register.value.as_ref());
                     self.history_horizon = self.history_horizon.merge_horizon(horizon);

@@ -176,7 +176,15 @@ impl ReplicaHost {
     /// Returns whether the replica is loaded afterwards. Of two concurrent loads, the first is kept.
     fn load_replica(&self, handle: &ReplicaHandle, key_limit: usize) -> io::Result<bool> {
         let Some(state) = load_state(&self.context.storage, &handle.id, key_limit)? else { return Ok(false) };
-        let host = NodeHost::new(self.context.clone(), handle, &state);
+        let host = NodeHost::new(
+            self.context.clone(),
+            handle.id.clone(),
+            handle.objects.clone(),
+            handle.send_queues.clone(),
+            handle.transfer.clone(),
+            handle.purge_count.clone(),
+            &state,
+        );
         handle.replica.get_or_init(|| {
             for (name, stored) in &state.registers {
                 update_insertion_gate(&handle.transfer.gate, name, &stored.register);

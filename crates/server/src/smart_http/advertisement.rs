@@ -58,11 +58,7 @@ pub(crate) async fn advertise_push(call: &Call<'_>, repository: &Repository) -> 
     });
     let selectors: Vec<_> = selectors.collect();
     let snapshot = &repository.read_refs_for_push(selectors, &write_scope.list_ballot_scopes()).await?;
-    let likely_refs = || write_scope.iterate_likely_refs(default_branch);
-    let contended_refs = repository.record_scope_advertisement(write_scope.compute_hash(), |name| {
-        write_scope.has_match(name.as_str()) && likely_refs().all(|other| other != name)
-    });
-    for name in likely_refs().chain(&contended_refs) {
+    for name in write_scope.iterate_likely_refs(default_branch) {
         if let Some(target) = snapshot.get_ref(name.as_str()) {
             repository.record_push_advertisement(name, target.oid);
         }

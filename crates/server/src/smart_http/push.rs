@@ -253,7 +253,6 @@ async fn apply_commands(
     for name in call.claims.get_write_scope().iterate_likely_refs(repository.get_default_branch()) {
         repository.record_push_request(name);
     }
-    repository.record_scope_push(call.claims.get_write_scope().compute_hash());
     let is_atomic = request.capabilities.atomic;
     let update_results = if updates.is_empty() || (is_atomic && updates.len() < results.len()) {
         vec![Err(RefError::AtomicFailure); updates.len()]

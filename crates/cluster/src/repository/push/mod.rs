@@ -209,21 +209,6 @@ impl Repository {
         self.handle.admission.starvation.record_push(name);
     }
 
-    /// Records a push advertisement for the write scope `scope_hash`. Returns those of the refs that satisfy
-    /// `is_candidate` for which its clients may be racing without sending a push.
-    pub fn record_scope_advertisement(
-        &self,
-        scope_hash: u64,
-        is_candidate: impl Fn(&RefName) -> bool,
-    ) -> Vec<RefName> {
-        self.handle.admission.contended_refs.record_advertisement(scope_hash, is_candidate)
-    }
-
-    /// Records that a client of [`Self::record_scope_advertisement`] has sent a push.
-    pub fn record_scope_push(&self, scope_hash: u64) {
-        self.handle.admission.contended_refs.record_push(scope_hash);
-    }
-
     fn reserve_if_starved(&self, name: &RefName) {
         if self.handle.admission.starvation.take_reservation(name) {
             self.repositories
