@@ -11,3 +11,5 @@
   A tester saw 26 to 43 ms against 6 to 7 with new targets on a loaded machine; that case was not repeated.
 - **Test:** `push::objects::tests::proposes_a_stored_commit_only_once_a_majority_has_it`, `proposes_a_small_pack_only_once_a_majority_has_its_parent` and `_its_tree`, and `ingest::needs_only_the_parent_commit_for_a_few_links_or_a_delta_base`.
 - **Cost of copying the parent first:** In the main job, the far POST's p99 is 80 to 87 ms, against 54 in 0.3.0, with the same median. By inference that is this round trip; the host was busy.
+- **Regression:** A small push that moves a directory out of a deleted one now needs a peer request, and was refused after the loss of the pooled connections, as an independent reviewer (a model) showed.
+  The request is now repeated once, so such a push succeeds after the 12 s of the detection (`replica_host::objects::tests::repeats_a_pull_whose_connection_has_failed`).

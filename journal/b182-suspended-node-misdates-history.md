@@ -3,9 +3,10 @@
 - **Finder:** an independent tester (a model).
 - **Symptom:** After a pause of 20 s in which its clocks had stopped, a node dated a forced push 20 s early. `gc --retention 15s` then removed a value that was 0.2 s old.
 - **Cause:** Between two measurements, the cluster time of a node follows its own monotonic clock, and that alone dated its Accepts and receipts.
-- **Fix:** Every protocol message has its sender's cluster time. A change is dated no earlier than the highest recent one. Each write has a barrier after its arrival, so its date precedes that arrival only if three nodes are behind.
-  One node can make that time too late, which only prolongs a retention: expiry and horizons do not use it, and no node passes it on.
+- **Fix:** Every heartbeat and protocol message has the lower bound of its sender's cluster time. A change is dated no earlier than two peers have recently sent. Each write has a barrier after its arrival,
+  so its date follows that arrival, less a round trip. No node passes on what it has received, and horizons and the expiry of data do not use it.
+- **Limit:** If a peer of the barrier was suspended too, the node relies on the heartbeats of the others. Following the highest single time would cover that, but let one node date all changes in the future.
 - **Not chosen:** Acceptors that refuse an old time would also refuse slow large transactions. Discarding the measurement at each disagreement would let one wrong peer stop a node's writes.
-- **Tokens:** They expire by the cluster time, or by a later one that two peers have sent. A node that only proxies a request has no barrier, and learns the time from the heartbeats after its reconnection.
+- **Tokens:** They expire by the same time. A node that only proxies a request has no barrier, and learns the time from the heartbeats after its reconnection.
 - **Cost:** About 10 bytes per heartbeat and protocol message, and a change of the peer protocol.
 - **Test:** `cluster_clock::tests::dates_a_change_by_the_peers_after_a_suspension_of_its_coordinator` in `refquorum-cluster`.

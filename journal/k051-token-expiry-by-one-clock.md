@@ -4,6 +4,8 @@
 - **Symptom:** A node whose clock was three hours ahead rejected a valid token with 401. One that was behind would accept expired tokens, and issue some that had expired.
 - **Cause:** Tokens were dated and checked by the local clock.
 - **Fix:** Both use the cluster time, which excludes two wrong clocks of five.
+- **Regression:** The five clocks were the first of the map, so one site's time server could expire all tokens, as an independent reviewer (a model) showed. A site now has at most two
+  (`cluster_clock::tests::selects_two_clocks_per_site_unless_that_leaves_too_few`).
 - **Left:** Between its start and its first measurement, a node has only its own clock. A clock outside the validity of the peer certificates cuts its node off, which
   the fault model states, and which gives refusals only. Ignoring the validity would accept expired certificates.
 - **Cost:** If all clocks are corrected, the expiry follows within 5 s.

@@ -1,5 +1,6 @@
 //! The time of day according to most of five nodes, so that no single clock dates or deletes replicated data.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -12,6 +13,7 @@ use tokio::time::Instant;
 use crate::rpc::{Router, Rpc, RpcResult, Service};
 use crate::{NodeContext, Result};
 
+const MAX_SITE_CLOCK_COUNT: usize = 2;
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const FIRST_MEASUREMENT_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -67,6 +69,19 @@ impl ClockBounds {
     }
 }
 
+/// Selects up to five of `nodes`, each with its site. The nodes of a site may share a time server, so it has at most
+/// [`MAX_SITE_CLOCK_COUNT`] unless that leaves too few for a measurement.
+fn select_clocks<'a>(nodes: impl Iterator<Item = (NodeId, &'a str)>) -> Vec<NodeId> {
+    let mut site_counts = BTreeMap::new();
+    let rank_node =
+        |(node, site)| (*site_counts.entry(site).and_modify(|count| *count += 1).or_insert(1), node);
+    let mut ranked_nodes: Vec<_> = nodes.map(rank_node).collect();
+    ranked_nodes.sort_by_key(|(rank, _)| *rank);
+    let count = ranked_nodes.partition_point(|(rank, _)| *rank <= MAX_SITE_CLOCK_COUNT);
+    let count = if count < QUORUM_SIZE { SEAT_COUNT } else { count.min(SEAT_COUNT) };
+    ranked_nodes.into_iter().take(count).map(|(_, node)| node).collect()
+}
+
 /// Returns the receiver's time of day.
 #[derive(Serialize, Deserialize)]
 struct ReadClock;
@@ -109,24 +124,19 @@ impl NodeContext {
         }
     }
 
-    /// Returns the cluster time, with the local clock as the default, or the selected time of the peers if that is later.
-    fn raise_cluster_time(&self, select_time: fn(PeerTimes) -> Option<SystemTime>) -> SystemTime {
-        let [latest, previous] = self.cluster_clock.peer_times.read().map(select_time);
+    /// Returns the time that this node sends to its peers: the earliest that the median clock may show.
+    pub(crate) fn get_min_cluster_time(&self) -> Option<SystemTime> {
+        self.cluster_clock.measurement.read().map(|(bounds, at)| bounds.min_median + at.elapsed())
+    }
+
+    /// Returns the cluster time, with the local clock as the default, or a later one that two peers have sent.
+    /// After a barrier, it therefore includes a suspension that the monotonic clock has missed.
+    pub fn estimate_cluster_time(&self) -> SystemTime {
+        let [latest, previous] = self.cluster_clock.peer_times.read().map(|times| times.confirmed);
         let own_time = self.get_cluster_time().unwrap_or_else(|| self.get_system_time());
         latest
             .max(previous)
             .map_or(own_time, |start_time| own_time.max(start_time + self.started_at.elapsed()))
-    }
-
-    /// Returns the time that dates a change. The monotonic clock can miss a suspension, but after a barrier this time
-    /// precedes the barrier only if those of three nodes do. One node can make it too late, so nothing may expire by it.
-    pub(crate) fn estimate_cluster_time(&self) -> SystemTime {
-        self.raise_cluster_time(|times| times.highest.map(|(time, _)| time))
-    }
-
-    /// Returns the time by which tokens expire. After a barrier, it includes a suspension of this node.
-    pub fn get_token_time(&self) -> SystemTime {
-        self.raise_cluster_time(|times| times.confirmed)
     }
 
     /// Returns a time that three clocks have reached.
@@ -135,12 +145,12 @@ impl NodeContext {
         measurement.map_or(SystemTime::UNIX_EPOCH, |(bounds, at)| bounds.confirmed_time + at.elapsed())
     }
 
-    /// Reads the clocks of the first responsive nodes of the map, so that all nodes follow the same ones.
+    /// Reads the clocks of the first responsive nodes of each site, so that all nodes follow the same ones.
     /// Returns false, and keeps the previous measurement, unless three of them answer.
     pub(crate) async fn measure_clocks(self: &Arc<Self>) -> bool {
         let Some(map) = self.membership.get_map() else { return false };
-        let nodes = map.nodes.iter().map(|node| node.id).filter(|node| self.is_node_responsive(*node));
-        let nodes: Vec<_> = nodes.take(SEAT_COUNT).collect();
+        let nodes = map.nodes.iter().filter(|node| self.is_node_responsive(node.id));
+        let nodes = select_clocks(nodes.map(|node| (node.id, node.site.as_str())));
         if nodes.len() < QUORUM_SIZE {
             return false;
         }
@@ -227,8 +237,20 @@ mod tests {
         let deletion = RefUpdate { name: name.clone(), old_oid: Some(oid), new_oid: None };
         assert_eq!(repository.update_refs(&[deletion], true, None).await.unwrap(), [Ok(())]);
         let time = replicas[1].list_history(&name, None, 1).await.unwrap().changes[0].time;
-        for time in [time, nodes[0].cluster.context.get_token_time()] {
+        for time in [time, nodes[0].cluster.context.estimate_cluster_time()] {
             assert!(time >= start_time - Duration::from_mins(1), "time={time:?}, start_time={start_time:?}");
+        }
+    }
+
+    #[test]
+    fn selects_two_clocks_per_site_unless_that_leaves_too_few() {
+        for (sites, expected) in [
+            ("e e e f f w w w", &[0, 3, 5, 1, 4][..]),
+            ("e e e w w w", &[0, 3, 1, 4]),
+            ("e e e e e e", &[0, 1, 2, 3, 4]),
+        ] {
+            let actual = select_clocks((0..).map(NodeId).zip(sites.split(' ')));
+            assert_eq!(actual, Vec::from_iter(expected.iter().copied().map(NodeId)), "sites={sites}");
         }
     }
 

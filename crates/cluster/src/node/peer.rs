@@ -53,7 +53,7 @@ impl PeerHandler for PeerEndpoint {
             disk_space: context.storage.get_disk_space(),
             membership: context.membership.build_report(receiver),
             advertised_address: context.config.peer_network.advertised_address.clone(),
-            cluster_time: context.get_cluster_time(),
+            cluster_time: context.get_min_cluster_time(),
             has_incomplete_replicas: context.incomplete_replicas.has_replicas(),
         };
         encode_value(&heartbeat).into()

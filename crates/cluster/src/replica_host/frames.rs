@@ -54,7 +54,7 @@ impl ReplicaHost {
             revocation_version,
             erasure_count,
             purge_count,
-            cluster_time: self.context.get_cluster_time(),
+            cluster_time: self.context.get_min_cluster_time(),
         })
         .into()
     }

@@ -61,9 +61,13 @@ impl ReplicaHost {
     ) -> Result<()> {
         let request = PullObjects { repository: handle.id.clone(), wants, haves };
         let peers = self.context.list_responsive_replicas(handle.id.group).into_iter();
-        let mut pulls: FuturesUnordered<_> = peers
-            .map(|peer| self.call_node(peer, request.clone()).unwrap_or_else(|_| false).left_future())
-            .collect();
+        let pull_objects = async |peer| match self.call_node(peer, request.clone()).await {
+            // The connection may have been lost, and the request is idempotent.
+            Err(error) if error.may_have_been_sent() => self.call_node(peer, request.clone()).await,
+            result => result,
+        };
+        let mut pulls: FuturesUnordered<_> =
+            peers.map(|peer| pull_objects(peer).unwrap_or_else(|_| false).left_future()).collect();
         pulls.push(own_copy.right_future());
         let (started_at, mut copy_count) = (Instant::now(), 0);
         while copy_count < QUORUM_SIZE {
@@ -125,4 +129,25 @@ pub(crate) fn list_common_tips(handle: &ReplicaHandle) -> Vec<ObjectId> {
         .filter_map(|register| register.get_oid())
         .chain(first_oid)
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use refquorum_types::RefName;
+
+    use super::*;
+    use crate::MAX_INLINE_PACK_SIZE;
+    use crate::test_network::{PendingFailures, start_faulty_node};
+    use crate::test_node::{TestNode, push_blob_to_ref};
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn repeats_a_pull_whose_connection_has_failed() {
+        let failures = PendingFailures::new(vec![PullObjects::PATH; 4].into());
+        let nodes =
+            TestNode::start_cluster_with(async |config| start_faulty_node(config, failures.clone()).await)
+                .await;
+        let (replicas, name) =
+            (TestNode::create_repository(&nodes).await, RefName::from_trusted("refs/tags/a"));
+        push_blob_to_ref(&replicas[0], name, 2 * MAX_INLINE_PACK_SIZE).await.unwrap();
+    }
 }
