@@ -13,5 +13,7 @@
   root. Heartbeats now report incomplete replicas. If one runs, or a peer is in its reserve, and at most three other replicas run, the coordinator first copies the
   old and new values to a majority, at the cost of a round trip (`disk_space::refuses_an_update_whose_replaced_value_no_running_majority_can_store`). The update still stays
   undecided until a holder returns if that holder fails between the copy and its vote, or before the full replicas have tried to fetch the value.
+- **Failed attempt:** that copy at first counted no replica that had merged without objects after a reboot, and refused updates for which it could vote
+  (`disk_space::updates_a_ref_with_the_votes_of_full_replicas_after_their_reboot`).
 - **Cost:** a new metadata key and a new state key. A fallback value expires with `retention` or a purge of the history.
 - **Tests:** `disk_space::deletes_restores_and_collects_a_repository_that_three_replicas_cannot_store`, and the fault `FillDisks` of the protocol's simulation.

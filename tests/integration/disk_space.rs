@@ -468,3 +468,25 @@ fn refuses_an_update_whose_replaced_value_no_running_majority_can_store() {
     let creation = [("refs/heads/new", None, Some(&*old_oid))];
     wait_until("another ref is updated", || remote.update_refs(EAST_1, &creation).status == 200);
 }
+
+#[test]
+fn updates_a_ref_with_the_votes_of_full_replicas_after_their_reboot() {
+    let cluster = start_on_small_disks();
+    let (remote, local) = create_repository(&cluster);
+    let oid = local.resolve_revision("main");
+    remote.update_refs(EAST_1, &[("refs/heads/old", None, Some(&oid))]).expect_status(200);
+    remote.wait_until_converged(EAST_1);
+    cluster.kill_nodes(&[EAST_2, WEST_2]);
+    [EAST_2, WEST_2].iter().for_each(|node_name| set_free_space(&cluster, node_name, 30 * MIB));
+    push_branch(&remote, "large", 12 * MIB);
+    for node_name in [EAST_2, WEST_2] {
+        cluster.reboot_node(node_name).unwrap();
+        wait_until("the node has merged its seats", || {
+            let status = cluster.read_node_status(EAST_1, node_name);
+            status["missing_repository_count"] == 1 && status["joining_seat_count"] == 0
+        });
+    }
+    cluster.kill_nodes(&[FAR_1]);
+    let deletion = [("refs/heads/old", Some(&*oid), None)];
+    wait_until("the deletion commits", || remote.update_refs(EAST_1, &deletion).status == 200);
+}

@@ -32,7 +32,7 @@ impl Rpc for PullObjects {
 
     async fn execute(self, replicas: &Arc<ReplicaHost>, caller: NodeId) -> RpcResult<bool> {
         let Self { repository, wants, haves } = self;
-        let (task_replicas, handle) = (replicas.clone(), replicas.open_voting_replica(&repository).await?);
+        let (task_replicas, handle) = (replicas.clone(), replicas.open_acceptor_replica(&repository).await?);
         if replicas.transfer.pin_objects(&handle.transfer, wants.clone()).await?.is_complete() {
             return Ok(true);
         }

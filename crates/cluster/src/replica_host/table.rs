@@ -228,7 +228,7 @@ impl ReplicaHost {
         Ok(self.open_replica(repository).await?)
     }
 
-    /// Like [`Self::open_voting_replica`], for a request that needs neither objects nor history.
+    /// Like [`Self::open_voting_replica`], for a request that needs neither all objects nor the history.
     pub(crate) async fn open_acceptor_replica(
         self: &Arc<Self>,
         repository: &RepositoryId,
