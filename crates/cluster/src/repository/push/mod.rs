@@ -19,7 +19,7 @@ use refquorum_storage::Pin;
 use refquorum_types::{MAX_REF_NAME_DEPTH, ObjectId, RefName, RefTarget, iterate_ancestors};
 use tokio::time::Instant;
 
-pub(super) use self::large_updates::MAX_LARGE_SIZE_IN_FLIGHT;
+pub(super) use self::large_updates::{MAX_LARGE_SIZE_IN_FLIGHT, ObservedLocks};
 use self::large_updates::{MAX_SMALL_SIZE, MAX_TRANSACTION_SIZE};
 pub use self::objects::MAX_INLINE_PACK_SIZE;
 use crate::admission::Turn;
@@ -132,8 +132,8 @@ struct Push<'a> {
     pins: Vec<Pin>,
     /// The settings under which a pack was stored without a barrier, so that they may have been outdated.
     assumed_settings: Option<MutableSettings>,
-    /// The stored commits that the attachment links to.
-    parent_oids: Vec<ObjectId>,
+    /// The stored objects on which the attachment depends.
+    prerequisites: Vec<ObjectId>,
     pushed_pack: Option<Arc<PushedPack>>,
 }
 
@@ -209,6 +209,21 @@ impl Repository {
         self.handle.admission.starvation.record_push(name);
     }
 
+    /// Records a push advertisement for the write scope `scope_hash`. Returns those of the refs that satisfy
+    /// `is_candidate` for which its clients may be racing without sending a push.
+    pub fn record_scope_advertisement(
+        &self,
+        scope_hash: u64,
+        is_candidate: impl Fn(&RefName) -> bool,
+    ) -> Vec<RefName> {
+        self.handle.admission.contended_refs.record_advertisement(scope_hash, is_candidate)
+    }
+
+    /// Records that a client of [`Self::record_scope_advertisement`] has sent a push.
+    pub fn record_scope_push(&self, scope_hash: u64) {
+        self.handle.admission.contended_refs.record_push(scope_hash);
+    }
+
     fn reserve_if_starved(&self, name: &RefName) {
         if self.handle.admission.starvation.take_reservation(name) {
             self.repositories
@@ -251,7 +266,7 @@ impl<'a> Push<'a> {
             turn: None,
             pins: Vec::new(),
             assumed_settings: None,
-            parent_oids: Vec::new(),
+            prerequisites: Vec::new(),
             pushed_pack: None,
         };
         let mut seen_names = HashSet::default();
@@ -402,7 +417,7 @@ impl<'a> Push<'a> {
         let stored_oids = match attachment.as_ref().is_none_or(Bytes::is_empty) {
             true => self.list_oids(|command| &command.new),
             false if self.commands.is_empty() => Vec::new(),
-            false => std::mem::take(&mut self.parent_oids),
+            false => std::mem::take(&mut self.prerequisites),
         };
         Box::pin(self.replicate_new_values(stored_oids)).await?;
         self.commit_commands(attachment.unwrap_or_default()).await?;

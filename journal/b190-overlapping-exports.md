@@ -1,4 +1,4 @@
-# An export replaced the files of a later one, and killed exports left temporary files
+# B190: An export replaced the files of a later one, and killed exports left temporary files
 
 - **Finder:** an independent tester (a model).
 - **Symptom:** Two exports into one directory exited with 0, but a restore lacked a branch that was acknowledged before the second began. Each killed export left a `.tmp` file of up to a bundle's size.
