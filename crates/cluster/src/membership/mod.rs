@@ -5,6 +5,7 @@ mod administration;
 mod data_directory;
 mod declaration;
 mod excluded_data;
+mod excluded_history;
 mod founding;
 mod history_copy;
 mod marks;
@@ -15,7 +16,9 @@ mod receipt_copy;
 mod recovery;
 mod registration;
 pub(crate) mod relays;
+mod removed_groups;
 mod restart;
+mod reversion_plans;
 mod reverted_values;
 mod revocation;
 mod seat_copy;
@@ -193,6 +196,7 @@ impl Service for MembershipDriver {
         router.add_rpc::<administration::DescribeNode>(self);
         router.add_rpc::<declaration::RecordDeclaration>(self);
         router.add_rpc::<excluded_data::CompareRefs>(self);
+        router.add_rpc::<excluded_history::FindKnownEntries>(self);
         router.add_rpc::<founding::PromiseFounding>(self);
         router.add_rpc::<history_copy::ExportHistory>(self);
         router.add_rpc::<receipt_copy::ExportReceipts>(self);
@@ -207,7 +211,8 @@ impl Service for MembershipDriver {
         router.add_rpc::<synchronization::OfferState>(self);
         router.add_rpc::<unreadable_refs::CheckRefs>(self);
         router.add_rpc::<unreadable_refs::ListDamagedRepositories>(self);
-        router.add_rpc::<unreadable_refs::ReadVersions>(self);
+        router.add_rpc::<reversion_plans::ReadKeptValues>(self);
+        router.add_rpc::<reversion_plans::RevertRefs>(self);
     }
 }
 
@@ -233,6 +238,7 @@ impl MembershipDriver {
         self.context.spawn_task(self.clone().run_register_polls());
         self.context.spawn_task(self.clone().run_revocation_commits());
         self.context.spawn_task(self.clone().run_seat_tasks());
+        self.context.spawn_task(self.clone().run_removed_group_erasures());
         self.context.spawn_task(self.clone().run_rebalancer());
     }
 }

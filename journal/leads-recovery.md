@@ -1,0 +1,9 @@
+# Leads on membership and recovery
+
+- **The bundles of excluded data omitted the ref history.** Reproduced and fixed. A bundle now has the retained values that a member of the new generation lacks, and a repository
+  also gets one if only its versions differ. Saving the whole history would take memory and time in proportion to it. Test: `sequences::recovery::bundle_has_the_excluded_values_that_a_later_push_has_replaced`.
+- **A node without a seat kept erased bytes.** Reproduced and fixed; see [B150](b150-rebuild-copies-erased-object.md).
+- **A seat copy from an empty nearest source went one repository at a time.** Reproduced and fixed. The shared request now goes to the nearest source that has the repositories.
+  Test: `sequences::recovery::small_repositories_are_copied_in_batches_although_the_nearest_member_is_empty`.
+- **`CREATE_CLUSTER` stayed after the founding.** It also survived the replacement of a damaged storage, so `init` alone could have founded a second cluster after a reinstallation of all founders that kept
+  this file. That was not run. The node now deletes the file once it has a map. Test: `sequences::seats::founding_consumes_its_request`.
