@@ -26,13 +26,12 @@
 - **Cost:** Such a fetch fails even if the client has none of those refs. The pack request of version 0 reads all refs too.
 - **Tests:** `shallow::rejects_a_deepening_that_can_shorten_an_unchanged_branch` in `refquorum-git`. `git_differential` now protects every ref in version 0 too, and repeats a rejected fetch in version 2.
 
-## Behind about 500 refs that the server has
+## Behind about 500 newer commits that the server has (given up)
 
-- **Symptom:** In version 2, `--deepen=3` cut `main` from 30 commits to 13 in a clone with 600 newer branches, as stock Git's server does.
-- **Cause:** After one acknowledgment, Git ends its haves with the first request that has 256 new ones.
-- **Fix:** Git sends the newest first. If the request names 256 branches and reaches every branch between the dates of its haves, the client fetches all branches, so it has the older ones that it does not want. They count as haves for the boundary only.
-- **Cost:** The pack repeats the history that those branches share with the deepened one. A client that fetches every recent branch, but not an older one, gets that history too, and so more than N commits. Such a request reads the tip of each branch.
-- **Test:** `shallow::shortens_no_branch_that_is_older_than_the_last_have` in `refquorum-git`.
-- **Given up:** a clone that fetches only some branches, and tags or local branches behind 500 refs. Two such clones, one with the old branch and one without, send the same requests and need different boundaries.
-  An error would fail the second for ever, and omitting the boundary would send it the whole history. Git sends all haves only if none is acknowledged, but then each request omits the earlier ones,
+- **Symptom:** In version 2, `--deepen=3` cuts an unchanged `main` from 20 commits to 13 in a clone with about 500 newer commits on other branches, as stock Git's server does.
+- **Cause:** After one acknowledgment, Git ends its haves with the first request that has 256 new ones. It sends the newest commits first.
+- **Failed attempt, built and undone:** If a request named 256 branches and reached every branch between the dates of its haves, the client was taken to fetch all branches, and the older ones counted as haves for the boundary.
+  That passed with 600 branches of one commit. A reviewer (a model) showed that it fails with 600 of 3 commits, 60 of 10 and 5 of 300. A lower threshold would take clones of a few branches for complete ones.
+- **Why no rule is exact:** Two clones, one with the old branch and one without, send the same requests and need different boundaries. An error would fail the second for ever. Omitting each boundary that a branch
+  of the server reaches would send it the whole history for `--deepen=1`. Git sends all haves only if none is acknowledged, but then each request omits the earlier ones,
   and the requests of one fetch have no id under which the nodes could collect them.

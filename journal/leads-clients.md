@@ -12,3 +12,13 @@ The first two were decided from the code; nothing was run.
 
 It repeated in version 2 each version 0 fetch that got the `--deepen` error. It now first computes the boundary itself, and requires that the clone has the parents of one of its commits.
 The default seeds have nine such rejections. A server that was changed to reject every new boundary fails that assertion.
+
+## A long poll got 503 after three changes of the default branch
+
+Reproduced and fixed. Each change ends an attempt of the request, and three were allowed. Such an attempt no longer counts while `wait_seconds` have not elapsed.
+Test: `default_branch::long_poll_outlasts_many_changes_of_the_default_branch`.
+
+## `restore --overwrite` of a repository exactly at `max_refs_size`
+
+Reproduced, and left: after 2,900 other refs had been created and deleted, the last 3,000 refs were rejected with the limit's message, while 2,000 were accepted.
+Tombstones count towards the limit, and up to 2,048 of them are never purged, as `docs/protocol.md` states; that they were the cause here was not confirmed. A restore into a new repository succeeds.

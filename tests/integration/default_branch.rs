@@ -85,3 +85,18 @@ fn export_has_the_default_branch_of_its_refs() {
     let metadata = std::fs::read_to_string(directory.path().join("switched/a.json")).unwrap();
     assert_contains(&metadata, r#""default_branch":"trunk""#);
 }
+
+#[test]
+fn long_poll_outlasts_many_changes_of_the_default_branch() {
+    let cluster = TestCluster::get_shared();
+    let remote = cluster.create_remote();
+    std::thread::scope(|scope| {
+        let poll = scope.spawn(|| remote.send_get(EAST_1, &format!("/{MAIN}?wait_seconds=60")));
+        for index in 0..10 {
+            let settings = json!({"default_branch": format!("branch-{index}")});
+            remote.call_api(FAR_1, "PATCH", "", &settings).expect_status(200);
+        }
+        let oid = remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "content"));
+        assert_eq!(poll.join().unwrap().expect_json(200)["oid"], oid);
+    });
+}

@@ -30,6 +30,8 @@ pub(crate) const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-requ
 const NODE_HEADER: HeaderName = HeaderName::from_static("refquorum-node");
 /// Bounds the attempts of a request whose repository keeps being renamed or deleted.
 pub(crate) const MAX_ATTEMPT_COUNT: usize = 3;
+/// An attempt can also fail without any wait, while the seat of this node moves.
+const LONG_POLL_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// How long a failed request may take to send the rest of its body before its connection is closed.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -180,11 +182,12 @@ async fn serve_call(call: &Call<'_>, route: Route<'_>, name: Option<RepositoryNa
         Box::pin(call.confirm_admin_token(route)).await?;
     }
     let is_read = route.is_read();
-    for attempt_index in 0..MAX_ATTEMPT_COUNT {
+    let (mut attempt_index, mut is_first_attempt) = (0, true);
+    while attempt_index < MAX_ATTEMPT_COUNT {
         let result = match (route, &name) {
             (Route::Repository(_, route), Some(name)) => {
                 // A batch may have opened the repository before the change that failed the first attempt.
-                let is_batched = is_read && attempt_index == 0;
+                let is_batched = is_read && std::mem::take(&mut is_first_attempt);
                 serve_repository_route(call, name, route, is_batched).await
             }
             (Route::Admin(route), _) => {
@@ -195,6 +198,13 @@ async fn serve_call(call: &Call<'_>, route: Route<'_>, name: Option<RepositoryNa
             _ => unreachable!("the other routes have returned"),
         };
         match result {
+            // A long wait can span any number of changes of the default branch.
+            Err(Error::Cluster(ClusterError::Moved))
+                if is_long_poll(call, route) && refs::is_waiting(call) =>
+            {
+                tokio::time::sleep(LONG_POLL_RETRY_DELAY).await;
+                continue;
+            }
             Err(Error::Cluster(ClusterError::Moved)) => {}
             Err(Error::Cluster(ClusterError::Elsewhere(nodes))) => {
                 let result = Box::pin(forward_route(call, &nodes, route)).await;
@@ -210,6 +220,7 @@ async fn serve_call(call: &Call<'_>, route: Route<'_>, name: Option<RepositoryNa
             }
             result => return result,
         }
+        attempt_index += 1;
     }
     Err(ClusterError::Moved.into())
 }

@@ -4,7 +4,7 @@ use refquorum_types::{ObjectId, RefTarget};
 
 use super::negotiation::is_ready;
 use super::refs::{ALL_REFS_PREFIX, HEAD};
-use super::shallow::{Deepen, ShallowUpdate, find_shortening_commit, list_unreported_tips, select_reachable};
+use super::shallow::{Deepen, ShallowUpdate, find_shortening_commit, select_reachable};
 use super::{FetchResponse, ListRecord, ProtocolVersion, RefSelection, RefSnapshot};
 use crate::advertisement::append_oid;
 use crate::generate::{PackSpecification, TypedOid, look_up_haves, look_up_wants, peel_to_commits};
@@ -161,26 +161,7 @@ impl FetchRequest {
         client_shallow: &[ObjectId],
     ) -> Result<ShallowUpdate> {
         let excluded_commits = self.resolve_excluded_commits(reader, refs)?;
-        let (want_commits, mut have_commits) =
-            (peel_to_commits(reader, wants)?, peel_to_commits(reader, haves)?);
-        // Git also ends a version 2 negotiation in which every have was acknowledged.
-        if self.version == ProtocolVersion::V2
-            && self.selects_shallow_by_refs()
-            && haves.len() >= FINAL_HAVE_COUNT
-        {
-            let mut branch_tips = Vec::new();
-            refs.visit_refs("refs/heads/", &mut |_, target| branch_tips.push(target.oid));
-            reader.charge_bytes(BYTES_PER_OID * branch_tips.len())?;
-            let branch_tips = peel_to_commits(reader, &look_up_haves(reader, &branch_tips)?)?;
-            let reported_commits = [&want_commits[..], &have_commits];
-            have_commits.extend(list_unreported_tips(
-                reader,
-                &branch_tips,
-                reported_commits,
-                client_shallow,
-                FINAL_HAVE_COUNT,
-            )?);
-        }
+        let (want_commits, have_commits) = (peel_to_commits(reader, wants)?, peel_to_commits(reader, haves)?);
         // Each request of a version 0 fetch has other haves, and all must get the same list.
         let final_haves = (self.version == ProtocolVersion::V2).then_some(&have_commits[..]);
         let compute_update = |extended_commits: &[ObjectId]| {

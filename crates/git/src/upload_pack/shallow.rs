@@ -148,42 +148,6 @@ pub(super) fn find_shortening_commit(
         .map(|node| node.oid))
 }
 
-/// Returns the `branch_tips` that a client must have although Git, which sends the newest commits first, has ended its
-/// `haves` before them. That is known only of a client that fetches every branch: it wants or has at least
-/// `min_branch_count`, and among them each that is as recent as one of its haves.
-pub(super) fn list_unreported_tips(
-    reader: &ObjectReader<'_>,
-    branch_tips: &[ObjectId],
-    [wants, haves]: [&[ObjectId]; 2],
-    client_shallow: &[ObjectId],
-    min_branch_count: usize,
-) -> Result<Vec<ObjectId>> {
-    let reported_tips = [wants, haves].concat();
-    let reported_set: OidSet = reported_tips.iter().copied().collect();
-    if branch_tips.iter().filter(|oid| reported_set.contains(*oid)).count() < min_branch_count {
-        return Ok(Vec::new());
-    }
-    let (mut graph, shallow_set) = (CommitGraph::new(reader, &[]), client_shallow.iter().copied().collect());
-    let complete_commits = list_complete_commits(&mut graph, &reported_tips, &shallow_set)?;
-    let (mut min_time, mut max_time, mut unreported_tips) = (i64::MAX, i64::MIN, Vec::new());
-    for index in graph.add_nodes(haves) {
-        let time = graph.load_node(index)?.time;
-        (min_time, max_time) = (min_time.min(time), max_time.max(time));
-    }
-    for index in graph.add_nodes(branch_tips) {
-        let node = graph.load_node(index)?;
-        // A newer branch may have been pushed after the client's listing.
-        if complete_commits.contains(&node.oid) || shallow_set.contains(&node.oid) || node.time > max_time {
-            continue;
-        }
-        if node.time > min_time {
-            return Ok(Vec::new());
-        }
-        unreported_tips.push(node.oid);
-    }
-    Ok(unreported_tips)
-}
-
 /// Returns the commits whose parents a client with `tips` has.
 fn list_complete_commits(
     graph: &mut CommitGraph<'_>,

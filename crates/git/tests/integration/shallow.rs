@@ -156,39 +156,3 @@ fn moves_the_boundary_behind_a_merge_that_becomes_shallow() {
         clone.run_git("fsck --connectivity-only");
     }
 }
-
-/// The branches that the clone lacks must not move its boundary either.
-#[test]
-fn shortens_no_branch_that_is_older_than_the_last_have() {
-    for (fetches_main, expected_counts) in [(true, ["30", "22"]), (false, ["0", "5"])] {
-        let ((origin, server), clone) = (start_origin(), GitDirectory::init_repository(SHA1));
-        add_commits(&origin, "agents/topic", "from main~10", 9000, 1);
-        let format_root = |index| {
-            let time = FIRST_COMMIT_TIME + 1000 + index;
-            let directory = if fetches_main || index != 400 { "agents" } else { "others" };
-            format!(
-                "commit refs/heads/{directory}/{index}\ncommitter T <t@example.com> {time} +0000\ndata 0\n\n"
-            )
-        };
-        origin.pipe_git("fast-import --quiet", (0..600).map(format_root).collect::<String>().as_bytes());
-        origin.run_git(&format!("push -q --mirror {}", server.url));
-        let pattern = if fetches_main { "*" } else { "agents/*" };
-        let fetch_arguments = format!("{} +refs/heads/{pattern}:refs/remotes/{pattern}", server.url);
-        if fetches_main {
-            clone.run_git(&format!("fetch -q {} main:refs/remotes/main", server.url));
-        }
-        clone.run_git(&format!("fetch -q --depth=1 {} agents/topic:refs/remotes/agents/topic", server.url));
-        clone.run_git(&format!("fetch -q {fetch_arguments}"));
-        add_commits(&origin, "agents/topic", "from agents/topic^0", 9100, 1);
-        origin.run_git(&format!("push -q --mirror {}", server.url));
-        clone.run_git(&format!("-c protocol.version=2 fetch -q --deepen=3 {fetch_arguments}"));
-        let count_commits =
-            |name| clone.run_git(&format!("rev-list --count --ignore-missing refs/remotes/{name}"));
-        assert_eq!(
-            ["main", "agents/topic"].map(count_commits),
-            expected_counts,
-            "fetches_main={fetches_main}"
-        );
-        clone.run_git("fsck --connectivity-only");
-    }
-}

@@ -62,6 +62,12 @@ pub(crate) async fn read_ref(call: &Call<'_>, repository: &ReadBatch, name: &str
     Ok(build_ok_response(JSON_TYPE, output))
 }
 
+/// Returns whether the `wait_seconds` of `call` have not elapsed yet.
+pub(crate) fn is_waiting(call: &Call<'_>) -> bool {
+    let wait_seconds = call.parse_parameter::<u64>("wait_seconds").ok().flatten().unwrap_or(0);
+    call.get_waited_time() < Duration::from_secs(wait_seconds.min(MAX_WAIT_SECONDS))
+}
+
 async fn wait_for_ref(
     call: &Call<'_>,
     repository: &Repository,
