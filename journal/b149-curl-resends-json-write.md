@@ -5,7 +5,8 @@
 - **Cause:** libcurl repeats any request whose reused connection closes without a response. The node answers each of the two requests correctly.
 - **Failed attempt, built and run:** As for Git (B136), the node closed the connection after every response that a write can follow, which for the JSON API is each one. The script passed.
   With TLS and 300 lookups/s, in a development build on a shared machine, the median at a near site rose from 2.5 to 5.2 ms, the five nodes from 0.66 to 0.84 cores, and the client from 0.07 to 0.32.
-  At the main job's 19,200 lookups/s that extrapolates to 11 more cores in the nodes, for all clients and also behind a balancer. The attempt was undone.
+  The main job ran on release builds of 0.4.0 over plain HTTP, in three alternating runs of 15 s on a busy host with 32 cores. Without the attempt no request failed. With it, 144,644 and 112,693 reads failed in two runs,
+  and in the third, on a quiet host, the median near lookup took 230 ms. That is worse than the bug, so the attempt was undone.
 - **No narrower rule:** Agents read and write with one token. libcurl sends no `User-Agent` by default, so it cannot be recognized. Refusing or dropping a write on a reused connection fails the valid writes of other clients.
   An interim response before the commit may be lost with the final one. The repeated request has the same bytes as another client's competing one, whose stale `old_oid` must be rejected.
 - **What protects users:** `CURLOPT_FRESH_CONNECT`, an idempotency key for commits, or the shipped HAProxy file (B137). Git is not affected (B136).
