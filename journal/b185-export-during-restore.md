@@ -7,3 +7,4 @@
 - **Not chosen:** The temporary size limit as the only mark, because it is set after the creation. A file in the export directory, which may be read-only.
 - **Cost:** One more change of settings per restored repository. Its `HEAD` is unborn until it has its refs.
 - **Test:** `backups::export_keeps_the_files_of_an_unfinished_restore`.
+- **Found by a reviewer (a model):** a restore that failed at `max_refs_size` had already set the real branch. That is now the last step of the upload (`backups::restore_stays_unfinished_until_its_last_push`).

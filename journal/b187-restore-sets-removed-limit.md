@@ -6,3 +6,4 @@
 - **Fix:** Only the temporary limit of an unfinished restore is replaced without `--overwrite`. Otherwise the refs are restored, and the command fails with the remedy.
 - **Cost:** None.
 - **Test:** `backups::restore_of_a_deleted_branch_keeps_the_removed_limit`.
+- **Found by a reviewer (a model):** a repository without refs still got the temporary limit. Now only one with the branch `restore-in-progress` does, so a restore of a limit into an empty repository that the operator has created needs `--overwrite`.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
@@ -537,8 +538,7 @@ fn export_keeps_the_files_of_an_unfinished_restore() {
 fn restore_of_a_deleted_branch_keeps_the_removed_limit() {
     let (cluster, directory, branch) = (TestCluster::get_shared(), create_directory(), "refs/heads/topic");
     let remote = cluster.create_remote();
-    let oid = remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "content"));
-    remote.update_refs(EAST_1, &[(branch, None, Some(&oid))]).expect_status(200);
+    let oid = remote.create_commit(EAST_1, &build_file_commit(branch, None, "content"));
     remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": 1})).expect_status(200);
     expect_success(&mut create_repo_command(&cluster, &directory, &format!("export . {}", remote.name)));
     remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": null})).expect_status(200);
@@ -547,4 +547,34 @@ fn restore_of_a_deleted_branch_keeps_the_removed_limit() {
     assert_contains(&expect_failure(&mut restore), "max_stored_size differs");
     assert_eq!(remote.send_get(EAST_1, "").expect_json(200)["max_stored_size"], Value::Null);
     assert_eq!(remote.list_refs(EAST_1)[branch], oid);
+}
+
+#[test]
+fn every_writer_of_an_export_directory_can_take_its_locks() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    fs::set_permissions(&directory, fs::Permissions::from_mode(0o770)).unwrap();
+    let line = format!("export . {}", cluster.create_remote().name);
+    expect_success(&mut create_repo_command(&cluster, &directory, &line));
+    let get_mode = |path| fs::metadata(directory.path().join(path)).unwrap().permissions().mode() & 0o777;
+    assert_eq!([".locks", ".locks/.lock"].map(get_mode), [0o770, 0o666]);
+}
+
+/// A ref is pushed after the deletions if it has a directory conflict, or if the repository had no room for it.
+#[test]
+fn restore_stays_unfinished_until_its_last_push() {
+    let (cluster, directory, name) = (TestCluster::get_shared(), create_directory(), "last-push/a");
+    create_distinct_repository(&cluster, name);
+    expect_success(&mut create_repo_command(&cluster, &directory, "export . last-push"));
+    cluster.run_admin("repo delete last-push/a");
+    cluster.run_admin("repo create last-push/a --default-branch restore-in-progress");
+    cluster.open_remote(name).create_commit(EAST_1, &build_file_commit("refs/heads/main/child", None, "1"));
+    let mut restore = create_repo_command(&cluster, &directory, "restore . --overwrite");
+    wrap_git(
+        &mut restore,
+        directory.path(),
+        r#"[ "$1" = pack-objects ] && ! mkdir "$directory/@first" && exit 1"#,
+    );
+    expect_failure(&mut restore);
+    assert!(!cluster.open_remote(name).list_refs(EAST_1).contains_key("refs/heads/main/child"));
+    assert_settings(&cluster, name, ["restore-in-progress", "sha1"]);
 }

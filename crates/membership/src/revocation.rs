@@ -52,13 +52,13 @@ impl Revocations {
             return Ok(None);
         }
         let Self { mut expiry_times, pruned_until, .. } = merged.unwrap_or_else(|| self.clone());
-        let is_full = count_entries(&expiry_times, true) + tokens.len() > MAX_REVOCATION_COUNT;
-        let margin = if is_full { 0 } else { EXPIRY_MARGIN_SECONDS };
-        let pruned_entries = expiry_times.extract_if(.., |_, time| time.saturating_add(margin) < now);
-        let pruned_until = pruned_entries.map(|(_, time)| time).fold(pruned_until, u64::max);
         for (id, expires_at) in tokens.iter().copied() {
             expiry_times.entry(id).and_modify(|time| *time = expires_at.max(*time)).or_insert(expires_at);
         }
+        let is_full = count_entries(&expiry_times, true) > MAX_REVOCATION_COUNT;
+        let margin = if is_full { 0 } else { EXPIRY_MARGIN_SECONDS };
+        let pruned_entries = expiry_times.extract_if(.., |_, time| time.saturating_add(margin) < now);
+        let pruned_until = pruned_entries.map(|(_, time)| time).fold(pruned_until, u64::max);
         for (has_expiry, explanation) in [
             (true, "unexpired tokens are already revoked; rotate the token key instead"),
             (false, "ids are already revoked without an expiry; pass expires_at, or the token itself"),
@@ -144,6 +144,12 @@ mod tests {
                 next.is_none_or(|next| next.contains_token(1, stored_expiry) && next.contains_token(0, 200))
             );
         }
+    }
+
+    #[test]
+    fn full_list_accepts_an_expired_token() {
+        let tokens: Vec<_> = (1..=MAX_REVOCATION_COUNT as u128).map(|id| (id, 200)).collect();
+        assert!(add_token(&Revocations::from_tokens(&tokens), 0, 100, 101).unwrap().contains_token(0, 100));
     }
 
     #[test]

@@ -13,7 +13,7 @@ use tempfile::{TempDir, TempPath};
 
 use super::TransferArguments;
 use super::export_files::{ExportFiles, Metadata, compute_checksum};
-use super::export_locks::DirectoryLock;
+use super::export_locks::{DirectoryLock, LOCK_DIRECTORY};
 use super::git::{GitCommand, RefListing, list_source_refs};
 use super::import::{DestinationArguments, Import, PENDING_SIZE_LIMIT, is_restore_unfinished};
 use super::revocations::{export_revocations, restore_revocations};
@@ -60,8 +60,9 @@ pub(crate) fn export_repositories(
     required_ids.remove("");
     let mut pending_ids: BTreeMap<_, _> = listing.into_iter().collect();
     selection.add_named_repositories(&mut pending_ids)?;
-    let directory_lock = DirectoryLock::lock_directory(export_directory)
-        .with_context(|| format!("cannot create or lock {}", export_directory.display()))?;
+    let directory_lock = DirectoryLock::lock_directory(export_directory).with_context(|| {
+        format!("cannot create or lock {}", export_directory.join(LOCK_DIRECTORY).display())
+    })?;
     // A killed run must not leave repositories without the revocations. The last step reports a failure.
     _ = export_revocations(client, export_directory, &directory_lock);
     // The repository that was exported, or has failed, under each name.

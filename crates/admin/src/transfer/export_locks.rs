@@ -1,8 +1,8 @@
 //! Coordinates the exports into one directory, and removes the temporary files of those that were killed.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, Permissions, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -14,7 +14,7 @@ use tempfile::{NamedTempFile, TempPath};
 use super::export_files::REPLACED_DIRECTORY;
 
 /// It is not a valid owner.
-const LOCK_DIRECTORY: &str = ".locks";
+pub(super) const LOCK_DIRECTORY: &str = ".locks";
 /// Every running export has a shared lock on this file in `LOCK_DIRECTORY`. Releases 0.3.0 and 0.4.0 left such a file
 /// in the directory of each owner.
 const LOCK_FILE: &str = ".lock";
@@ -38,7 +38,20 @@ pub(super) struct ItemLock {
 }
 
 fn open_lock_file(path: &Path) -> io::Result<File> {
-    File::options().read(true).write(true).create(true).truncate(false).open(path)
+    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    // Other users may export too. This fails for a file of theirs, and on a file system without modes.
+    _ = file.set_permissions(Permissions::from_mode(0o666));
+    Ok(file)
+}
+
+/// Creates `path` with the access rights of its parent, as far as the user and the file system allow.
+fn create_lock_directory(path: &Path) -> io::Result<()> {
+    fs::create_dir_all(path)?;
+    let metadata = fs::metadata(path.parent().expect("it is in the export directory"))?;
+    _ = chown(path, Some(metadata.uid()), Some(metadata.gid()))
+        .or_else(|_| chown(path, None, Some(metadata.gid())));
+    _ = fs::set_permissions(path, metadata.permissions());
+    Ok(())
 }
 
 /// Returns false if another process has a lock on `file`.
@@ -55,7 +68,9 @@ impl DirectoryLock {
     pub fn lock_directory(export_directory: &Path) -> io::Result<Self> {
         let lock_directory = export_directory.join(LOCK_DIRECTORY);
         let is_first_run = !lock_directory.try_exists()?;
-        fs::create_dir_all(&lock_directory)?;
+        if is_first_run {
+            create_lock_directory(&lock_directory)?;
+        }
         let file = open_lock_file(&lock_directory.join(LOCK_FILE))?;
         if try_lock_file(&file)? {
             let mut stale_entries = fs::read_dir(&lock_directory)?.collect::<io::Result<Vec<_>>>()?;

@@ -20,7 +20,7 @@ use crate::repository::parse_object_format;
 /// Limits nothing, but tells an interrupted restore from a repository whose limit was removed after its restore.
 pub(super) const PENDING_SIZE_LIMIT: u64 = i64::MAX as u64;
 /// The default branch of a repository that a restore has created, until it has its refs.
-const PENDING_BRANCH: &str = "restore-in-progress";
+pub(super) const PENDING_BRANCH: &str = "restore-in-progress";
 
 pub(super) fn is_restore_unfinished(description: &RepositoryDescription) -> bool {
     description.settings.default_branch == PENDING_BRANCH
@@ -60,7 +60,7 @@ pub(super) struct Import<'a> {
     pub name: &'a RepositoryName,
     pub destination: &'a DestinationArguments,
     pub bar: &'a ProgressBar,
-    /// The caller sets a size limit afterwards, so a new or still empty repository without one first gets [`PENDING_SIZE_LIMIT`].
+    /// The caller sets a size limit afterwards, so a repository with [`PENDING_BRANCH`] and without one first gets [`PENDING_SIZE_LIMIT`].
     pub precedes_limit: bool,
     /// A new repository first gets [`PENDING_BRANCH`].
     pub is_restore: bool,
@@ -151,7 +151,7 @@ impl Import<'_> {
             let remote_refs = client.list_refs(name)?;
             self.check_remote_refs(&remote_refs, &listing.refs)?;
             let description: RepositoryDescription = client.get_json(&format!("repos/{name}"))?;
-            let is_starting = is_created || (remote_refs.is_empty() && !listing.refs.is_empty());
+            let is_starting = description.settings.default_branch == PENDING_BRANCH;
             if self.precedes_limit && is_starting && description.max_stored_size.is_none() {
                 client.set_size_limit(name, Some(PENDING_SIZE_LIMIT))?;
             }

@@ -7,6 +7,7 @@ use refquorum_types::iterate_ancestors;
 use serde_json::{Value, json};
 use ureq::http::Method;
 
+use super::import::PENDING_BRANCH;
 use super::push::{Push, RefUpdate, is_push_too_large, is_rejected_with};
 use crate::client::RefMap;
 
@@ -43,11 +44,15 @@ impl Upload<'_> {
             Err(error) if is_rejected_with(&error, "refs exceed the limit") => {}
             result => result?,
         }
-        self.set_default_branch(&self.select_interim_branch(source_refs, default_branch))?;
+        // The mark of an unfinished restore stays until the end.
+        let is_pending = self.remote_default_branch == PENDING_BRANCH;
+        let early_branch = if is_pending { PENDING_BRANCH } else { default_branch };
+        self.set_default_branch(&self.select_interim_branch(source_refs, early_branch))?;
         self.delete_refs(|name, oid| !source_refs.contains_key(name) && !is_staging_ref(name, oid))?;
-        self.set_default_branch(default_branch)?;
+        self.set_default_branch(early_branch)?;
         self.push_refs(&self.list_missing_refs(source_refs))?;
-        self.delete_refs(|name, oid| !source_refs.contains_key(name) && is_staging_ref(name, oid))
+        self.delete_refs(|name, oid| !source_refs.contains_key(name) && is_staging_ref(name, oid))?;
+        self.set_default_branch(default_branch)
     }
 
     /// Returns `default_branch` unless it must be deleted, which the cluster rejects for a default branch.
