@@ -490,3 +490,27 @@ fn updates_a_ref_with_the_votes_of_full_replicas_after_their_reboot() {
     let deletion = [("refs/heads/old", Some(&*oid), None)];
     wait_until("the deletion commits", || remote.update_refs(EAST_1, &deletion).status == 200);
 }
+
+#[test]
+fn recovery_after_a_write_of_the_root_leaves_no_divergence_on_a_lagging_source() {
+    let cluster = start_on_small_disks();
+    let (remote, local) = create_repository(&cluster);
+    let expected_oid = local.resolve_revision("main");
+    remote.wait_until_converged(EAST_1);
+    cluster.kill_nodes(&[EAST_2]);
+    set_free_space(&cluster, WEST_2, 20 * MIB);
+    assert_eq!(push_file(&remote, &local, EAST_1, &generate_random_bytes(6 << 20)), None);
+    remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": DISK_BYTES})).expect_status(200);
+    // The reply of a collection follows a read of all refs on the called replica.
+    wait_until("west-2 has merged the refs", || {
+        remote.call_api(WEST_2, "POST", "/gc", &Value::Null).status == 200
+    });
+    cluster.erase_nodes(&[EAST_1, WEST_1, FAR_1]);
+    crate::recovery::start_nodes(&cluster, &[EAST_1, EAST_2, WEST_1, FAR_1], WEST_2);
+    // The barrier of this read reports the registers of west-2 to east-2.
+    assert!(remote.send_get(EAST_2, "/refs/heads/main").is_refused());
+    wait_until("the recovery starts", || {
+        cluster.create_admin_command("cluster recover --accept-data-loss").output().unwrap().status.success()
+    });
+    NODES.iter().for_each(|node_name| wait_for_ref(&remote, node_name, "main", &expected_oid));
+}

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use refquorum_replication::Register;
+use refquorum_replication::{Register, TransactionId};
 use refquorum_storage::StateBatch;
 use refquorum_types::{NodeId, ObjectId, RefName, RepositoryId, iterate_ancestors};
 use serde::{Deserialize, Serialize};
@@ -51,6 +51,16 @@ impl KeptValue {
     }
 }
 
+/// What all sources have for one name.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct SourceValues {
+    /// The kept value with the highest priority.
+    newest: KeptValue,
+    /// The transactions of the registers before the reversion, by version. The sources report those to each other, and
+    /// take another transaction at the same version for a divergence.
+    transactions: BTreeMap<u64, TransactionId>,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct ReversionPlan {
     pub values: BTreeMap<RefName, KeptValue>,
@@ -83,7 +93,7 @@ pub(super) struct RevertRefs {
     repository: RepositoryId,
     plan: ReversionPlan,
     /// Has one element for each name of `plan`.
-    newest_values: Vec<KeptValue>,
+    source_values: Vec<SourceValues>,
 }
 
 impl Rpc for RevertRefs {
@@ -93,7 +103,7 @@ impl Rpc for RevertRefs {
     type Response = ();
 
     async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<()> {
-        let Self { repository, plan: ReversionPlan { values, lost_oids }, newest_values } = self;
+        let Self { repository, plan: ReversionPlan { values, lost_oids }, source_values } = self;
         let (storage, handle) = (&driver.context.storage, driver.replicas.open_replica(&repository).await?);
         // No entry retains the value before a gap in the history.
         let own_oids = values.values().filter_map(|value| value.register.as_ref()?.get_oid()).collect();
@@ -105,9 +115,12 @@ impl Rpc for RevertRefs {
         let load_findings = move || Findings::load_replica(&task_storage, &task_handle);
         let findings = driver.context.run_blocking(load_findings).await?;
         let (mut batch, mut reversions) = (StateBatch::new(), Vec::new());
-        for ((name, own), newest) in values.into_iter().zip(newest_values) {
+        for ((name, own), SourceValues { newest, transactions }) in values.into_iter().zip(source_values) {
             let versions = iterate_ancestors(name.as_str()).map(|name| findings.registers.get_version(name));
-            let (register, end_version) = own.select_register(newest, versions.max().unwrap_or(0));
+            let (mut register, end_version) = own.select_register(newest, versions.max().unwrap_or(0));
+            if let Some(register) = &mut register {
+                register.transaction = *transactions.get(&register.version).unwrap_or(&register.transaction);
+            }
             for (key, _) in findings.iterate_entries(&name).filter(|(_, entry)| entry.version >= end_version)
             {
                 batch.delete_key(key);
@@ -138,12 +151,16 @@ impl MembershipDriver {
         plans: BTreeMap<NodeId, ReversionPlan>,
     ) -> RpcResult<()> {
         let names = plans.values().flat_map(|plan| plan.values.keys());
-        let mut newest_values: BTreeMap<_, _> =
-            names.map(|name| (name.clone(), KeptValue::default())).collect();
+        let mut source_values: BTreeMap<_, _> =
+            names.map(|name| (name.clone(), SourceValues::default())).collect();
         for node in sources {
-            let request = ReadKeptValues(repository.clone(), newest_values.keys().cloned().collect());
+            let request = ReadKeptValues(repository.clone(), source_values.keys().cloned().collect());
             let current_values = self.call_node(node, request).await?;
-            for ((name, newest), current) in newest_values.iter_mut().zip(&current_values) {
+            for ((name, SourceValues { newest, transactions }), current) in
+                source_values.iter_mut().zip(&current_values)
+            {
+                transactions
+                    .extend(current.register.iter().map(|register| (register.version, register.transaction)));
                 let value = plans.get(&node).and_then(|plan| plan.values.get(name)).unwrap_or(current);
                 if value.get_priority() > newest.get_priority() {
                     *newest = value.clone();
@@ -151,8 +168,8 @@ impl MembershipDriver {
             }
         }
         for (node, plan) in plans {
-            let newest_values = plan.values.keys().map(|name| newest_values[name].clone()).collect();
-            self.call_node(node, RevertRefs { repository: repository.clone(), plan, newest_values }).await?;
+            let source_values = plan.values.keys().map(|name| source_values[name].clone()).collect();
+            self.call_node(node, RevertRefs { repository: repository.clone(), plan, source_values }).await?;
         }
         Ok(())
     }
@@ -160,7 +177,7 @@ impl MembershipDriver {
 
 #[cfg(test)]
 mod tests {
-    use refquorum_replication::{Registers, TransactionId, Value};
+    use refquorum_replication::{Registers, Value};
 
     use super::*;
 

@@ -23,7 +23,7 @@ enum Writer {
     Merge(SystemTime),
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) struct RefValue {
     pub oid: Option<ObjectId>,
     pub version: u64,
@@ -40,6 +40,8 @@ pub(super) struct Findings {
     pub fallback_values: BTreeMap<Vec<u8>, FallbackValue>,
     /// The values of registers, votes and history entries that cannot be read.
     pub lost_oids: BTreeSet<ObjectId>,
+    /// The values that only another source can read. A ref keeps such a value, but only that source can return to it.
+    pub remote_oids: BTreeSet<ObjectId>,
 }
 
 impl Findings {
@@ -82,6 +84,22 @@ impl Findings {
                 return reversions;
             }
         }
+    }
+
+    /// Returns the refs that undoing whole transactions changes beyond `unreadable`, each with its value otherwise.
+    pub fn select_related_refs(
+        &self,
+        unreadable: &Reversions,
+    ) -> BTreeMap<RefName, (Option<ObjectId>, Option<RefValue>)> {
+        let select_ref = |(name, value): (RefName, Option<RefValue>)| {
+            let oid = match unreadable.get(&name) {
+                Some(own) if *own == value => return None,
+                Some(own) => own.and_then(|own| own.oid),
+                None => self.get_oid(name.as_str()),
+            };
+            Some((name, (oid, value)))
+        };
+        self.select_reversions(true).into_iter().filter_map(select_ref).collect()
     }
 
     pub fn get_oid(&self, name: &str) -> Option<ObjectId> {
@@ -129,7 +147,8 @@ impl Findings {
             let time = change.and_then(|change| change.transaction_time);
             writers.extend(time.map(|time| Writer::TimeAndVersion(time, value.version)));
             writers.extend(change.and_then(|change| self.find_merge(&build_key(name, change.version))));
-            if !self.is_lost(value.oid) && !writers[start_index..].iter().any(is_undone) {
+            let is_remote = start_index > 0 && value.oid.is_some_and(|oid| self.remote_oids.contains(&oid));
+            if !self.is_lost(value.oid) && !is_remote && !writers[start_index..].iter().any(is_undone) {
                 writers.truncate(start_index);
                 return (writers, Some(value));
             }
@@ -182,7 +201,13 @@ mod tests {
         let mut snapshot = Registers::default();
         snapshot.merge_registers(registers.into_iter().collect());
         let (history, lost_oids) = (history.into_iter().collect(), build_oid(9).into_iter().collect());
-        Findings { registers: snapshot, history, fallback_values: BTreeMap::new(), lost_oids }
+        Findings {
+            registers: snapshot,
+            history,
+            fallback_values: BTreeMap::new(),
+            lost_oids,
+            remote_oids: BTreeSet::new(),
+        }
     }
 
     #[test]
@@ -214,6 +239,24 @@ mod tests {
         let values = findings.select_reversions(true).into_values();
         let actual = Vec::from_iter(values.map(|value| value.map(|value| (value.oid, value.version))));
         assert_eq!(actual, [Some((build_oid(1), 1)), None]);
+    }
+
+    #[test]
+    fn lists_an_unreadable_ref_as_related_if_its_last_readable_value_is_undone() {
+        let findings = build_findings(&[&[("a", 1), ("b", 1)], &[("a", 9), ("b", 2)], &[("b", 9)]]);
+        let related = findings.select_related_refs(&findings.select_reversions(false));
+        let actual = Vec::from_iter(
+            related.iter().map(|(name, (oid, value))| (name.as_str(), *oid, value.unwrap().oid)),
+        );
+        assert_eq!(actual, [("refs/b", build_oid(2), build_oid(1))]);
+    }
+
+    #[test]
+    fn returns_to_no_value_that_only_another_source_has() {
+        let mut findings = build_findings(&[&[("a", 1)], &[("a", 2)], &[("a", 9)], &[("b", 2)]]);
+        findings.remote_oids.extend(build_oid(2));
+        let values = findings.select_reversions(true).into_values();
+        assert_eq!(Vec::from_iter(values.map(|value| value.unwrap().oid)), [build_oid(1)]);
     }
 
     #[test]

@@ -35,7 +35,7 @@ pub struct UnreadableRef {
     pub readable_oid: Option<String>,
 }
 
-/// A readable value that the source `node` holds, and whose push or merge a reversion undoes for another ref.
+/// A readable value that the source `node` holds or returns to, and whose push or merge a reversion undoes for another ref.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RelatedRef {
     /// `None` for a deleted repository.
@@ -105,38 +105,40 @@ impl Rpc for CheckRefs {
             let request = FindCopies(handle.id.clone(), pin.get_missing().to_vec());
             let peer_oids = driver.transfer.call_node(peer, request).await?;
             findings.lost_oids.retain(|oid| !peer_oids.contains(oid));
+            findings.remote_oids.extend(peer_oids);
         }
-        let mut reversions = findings.select_reversions(self.related_refs == Some(RelatedRefsAction::Revert));
+        let mut reversions = findings.select_reversions(false);
+        let (unreadable_names, related_refs) =
+            (Vec::from_iter(reversions.keys().cloned()), findings.select_related_refs(&reversions));
+        if self.related_refs == Some(RelatedRefsAction::Revert) {
+            let revertible = related_refs.iter().filter(|(_, (_, value))| value.is_some());
+            reversions.extend(revertible.map(|(name, (_, value))| (name.clone(), *value)));
+        }
         let (repository, node) = (
             find_stored_name(&context.storage, &handle.id)?.map(|name| name.to_string()),
             &context.config.name,
         );
         let get_oid = |value: Option<RefValue>| Some(value?.oid?.to_string());
         let mut report = DamageReport::default();
-        for (name, entry) in &findings.select_reversions(true) {
-            let (repository, node, oid) = (repository.clone(), node.clone(), findings.get_oid(name.as_str()));
-            match oid.filter(|_| findings.is_lost(oid)) {
-                Some(oid) => {
-                    let (oid, readable_oid) = (oid.to_string(), get_oid(reversions[name]));
-                    report.unreadable_refs.push(UnreadableRef {
-                        repository,
-                        name: name.clone(),
-                        node,
-                        oid,
-                        readable_oid,
-                    });
-                }
-                None => report.related_refs.push(RelatedRef {
-                    repository,
-                    name: name.clone(),
-                    node,
-                    oid: oid.map(|oid| oid.to_string()),
-                    previous_oid: get_oid(*entry),
-                    is_revertible: entry.is_some(),
-                }),
-            }
+        for name in unreadable_names {
+            report.unreadable_refs.push(UnreadableRef {
+                repository: repository.clone(),
+                node: node.clone(),
+                oid: findings.get_oid(name.as_str()).expect("an unreadable ref has a value").to_string(),
+                readable_oid: get_oid(reversions[&name]),
+                name,
+            });
         }
-        reversions.retain(|name, entry| entry.is_some() || findings.is_lost(findings.get_oid(name.as_str())));
+        for (name, (oid, value)) in related_refs {
+            report.related_refs.push(RelatedRef {
+                repository: repository.clone(),
+                name,
+                node: node.clone(),
+                oid: oid.map(|oid| oid.to_string()),
+                previous_oid: get_oid(value),
+                is_revertible: value.is_some(),
+            });
+        }
         let (reader, mut values) = (driver.transfer.build_reader(&handle.transfer), BTreeMap::new());
         for (name, value) in reversions {
             let value = value.map(|value| findings.build_kept_value(&reader, &name, value)).transpose()?;
@@ -147,7 +149,7 @@ impl Rpc for CheckRefs {
 }
 
 impl Findings {
-    /// Leaves `lost_oids` empty. Blocks.
+    /// Leaves `lost_oids` and `remote_oids` empty. Blocks.
     pub(super) fn load_replica(storage: &Storage, handle: &ReplicaHandle) -> io::Result<Self> {
         let registers = handle.lock_replica().get_registers().clone();
         storage.block_until_indexed(storage.get_last_position())?;
@@ -163,7 +165,13 @@ impl Findings {
             fallback_values.insert(value.history_key.clone(), value);
         })?;
         let history = history.into_iter().collect();
-        Ok(Self { registers, history, fallback_values, lost_oids: BTreeSet::new() })
+        Ok(Self {
+            registers,
+            history,
+            fallback_values,
+            lost_oids: BTreeSet::new(),
+            remote_oids: BTreeSet::new(),
+        })
     }
 
     /// Blocks.

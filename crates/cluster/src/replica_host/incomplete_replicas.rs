@@ -112,17 +112,24 @@ impl FailedFetches {
 }
 
 impl ReplicaHost {
-    /// Returns whether a majority may need the vote of a replica that lacks objects or space for them, now or after one undetected failure.
-    pub(crate) fn may_need_incomplete_replica(&self, repository: &RepositoryId) -> bool {
+    /// Returns `None` unless a majority may need the vote of a replica that lacks objects or space for them, now or after
+    /// one undetected failure. The result has the nodes of such replicas, unless the others are no majority.
+    pub(crate) fn list_spare_incomplete_replicas(&self, repository: &RepositoryId) -> Option<Vec<NodeId>> {
         let replicas = &self.context.incomplete_replicas;
-        let is_complete = !replicas.contains_replica(repository);
-        if is_complete && replicas.peers.read().is_empty() {
-            return false;
+        let own_node = replicas.contains_replica(repository).then_some(self.context.node_id);
+        if own_node.is_none() && replicas.peers.read().is_empty() {
+            return None;
         }
-        let peers = self.context.list_responsive_replicas(repository.group);
-        let complete_count = usize::from(is_complete)
-            + peers.iter().filter(|peer| !replicas.peers.read().contains(peer)).count();
-        complete_count <= QUORUM_SIZE.min(peers.len())
+        let mut nodes = self.context.list_responsive_replicas(repository.group);
+        let running_count = nodes.len() + 1;
+        nodes.retain(|peer| replicas.peers.read().contains(peer));
+        nodes.extend(own_node);
+        match (running_count - nodes.len()).cmp(&QUORUM_SIZE) {
+            _ if nodes.is_empty() => None,
+            std::cmp::Ordering::Less => Some(Vec::new()),
+            std::cmp::Ordering::Equal => Some(nodes),
+            std::cmp::Ordering::Greater => None,
+        }
     }
 
     pub(super) async fn run_completions(self: Arc<Self>) {

@@ -16,6 +16,9 @@ use crate::Result;
 use crate::object_transfer::disk_space::{FULL_DISK_RETRY_DELAY, is_storage_full};
 use crate::rpc::{Rpc, RpcResult, Service};
 
+/// Spares a full replica the download of objects that do not fit, unless another replica fails or is slow.
+const SPARE_PULL_DELAY: Duration = Duration::from_millis(500);
+
 /// Asks the receiver to fetch from the caller. The response tells whether it has all `wants` afterwards.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct PullObjects {
@@ -51,20 +54,30 @@ impl Rpc for PullObjects {
 impl ReplicaHost {
     /// Copies the objects that no attachment carries to a majority before their transaction starts, so that the
     /// transaction is undecided, and blocks readers, for a round trip only. `own_copy` returns whether this replica
-    /// has the objects.
+    /// has the objects. `spare_nodes` are asked only after [`SPARE_PULL_DELAY`].
     pub(crate) async fn replicate_objects(
         self: &Arc<Self>,
         handle: &ReplicaHandle,
         wants: Vec<ObjectId>,
         haves: Vec<ObjectId>,
         own_copy: impl Future<Output = bool>,
+        spare_nodes: &[NodeId],
     ) -> Result<()> {
         let request = PullObjects { repository: handle.id.clone(), wants, haves };
         let peers = self.context.list_responsive_replicas(handle.id.group).into_iter();
-        let mut pulls: FuturesUnordered<_> = peers
-            .map(|peer| self.call_node(peer, request.clone()).unwrap_or_else(|_| false).left_future())
-            .collect();
-        pulls.push(own_copy.right_future());
+        let wait_if_spare = |node| async move {
+            if spare_nodes.contains(&node) {
+                tokio::time::sleep(SPARE_PULL_DELAY).await;
+            }
+        };
+        let call_peer = |peer| {
+            let request = request.clone();
+            wait_if_spare(peer)
+                .then(move |()| self.call_node(peer, request).unwrap_or_else(|_| false))
+                .left_future()
+        };
+        let mut pulls: FuturesUnordered<_> = peers.map(call_peer).collect();
+        pulls.push(wait_if_spare(self.context.node_id).then(|()| own_copy).right_future());
         let (started_at, mut copy_count) = (Instant::now(), 0);
         while copy_count < QUORUM_SIZE {
             let Some(has_copy) = pulls.next().await else {
@@ -75,7 +88,8 @@ impl ReplicaHost {
             copy_count += usize::from(has_copy);
         }
         // A replica that is still fetching at the commit has to delay or proxy its reads of the ref.
-        tokio::time::timeout(started_at.elapsed() / 2, pulls.count()).await.ok();
+        let remaining_count = pulls.len().saturating_sub(spare_nodes.len());
+        tokio::time::timeout(started_at.elapsed() / 2, pulls.take(remaining_count).count()).await.ok();
         Ok(())
     }
 

@@ -420,8 +420,10 @@ impl<'a> Push<'a> {
             false => std::mem::take(&mut self.prerequisites),
         };
         Box::pin(self.replicate_new_values(stored_oids)).await?;
-        if repository.repositories.replicas.may_need_incomplete_replica(&repository.handle.id) {
-            Box::pin(self.replicate_all_values()).await?;
+        if let Some(spare_nodes) =
+            repository.repositories.replicas.list_spare_incomplete_replicas(&repository.handle.id)
+        {
+            Box::pin(self.replicate_all_values(&spare_nodes)).await?;
         }
         self.commit_commands(attachment.unwrap_or_default()).await?;
         if let Some(share) = share.filter(|_| !self.commands.is_empty()) {
@@ -443,7 +445,7 @@ impl<'a> Push<'a> {
             return Ok(());
         }
         haves.extend(self.pushed_pack.iter().flat_map(|pack| &pack.prerequisites));
-        repositories.replicas.replicate_objects(handle, wants, haves, std::future::ready(true)).await
+        repositories.replicas.replicate_objects(handle, wants, haves, std::future::ready(true), &[]).await
     }
 
     fn list_oids(&self, get_value: fn(&Command) -> &Option<Value>) -> Vec<ObjectId> {

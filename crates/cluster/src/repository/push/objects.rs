@@ -12,7 +12,7 @@ use refquorum_git::{
 };
 use refquorum_replication::{Command, Value};
 use refquorum_storage::{InsertError, Pin, SpaceUse, get_stored_size};
-use refquorum_types::{ObjectId, RefTarget};
+use refquorum_types::{NodeId, ObjectId, RefTarget};
 
 use super::{Push, RefError};
 use crate::object_transfer::attachment::encode_attachment;
@@ -223,7 +223,7 @@ impl Push<'_> {
 
     /// Copies the old and new values to a majority. No replica votes without them, and an update that no majority can store
     /// would stay undecided and block its refs.
-    pub(super) async fn replicate_all_values(&self) -> Result<()> {
+    pub(super) async fn replicate_all_values(&self, spare_nodes: &[NodeId]) -> Result<()> {
         let Repository { repositories, handle, .. } = self.repository;
         let haves = self.list_oids(|command| &command.expected);
         let oids = [haves.clone(), self.list_oids(|command| &command.new)].concat();
@@ -232,7 +232,7 @@ impl Push<'_> {
         }
         let own_copy =
             async { self.repository.pin_retained_objects(&oids).await.is_ok_and(|pin| pin.is_complete()) };
-        repositories.replicas.replicate_objects(handle, oids.clone(), haves, own_copy).await
+        repositories.replicas.replicate_objects(handle, oids.clone(), haves, own_copy, spare_nodes).await
     }
 
     /// Pins the new objects, checks their kinds, and adds the peeled targets of tags. An object is missing if the
