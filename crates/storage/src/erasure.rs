@@ -68,6 +68,7 @@ impl Storage {
     pub fn erase_selected_bytes(&self, is_selected: impl Fn(&RepositoryId) -> bool) -> io::Result<()> {
         let _guard = self.engine.erasure_lock.lock();
         compact_files_of_repositories(&self.engine, is_selected)?;
+        self.engine.data_files.repeat_failed_deletions()?;
         self.erase_log()?;
         self.engine
             .directory

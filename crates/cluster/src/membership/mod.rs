@@ -18,6 +18,7 @@ mod registration;
 pub(crate) mod relays;
 mod removed_groups;
 mod restart;
+mod reversion_plans;
 mod reverted_values;
 mod revocation;
 mod seat_copy;
@@ -210,7 +211,8 @@ impl Service for MembershipDriver {
         router.add_rpc::<synchronization::OfferState>(self);
         router.add_rpc::<unreadable_refs::CheckRefs>(self);
         router.add_rpc::<unreadable_refs::ListDamagedRepositories>(self);
-        router.add_rpc::<unreadable_refs::ReadVersions>(self);
+        router.add_rpc::<reversion_plans::ReadKeptValues>(self);
+        router.add_rpc::<reversion_plans::RevertRefs>(self);
     }
 }
 
