@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::PathBuf;
 
 use refquorum_dev::ClusterProcess;
@@ -446,6 +446,29 @@ fn recovery_from_full_replicas_undoes_a_whole_push_after_a_write_of_the_root() {
     assert_recovery_undoes_atomic_push(|remote, _| {
         remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": DISK_BYTES})).expect_status(200);
     });
+}
+
+#[test]
+fn one_recovery_undoes_a_push_that_one_source_lacks_and_the_other_cannot_read() {
+    let cluster = start_on_small_disks();
+    let (remote, local) = create_repository(&cluster);
+    let (expected_oid, content) = (local.resolve_revision("main"), generate_random_bytes(6 << 20));
+    remote.wait_until_converged(EAST_1);
+    set_free_space(&cluster, EAST_2, 20 * MIB);
+    assert_eq!(push_file(&remote, &local, WEST_2, &content), None);
+    wait_until_merged(&remote);
+    cluster.erase_nodes(&[EAST_1, WEST_1, FAR_1]);
+    let invert_byte = |path: PathBuf| {
+        let offset = fs::read(&path).ok()?.windows(32).position(|bytes| bytes == &content[..32])?;
+        File::options().write(true).open(path).ok()?.write_all_at(&[!content[0]], offset as u64).ok()
+    };
+    let files = fs::read_dir(get_filler_path(&cluster, WEST_2).with_file_name("data")).unwrap();
+    files.map(|entry| entry.unwrap().path()).find_map(invert_byte).unwrap();
+    crate::recovery::start_nodes(&cluster, &[EAST_1, WEST_1, FAR_1], EAST_2);
+    wait_until("the recovery starts", || {
+        cluster.create_admin_command("cluster recover --accept-data-loss").output().unwrap().status.success()
+    });
+    wait_for_ref(&remote, EAST_1, "main", &expected_oid);
 }
 
 #[test]
