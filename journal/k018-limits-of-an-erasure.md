@@ -8,4 +8,4 @@ A model compared this admission with the manual and the code. Nothing was run fo
 | The disk of a removed node is not reached | Holds. It is no node of the cluster any more, so the operator has to erase it. |
 | Ref names and oids stay in the index until its next compaction | Holds. The guarantee covers objects. After `repo gc`, the receipts of keyed commits keep names and oids until they expire, which the manual now states. |
 
-One case in which a purge answers 204 and leaves objects has another cause: [a recovery that splits the deleted repositories of a name](b170-recovery-splits-deleted-repositories.md).
+One case in which a purge answered 204 and left objects had another cause, and is fixed: [a recovery that splits the deleted repositories of a name](b170-recovery-splits-deleted-repositories.md).

@@ -7,3 +7,6 @@
   Test: `sequences::recovery::small_repositories_are_copied_in_batches_although_the_nearest_member_is_empty`.
 - **`CREATE_CLUSTER` stayed after the founding.** It also survived the replacement of a damaged storage, so `init` alone could have founded a second cluster after a reinstallation of all founders that kept
   this file. That was not run. The node now deletes the file once it has a map. Test: `sequences::seats::founding_consumes_its_request`.
+- **`recover` had to be run twice with one full and one damaged source.** Reproduced and fixed. The full source kept a value if a peer stored its commit, whatever that reached. The peer now verifies the whole value,
+  and the check is repeated if that reveals damage. Test: `disk_space::one_recovery_undoes_a_push_that_one_source_lacks_and_the_other_cannot_read`.
+- **K18 and K22** were not run again. Each admission still holds by design, and contradicts no guarantee; see [K18](k018-limits-of-an-erasure.md) and [K22](k022-trust-in-peers.md). The one exception, B170, is fixed.

@@ -142,7 +142,7 @@ impl<H: Host> Replica<H> {
 
     /// Postpones the deadline of a proposal that would end with an unknown outcome although a majority is
     /// responsive, and returns whether it did. A transaction gets a whole `request_timeout` from its first
-    /// Accept or query, and the time that a large overlapping transaction or a merge may take.
+    /// Accept or query, and the time that an overlapping transaction, any large one or a merge may take.
     pub(crate) fn extend_deadline(&mut self, proposal: &mut HostProposal<H>) -> bool {
         let waiting_since = match proposal.goal {
             Goal::Update { .. } if proposal.transaction.is_some() => proposal.proposed_at,
@@ -154,9 +154,10 @@ impl<H: Host> Replica<H> {
         }
         let overlapping_ids = self.pending.ids_by_name.find_overlapping(&proposal.names);
         let transaction_weights = overlapping_ids.iter().map(|id| self.pending.by_id[id].weight);
-        let exclusive_weight =
-            self.promises.has_exclusive_promise(&proposal.names).then(|| self.committed.get_weight());
-        let weights = transaction_weights.chain(exclusive_weight).chain([self.get_max_missing_count()]);
+        let exclusive_weight = (self.promises.has_exclusive_promise(&proposal.names)
+            || self.has_large_coordinator())
+        .then(|| self.committed.get_weight());
+        let weights = transaction_weights.chain(exclusive_weight).chain([self.get_backlog_weight()]);
         proposal.blocking_weight = weights.fold(proposal.blocking_weight, usize::max);
         let max_deadline = waiting_since.max(proposal.queried_at.unwrap_or_default())
             + self.get_request_timeout(proposal.blocking_weight);

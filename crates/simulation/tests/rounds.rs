@@ -549,3 +549,24 @@ fn leaves_the_settlement_of_a_large_transaction_to_the_highest_ballot() {
         measure_operation(simulation, read, Some(Outcome::Read(Ok(()))));
     }
 }
+
+/// The steps of a large transaction delay all messages of its repository.
+#[test]
+fn awaits_the_outcome_of_an_update_beside_a_large_transaction_of_other_names() {
+    for node in [0, 1] {
+        let (mut scenario, timeout_per_register) = (Scenario::build_realistic(), Duration::from_millis(20));
+        scenario.settings = Settings { timeout_per_register, ..Settings::default() }.into();
+        let simulation = &mut Simulation::new(scenario, 0, false);
+        simulation.set_message_filter(|envelope| match envelope.message {
+            Message::Accepted { .. } => Delivery::Hold,
+            _ => Delivery::Deliver,
+        });
+        let new = Some(Value::Data(vec![0; 256 << 10].into()));
+        let commands = vec![Command { name: RefName::from_trusted("refs/e"), expected: None, new }];
+        simulation.start_update(0, UpdateRequest { commands, ..UpdateRequest::default() }, false);
+        let push = simulation.start_push(node, &["refs/d"]);
+        simulation.advance_time(Duration::from_secs(5)).unwrap();
+        simulation.set_message_filter(|_| Delivery::Deliver);
+        measure_operation(simulation, push, COMMITTED);
+    }
+}

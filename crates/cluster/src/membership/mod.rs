@@ -210,6 +210,7 @@ impl Service for MembershipDriver {
         router.add_rpc::<synchronization::FetchState>(self);
         router.add_rpc::<synchronization::OfferState>(self);
         router.add_rpc::<unreadable_refs::CheckRefs>(self);
+        router.add_rpc::<unreadable_refs::FindReadableRoots>(self);
         router.add_rpc::<unreadable_refs::ListDamagedRepositories>(self);
         router.add_rpc::<reversion_plans::ReadKeptValues>(self);
         router.add_rpc::<reversion_plans::RevertRefs>(self);

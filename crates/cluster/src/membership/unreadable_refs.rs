@@ -9,14 +9,13 @@ use refquorum_git::ObjectReader;
 use refquorum_membership::RecoveryPlan;
 use refquorum_replication::{Register, TransactionId, Value};
 use refquorum_storage::Storage;
-use refquorum_types::{NodeId, RefName, RepositoryId};
+use refquorum_types::{NodeId, ObjectId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 
 use super::MembershipDriver;
 use super::reversion_plans::{KeptValue, ReversionPlan};
 use super::reverted_values::{Findings, RefValue};
 use crate::RelatedRefsAction;
-use crate::object_transfer::repair::FindCopies;
 use crate::replica_host::ReplicaHandle;
 use crate::repository::catalog::find_stored_name;
 use crate::repository::history::entries::{HISTORY_PREFIX, build_key, decode_entry};
@@ -70,6 +69,26 @@ impl Rpc for ListDamagedRepositories {
     }
 }
 
+/// Asks which of the objects the receiver can read with all that they reach. It verifies their hashes.
+#[derive(Serialize, Deserialize)]
+pub(super) struct FindReadableRoots(RepositoryId, Vec<ObjectId>);
+
+impl Rpc for FindReadableRoots {
+    const PATH: &'static str = "/find-readable-roots";
+    const TIMEOUT: Duration = CheckRefs::TIMEOUT;
+    type Service = MembershipDriver;
+    type Response = BTreeSet<ObjectId>;
+
+    async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Self::Response> {
+        let (objects, mut roots) =
+            (driver.context.storage.open_objects(&self.0), BTreeSet::from_iter(self.1.clone()));
+        for oid in driver.context.run_blocking(move || objects.list_unreadable_roots(&self.1)).await? {
+            roots.remove(&oid);
+        }
+        Ok(roots)
+    }
+}
+
 /// Verifies all objects of a source, repairs them from `peers`, and plans the reversion of the unreadable refs.
 #[derive(Serialize, Deserialize)]
 pub(super) struct CheckRefs {
@@ -102,8 +121,8 @@ impl Rpc for CheckRefs {
             .pin_objects(&handle.transfer, findings.lost_oids.iter().copied().collect())
             .await?;
         for &peer in self.peers.iter().filter(|_| !pin.is_complete()) {
-            let request = FindCopies(handle.id.clone(), pin.get_missing().to_vec());
-            let peer_oids = driver.transfer.call_node(peer, request).await?;
+            let request = FindReadableRoots(handle.id.clone(), pin.get_missing().to_vec());
+            let peer_oids = driver.call_node(peer, request).await?;
             findings.lost_oids.retain(|oid| !peer_oids.contains(oid));
         }
         let mut reversions = findings.select_reversions(self.related_refs == Some(RelatedRefsAction::Revert));
@@ -215,17 +234,26 @@ impl MembershipDriver {
         should_revert: bool,
         related_refs: Option<RelatedRefsAction>,
     ) -> RpcResult<Option<DamageReport>> {
-        let mut checks = Vec::new();
-        for node in plan.list_source_nodes() {
-            for repository in self.call_node(node, ListDamagedRepositories).await? {
-                let mut peers = plan.list_blocked_sources(&repository);
-                checks.extend(peers.remove(&node).then_some((node, repository, peers)));
-            }
-        }
         let (mut report, mut plans) = (DamageReport::default(), BTreeMap::<_, BTreeMap<_, _>>::new());
-        // The first pass lets each source repair what another one needs from it.
-        for _ in 0..=usize::from(should_revert) {
-            report = DamageReport::default();
+        let (mut checks, mut pass_count) = (BTreeSet::new(), 0);
+        loop {
+            // The check of one source can reveal damage on another, after which all passes are repeated.
+            for node in plan.list_source_nodes() {
+                for repository in self.call_node(node, ListDamagedRepositories).await? {
+                    let mut peers = plan.list_blocked_sources(&repository);
+                    if peers.remove(&node) && checks.insert((node, repository, peers)) {
+                        pass_count = 0;
+                    }
+                }
+            }
+            if pass_count > 0 && related_refs.is_none() && !report.related_refs.is_empty() {
+                return Ok(Some(report));
+            }
+            // The first pass lets each source repair what another one needs from it.
+            if checks.is_empty() || pass_count > usize::from(should_revert) {
+                break;
+            }
+            (report, pass_count) = (DamageReport::default(), pass_count + 1);
             for (node, repository, peers) in checks.iter().cloned() {
                 let peers = peers.into_iter().collect();
                 let request = CheckRefs { repository: repository.clone(), peers, related_refs };
@@ -233,9 +261,6 @@ impl MembershipDriver {
                 report.unreadable_refs.extend(source_report.unreadable_refs);
                 report.related_refs.extend(source_report.related_refs);
                 plans.entry(repository).or_default().insert(node, source_plan);
-            }
-            if related_refs.is_none() && !report.related_refs.is_empty() {
-                return Ok(Some(report));
             }
         }
         for (repository, plans) in plans.into_iter().filter(|_| should_revert) {

@@ -121,7 +121,7 @@ impl Rpc for ReadEntry {
 
 /// Asks which of the objects the receiver stores.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct FindCopies(pub RepositoryId, pub Vec<ObjectId>);
+pub(crate) struct FindCopies(RepositoryId, Vec<ObjectId>);
 
 impl Rpc for FindCopies {
     const PATH: &'static str = "/find-copies";
