@@ -507,3 +507,22 @@ fn small_repositories_are_copied_in_batches_although_the_nearest_member_is_empty
         simulation.assert_branch(REPOSITORY, Some(&oid)).await
     });
 }
+
+#[test]
+fn last_deleted_repository_stays_on_top_if_a_recovery_loses_an_earlier_purge() {
+    run_sequence(&SECOND_NODE_SET, 2, async |simulation| {
+        let name = simulation.find_free_name("stack", 0).await?;
+        let other_name = simulation.create_repository_in_group("other", 1).await;
+        simulation.rename_repository(&other_name, &name).await?;
+        simulation.send_request("east-1", &name, Request::DeleteRepository).await?;
+        let node_names = simulation.create_images_of_group_1().await;
+        assert!(simulation.send_request("east-1", &name, Request::PurgeRepository).await?.is_success());
+        simulation.create_repository("east-1", &name).await?;
+        let oid = simulation.push_commit("east-1", &name, true).await?;
+        simulation.send_request("east-1", &name, Request::DeleteRepository).await?;
+        simulation.recover_from_images(&node_names, &[]).await;
+        simulation.repair_cluster().await?;
+        simulation.send_request("east-1", &name, Request::UndeleteRepository).await?;
+        simulation.assert_branch(&name, Some(&oid)).await
+    });
+}

@@ -274,7 +274,12 @@ impl Repositories {
             .map(|chain| chain.iter().map(|(root, _)| root.repository.clone()).collect::<BTreeSet<_>>());
         stack.retain(|(root, _)| !own_ids.contains(&root.repository));
         own_chain.retain(|(root, _)| !stack_ids.contains(&root.repository));
-        let index = find_insertion_index(&stack, own_chain[0].1.state);
+        let map = self.context.require_map()?;
+        let [name_epoch, own_epoch] = [map.get_group_for_name(name), repository.group]
+            .map(|group| map.recoveries.get(&group).map(|recovery| recovery.epoch));
+        let is_entry_older = name_epoch.is_some() && name_epoch >= own_epoch;
+        let index =
+            find_insertion_index(&stack, is_entry_older && own_chain[0].1.state == RepositoryState::Retained);
         if let Some((older_root, _)) = stack.get(index) {
             let (root, mut record) = own_chain.pop().expect("the chain has the repository of the entry");
             record.entry.predecessor = Some(older_root.repository.clone());
@@ -289,12 +294,13 @@ impl Repositories {
     }
 }
 
-/// Returns how many repositories of `stack` were deleted after an unreachable one in `state`.
+/// Returns how many repositories of `stack` were deleted after an unreachable one. That `may_be_newer` only if it is
+/// retained, and a recovery may have rolled the entry back behind its deletion.
 ///
-/// A stack whose bottom never had a predecessor has lost only later deletions. Purges and expiry proceed from the bottom.
-fn find_insertion_index(stack: &[(ObservedRoot, RootRecord)], state: RepositoryState) -> usize {
+/// A stack whose bottom has a predecessor has lost earlier deletions. Purges and expiry proceed from the bottom.
+fn find_insertion_index(stack: &[(ObservedRoot, RootRecord)], may_be_newer: bool) -> usize {
     let has_first_deletion = stack.last().is_some_and(|(_, record)| record.entry.predecessor.is_none());
-    match has_first_deletion && state == RepositoryState::Retained {
+    match has_first_deletion && may_be_newer {
         true => 0,
         false => stack.iter().take_while(|(_, record)| record.state == RepositoryState::Retained).count(),
     }
