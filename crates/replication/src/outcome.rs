@@ -154,9 +154,10 @@ impl<H: Host> Replica<H> {
         }
         let overlapping_ids = self.pending.ids_by_name.find_overlapping(&proposal.names);
         let transaction_weights = overlapping_ids.iter().map(|id| self.pending.by_id[id].weight);
-        let exclusive_weight = (self.promises.has_exclusive_promise(&proposal.names)
-            || self.has_large_coordinator())
-        .then(|| self.committed.get_weight());
+        // The peers may still be applying a large transaction that has committed here.
+        let has_large_work = self.has_large_coordinator() || !self.recent_commits.large_by_id.is_empty();
+        let exclusive_weight = (has_large_work || self.promises.has_exclusive_promise(&proposal.names))
+            .then(|| self.committed.get_weight());
         let weights = transaction_weights.chain(exclusive_weight).chain([self.get_backlog_weight()]);
         proposal.blocking_weight = weights.fold(proposal.blocking_weight, usize::max);
         let max_deadline = waiting_since.max(proposal.queried_at.unwrap_or_default())

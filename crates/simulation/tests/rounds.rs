@@ -550,20 +550,23 @@ fn leaves_the_settlement_of_a_large_transaction_to_the_highest_ballot() {
     }
 }
 
-/// The steps of a large transaction delay all messages of its repository.
+/// The steps of a large transaction delay all messages of its repository, on some replicas until after its commit.
 #[test]
 fn awaits_the_outcome_of_an_update_beside_a_large_transaction_of_other_names() {
-    for node in [0, 1] {
+    for (node, is_committed) in [(0, false), (1, false), (0, true)] {
         let (mut scenario, timeout_per_register) = (Scenario::build_realistic(), Duration::from_millis(20));
         scenario.settings = Settings { timeout_per_register, ..Settings::default() }.into();
         let simulation = &mut Simulation::new(scenario, 0, false);
+        let new = Some(Value::Data(vec![0; 256 << 10].into()));
+        let commands = vec![Command { name: RefName::from_trusted("refs/e"), expected: None, new }];
+        let id = simulation.start_update(0, UpdateRequest { commands, ..UpdateRequest::default() }, false);
+        if is_committed {
+            measure_operation(simulation, id, COMMITTED);
+        }
         simulation.set_message_filter(|envelope| match envelope.message {
             Message::Accepted { .. } => Delivery::Hold,
             _ => Delivery::Deliver,
         });
-        let new = Some(Value::Data(vec![0; 256 << 10].into()));
-        let commands = vec![Command { name: RefName::from_trusted("refs/e"), expected: None, new }];
-        simulation.start_update(0, UpdateRequest { commands, ..UpdateRequest::default() }, false);
         let push = simulation.start_push(node, &["refs/d"]);
         simulation.advance_time(Duration::from_secs(5)).unwrap();
         simulation.set_message_filter(|_| Delivery::Deliver);

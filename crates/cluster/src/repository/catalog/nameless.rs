@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use refquorum_replication::Value;
+use refquorum_replication::{SeatCopy, Value};
 use refquorum_storage::Storage;
 use refquorum_types::{Epoch, GroupId, NodeId, RepositoryId, RepositoryKey, RepositoryName};
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,7 @@ use super::records::{CatalogEntry, ENTRY_NAME, ROOT_NAME, Root};
 use crate::encoding::decode_value;
 use crate::replica_host::read_stored_seat_copy;
 use crate::repository::group_query::GroupResponse;
+use crate::repository::history::has_history;
 use crate::rpc::{Rpc, RpcResult};
 use crate::{Repositories, Result};
 
@@ -44,6 +45,12 @@ fn visit_creation_entries(
     Ok(())
 }
 
+/// Includes deleted and voted refs. The reuse of a name also writes the root of a repository of which nothing is left.
+fn has_refs(copy: &SeatCopy) -> bool {
+    let voted_names = copy.votes.iter().flat_map(|vote| vote.transaction.iterate_names());
+    copy.registers.iter().map(|(name, _)| name).chain(voted_names).any(has_history)
+}
+
 /// Returns the repositories of `group` that have had a ref, and whose name the local state does not prove.
 fn list_candidates(storage: &Storage, group: GroupId) -> io::Result<BTreeSet<RepositoryId>> {
     let mut repositories = BTreeSet::from_iter(storage.list_repositories(group, None, usize::MAX)?);
@@ -56,10 +63,9 @@ fn list_candidates(storage: &Storage, group: GroupId) -> io::Result<BTreeSet<Rep
     let mut candidates = BTreeSet::new();
     for repository in repositories {
         let copy = read_stored_seat_copy(storage, &repository)?;
-        let (roots, refs): (Vec<_>, Vec<_>) =
-            copy.registers.iter().partition(|(name, _)| *name == *ROOT_NAME);
-        let root = Root::decode_register(roots.first().and_then(|(_, register)| register.value.as_ref()))?;
-        if matches!(root, Root::Unchanged { .. }) && !(refs.is_empty() && copy.votes.is_empty()) {
+        let root = copy.registers.iter().find(|(name, _)| *name == *ROOT_NAME);
+        let root = Root::decode_register(root.and_then(|(_, register)| register.value.as_ref()))?;
+        if matches!(root, Root::Unchanged { .. }) && has_refs(&copy) {
             candidates.insert(repository);
         }
     }
@@ -134,5 +140,29 @@ impl Repositories {
         }
         tracing::warn!(%name, "named a repository whose creation a recovery has lost");
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use refquorum_replication::{Ballot, Transaction, TransactionId, Vote, Write};
+    use refquorum_types::RefName;
+
+    use super::*;
+
+    #[test]
+    fn counts_no_vote_for_the_root_as_a_ref() {
+        for (name, expected) in [("refs", false), ("refs/heads/main", true)] {
+            let transaction = Arc::new(Transaction {
+                id: TransactionId { proposer: 0, counter: 0 },
+                version: 1,
+                writes: vec![Write { name: RefName::from_trusted(name), value: None }],
+                read_set: Vec::new(),
+                removes_descendants: false,
+            });
+            let ballot = Ballot { epoch: Epoch(1), round: 1, proposer: 0 };
+            let votes = vec![Vote { ballot, transaction, accept_time: None }];
+            assert_eq!(has_refs(&SeatCopy { votes, ..SeatCopy::default() }), expected, "name={name}");
+        }
     }
 }
