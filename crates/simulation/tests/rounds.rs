@@ -568,3 +568,27 @@ fn applies_the_acknowledged_update_of_a_stopped_coordinator_within_2_s_without_a
         assert!((1..SEAT_COUNT).all(has_update), "delay_milliseconds={delay_milliseconds}");
     }
 }
+
+/// The steps of a large transaction delay all messages of its repository, on some replicas until after its commit.
+#[test]
+fn awaits_the_outcome_of_an_update_beside_a_large_transaction_of_other_names() {
+    for (node, is_committed) in [(0, false), (1, false), (0, true)] {
+        let (mut scenario, timeout_per_register) = (Scenario::build_realistic(), Duration::from_millis(20));
+        scenario.settings = Settings { timeout_per_register, ..Settings::default() }.into();
+        let simulation = &mut Simulation::new(scenario, 0, false);
+        let new = Some(Value::Data(vec![0; 256 << 10].into()));
+        let commands = vec![Command { name: RefName::from_trusted("refs/e"), expected: None, new }];
+        let id = simulation.start_update(0, UpdateRequest { commands, ..UpdateRequest::default() }, false);
+        if is_committed {
+            measure_operation(simulation, id, COMMITTED);
+        }
+        simulation.set_message_filter(|envelope| match envelope.message {
+            Message::Accepted { .. } => Delivery::Hold,
+            _ => Delivery::Deliver,
+        });
+        let push = simulation.start_push(node, &["refs/d"]);
+        simulation.advance_time(Duration::from_secs(5)).unwrap();
+        simulation.set_message_filter(|_| Delivery::Deliver);
+        measure_operation(simulation, push, COMMITTED);
+    }
+}
