@@ -32,6 +32,10 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [Rebuilding a large repository](large-rebuilds.md)
 - [Large ref transactions](large-transactions.md)
 - [A waiting large update was refused with `no quorum`](large-update-lock-timeout.md)
+- [Leads on availability](leads-availability.md)
+- [Leads on the catalog, exports and Git clients](leads-clients.md)
+- [Leads about disks, collection and packing](leads-disks.md)
+- [Leads on membership and recovery](leads-recovery.md)
 - [A fetch gets the values of its listing](listed-values.md)
 - [Cached ref listings](listing-cache.md)
 - [Load balancers and partial partitions](load-balancing.md)
@@ -204,7 +208,7 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B121: a steady slow reader was cut off](b121-steady-slow-reader.md)
 - [B122: gitoxide 0.85 and go-git 5.14 could not clone a packed repository](b122-ref-deltas-in-clones.md)
 - [B123: a long history walk sent no keepalive](b123-keepalive-during-history-walk.md)
-- [B124: `git push --follow-tags` fails with a ref-scoped token (open)](b124-follow-tags.md)
+- [B124: `git push --follow-tags` fails with a ref-scoped token (given up)](b124-follow-tags.md)
 - [B125: Two answers differed from those of stock Git](b125-protocol-answers.md)
 - [B126: ordinary names, URLs and list lines were refused or misread](b126-ordinary-input.md)
 - [B127: `init` upgraded the disk format of a member](b127-init-upgrades-format.md)
@@ -228,7 +232,7 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B146: an upgrade during a seat copy left the replica without its history](b146-upgrade-during-seat-copy.md)
 - [B147: a purge during the check of names missed repositories](b147-purge-during-name-check.md)
 - [B148: a version 0 `--deepen` was refused after a collection](b148-deepen-refused-after-collection.md)
-- [B149: libcurl sends a JSON write again (open)](b149-curl-resends-json-write.md)
+- [B149: libcurl sends a JSON write again (given up)](b149-curl-resends-json-write.md)
 - [B150: an empty node copied an erased secret from a restored disk](b150-rebuild-copies-erased-object.md)
 - [B151: bad sectors in a pack and in its index were never repaired](b151-unreadable-pack-and-index.md)
 - [B152: A long poll waited for the objects of a push](b152-long-poll-waits-for-objects.md)
@@ -246,18 +250,34 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B164: a restarted node dated replicated data by its own clock](b164-local-clock-before-first-measurement.md)
 - [B165: A lost connection held a peer request until its timeout](b165-lost-connection-holds-requests.md)
 - [B166: packing doubled `stored_bytes`, and pushes that fit were rejected](b166-packing-doubles-stored-size.md)
-- [B167 (K9): a slow download fails if its blob is moved and then packed (open)](b167-reencoded-entry.md)
-- [B168: an unreadable `FORMAT` file fails every start (open)](b168-unreadable-format-file.md)
-- [B169: a recovery from full replicas keeps half of an atomic push (open)](b169-recovery-from-full-replicas-splits-push.md)
+- [B167 (K9): a slow download failed if its blob was moved and then packed](b167-reencoded-entry.md)
+- [B168: an unreadable `FORMAT` file failed every start](b168-unreadable-format-file.md)
+- [B169: a recovery from full replicas kept half of an atomic push](b169-recovery-from-full-replicas-splits-push.md)
 - [B170: a recovery split the deleted repositories of a name](b170-recovery-splits-deleted-repositories.md)
 - [B171: a repository had no name after a recovery](b171-nameless-repository.md)
 - [B172: a revoked token resolved a divergence](b172-revoked-token-resolves-divergence.md)
 - [B173: a divergence with the ID `system` could not be resolved](b173-system-divergence.md)
 - [B174: an export failed if its clone outlasted its token](b174-export-after-long-clone.md)
-- [B175: a drain refuses a slow listing of repositories (open)](b175-drain-refuses-slow-listing.md)
+- [B175: a drain refused a slow listing of repositories](b175-drain-refuses-slow-listing.md)
+- [B176: the export of a new cluster dropped the exported revocations](b176-export-drops-revocations.md)
+- [B177: revocations by id filled the list permanently](b177-revocations-by-id.md)
+- [B178: after a revocation, a replica with a slow disk failed catalog requests](b178-slow-replica-after-revocation.md)
+- [B179: a node without a majority was reported as joining](b179-false-cause-of-unreadiness.md)
 - [B180: commands failed on a cluster with HTTPS](b180-local-cluster-with-https.md)
+- [B181: an erasure succeeded beside a file whose deletion had failed](b181-failed-unlink-defeats-erasure.md)
+- [B182: a node that resumed from a suspension dated its updates before it](b182-suspended-node-misdates-history.md)
+- [B183: updates starved the root write of a large repository](b183-updates-starve-root-write.md)
+- [B184: the status omitted a blocked node beside a dedication](b184-blocked-node-beside-dedication.md)
+- [B185: an export replaced the files of an unfinished restore](b185-export-during-restore.md)
+- [B186: a new keyed commit got 200 and did not move its ref](b186-new-request-taken-for-duplicate.md)
+- [B187: a restore without `--overwrite` set a removed size limit](b187-restore-sets-removed-limit.md)
+- [B188: a delayed change of settings undid a finished restore](b188-restore-repeats-settings-change.md)
+- [B189: concurrent tombstone purges blocked a large repository](b189-concurrent-tombstone-purges.md)
+- [B190: An export replaced the files of a later one, and killed exports left temporary files](b190-overlapping-exports.md)
+- [B192: a refused collection had purged the history](b192-refused-collection-purges-history.md)
 - [K7: damage to the newest log data looks like a shorter log](k007-damaged-log-tail.md)
 - [K14: one unexplained "repository not found"](k014-repository-not-found.md)
 - [K18: an erasure can fail or leave remains](k018-limits-of-an-erasure.md)
 - [K22: nodes trust every peer with a certificate of their CA](k022-trust-in-peers.md)
 - [K26: the plans of a packing and a rebuild grow with the input](k026-unbounded-plans.md)
+- [K51: one wrong clock decided the expiry of tokens](k051-token-expiry-by-one-clock.md)
