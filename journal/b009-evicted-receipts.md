@@ -18,5 +18,4 @@
 - **Fix:** Each receipt has the latest committer time of the parents of all keyed requests to its ref. Duplicates have one parent, so only a request with a later parent than every evicted one skips the archive. This replaces the test of ancestry.
 - **Cost:** One added field, about 10 bytes per receipt. One round trip to a majority for a keyed commit whose parent is not later than that time: on a ref with over 32 keyed commits in a second, after a parent with a date in the future, and for a day after the ref's last receipt of 0.4.0.
 - **Test:** `evicted_receipts::answers_a_duplicate_whose_old_oid_the_newest_receipt_has_created_again`.
-- **Given up:** a commit from before 0.4.0 whose receipt was evicted, also reproduced. No replica has its request any more. The search of the history took new requests for duplicates, and [was removed](b186-new-request-taken-for-duplicate.md).
-  Only refusing all keyed commits to such refs for 24 hours would prevent the second commit. Script: `keyed_commit_from_before_upgrade_commits_again`.
+- **Given up:** [B191](b191-keyed-commit-before-upgrade.md).

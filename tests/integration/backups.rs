@@ -578,3 +578,19 @@ fn restore_stays_unfinished_until_its_last_push() {
     assert!(!cluster.open_remote(name).list_refs(EAST_1).contains_key("refs/heads/main/child"));
     assert_settings(&cluster, name, ["restore-in-progress", "sha1"]);
 }
+
+#[test]
+fn export_follows_no_link_in_place_of_its_locks() {
+    let cluster = TestCluster::get_shared();
+    let line = format!("export . {}", cluster.create_remote().name);
+    for (link, target) in [(".locks/.lock", "file"), (".locks", "")] {
+        let (directory, other_directory) = (create_directory(), create_directory());
+        let (link, other_file) = (directory.path().join(link), other_directory.path().join("file"));
+        fs::write(&other_file, "").unwrap();
+        fs::set_permissions(&other_file, fs::Permissions::from_mode(0o600)).unwrap();
+        fs::create_dir_all(link.parent().unwrap()).unwrap();
+        std::os::unix::fs::symlink(other_directory.path().join(target), link).unwrap();
+        assert_contains(&expect_failure(&mut create_repo_command(&cluster, &directory, &line)), ".locks");
+        assert_eq!(fs::metadata(other_file).unwrap().permissions().mode() & 0o777, 0o600, "target={target}");
+    }
+}

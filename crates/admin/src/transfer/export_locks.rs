@@ -2,13 +2,14 @@
 
 use std::fs::{self, File, Permissions, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use refquorum_config::TEMPORARY_FILE_PREFIX;
+use rustix::fs::OFlags;
 use tempfile::{NamedTempFile, TempPath};
 
 use super::export_files::REPLACED_DIRECTORY;
@@ -37,21 +38,44 @@ pub(super) struct ItemLock {
     _file: File,
 }
 
+/// Follows no symbolic link, and changes the mode only of a file that it has created.
 fn open_lock_file(path: &Path) -> io::Result<File> {
-    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-    // Other users may export too. This fails for a file of theirs, and on a file system without modes.
-    _ = file.set_permissions(Permissions::from_mode(0o666));
-    Ok(file)
+    let mut options = File::options();
+    options.read(true).write(true).custom_flags(OFlags::NOFOLLOW.bits().cast_signed());
+    loop {
+        match options.clone().create_new(true).open(path) {
+            // Other users may export too. A file system without modes needs none.
+            Ok(file) => {
+                _ = file.set_permissions(Permissions::from_mode(0o666));
+                return Ok(file);
+            }
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+            Err(_) => {}
+        }
+        match options.open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            result => return result,
+        }
+    }
 }
 
-/// Creates `path` with the access rights of its parent, as far as the user and the file system allow.
-fn create_lock_directory(path: &Path) -> io::Result<()> {
-    fs::create_dir_all(path)?;
-    let metadata = fs::metadata(path.parent().expect("it is in the export directory"))?;
-    _ = chown(path, Some(metadata.uid()), Some(metadata.gid()))
-        .or_else(|_| chown(path, None, Some(metadata.gid())));
-    _ = fs::set_permissions(path, metadata.permissions());
-    Ok(())
+/// Returns whether it has created `path`, which then has the access rights of `export_directory` as far as the user
+/// and the file system allow. Fails if `path` is a symbolic link.
+fn create_lock_directory(export_directory: &Path, path: &Path) -> io::Result<bool> {
+    fs::create_dir_all(export_directory)?;
+    let is_created = match fs::create_dir(path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => false,
+        result => result.map(|()| true)?,
+    };
+    let flags = OFlags::NOFOLLOW | OFlags::DIRECTORY;
+    let directory = File::options().read(true).custom_flags(flags.bits().cast_signed()).open(path)?;
+    if is_created {
+        let metadata = fs::metadata(export_directory)?;
+        let (uid, gid) = (Some(metadata.uid()), Some(metadata.gid()));
+        _ = fchown(&directory, uid, gid).or_else(|_| fchown(&directory, None, gid));
+        _ = directory.set_permissions(metadata.permissions());
+    }
+    Ok(is_created)
 }
 
 /// Returns false if another process has a lock on `file`.
@@ -67,14 +91,12 @@ impl DirectoryLock {
     /// Creates `export_directory` if it is absent. Removes the files of killed runs if no other run is in progress.
     pub fn lock_directory(export_directory: &Path) -> io::Result<Self> {
         let lock_directory = export_directory.join(LOCK_DIRECTORY);
-        let is_first_run = !lock_directory.try_exists()?;
-        if is_first_run {
-            create_lock_directory(&lock_directory)?;
-        }
+        let is_first_run = create_lock_directory(export_directory, &lock_directory)?;
         let file = open_lock_file(&lock_directory.join(LOCK_FILE))?;
         if try_lock_file(&file)? {
             let mut stale_entries = fs::read_dir(&lock_directory)?.collect::<io::Result<Vec<_>>>()?;
-            stale_entries.retain(|entry| entry.file_name() != LOCK_FILE);
+            stale_entries
+                .retain(|entry| entry.file_name().to_string_lossy().starts_with(TEMPORARY_FILE_PREFIX));
             if is_first_run || !stale_entries.is_empty() {
                 // Files that cannot be removed must not prevent a backup.
                 let result = remove_temporary_files(export_directory, 1)
@@ -86,13 +108,14 @@ impl DirectoryLock {
             file.unlock()?;
         }
         file.lock_shared()?;
-        let marker_file = NamedTempFile::new_in(&lock_directory)?.into_temp_path();
+        let marker_file =
+            NamedTempFile::with_prefix_in(TEMPORARY_FILE_PREFIX, &lock_directory)?.into_temp_path();
         Ok(Self { lock_directory, _marker_file: marker_file, _file: file })
     }
 
     /// Waits up to `LOCK_TIMEOUT` until no other run has the lock of `item_name`, which is the name of a repository or a file.
     pub fn lock_item(&self, item_name: &str, bar: &ProgressBar) -> Result<ItemLock> {
-        let path = self.lock_directory.join(item_name.replace('/', "@"));
+        let path = self.lock_directory.join(TEMPORARY_FILE_PREFIX.to_owned() + &item_name.replace('/', "@"));
         let deadline = Instant::now() + LOCK_TIMEOUT;
         let lock_file = || loop {
             let file = open_lock_file(&path)?;
