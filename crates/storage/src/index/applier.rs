@@ -260,7 +260,7 @@ impl<'a> Applier<'a> {
         let (segments, branch_packs) = manifest.packs.split_at(manifest.count_segments());
         let usage = self.get_object_usage(&repository)?;
         usage.segments = segments.iter().map(PackRecord::get_size).sum();
-        usage.branch_packs = branch_packs.iter().map(PackRecord::get_size).sum();
+        usage.branch_packs = branch_packs.iter().map(|pack| manifest.get_counted_size(pack)).sum();
         self.progress.next_file = self.progress.next_file.max(manifest.version + 1);
         match manifest.packs.len() {
             0 => self.writer.delete_key(key),

@@ -19,6 +19,9 @@ pub struct Manifest {
     /// own or an older pack. Of duplicates, the oldest counts.
     pub packs: Vec<PackRecord>,
     pub locators: Vec<LocatorRecord>,
+    /// The bytes of each branch pack, by its data file, that a segment has copied. The next collection removes them.
+    #[serde(with = "refquorum_types::added_field")]
+    pub promoted_bytes: BTreeMap<u64, u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -72,8 +75,18 @@ impl Manifest {
         self.packs.partition_point(|pack| pack.tip.is_some())
     }
 
+    /// Returns the size of `pack` without its promoted bytes.
+    pub fn get_counted_size(&self, pack: &PackRecord) -> PackSize {
+        let promoted_bytes = self.promoted_bytes.get(&pack.data.number).copied().unwrap_or(0);
+        PackSize { byte_count: pack.data.length.saturating_sub(promoted_bytes), ..pack.get_size() }
+    }
+
     /// Turns the segments from `first_index` on into the oldest branch packs.
     pub fn demote_segments(&mut self, first_index: usize) {
+        if first_index < self.count_segments() {
+            // A merge of branch packs may now remove those duplicates.
+            self.promoted_bytes.clear();
+        }
         self.packs[first_index..]
             .iter_mut()
             .for_each(|pack| (pack.tip, pack.commit_sample) = (None, Vec::new()));

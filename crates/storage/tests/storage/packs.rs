@@ -30,8 +30,15 @@ fn count_objects(storage: &Storage) -> usize {
     storage.get_object_usage(&REPOSITORY).unwrap().object_count as usize
 }
 
-/// Stores one commit per content, all for one path and without deltas, and packs them as history.
+/// Packs the commits of [`insert_versions`] as history.
 fn pack_versions(store: &ObjectStore, contents: impl Iterator<Item = Vec<u8>>) -> ObjectId {
+    let tip = insert_versions(store, contents);
+    store.pack_objects(Some((RefName::from_trusted("refs/heads/main"), tip))).unwrap();
+    tip
+}
+
+/// Stores one commit per content, all for one path and without deltas.
+fn insert_versions(store: &ObjectStore, contents: impl Iterator<Item = Vec<u8>>) -> ObjectId {
     let author =
         Signature { name: "a".into(), email: "a@example.com".into(), unix_seconds: 1, utc_offset_minutes: 0 };
     let tip = contents.fold(None, |parent: Option<ObjectId>, content| {
@@ -43,7 +50,6 @@ fn pack_versions(store: &ObjectStore, contents: impl Iterator<Item = Vec<u8>>) -
         store.insert_pack(builder.build_pack()).unwrap();
         Some(commit)
     });
-    store.pack_objects(Some((RefName::from_trusted("refs/heads/main"), tip.unwrap()))).unwrap();
     tip.unwrap()
 }
 
@@ -580,4 +586,26 @@ fn packs_no_object_without_its_links_while_others_arrive() {
     for pair in pairs {
         assert_ne!(pair.map(|oid| find_file(oid) == find_file(packed_oid)), [true, false]);
     }
+}
+
+#[test]
+fn counts_an_object_once_after_a_segment_has_copied_it_from_a_branch_pack() {
+    let fixture = Fixture::with_small_packs();
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let count_blobs = || storage.get_object_usage(&REPOSITORY).unwrap().stored_bytes / 100_000;
+    let contents = |seeds: std::ops::Range<u64>| seeds.map(|seed| generate_bytes(seed, 100_000));
+    let pack_blobs = |seeds| {
+        let oids: Vec<_> = contents(seeds).map(|content| insert_blob(&store, &content)).collect();
+        store.pack_objects(None).unwrap();
+        oids
+    };
+    let tip = insert_versions(&store, contents(0..10));
+    store.pack_objects(None).unwrap();
+    store.pack_objects(Some((RefName::from_trusted("refs/heads/main"), tip))).unwrap();
+    assert_eq!(count_blobs(), 10);
+    let roots = [vec![tip], pack_blobs(10..55)].concat();
+    assert_eq!((store.offer_packs().unwrap().len(), count_blobs()), (2, 55));
+    storage.collect_garbage(&REPOSITORY, || Ok(roots)).unwrap();
+    assert_eq!(count_blobs(), 55);
 }

@@ -110,6 +110,8 @@ impl ObjectStore {
         is_allowed: impl FnOnce() -> io::Result<bool>,
     ) -> io::Result<bool> {
         let (engine, old_packs) = (&self.engine, self.load_packs()?);
+        let pack_indexes = manifest.map_pack_indexes();
+        manifest.promoted_bytes.retain(|file, _| pack_indexes.contains_key(file));
         manifest.version = engine.data_files.allocate_file();
         let packs = Arc::new(PackSet::new(engine.clone(), self.repository.clone(), manifest));
         let (files, mut old_files) = (packs.manifest.list_files(), old_packs.manifest.list_files());

@@ -231,6 +231,8 @@ impl ObjectStore {
         for entry in plan.iterate_entries() {
             if update.packs.find_pack_index(entry.file).is_some() {
                 promoted_bytes += entry.header.compressed_size;
+                *update.manifest.promoted_bytes.entry(entry.file).or_default() +=
+                    entry.header.compressed_size;
             } else {
                 young_entries.push(YoungEntry::from_entry(entry));
             }

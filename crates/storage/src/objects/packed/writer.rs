@@ -70,6 +70,10 @@ impl<'a> ManifestUpdate<'a> {
         let commit_sample =
             replaced_samples.copied().chain(std::mem::take(&mut plan.sample_candidates)).collect();
         let pack = self.write_pack(plan, tip, replaced.start, |_| Ok(true))?;
+        let Manifest { packs, promoted_bytes, .. } = &mut self.manifest;
+        let sum =
+            packs[replaced.clone()].iter().filter_map(|pack| promoted_bytes.get(&pack.data.number)).sum();
+        promoted_bytes.extend(pack.iter().filter(|_| sum > 0).map(|pack| (pack.data.number, sum)));
         self.manifest.packs.splice(replaced, pack.map(|pack| PackRecord { commit_sample, ..pack }));
         self.manifest.reduce_commit_samples();
         Ok(())
