@@ -6,5 +6,7 @@
 - **Fix:** a purge begins no attempt while another node's exclusive Prepare protects an overlapping name, so only the highest ballot continues.
 - **First attempt:** that alone left one 504 in two of eight runs. The long steps of the purge delayed the votes for an update of another directory, whose deadline grew only behind an overlapping transaction.
   Extending it during any large transaction left one in eight, directly after the commit of the last deletion, so it now also grows while such a commit is recent.
-- **Cost:** none beyond B183. Updates in the directory still wait for the purge, or are refused: for 4 to 18 s in those runs, on an overloaded machine.
+- **Still open:** each step of the one remaining purge occupies the replica for seconds, so updates of other directories can get 503. On an overloaded machine, five of eight runs of the final code had one to five such
+  refusals, and none had a 504. Updates in the directory were refused for 5 to 24 s. Dividing the purge into bounded transactions was not tried.
+- **Cost:** none beyond B183.
 - **Tests:** `starts_no_second_purge_during_a_slow_one` and `awaits_the_outcome_of_an_update_beside_a_large_transaction_of_other_names` in `crates/simulation/tests`.

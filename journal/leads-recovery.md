@@ -10,3 +10,4 @@
 - **`recover` had to be run twice with one full and one damaged source.** Reproduced and fixed. The full source kept a value if a peer stored its commit, whatever that reached. The peer now verifies the whole value,
   and the check is repeated if that reveals damage. Test: `disk_space::one_recovery_undoes_a_push_that_one_source_lacks_and_the_other_cannot_read`.
 - **K18 and K22** were not run again. Each admission still holds by design, and contradicts no guarantee; see [K18](k018-limits-of-an-erasure.md) and [K22](k022-trust-in-peers.md). The one exception, B170, is fixed.
+- **K27** was not run again: it needs a repository that grows by about 50 MB/s, on a machine with idle cores. The copy is still limited by `copy_rate` and runs at a low priority, so it holds, and the guarantees exclude a duration for a rebuild.

@@ -20,20 +20,26 @@ const PAGE_SIZE: usize = 256;
 /// A ref and an entry with its `new_oid`.
 pub(super) type Correction = (RefName, HistoryEntry);
 
-/// Returns the earliest of the `entries` of each change for which only later ones have another old value.
+/// Returns an exact entry for each change that a listing from some replicas would join to another value: they have
+/// recorded another old value, or the previous version has two. It is the earliest that continues that version.
 pub(super) fn list_corrections(name: &RefName, mut entries: Vec<HistoryEntry>) -> Vec<Correction> {
-    // The version of a deletion may be a guess.
-    entries.retain(|entry| entry.next_oid.flatten().is_some());
+    entries.retain(|entry| entry.next_oid.is_some());
     entries.sort_by_key(|entry| (entry.version, entry.time));
-    let build_correction = |same_change: &[HistoryEntry]| {
-        let earliest = &same_change[0];
-        let other = same_change.iter().find(|other| other.oid != earliest.oid)?;
-        let entry = HistoryEntry { new_oid: earliest.next_oid, next_oid: None, ..earliest.clone() };
-        // An exact entry would hide the other side of a diverged version.
-        let is_undisputed = same_change.iter().all(|other| other.has_same_result(earliest));
-        (is_undisputed && other.follows_entry(earliest)).then(|| (name.clone(), entry))
+    let is_diverged = |same_version: &[HistoryEntry]| {
+        same_version.iter().any(|entry| entry.next_oid != same_version[0].next_oid)
     };
-    entries.chunk_by(|left, right| left.version == right.version).filter_map(build_correction).collect()
+    let build_correction = |pair: &[&[HistoryEntry]]| {
+        let (previous, current) = (pair[0], pair[1]);
+        let exact =
+            current.iter().find(|entry| previous.iter().any(|other| other.next_oid == Some(entry.oid)))?;
+        let is_needed = is_diverged(previous) || current.iter().any(|other| other.oid != exact.oid);
+        // An exact entry would hide the other side of a diverged version. The version of a deletion may be a guess.
+        let is_safe = !is_diverged(current) && exact.next_oid != Some(None);
+        let entry = HistoryEntry { new_oid: exact.next_oid, next_oid: None, ..exact.clone() };
+        (is_needed && is_safe).then(|| (name.clone(), entry))
+    };
+    let versions: Vec<_> = entries.chunk_by(|left, right| left.version == right.version).collect();
+    versions.windows(2).filter_map(build_correction).collect()
 }
 
 /// Makes the receiver store the entries, with the objects that it fetches from the other voters.

@@ -60,11 +60,6 @@ async fn push_values(repository: &Repository, updates: &[(&str, u8, u8)]) {
 
 /// Returns five replicas with the merged registers. The first two have the history of the discarded side.
 async fn create_replicas() -> (Vec<TestNode>, Vec<Repository>) {
-    create_scaled_replicas(1).await
-}
-
-/// `time_factor` multiplies the intervals between the changes.
-async fn create_scaled_replicas(time_factor: u64) -> (Vec<TestNode>, Vec<Repository>) {
     let (nodes, name) = (TestNode::start_cluster().await, RepositoryName::parse_str("a/b").unwrap());
     let default_branch = RefName::from_trusted("refs/heads/main");
     let settings = RepositorySettings { default_branch, object_format: ObjectFormat::Sha1 };
@@ -96,7 +91,7 @@ async fn create_scaled_replicas(time_factor: u64) -> (Vec<TestNode>, Vec<Reposit
         for (tag, version, old, new, microseconds) in COMMON_CHANGES.into_iter().chain(changes) {
             let key = [&build_key_prefix(&build_name(tag))[..], &(!(base_version + version)).to_be_bytes()]
                 .concat();
-            let time = start_time + Duration::from_micros(microseconds * time_factor);
+            let time = start_time + Duration::from_micros(microseconds);
             batch.put_key(&key, &encode_value(&(compute_oid(old), compute_oid(new), time)));
         }
         storage.wait_until_indexed(storage.append_batch(id, batch)).await;
@@ -187,7 +182,7 @@ async fn delete_history(node: &TestNode, repository: &RepositoryId) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn resolution_corrects_the_history_of_the_discarded_side() {
-    let (nodes, replicas) = create_scaled_replicas(100).await;
+    let (nodes, replicas) = create_replicas().await;
     push_values(&replicas[4], &[("replaced", 0, 3)]).await;
     resolve_divergence(&nodes, &replicas, 4).await;
     for node in &nodes[2..] {

@@ -15,8 +15,6 @@ pub(crate) const HISTORY_PREFIX: &[u8] = b"h";
 /// Ends each key, except those that version 0.1.0 wrote.
 const KEY_SUFFIX: u8 = 1;
 const PAGE_SIZE: usize = 1024;
-/// Exceeds the usual difference between two clocks, and is shorter than the restoration of a machine.
-const MAX_CLOCK_SKEW: Duration = Duration::from_secs(1);
 
 /// The value that a ref had at `version`. The replica learned at `time` that a later version has replaced it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,17 +62,6 @@ impl HistoryEntry {
     /// Returns whether two entries of one version prove a divergence. A copy must not replace that proof.
     pub fn contradicts_entry(&self, other: &Self) -> bool {
         self.next_oid.flatten().zip(other.next_oid.flatten()).is_some_and(|(own, other)| own != other)
-    }
-
-    /// Returns whether version 0.1.0 recorded both entries for one change.
-    pub fn has_same_result(&self, other: &Self) -> bool {
-        self.next_oid.is_some() && (self.version, self.next_oid) == (other.version, other.next_oid)
-    }
-
-    /// Returns whether this entry of version 0.1.0 was certainly written after `other`. A replica can merge a change
-    /// only after another has applied it, so the earliest entry has the exact old value.
-    pub fn follows_entry(&self, other: &Self) -> bool {
-        self.time > other.time + MAX_CLOCK_SKEW
     }
 
     /// Returns whether the time is that of a vote, which may have failed. The entry of a resolution has its own time.

@@ -136,8 +136,7 @@ impl EntryPage {
     }
 
     /// Returns the unpurged entry with the highest priority of each version, in the range that all `pages` cover.
-    /// A version of a divergence has one for each side, and a change of version 0.1.0 one for each old value that may
-    /// be the exact one.
+    /// A version of a divergence has one for each side.
     fn merge_pages(pages: Vec<Self>, horizon: Horizon) -> Self {
         let start_version = pages.iter().map(|page| page.start_version).max().unwrap_or(0);
         let horizon = pages.iter().map(|page| page.horizon).fold(horizon, Horizon::merge_horizon);
@@ -147,10 +146,7 @@ impl EntryPage {
         let mut merged = Vec::<HistoryEntry>::new();
         for entry in entries {
             let mut same_version = merged.iter().rev().take_while(|other| other.version == entry.version);
-            let is_alternative = |other: &HistoryEntry| {
-                other.has_same_result(&entry) && other.oid != entry.oid && !entry.follows_entry(other)
-            };
-            if same_version.all(|other| other.contradicts_entry(&entry) || is_alternative(other)) {
+            if same_version.all(|other| other.contradicts_entry(&entry)) {
                 merged.push(entry);
             }
         }
@@ -166,50 +162,19 @@ fn is_listed(entry: &HistoryEntry, horizon: Horizon, now: SystemTime, retention:
         && (entry.new_oid.is_some() || !is_expired(entry.get_change_time(), now, retention))
 }
 
-/// Returns the old value of the change of `entries[0]`, and whether an entry proves it. `entries` continues with the
-/// other entries of its version, from the latest to the earliest, and then with the older versions.
-///
-/// After a catch-up or a divergence, an entry of version 0.1.0 does not start from the value of the previous version.
-/// If the ref had lost its old value earlier, the change has replaced either that or an unknown later one.
-fn select_old_oid(entries: &[HistoryEntry]) -> (Option<ObjectId>, bool) {
-    let entry = &entries[0];
-    let (same_version, older_entries) =
-        entries.split_at(entries.partition_point(|other| other.version == entry.version));
-    let previous_entries = older_entries.chunk_by(|left, right| left.version == right.version).next();
-    let previous_oids: Vec<_> =
-        previous_entries.into_iter().flatten().filter_map(HistoryEntry::get_new_oid).collect();
-    let Some(&previous_oid) = previous_oids.first().filter(|_| entry.next_oid.is_some()) else {
-        return (entry.oid, true);
-    };
-    let recorded_oids: Vec<_> = same_version
-        .iter()
-        .rev()
-        .filter(|other| other.has_same_result(entry))
-        .map(|other| other.oid)
-        .collect();
-    if let Some(oid) = recorded_oids.iter().find(|oid| previous_oids.contains(oid)) {
-        return (*oid, true);
-    }
-    if entry.next_oid == Some(previous_oid) {
-        return (previous_oid, false);
-    }
-    let is_unreplaced =
-        |oid: &Option<ObjectId>| oid.is_some() && older_entries.iter().all(|older| older.oid != *oid);
-    recorded_oids.into_iter().find(is_unreplaced).map_or((previous_oid, false), |oid| (oid, true))
-}
-
 /// Returns the changes that lead through `entries`, newest first, to `new_oid`, each with its old version.
 fn list_changes(entries: &[HistoryEntry], mut new_oid: Option<ObjectId>) -> Vec<(u64, RefChange)> {
     let mut changes = Vec::new();
     for (index, entry) in entries.iter().enumerate() {
-        let mut same_version =
-            entries[..index].iter().rev().take_while(|other| other.version == entry.version);
-        if same_version.any(|other| other.has_same_result(entry)) {
-            continue;
-        }
-        let (old_oid, is_proven) = select_old_oid(&entries[index..]);
+        let mut older_entries = entries[index..].iter().skip_while(|other| other.version == entry.version);
+        // After a divergence, only the entry itself shows which of the two values it has replaced.
+        let older_entry = older_entries.next().filter(|older_entry| {
+            entry.next_oid.is_some()
+                && older_entries.next().is_none_or(|other| other.version < older_entry.version)
+        });
+        let old_oid = older_entry.and_then(|older_entry| older_entry.next_oid).unwrap_or(entry.oid);
         new_oid = entry.next_oid.flatten().or(entry.new_oid.unwrap_or(new_oid));
-        if old_oid != new_oid && is_proven {
+        if old_oid != new_oid {
             changes.push((entry.version, RefChange { old_oid, new_oid, time: entry.get_change_time() }));
         }
         new_oid = old_oid;
@@ -305,8 +270,8 @@ mod tests {
         let (name, time) = (RefName::from_trusted("refs/heads/a"), SystemTime::UNIX_EPOCH);
         let mut entries =
             vec![decode_entry(&build_key(&name, 9), &encode_value(&(build_oid(3), time))).unwrap()];
-        // One replica merged value 3 after a purge had raised its version to 9, and one of two others skipped value 2.
-        for (new_version, old, new) in [(9u64, 0, 3), (3, 1, 3), (3, 2, 3), (2, 1, 2), (1, 0, 1)] {
+        // One replica merged value 3 after a purge had raised its version to 9, and another skipped value 2.
+        for (new_version, old, new) in [(9u64, 0, 3), (3, 1, 3), (2, 1, 2), (1, 0, 1)] {
             let key = [&b"hrefs/heads/a\0"[..], &(!new_version).to_be_bytes()].concat();
             entries.push(decode_entry(&key, &encode_value(&(build_oid(old), build_oid(new), time))).unwrap());
         }
@@ -314,39 +279,6 @@ mod tests {
             (version, RefChange { old_oid: build_oid(old), new_oid: build_oid(old + 1), time })
         });
         assert_eq!(list_changes(&entries, build_oid(4)), expected);
-    }
-
-    /// Lists the changes from entries of version 0.1.0: the new version, the old and new value, and the milliseconds.
-    fn list_first_release_changes(entries: &[(u64, u8, u8, u64)]) -> Vec<(u8, u8)> {
-        let build_oid = |number: u8| (number > 0).then(|| ObjectId::from([number; 20]));
-        let build_page = |&(new_version, old, new, milliseconds): &(u64, u8, u8, u64)| {
-            let key = [&b"hrefs/heads/a\0"[..], &(!new_version).to_be_bytes()].concat();
-            let time = SystemTime::UNIX_EPOCH + Duration::from_millis(milliseconds);
-            let entry = decode_entry(&key, &encode_value(&(build_oid(old), build_oid(new), time))).unwrap();
-            EntryPage { entries: vec![entry], start_version: 0, horizon: Horizon::default() }
-        };
-        let page = EntryPage::merge_pages(entries.iter().map(build_page).collect(), Horizon::default());
-        let get_number = |oid| (0..10).find(|number| build_oid(*number) == oid).unwrap();
-        let changes = list_changes(&page.entries, build_oid(entries[0].2)).into_iter();
-        changes.map(|(_, change)| (get_number(change.old_oid), get_number(change.new_oid))).collect()
-    }
-
-    #[test]
-    fn lists_no_change_of_the_first_release_that_its_earliest_entries_lack() {
-        for (newest_entries, expected) in [
-            // A replica that skipped value 2 has a slightly slower clock than the one that applied the change.
-            (&[(3, 1, 3, 9_000), (3, 2, 3, 9_005)][..], Some((2, 3))),
-            // Another majority replaced value 1 under a higher version, which the first may have merged later.
-            (&[(5, 1, 3, 9_000)], None),
-            (&[(5, 1, 3, 9_000), (5, 2, 3, 20_000)], None),
-            // Another majority had value 4 at version 2, of which no entry remains.
-            (&[(3, 4, 3, 9_000), (3, 2, 3, 20_000)], Some((4, 3))),
-        ] {
-            let actual =
-                list_first_release_changes(&[newest_entries, &[(2, 1, 2, 10), (1, 0, 1, 0)]].concat());
-            let expected: Vec<_> = expected.into_iter().chain([(1, 2), (0, 1)]).collect();
-            assert_eq!(actual, expected, "newest_entries={newest_entries:?}");
-        }
     }
 
     #[test]
