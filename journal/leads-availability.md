@@ -10,6 +10,8 @@ A model examined these on development builds, on a machine with a load average o
   Test: `large_updates::tests::continues_the_wait_for_a_lock_in_the_next_request`.
 - **A late long poll.** If a coordinator stopped between its acknowledgement and its Commit, the others settled the vote after 1.5 to 2.5 s, as an independent tester (a model) noted. While a peer is unresponsive, that
   now takes 0.5 to 1.5 s. Test: `applies_the_acknowledged_update_of_a_stopped_coordinator_within_2_s_without_a_read` in `refquorum-simulation`.
+- **An Accept after the deadline.** `takes_the_lock_of_a_paused_coordinator_and_fails_its_update` once got 504 instead of 503. A coordinator that resumed from a pause handled its queued promises before its timer, and
+  proposed the expired update. Pausing it 0.3 or 0.4 s after its Prepare reproduced that. It now refuses such an update. Test: `refuses_an_update_whose_promises_arrive_during_a_pause_that_outlasts_its_timeout`.
 - **Short timeouts and lost connections:** see [B165](b165-lost-connection-holds-requests.md). **K51:** see [its file](k051-token-expiry-by-one-clock.md).
 
 ## Open

@@ -282,6 +282,13 @@ impl<H: Host> Replica<H> {
             {
                 return Some(outcome);
             }
+            // After a pause, messages can precede the timeout, which would then leave a new Accept's outcome unknown.
+            if proposal.deadline <= replica.now
+                && proposal.transaction.is_none()
+                && matches!(proposal.goal, Goal::Update { .. })
+            {
+                return abandon_proposal(proposal);
+            }
             match proposal.phase {
                 Phase::Queued | Phase::Backoff => replica.start_attempt(proposal),
                 Phase::Preparing { .. } => replica.start_recovery(proposal),

@@ -568,3 +568,14 @@ fn applies_the_acknowledged_update_of_a_stopped_coordinator_within_2_s_without_a
         assert!((1..SEAT_COUNT).all(has_update), "delay_milliseconds={delay_milliseconds}");
     }
 }
+
+#[test]
+fn refuses_an_update_whose_promises_arrive_during_a_pause_that_outlasts_its_timeout() {
+    let simulation = &mut start_cluster(0, 0);
+    let push = simulation.start_push(1, &["refs/d"]);
+    simulation.advance_time(NEAR_ROUND_TRIP / 4).unwrap();
+    simulation.pause_node(1);
+    simulation.advance_time(Duration::from_secs(5)).unwrap();
+    simulation.resume_node(1);
+    measure_operation(simulation, push, Some(Outcome::Update(UpdateOutcome::Refused)));
+}
