@@ -10,14 +10,14 @@ A model examined these on development builds, on a machine with a load average o
   Test: `large_updates::tests::continues_the_wait_for_a_lock_in_the_next_request`.
 - **A late long poll.** If a coordinator stopped between its acknowledgement and its Commit, the others settled the vote after 1.5 to 2.5 s, as an independent tester (a model) noted. While a peer is unresponsive, that
   now takes 0.5 to 1.5 s. Test: `applies_the_acknowledged_update_of_a_stopped_coordinator_within_2_s_without_a_read` in `refquorum-simulation`.
-- **An Accept after the deadline.** `takes_the_lock_of_a_paused_coordinator_and_fails_its_update` once got 504 instead of 503. A coordinator that resumed from a pause handled its queued promises before its timer, and
-  proposed the expired update. Pausing it 0.3 or 0.4 s after its Prepare reproduced that. It now refuses such an update. Test: `refuses_an_update_whose_promises_arrive_during_a_pause_that_outlasts_its_timeout`.
+- **An Accept after the deadline.** `takes_the_lock_of_a_paused_coordinator_and_fails_its_update` once got 504 instead of 503, and its log does not tell which of two causes it was.
+  A coordinator that resumed from a pause could handle its queued promises before its timer, and propose the expired update. It now refuses it (`refuses_an_update_whose_promises_arrive_during_a_pause_that_outlasts_its_timeout`).
+  The test also assumed that its pause precedes the Accept. With a delay of 0.3 to 0.4 s the first update can still get 504, and from 0.5 s it commits. Both are correct, so the test now allows them if the Accept was sent.
 - **Short timeouts and lost connections:** see [B165](b165-lost-connection-holds-requests.md). **K51:** see [its file](k051-token-expiry-by-one-clock.md).
 
 ## Open
 
-- **HAProxy restarts a long poll's wait.** With `wait_seconds=8` and a node that was killed after 6 s, the correct answer came after 14 s. HAProxy repeats a request byte for byte. Without that retry the poll got 502,
-  which is worse. A header with the start time would let the balancer's clock end polls early.
+- **HAProxy restarts a long poll's wait:** see [B193](b193-haproxy-restarts-long-poll.md).
 - **K30, timeouts past saturation.** With five nodes on one shared core, `bench --read-rate 25000 --read-mix lookup=1 --push-rate 50` offered seven times what they answered. About 32,000 requests got 503, 36,000 had no answer
   within 5 s, including most pushes, and the generator could not send the rest. No answer was wrong. The guarantees exempt overload from every time limit, and refusing faster is speed work.
 

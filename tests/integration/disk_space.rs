@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::PathBuf;
 
 use refquorum_dev::ClusterProcess;
@@ -449,6 +449,29 @@ fn recovery_from_full_replicas_undoes_a_whole_push_after_a_write_of_the_root() {
 }
 
 #[test]
+fn one_recovery_undoes_a_push_that_one_source_lacks_and_the_other_cannot_read() {
+    let cluster = start_on_small_disks();
+    let (remote, local) = create_repository(&cluster);
+    let (expected_oid, content) = (local.resolve_revision("main"), generate_random_bytes(6 << 20));
+    remote.wait_until_converged(EAST_1);
+    set_free_space(&cluster, EAST_2, 20 * MIB);
+    assert_eq!(push_file(&remote, &local, WEST_2, &content), None);
+    wait_until_merged(&remote);
+    cluster.erase_nodes(&[EAST_1, WEST_1, FAR_1]);
+    let invert_byte = |path: PathBuf| {
+        let offset = fs::read(&path).ok()?.windows(32).position(|bytes| bytes == &content[..32])?;
+        File::options().write(true).open(path).ok()?.write_all_at(&[!content[0]], offset as u64).ok()
+    };
+    let files = fs::read_dir(get_filler_path(&cluster, WEST_2).with_file_name("data")).unwrap();
+    files.map(|entry| entry.unwrap().path()).find_map(invert_byte).unwrap();
+    crate::recovery::start_nodes(&cluster, &[EAST_1, WEST_1, FAR_1], EAST_2);
+    wait_until("the recovery starts", || {
+        cluster.create_admin_command("cluster recover --accept-data-loss").output().unwrap().status.success()
+    });
+    wait_for_ref(&remote, EAST_1, "main", &expected_oid);
+}
+
+#[test]
 fn refuses_an_update_whose_replaced_value_no_running_majority_can_store() {
     let cluster = start_on_small_disks();
     let (remote, local) = create_repository(&cluster);
@@ -489,4 +512,28 @@ fn updates_a_ref_with_the_votes_of_full_replicas_after_their_reboot() {
     cluster.kill_nodes(&[FAR_1]);
     let deletion = [("refs/heads/old", Some(&*oid), None)];
     wait_until("the deletion commits", || remote.update_refs(EAST_1, &deletion).status == 200);
+}
+
+#[test]
+fn recovery_after_a_write_of_the_root_leaves_no_divergence_on_a_lagging_source() {
+    let cluster = start_on_small_disks();
+    let (remote, local) = create_repository(&cluster);
+    let expected_oid = local.resolve_revision("main");
+    remote.wait_until_converged(EAST_1);
+    cluster.kill_nodes(&[EAST_2]);
+    set_free_space(&cluster, WEST_2, 20 * MIB);
+    assert_eq!(push_file(&remote, &local, EAST_1, &generate_random_bytes(6 << 20)), None);
+    remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": DISK_BYTES})).expect_status(200);
+    // The reply of a collection follows a read of all refs on the called replica.
+    wait_until("west-2 has merged the refs", || {
+        remote.call_api(WEST_2, "POST", "/gc", &Value::Null).status == 200
+    });
+    cluster.erase_nodes(&[EAST_1, WEST_1, FAR_1]);
+    crate::recovery::start_nodes(&cluster, &[EAST_1, EAST_2, WEST_1, FAR_1], WEST_2);
+    // The barrier of this read reports the registers of west-2 to east-2.
+    assert!(remote.send_get(EAST_2, "/refs/heads/main").is_refused());
+    wait_until("the recovery starts", || {
+        cluster.create_admin_command("cluster recover --accept-data-loss").output().unwrap().status.success()
+    });
+    NODES.iter().for_each(|node_name| wait_for_ref(&remote, node_name, "main", &expected_oid));
 }

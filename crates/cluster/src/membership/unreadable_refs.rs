@@ -9,14 +9,13 @@ use refquorum_git::ObjectReader;
 use refquorum_membership::RecoveryPlan;
 use refquorum_replication::{Register, TransactionId, Value};
 use refquorum_storage::Storage;
-use refquorum_types::{NodeId, RefName, RepositoryId};
+use refquorum_types::{NodeId, ObjectId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 
 use super::MembershipDriver;
 use super::reversion_plans::{KeptValue, ReversionPlan};
 use super::reverted_values::{Findings, RefValue};
 use crate::RelatedRefsAction;
-use crate::object_transfer::repair::FindCopies;
 use crate::replica_host::ReplicaHandle;
 use crate::repository::catalog::find_stored_name;
 use crate::repository::history::entries::{HISTORY_PREFIX, build_key, decode_entry};
@@ -35,7 +34,7 @@ pub struct UnreadableRef {
     pub readable_oid: Option<String>,
 }
 
-/// A readable value that the source `node` holds, and whose push or merge a reversion undoes for another ref.
+/// A readable value that the source `node` holds or returns to, and whose push or merge a reversion undoes for another ref.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RelatedRef {
     /// `None` for a deleted repository.
@@ -67,6 +66,26 @@ impl Rpc for ListDamagedRepositories {
         let mut repositories = BTreeSet::from_iter(driver.context.storage.list_damaged_repositories());
         repositories.extend(driver.context.incomplete_replicas.list_replicas());
         Ok(repositories.into_iter().collect())
+    }
+}
+
+/// Asks which of the objects the receiver can read with all that they reach. It verifies their hashes.
+#[derive(Serialize, Deserialize)]
+pub(super) struct FindReadableRoots(RepositoryId, Vec<ObjectId>);
+
+impl Rpc for FindReadableRoots {
+    const PATH: &'static str = "/find-readable-roots";
+    const TIMEOUT: Duration = CheckRefs::TIMEOUT;
+    type Service = MembershipDriver;
+    type Response = BTreeSet<ObjectId>;
+
+    async fn execute(self, driver: &Arc<MembershipDriver>, _caller: NodeId) -> RpcResult<Self::Response> {
+        let (objects, mut roots) =
+            (driver.context.storage.open_objects(&self.0), BTreeSet::from_iter(self.1.clone()));
+        for oid in driver.context.run_blocking(move || objects.list_unreadable_roots(&self.1)).await? {
+            roots.remove(&oid);
+        }
+        Ok(roots)
     }
 }
 
@@ -102,41 +121,43 @@ impl Rpc for CheckRefs {
             .pin_objects(&handle.transfer, findings.lost_oids.iter().copied().collect())
             .await?;
         for &peer in self.peers.iter().filter(|_| !pin.is_complete()) {
-            let request = FindCopies(handle.id.clone(), pin.get_missing().to_vec());
-            let peer_oids = driver.transfer.call_node(peer, request).await?;
+            let request = FindReadableRoots(handle.id.clone(), pin.get_missing().to_vec());
+            let peer_oids = driver.call_node(peer, request).await?;
             findings.lost_oids.retain(|oid| !peer_oids.contains(oid));
+            findings.remote_oids.extend(peer_oids);
         }
-        let mut reversions = findings.select_reversions(self.related_refs == Some(RelatedRefsAction::Revert));
+        let mut reversions = findings.select_reversions(false);
+        let (unreadable_names, related_refs) =
+            (Vec::from_iter(reversions.keys().cloned()), findings.select_related_refs(&reversions));
+        if self.related_refs == Some(RelatedRefsAction::Revert) {
+            let revertible = related_refs.iter().filter(|(_, (_, value))| value.is_some());
+            reversions.extend(revertible.map(|(name, (_, value))| (name.clone(), *value)));
+        }
         let (repository, node) = (
             find_stored_name(&context.storage, &handle.id)?.map(|name| name.to_string()),
             &context.config.name,
         );
         let get_oid = |value: Option<RefValue>| Some(value?.oid?.to_string());
         let mut report = DamageReport::default();
-        for (name, entry) in &findings.select_reversions(true) {
-            let (repository, node, oid) = (repository.clone(), node.clone(), findings.get_oid(name.as_str()));
-            match oid.filter(|_| findings.is_lost(oid)) {
-                Some(oid) => {
-                    let (oid, readable_oid) = (oid.to_string(), get_oid(reversions[name]));
-                    report.unreadable_refs.push(UnreadableRef {
-                        repository,
-                        name: name.clone(),
-                        node,
-                        oid,
-                        readable_oid,
-                    });
-                }
-                None => report.related_refs.push(RelatedRef {
-                    repository,
-                    name: name.clone(),
-                    node,
-                    oid: oid.map(|oid| oid.to_string()),
-                    previous_oid: get_oid(*entry),
-                    is_revertible: entry.is_some(),
-                }),
-            }
+        for name in unreadable_names {
+            report.unreadable_refs.push(UnreadableRef {
+                repository: repository.clone(),
+                node: node.clone(),
+                oid: findings.get_oid(name.as_str()).expect("an unreadable ref has a value").to_string(),
+                readable_oid: get_oid(reversions[&name]),
+                name,
+            });
         }
-        reversions.retain(|name, entry| entry.is_some() || findings.is_lost(findings.get_oid(name.as_str())));
+        for (name, (oid, value)) in related_refs {
+            report.related_refs.push(RelatedRef {
+                repository: repository.clone(),
+                name,
+                node: node.clone(),
+                oid: oid.map(|oid| oid.to_string()),
+                previous_oid: get_oid(value),
+                is_revertible: value.is_some(),
+            });
+        }
         let (reader, mut values) = (driver.transfer.build_reader(&handle.transfer), BTreeMap::new());
         for (name, value) in reversions {
             let value = value.map(|value| findings.build_kept_value(&reader, &name, value)).transpose()?;
@@ -147,7 +168,7 @@ impl Rpc for CheckRefs {
 }
 
 impl Findings {
-    /// Leaves `lost_oids` empty. Blocks.
+    /// Leaves `lost_oids` and `remote_oids` empty. Blocks.
     pub(super) fn load_replica(storage: &Storage, handle: &ReplicaHandle) -> io::Result<Self> {
         let registers = handle.lock_replica().get_registers().clone();
         storage.block_until_indexed(storage.get_last_position())?;
@@ -163,7 +184,13 @@ impl Findings {
             fallback_values.insert(value.history_key.clone(), value);
         })?;
         let history = history.into_iter().collect();
-        Ok(Self { registers, history, fallback_values, lost_oids: BTreeSet::new() })
+        Ok(Self {
+            registers,
+            history,
+            fallback_values,
+            lost_oids: BTreeSet::new(),
+            remote_oids: BTreeSet::new(),
+        })
     }
 
     /// Blocks.
@@ -215,17 +242,26 @@ impl MembershipDriver {
         should_revert: bool,
         related_refs: Option<RelatedRefsAction>,
     ) -> RpcResult<Option<DamageReport>> {
-        let mut checks = Vec::new();
-        for node in plan.list_source_nodes() {
-            for repository in self.call_node(node, ListDamagedRepositories).await? {
-                let mut peers = plan.list_blocked_sources(&repository);
-                checks.extend(peers.remove(&node).then_some((node, repository, peers)));
-            }
-        }
         let (mut report, mut plans) = (DamageReport::default(), BTreeMap::<_, BTreeMap<_, _>>::new());
-        // The first pass lets each source repair what another one needs from it.
-        for _ in 0..=usize::from(should_revert) {
-            report = DamageReport::default();
+        let (mut checks, mut pass_count) = (BTreeSet::new(), 0);
+        loop {
+            // The check of one source can reveal damage on another, after which all passes are repeated.
+            for node in plan.list_source_nodes() {
+                for repository in self.call_node(node, ListDamagedRepositories).await? {
+                    let mut peers = plan.list_blocked_sources(&repository);
+                    if peers.remove(&node) && checks.insert((node, repository, peers)) {
+                        pass_count = 0;
+                    }
+                }
+            }
+            if pass_count > 0 && related_refs.is_none() && !report.related_refs.is_empty() {
+                return Ok(Some(report));
+            }
+            // The first pass lets each source repair what another one needs from it.
+            if checks.is_empty() || pass_count > usize::from(should_revert) {
+                break;
+            }
+            (report, pass_count) = (DamageReport::default(), pass_count + 1);
             for (node, repository, peers) in checks.iter().cloned() {
                 let peers = peers.into_iter().collect();
                 let request = CheckRefs { repository: repository.clone(), peers, related_refs };
@@ -233,9 +269,6 @@ impl MembershipDriver {
                 report.unreadable_refs.extend(source_report.unreadable_refs);
                 report.related_refs.extend(source_report.related_refs);
                 plans.entry(repository).or_default().insert(node, source_plan);
-            }
-            if related_refs.is_none() && !report.related_refs.is_empty() {
-                return Ok(Some(report));
             }
         }
         for (repository, plans) in plans.into_iter().filter(|_| should_revert) {
