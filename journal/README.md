@@ -274,7 +274,12 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B188: a delayed change of settings undid a finished restore](b188-restore-repeats-settings-change.md)
 - [B189: concurrent tombstone purges blocked a large repository](b189-concurrent-tombstone-purges.md)
 - [B190: An export replaced the files of a later one, and killed exports left temporary files](b190-overlapping-exports.md)
+- [B191: a keyed commit from before 0.4.0 commits again (given up)](b191-keyed-commit-before-upgrade.md)
 - [B192: a refused collection had purged the history](b192-refused-collection-purges-history.md)
+- [B193: behind HAProxy, a long poll restarts its wait (open)](b193-haproxy-restarts-long-poll.md)
+- [B194: an object counted twice after the default branch had reached it](b194-promoted-object-counts-twice.md)
+- [B195: packing one large commit takes memory in proportion (given up)](b195-packing-of-large-commit.md)
+- [B196: concurrent writes of the root block a large repository (open)](b196-concurrent-root-writes.md)
 - [K7: damage to the newest log data looks like a shorter log](k007-damaged-log-tail.md)
 - [K14: one unexplained "repository not found"](k014-repository-not-found.md)
 - [K18: an erasure can fail or leave remains](k018-limits-of-an-erasure.md)

@@ -10,3 +10,4 @@
 - **Tokens:** They expire by the same time. A node that only proxies a request has no barrier, and learns the time from the heartbeats after its reconnection.
 - **Cost:** About 10 bytes per heartbeat and protocol message, and a change of the peer protocol.
 - **Test:** `cluster_clock::tests::dates_a_change_by_the_peers_after_a_suspension_of_its_coordinator` in `refquorum-cluster`.
+- **Undone for tokens:** At first tokens also expired by the time of two peers. An independent tester (a model) showed that two wrong clocks, or two nodes that had missed a correction, then gave 401 on nodes with correct clocks.

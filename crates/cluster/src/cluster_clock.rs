@@ -129,11 +129,17 @@ impl NodeContext {
         self.cluster_clock.measurement.read().map(|(bounds, at)| bounds.min_median + at.elapsed())
     }
 
+    /// Returns the cluster time, with the local clock as the default. Two peers with wrong clocks must not expire tokens,
+    /// so their times do not count.
+    pub fn get_token_time(&self) -> SystemTime {
+        self.get_cluster_time().unwrap_or_else(|| self.get_system_time())
+    }
+
     /// Returns the cluster time, with the local clock as the default, or a later one that two peers have sent.
     /// After a barrier, it therefore includes a suspension that the monotonic clock has missed.
-    pub fn estimate_cluster_time(&self) -> SystemTime {
+    pub(crate) fn estimate_cluster_time(&self) -> SystemTime {
         let [latest, previous] = self.cluster_clock.peer_times.read().map(|times| times.confirmed);
-        let own_time = self.get_cluster_time().unwrap_or_else(|| self.get_system_time());
+        let own_time = self.get_token_time();
         latest
             .max(previous)
             .map_or(own_time, |start_time| own_time.max(start_time + self.started_at.elapsed()))

@@ -18,7 +18,7 @@ use crate::token::Claims;
 pub(crate) fn check_token(server: &Server, claims: &Claims, checks_expiry: bool) -> Result<()> {
     server.tokens.check_verifying_key(claims)?;
     if checks_expiry {
-        claims.check_expiry(server.cluster.context.estimate_cluster_time())?;
+        claims.check_expiry(server.cluster.context.get_token_time())?;
     }
     match server.cluster.context.is_token_revoked(claims.get_id(), claims.get_expiry_time()) {
         true => Err(ClusterError::RevokedToken.into()),

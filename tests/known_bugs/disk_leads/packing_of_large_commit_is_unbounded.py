@@ -29,15 +29,15 @@ def test_packing(cluster: Cluster) -> Verdict:
         assert "ok refs" in push_commit(cluster, NODE, REPOSITORY, "refs/heads/topic", oid, new_oid, pack)
         oid = new_oid
 
-    def read_stored_bytes() -> int:
-        return cluster.call_api(NODE, "GET", f"repos/{REPOSITORY}")[1]["stored_bytes"]
+    def read_data_bytes() -> int:
+        return sum(path.stat().st_size for path in (cluster.get_node_directory(NODE) / "data/data").iterdir())
 
     time.sleep(30)
     # The restart returns the memory of the push to the system.
     cluster.kill_nodes([NODE])
     cluster.start_nodes([NODE])
     assert cluster.wait_until_ready([NODE], 60), f"{NODE} is not ready"
-    initial_bytes, samples = read_stored_bytes(), [read_anonymous_mib(cluster)]
+    initial_bytes, samples = read_data_bytes(), [read_anonymous_mib(cluster)]
     assert "ok refs" in push_commit(cluster, NODE, REPOSITORY, "refs/heads/main", None, oid, PackEncoder().finish_pack())
     # New objects make the packing examine the default branch.
     new_oid, _, pack = build_commit_pack([b"new %d" % index for index in range(5000)], oid)
@@ -45,7 +45,7 @@ def test_packing(cluster: Cluster) -> Verdict:
 
     def is_packed() -> bool:
         samples.append(read_anonymous_mib(cluster))
-        return read_stored_bytes() > 1.5 * initial_bytes
+        return read_data_bytes() > 1.5 * initial_bytes
 
     assert wait_until(is_packed, 90), "the default branch is not packed"
     growth_mib = max(samples) - samples[0]

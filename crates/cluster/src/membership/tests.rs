@@ -112,7 +112,14 @@ async fn vote_raises_the_mark_of_its_sender_before_the_next_heartbeat() {
     expected.map_version = membership.get_map().unwrap().version;
 
     let message = Message::Commit { transaction: TransactionId { proposer: 1, counter: 1 } };
-    let header = encode_value(&(REPOSITORY, Epoch(1), message, Some(expected.get_run_position()), 0u64));
+    let header = encode_value(&(
+        REPOSITORY,
+        Epoch(1),
+        message,
+        Some(expected.get_run_position()),
+        0u64,
+        None::<std::time::SystemTime>,
+    ));
     PeerEndpoint(node.cluster.clone()).handle_frame(sender, header.into(), Bytes::new());
     send_heartbeat(old_mark);
     assert_eq!(membership.build_report(sender).receiver_mark, Some(expected));

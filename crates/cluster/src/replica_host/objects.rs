@@ -155,7 +155,8 @@ mod tests {
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn repeats_a_pull_whose_connection_has_failed() {
-        let failures = PendingFailures::new(vec![PullObjects::PATH; 4].into());
+        // Without a repetition, these leave two copies. With one, they defeat at most one peer.
+        let failures = PendingFailures::new(vec![PullObjects::PATH; 3].into());
         let nodes =
             TestNode::start_cluster_with(async |config| start_faulty_node(config, failures.clone()).await)
                 .await;

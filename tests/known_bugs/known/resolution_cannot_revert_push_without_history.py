@@ -3,8 +3,8 @@
 Needs REFQUORUM_TEST_OLD_BINARY.
 Trigger: on release 0.1.0 with a retention of 0, one majority commits {main=A, release=A} atomically and then main=D. After
 an image is restored, another majority commits main=B and main=C. The divergence is resolved with --keep west-2.
-Expected: main=C and release=base, or the command names release.
-Actual: main=C and release=A. The command names no ref.
+Expected: main=C and release=base.
+Actual: main=C and release=A. The command only names release, because no replica shows that one push wrote both.
 With --control the cluster has the default retention.
 """
 
@@ -41,7 +41,7 @@ def test_resolution(cluster: Cluster) -> Verdict:
     result = run_admin(cluster, "cluster", "divergence", "resolve", find_divergence_id(), *options)
     assert result.returncode == 0, result.stderr
     labels, refs = {oid: name for name, oid in oids.items()}, list_refs(cluster)
-    is_passed = refs[RELEASE] == oids["base"] or RELEASE in result.stdout
+    is_passed = refs[RELEASE] == oids["base"]
     return is_passed, f"main={labels[refs[MAIN]]}, release={labels[refs[RELEASE]]}; output={result.stdout!r}"
 
 
