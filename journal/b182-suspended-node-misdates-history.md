@@ -7,7 +7,6 @@
   so its date follows that arrival, less a round trip. No node passes on what it has received, and horizons and the expiry of data do not use it.
 - **Limit:** If a peer of the barrier was suspended too, the node relies on the heartbeats of the others. Following the highest single time would cover that, but let one node date all changes in the future.
 - **Not chosen:** Acceptors that refuse an old time would also refuse slow large transactions. Discarding the measurement at each disagreement would let one wrong peer stop a node's writes.
-- **Tokens:** They expire by the same time. A node that only proxies a request has no barrier, and learns the time from the heartbeats after its reconnection.
 - **Cost:** About 10 bytes per heartbeat and protocol message, and a change of the peer protocol.
 - **Test:** `cluster_clock::tests::dates_a_change_by_the_peers_after_a_suspension_of_its_coordinator` in `refquorum-cluster`.
-- **Undone for tokens:** At first tokens also expired by the time of two peers. An independent tester (a model) showed that two wrong clocks, or two nodes that had missed a correction, then gave 401 on nodes with correct clocks.
+- **Undone for tokens:** At first tokens also expired by the time of two peers. An independent tester (a model) showed that two wrong clocks, or two nodes that had missed a correction, then gave 401 on nodes with correct clocks. A suspended node therefore accepts expired tokens until its next measurement, usually within 5 s.

@@ -9,4 +9,4 @@
 - **Cost:** An export waits while another exports the same repository, and fails that repository after a minute. The first export of this version, and the first after a kill, list every directory of the export.
 - **Tests:** `backups::earlier_export_does_not_replace_the_files_of_an_overlapping_one`, `backups::removes_the_temporary_files_of_a_killed_export`.
 - **Found by a reviewer (a model):** an export by root left `.locks/` unwritable for the directory's owner. It now gets the owner, group and mode of the export directory (`backups::every_writer_of_an_export_directory_can_take_its_locks`).
-- **Found in the review of that fix (by a model):** it set the mode of any existing lock file, also through a symbolic link. Only a file or directory that the run has created is now changed, no link is followed, and only names with the temporary prefix are removed from `.locks/` (`backups::export_follows_no_link_in_place_of_its_locks`).
+- **Found in the review of that fix (by a model):** it set the mode of any existing lock file, also through a symbolic link. Only a file or directory that the run has created is now changed, a link in place of a lock fails the export unless it appears during the run, and only names with the temporary prefix are removed from `.locks/` (`backups::export_follows_no_link_in_place_of_its_locks`).

@@ -160,25 +160,18 @@ fn takes_the_lock_of_a_paused_coordinator_and_fails_its_update() {
     let [first_names, second_names] =
         ["first", "second"].map(|directory| build_names(directory, (5 << 20) / REF_SIZE));
     let read_sent_bytes = || read_node_metric(&cluster, EAST_1, "refquorum_peer_sent_bytes_total");
-    let statuses = std::thread::scope(|scope| {
+    std::thread::scope(|scope| {
         let first = scope.spawn(|| update_names(&remote, EAST_1, &first_names, None, Some(&oid)));
         wait_until("east-1 has the lock and sends the large Prepare", || read_sent_bytes() > 4 << 20);
         cluster.pause_node(EAST_1).unwrap();
         let second = update_names(&remote, WEST_1, &second_names, None, Some(&oid));
         cluster.resume_node(EAST_1).unwrap();
-        (first.join().unwrap().status, second.status)
+        second.expect_status(200);
+        first.join().unwrap().expect_status(503);
     });
-    // The Prepares to four peers have under 20 MiB. On a loaded machine, the pause can come after the Accept.
-    let has_proposed = read_sent_bytes() > 22 << 20;
-    let (stored_names, absent_names) = match statuses {
-        (503, 200) => (second_names, first_names),
-        (504, 200) if has_proposed => (second_names, first_names),
-        (200 | 504, 422) if has_proposed => (first_names, second_names),
-        _ => panic!("statuses={statuses:?}, has_proposed={has_proposed}"),
-    };
     remote.wait_until_converged(WEST_1);
-    assert_eq!(remote.read_ref(EAST_1, &absent_names[0]), None);
-    update_names(&remote, EAST_1, &stored_names, Some(&oid), None).expect_status(200);
+    assert_eq!(remote.read_ref(EAST_1, &first_names[0]), None);
+    update_names(&remote, EAST_1, &second_names, Some(&oid), None).expect_status(200);
 }
 
 /// With these round trips, all requests are checked before any node knows of another node's.
