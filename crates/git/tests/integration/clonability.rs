@@ -262,7 +262,7 @@ fn reads_no_unchanged_subtree_for_the_depth_check() {
     repository.cache.remove_repository(CacheKey(1));
     repository.take_lookup_count();
     repository.validate_pack(writer.finish_pack().unwrap()).unwrap();
-    assert_eq!(repository.take_lookup_count(), 3, "the parent, its root tree and the subtree");
+    assert_eq!(repository.take_lookup_count(), 2, "the parent and its root tree, which implies the subtree");
 }
 
 #[test]
