@@ -26,7 +26,7 @@ impl<H: Host> Replica<H> {
         if !self.promises.allows_prepare(names, ballot, priority, self.now) {
             self.promises.contest_reservations(names, self.now);
             if self.promises.has_exclusive_promise(names) {
-                self.check_exclusive_protections(names, is_large_repository);
+                self.check_exclusive_protections(names);
             }
             // The peers' updates can exceed the round of each Prepare that takes longer to arrive than a heartbeat.
             for name in names.iter().filter(|_| priority == Priority::Exclusive) {
@@ -64,7 +64,8 @@ impl<H: Host> Replica<H> {
     }
 
     /// Ends the protections of `names` whose coordinator is unresponsive, or has lost its large proposal in a restart.
-    fn check_exclusive_protections(&mut self, names: &[RefName], is_large_repository: bool) {
+    pub(crate) fn check_exclusive_protections(&mut self, names: &[RefName]) {
+        let is_large_repository = self.committed.get_weight() > MAX_SMALL_WEIGHT;
         let is_active = |seat: &usize| !is_large_repository || self.catch_up.peers[*seat].has_large_proposal;
         let active_seats = self.list_responsive_peers().into_iter().map(|(_, seat)| seat).filter(is_active);
         let active_nodes: Nodes =

@@ -36,6 +36,10 @@ impl<H: Host> Replica<H> {
         if proposal.needs_lock() && !self.proposals.acquire_lock(proposal) {
             return None;
         }
+        if self.should_defer_retry(proposal) {
+            self.proposals.set_phase(proposal, Phase::Backoff, self.now + self.settings.lag_timeout);
+            return None;
+        }
         proposal.attempt_count += 1;
         // Only a Prepare after a purge proves that the registers hold no value that the purge has removed.
         proposal.purge_count = self.host.get_purge_count();
@@ -75,6 +79,17 @@ impl<H: Host> Replica<H> {
         let names = proposal.names.clone();
         self.send_message(&self.list_nodes(), Message::Prepare { ballot, names, priority, protection });
         None
+    }
+
+    /// Returns whether an exclusive proposal must wait for that of another node, whose attempt a new Prepare would
+    /// undo. A first attempt does not wait, because a far node would then lose every race.
+    fn should_defer_retry(&mut self, proposal: &HostProposal<H>) -> bool {
+        if proposal.priority != Priority::Exclusive || proposal.attempt_count == 0 {
+            return false;
+        }
+        self.check_exclusive_protections(&proposal.names);
+        let proposer = self.host.get_ballot_clock().get_proposer();
+        self.promises.protects_other_proposer(&proposal.names, proposer, self.now)
     }
 
     /// A large message that is sent again delays the answer to the first, so each timeout doubles the allowance.

@@ -47,13 +47,15 @@ impl Promises {
         !self.check_overlapping(names, |promise| promise.priority != Priority::Exclusive)
     }
 
-    /// Returns whether an exclusive Prepare of another proposer protects a name that overlaps one of `names`.
+    /// Returns whether the highest exclusive ballot that protects a name overlapping `names` is of another proposer.
+    /// The order of the ballots keeps two proposers from waiting for each other.
     pub fn protects_other_proposer(&self, names: &[RefName], proposer: u64, now: Timestamp) -> bool {
-        !self.check_overlapping(names, |promise| {
-            promise.priority != Priority::Exclusive
-                || promise.protected_until <= now
-                || promise.ballot.proposer == proposer
-        })
+        let overlapping = names.iter().flat_map(|name| self.by_name.iterate_overlapping(name));
+        overlapping
+            .filter(|(_, promise)| promise.priority == Priority::Exclusive && promise.protected_until > now)
+            .map(|(_, promise)| promise.ballot)
+            .max()
+            .is_some_and(|ballot| ballot.proposer != proposer)
     }
 
     /// Returns whether `ballot` is at least every promise on a name that overlaps one of `names`.

@@ -1,0 +1,92 @@
+//! Writes of a large directory, beside each other and beside small requests.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use refquorum_replication::{Command, Message, Settings, UpdateOutcome, UpdateRequest, Value};
+use refquorum_simulation::{Delivery, OperationId, Outcome, Scenario, Simulation};
+use refquorum_types::{RefName, SEAT_COUNT};
+
+const FAR_NODE: usize = 4;
+const FAR_ROUND_TRIP: Duration = Duration::from_millis(25);
+/// Longer than `request_timeout`, and shorter than the timeout of a large attempt, which is 41 s.
+const STEP_DURATION: Duration = Duration::from_secs(5);
+const COMMITTED: Outcome = Outcome::Update(UpdateOutcome::Committed);
+
+/// Starts an exclusive write of `directory` whose data gives it a weight above `MAX_SMALL_WEIGHT`.
+fn start_large_write(simulation: &mut Simulation, node: usize, directory: &str) -> OperationId {
+    let commands = vec![Command {
+        name: RefName::from_trusted(directory),
+        expected: simulation.get_chosen_value(directory),
+        new: Some(Value::Data(vec![node as u8; 256 << 10].into())),
+    }];
+    let request = UpdateRequest { commands, is_exclusive: true, ..UpdateRequest::default() };
+    simulation.start_update(node, request, false)
+}
+
+fn await_outcome(simulation: &mut Simulation, id: OperationId) -> Outcome {
+    simulation.await_operation(id).unwrap().outcome.clone().unwrap()
+}
+
+fn create_large_repository() -> Simulation {
+    let (mut scenario, timeout_per_register) = (Scenario::build_realistic(), Duration::from_millis(20));
+    scenario.settings = Settings { timeout_per_register, ..Settings::default() }.into();
+    let mut simulation = Simulation::new(scenario, 0, false);
+    let id = start_large_write(&mut simulation, 0, "refs/e");
+    assert_eq!(await_outcome(&mut simulation, id), COMMITTED);
+    simulation.advance_time(Duration::from_mins(1)).unwrap();
+    simulation
+}
+
+/// Starts a write of the root on node 0, and one on [`FAR_NODE`] whose Prepare overtakes the first and whose
+/// promises are held. Returns both writes, and a counter of the Prepares of node 0.
+fn preempt_root_write(simulation: &mut Simulation) -> ([OperationId; 2], Rc<Cell<usize>>) {
+    simulation.set_message_filter(|envelope| match envelope.message {
+        Message::Prepare { .. } if envelope.sender == 0 && envelope.receiver != FAR_NODE => Delivery::Hold,
+        Message::Promise(_) => Delivery::Hold,
+        _ => Delivery::Deliver,
+    });
+    let ids = [0, FAR_NODE].map(|node| {
+        let id = start_large_write(simulation, node, "refs");
+        simulation.advance_time(FAR_ROUND_TRIP).unwrap();
+        id
+    });
+    let prepare_count = Rc::new(Cell::new(0));
+    let counter = prepare_count.clone();
+    simulation.set_message_filter(move |envelope| match envelope.message {
+        Message::Promise(_) if envelope.receiver == FAR_NODE => Delivery::Hold,
+        Message::Prepare { .. } if (envelope.sender, envelope.receiver) == (0, 1) => {
+            counter.update(|count| count + 1);
+            Delivery::Deliver
+        }
+        _ => Delivery::Deliver,
+    });
+    simulation.advance_time(STEP_DURATION).unwrap();
+    (ids, prepare_count)
+}
+
+#[test]
+fn defers_the_retry_of_an_exclusive_write_until_the_higher_ballot_has_committed() {
+    let simulation = &mut create_large_repository();
+    let ([near_write, far_write], prepare_count) = preempt_root_write(simulation);
+    assert_eq!(prepare_count.get(), 1);
+    simulation.set_message_filter(|_| Delivery::Deliver);
+    assert_eq!(await_outcome(simulation, far_write), COMMITTED);
+    assert!(matches!(await_outcome(simulation, near_write), Outcome::Update(UpdateOutcome::Rejected(_))));
+}
+
+#[test]
+fn resumes_a_deferred_exclusive_write_after_the_other_coordinator_has_stopped() {
+    for is_restarted in [false, true] {
+        let simulation = &mut create_large_repository();
+        let ([near_write, _], _) = preempt_root_write(simulation);
+        simulation.crash_node(FAR_NODE);
+        if is_restarted {
+            simulation.start_node(FAR_NODE);
+        }
+        simulation.advance_time(Duration::from_secs(2)).unwrap();
+        let outcome = &simulation.get_operation(near_write).outcome;
+        assert_eq!(*outcome, Some(COMMITTED), "is_restarted={is_restarted}");
+    }
+}
