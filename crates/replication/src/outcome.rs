@@ -10,7 +10,11 @@ use crate::name_index::NameMap;
 use crate::proposal::{Goal, Phase, ProposalId};
 use crate::proposer::HostProposal;
 use crate::transaction::Resolution;
-use crate::{Host, Message, Replica, Sequence, Timestamp, Transaction, TransactionId};
+use crate::{Host, MAX_SMALL_WEIGHT, Message, Replica, Sequence, Timestamp, Transaction, TransactionId};
+
+/// Beside this many proposals, no refusal is postponed. The updates that wait for one directory thus leave half of
+/// the pushes that a node admits to the other directories.
+const MAX_POSTPONED_COUNT: usize = 192;
 
 /// Committed transactions whose effects the local registers include.
 #[derive(Debug, Default)]
@@ -68,6 +72,10 @@ impl<H: Host> Replica<H> {
         let weight = transaction.compute_weight();
         let retention = self.settings.commit_retention + self.get_size_allowance(weight);
         self.recent_commits.remove_expired(self.now);
+        if weight > MAX_SMALL_WEIGHT {
+            // This step lasts beyond `now`, and the peers may apply the transaction only after it.
+            self.reads.delayed_at = self.reads.delayed_at.max(self.now + self.get_size_allowance(weight) / 4);
+        }
         if weight > self.settings.max_inline_weight {
             self.recent_commits
                 .large_by_id
@@ -140,12 +148,13 @@ impl<H: Host> Replica<H> {
         });
     }
 
-    /// Postpones the deadline of a proposal that would end with an unknown outcome although a majority is
+    /// Postpones the deadline of a proposal that would be refused or have an unknown outcome although a majority is
     /// responsive, and returns whether it did. A transaction gets a whole `request_timeout` from its first
     /// Accept or query, and the time that an overlapping transaction, any large one or a merge may take.
     pub(crate) fn extend_deadline(&mut self, proposal: &mut HostProposal<H>) -> bool {
         let waiting_since = match proposal.goal {
             Goal::Update { .. } if proposal.transaction.is_some() => proposal.proposed_at,
+            Goal::Update { .. } => return self.postpone_refusal(proposal),
             Goal::Settle(_, Some(_)) => proposal.started_at,
             _ => return false,
         };
@@ -167,6 +176,26 @@ impl<H: Host> Replica<H> {
         }
         (proposal.deadline, proposal.is_overdue) =
             (max_deadline.min(self.now + self.settings.attempt_timeout), true);
+        self.proposals.set_timeout(proposal, proposal.phase_ends_at);
+        true
+    }
+
+    /// Lets a small update without a transaction wait for a large transaction as long as a read does.
+    fn postpone_refusal(&mut self, proposal: &mut HostProposal<H>) -> bool {
+        let is_delayed = self.proposals.large_weight > 0
+            || self.has_large_coordinator()
+            || self.now < self.reads.delayed_at + self.settings.request_timeout;
+        if !is_delayed
+            || proposal.weight > MAX_SMALL_WEIGHT
+            || self.proposals.by_id.len() >= MAX_POSTPONED_COUNT
+            || self.now >= proposal.started_at + self.settings.max_read_delay
+            || self.get_quorum_round_trip().is_none()
+        {
+            return false;
+        }
+        // Only a barrier reply shows that the large proposal of a peer has ended.
+        self.request_changes();
+        proposal.deadline = self.now + self.settings.attempt_timeout;
         self.proposals.set_timeout(proposal, proposal.phase_ends_at);
         true
     }

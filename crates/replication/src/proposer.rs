@@ -261,7 +261,13 @@ impl<H: Host> Replica<H> {
         if is_outbid || matches!(proposal.goal, Goal::Hold) {
             return abandon_proposal(proposal);
         }
-        let unit = self.add_round_trips(self.settings.backoff_unit, 1);
+        // The retries of the updates that wait for a large transaction would prolong it.
+        let is_postponed = proposal.transaction.is_none()
+            && self.now >= proposal.started_at + self.get_request_timeout(proposal.weight);
+        let unit = match is_postponed {
+            true => self.settings.attempt_timeout,
+            false => self.add_round_trips(self.settings.backoff_unit, 1),
+        };
         let max_backoff = (unit * proposal.attempt_count.min(8)).min(self.settings.attempt_timeout)
             + self.get_size_allowance(select_large_weight(sum_name_weights(&proposal.names))) / 8;
         let backoff = max_backoff * (self.host.generate_random() % 1024) as u32 / 1024;
@@ -286,6 +292,7 @@ impl<H: Host> Replica<H> {
             if proposal.deadline <= replica.now
                 && proposal.transaction.is_none()
                 && matches!(proposal.goal, Goal::Update { .. })
+                && !replica.extend_deadline(proposal)
             {
                 return abandon_proposal(proposal);
             }

@@ -89,6 +89,7 @@ pub(crate) struct Reads<T> {
     retry_at: Option<Timestamp>,
     blocked_check_at: Option<Timestamp>,
     /// When a peer was last loading its replica, or a large transaction was pending. Either delays barrier replies.
+    /// After a large commit, it is the future time by which the peers should have applied it.
     pub delayed_at: Timestamp,
 }
 

@@ -193,7 +193,7 @@ impl<H: Host> Replica<H> {
     pub(crate) fn run_step<T>(&mut self, action: impl FnOnce(&mut Self) -> T) -> T {
         self.now = self.host.get_time();
         if self.pending.large_weight > 0 {
-            self.reads.delayed_at = self.now;
+            self.reads.delayed_at = self.reads.delayed_at.max(self.now);
         }
         self.refresh_group();
         let result = action(self);
@@ -250,7 +250,7 @@ impl<H: Host> Replica<H> {
             }
             Message::Barrier(request) => self.handle_barrier(seat, request),
             Message::BarrierReply(reply) => self.handle_barrier_reply(seat, reply),
-            Message::Loading => self.reads.delayed_at = self.now,
+            Message::Loading => self.reads.delayed_at = self.reads.delayed_at.max(self.now),
             Message::Release { proposer, names } => {
                 names.iter().for_each(|name| self.promises.end_protection(name, proposer));
             }

@@ -8,7 +8,8 @@ pub struct Settings {
     pub request_timeout: Duration,
     /// The same, while the host reports that no majority is responsive. A client request can wait twice.
     pub no_majority_timeout: Duration,
-    /// A peer's load and a large transaction postpone the timeout of a read by at most this, while a majority is responsive.
+    /// A peer's load and a large transaction postpone the timeout of a read or a small update by at most this,
+    /// while a majority is responsive.
     pub max_read_delay: Duration,
     /// A Prepare or Accept without a majority after this long plus four round trips is retried.
     pub attempt_timeout: Duration,

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use refquorum_replication::{Command, Message, Settings, UpdateOutcome, UpdateRequest, Value};
+use refquorum_replication::{Command, Message, Selector, Settings, UpdateOutcome, UpdateRequest, Value};
 use refquorum_simulation::{Delivery, OperationId, Outcome, Scenario, Simulation};
 use refquorum_types::{RefName, SEAT_COUNT};
 
@@ -89,4 +89,55 @@ fn resumes_a_deferred_exclusive_write_after_the_other_coordinator_has_stopped() 
         let outcome = &simulation.get_operation(near_write).outcome;
         assert_eq!(*outcome, Some(COMMITTED), "is_restarted={is_restarted}");
     }
+}
+
+/// Starts a large write of `refs/a` on node 0, and keeps it in its Prepare phase.
+fn start_slow_directory_write(simulation: &mut Simulation) {
+    simulation.set_message_filter(|envelope| match envelope.message {
+        Message::Promise(_) => Delivery::Hold,
+        _ => Delivery::Deliver,
+    });
+    start_large_write(simulation, 0, "refs/a");
+    simulation.advance_time(FAR_ROUND_TRIP).unwrap();
+}
+
+#[test]
+fn commits_an_update_that_a_large_write_delays_beyond_the_request_timeout() {
+    for (node, name) in [(0, "refs/a/b"), (1, "refs/a/b"), (0, "refs/d"), (1, "refs/d")] {
+        let simulation = &mut create_large_repository();
+        start_slow_directory_write(simulation);
+        let push = simulation.start_push(node, &[name]);
+        simulation.advance_time(STEP_DURATION).unwrap();
+        simulation.set_message_filter(|_| Delivery::Deliver);
+        assert_eq!(await_outcome(simulation, push), COMMITTED, "node={node}, name={name}");
+    }
+}
+
+#[test]
+fn refuses_a_delayed_update_without_a_majority_or_after_max_read_delay() {
+    for (live_node_count, max_duration) in
+        [(2, Duration::from_secs(2)), (SEAT_COUNT, Duration::from_secs(31))]
+    {
+        let simulation = &mut create_large_repository();
+        start_slow_directory_write(simulation);
+        let push = simulation.start_push(1, &["refs/a/b"]);
+        (live_node_count..SEAT_COUNT).for_each(|node| simulation.crash_node(node));
+        simulation.advance_time(max_duration).unwrap();
+        let expected = Some(Outcome::Update(UpdateOutcome::Refused));
+        assert_eq!(simulation.get_operation(push).outcome, expected, "live_node_count={live_node_count}");
+    }
+}
+
+#[test]
+fn answers_requests_that_wait_for_the_peers_to_apply_a_large_commit() {
+    let simulation = &mut create_large_repository();
+    let write = start_large_write(simulation, 0, "refs/a");
+    assert_eq!(await_outcome(simulation, write), COMMITTED);
+    simulation.set_message_filter(|_| Delivery::Hold);
+    let read = simulation.start_read(0, Selector::Name(RefName::from_trusted("refs/e")), true);
+    let push = simulation.start_push(0, &["refs/d"]);
+    simulation.advance_time(STEP_DURATION).unwrap();
+    simulation.set_message_filter(|_| Delivery::Deliver);
+    let outcomes = [read, push].map(|id| await_outcome(simulation, id));
+    assert_eq!(outcomes, [Outcome::Read(Ok(())), COMMITTED]);
 }
