@@ -115,6 +115,28 @@ fn shutdown_ends_a_proxied_long_poll() {
 }
 
 #[test]
+fn long_poll_continues_after_the_shutdown_of_its_replica() {
+    let cluster = start_cluster();
+    let remote = cluster.create_remote();
+    let (oid, proxy, replicas) = push_main(&remote);
+    let local = GitRepository::create_empty();
+    let expected = local.commit_file("file", "2");
+    let response = poll_main(&remote, proxy, &oid, LONG_WAIT_SECONDS, || {
+        // A read that follows the poll through the same replica ends after the poll's first read.
+        remote.read_ref(proxy, MAIN);
+        for replica in &replicas {
+            send_signal(cluster.get_node(replica).pid.unwrap(), "TERM");
+            wait_until("the replica has exited", || cluster.get_node(replica).pid.is_none());
+        }
+        wait_until("main has moved", || {
+            let mut push = local.create_command(&["push", "--force", &remote.get_url(WEST_1), "main"]);
+            push.output().unwrap().status.success()
+        });
+    });
+    assert_eq!(response.expect_json(200)["oid"], expected);
+}
+
+#[test]
 fn relays_a_creation_to_a_group_that_the_node_does_not_reach() {
     let cluster = TestCluster::start_private(&["--sites=east=3,west=3,far=3"]);
     // At least one side reaches a majority of group 0, and each lacks that of some other groups.

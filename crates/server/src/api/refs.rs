@@ -90,6 +90,10 @@ async fn wait_for_ref(
             () = guard.wait_for_shutdown() => {}
         }
     }
+    // After a refusal, the proxying node continues the wait on another replica.
+    if call.hop_count > 0 && is_waiting(call) {
+        return Err(Error::from_overload("the replica is shutting down"));
+    }
     Ok(repository.wait_for_change(name, known_oid, Duration::ZERO).await?)
 }
 
