@@ -59,6 +59,7 @@ impl<H: Host> Replica<H> {
         let versions =
             overlapping.map(|(name, register)| (name.clone(), register.version, register.transaction));
         let promise = Promise { ballot, versions: versions.collect(), votes };
+        self.postpone_read_timeouts(promise.versions.len());
         let ceiling_position = self.raise_ceiling(ballot);
         self.send_when_durable(ceiling_position, coordinator, Message::Promise(promise));
     }

@@ -72,10 +72,7 @@ impl<H: Host> Replica<H> {
         let weight = transaction.compute_weight();
         let retention = self.settings.commit_retention + self.get_size_allowance(weight);
         self.recent_commits.remove_expired(self.now);
-        if weight > MAX_SMALL_WEIGHT {
-            // This step lasts beyond `now`, and the peers may apply the transaction only after it.
-            self.reads.delayed_at = self.reads.delayed_at.max(self.now + self.get_size_allowance(weight) / 4);
-        }
+        self.postpone_read_timeouts(weight);
         if weight > self.settings.max_inline_weight {
             self.recent_commits
                 .large_by_id

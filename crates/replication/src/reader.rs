@@ -11,7 +11,7 @@ use crate::learner::SeatSet;
 use crate::proposal::ProposalId;
 use crate::replica::lower_deadline;
 use crate::transaction::Status;
-use crate::{Host, Replica, Sequence, Settings, Timestamp, Transaction, TransactionId};
+use crate::{Host, MAX_SMALL_WEIGHT, Replica, Sequence, Settings, Timestamp, Transaction, TransactionId};
 
 /// Further reads wait for a reply or a retry when this many barriers are in flight.
 const MAX_BARRIER_COUNT: usize = 128;
@@ -89,7 +89,7 @@ pub(crate) struct Reads<T> {
     retry_at: Option<Timestamp>,
     blocked_check_at: Option<Timestamp>,
     /// When a peer was last loading its replica, or a large transaction was pending. Either delays barrier replies.
-    /// After a large commit, it is the future time by which the peers should have applied it.
+    /// After a large promise or commit, it is the future time by which the peers should have processed it.
     pub delayed_at: Timestamp,
 }
 
@@ -390,6 +390,13 @@ impl<H: Host> Replica<H> {
         }
         if self.reads.blocked.is_empty() {
             self.reads.blocked_check_at = None;
+        }
+    }
+
+    /// Accounts for a step of `weight` that every replica runs. It lasts beyond `now`, and a peer may begin it later.
+    pub(crate) fn postpone_read_timeouts(&mut self, weight: usize) {
+        if weight > MAX_SMALL_WEIGHT {
+            self.reads.delayed_at = self.reads.delayed_at.max(self.now + self.get_size_allowance(weight) / 4);
         }
     }
 
