@@ -146,31 +146,39 @@ fn assert_observations(cluster: &TestCluster, fixture: &str, node_names: &[&str]
 
 #[test]
 fn opens_a_cluster_of_format_2_that_crashed_during_a_move() {
-    check_crash_fixture("format-2-crash");
+    check_crash_fixture("format-2-crash", 1);
 }
 
 #[test]
 fn opens_a_cluster_of_format_3_that_crashed_during_a_move() {
-    check_crash_fixture("format-3-crash");
+    check_crash_fixture("format-3-crash", 1);
 }
 
 #[test]
 fn opens_a_cluster_of_format_4_that_crashed_during_a_move() {
-    check_crash_fixture("format-4-crash");
+    check_crash_fixture("format-4-crash", 1);
 }
 
 #[test]
 fn opens_a_cluster_of_format_5_that_crashed_during_a_move() {
-    check_crash_fixture("format-5-crash");
+    check_crash_fixture("format-5-crash", 1);
 }
 
-fn check_crash_fixture(fixture: &str) {
+#[test]
+fn opens_a_cluster_of_format_6_that_crashed_during_a_move() {
+    check_crash_fixture("format-6-crash", 0);
+}
+
+fn check_crash_fixture(fixture: &str, expected_upgrade_count: usize) {
     let cluster = start_six_nodes(fixture);
     extract_crash_fixture(&cluster, fixture);
     cluster.restart_nodes(&CRASHED_NODES);
     assert_observations(&cluster, fixture, &CRASHED_NODES);
     for node_name in CRASHED_NODES {
-        assert_eq!(cluster.read_log(node_name).matches("upgraded the disk format").count(), 1);
+        assert_eq!(
+            cluster.read_log(node_name).matches("upgraded the disk format").count(),
+            expected_upgrade_count
+        );
     }
 }
 
