@@ -1,16 +1,20 @@
 //! Coordinates the exports into one directory, and removes the temporary files of those that were killed.
+//!
+//! Another user may be able to write to that directory. Each access below it is therefore relative to a directory
+//! descriptor, and follows no symbolic link.
 
+use std::ffi::CString;
 use std::fs::{self, File, Permissions, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use refquorum_config::TEMPORARY_FILE_PREFIX;
-use rustix::fs::OFlags;
-use tempfile::{NamedTempFile, TempPath};
+use rustix::fs::{AtFlags, Dir, Mode, OFlags, fstat, mkdirat, openat, statat, unlinkat};
+use rustix::io::Errno;
 
 use super::export_files::REPLACED_DIRECTORY;
 
@@ -25,57 +29,68 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Protects the temporary files of one run from their removal by another.
 pub(super) struct DirectoryLock {
-    lock_directory: PathBuf,
-    /// Outlasts the run only if that is killed.
-    _marker_file: TempPath,
+    lock_directory: File,
+    /// Only for messages.
+    lock_directory_path: PathBuf,
+    /// This file outlasts the run only if that is killed.
+    marker_name: String,
     _file: File,
 }
 
 /// Excludes other runs from one item. Whoever holds it from the first read of the cluster to the last write never
 /// replaces files by an older state.
-pub(super) struct ItemLock {
-    path: PathBuf,
+pub(super) struct ItemLock<'a> {
+    lock_directory: &'a File,
+    file_name: String,
     _file: File,
 }
 
-/// Follows no symbolic link, and changes the mode only of a file that it has created.
-fn open_lock_file(path: &Path) -> io::Result<File> {
-    let mut options = File::options();
-    options.read(true).write(true).custom_flags(OFlags::NOFOLLOW.bits().cast_signed());
+fn open_entry(directory: &File, name: impl rustix::path::Arg, flags: OFlags) -> Result<File, Errno> {
+    openat(directory, name, flags | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::from(0o666)).map(File::from)
+}
+
+fn list_entry_names(directory: &File) -> Result<Vec<CString>, Errno> {
+    Dir::read_from(directory)?.map(|entry| Ok(entry?.file_name().into())).collect()
+}
+
+fn has_temporary_prefix(name: &CString) -> bool {
+    name.as_bytes().starts_with(TEMPORARY_FILE_PREFIX.as_bytes())
+}
+
+/// Changes the mode only of a file that it has created.
+fn open_lock_file(lock_directory: &File, file_name: &str) -> io::Result<File> {
     loop {
-        match options.clone().create_new(true).open(path) {
+        match open_entry(lock_directory, file_name, OFlags::RDWR | OFlags::CREATE | OFlags::EXCL) {
             // Other users may export too. A file system without modes needs none.
             Ok(file) => {
                 _ = file.set_permissions(Permissions::from_mode(0o666));
                 return Ok(file);
             }
-            Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
-            Err(_) => {}
+            Err(Errno::EXIST) => {}
+            Err(error) => return Err(error.into()),
         }
-        match options.open(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            result => return result,
+        match open_entry(lock_directory, file_name, OFlags::RDWR) {
+            Err(Errno::NOENT) => {}
+            result => return Ok(result?),
         }
     }
 }
 
-/// Returns whether it has created `path`, which then has the access rights of `export_directory` as far as the user
-/// and the file system allow. Fails if `path` is a symbolic link.
-fn create_lock_directory(export_directory: &Path, path: &Path) -> io::Result<bool> {
-    fs::create_dir_all(export_directory)?;
-    let is_created = match fs::create_dir(path) {
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => false,
+/// Also returns whether it has created `LOCK_DIRECTORY`, which then has the access rights of `export_directory` as far
+/// as the user and the file system allow.
+fn open_lock_directory(export_directory: &File) -> io::Result<(File, bool)> {
+    let is_created = match mkdirat(export_directory, LOCK_DIRECTORY, Mode::from(0o777)) {
+        Err(Errno::EXIST) => false,
         result => result.map(|()| true)?,
     };
-    let flags = OFlags::NOFOLLOW | OFlags::DIRECTORY;
-    let directory = File::options().read(true).custom_flags(flags.bits().cast_signed()).open(path)?;
+    let directory = open_entry(export_directory, LOCK_DIRECTORY, OFlags::DIRECTORY)?;
     if is_created {
-        let metadata = fs::metadata(export_directory)?;
+        let metadata = export_directory.metadata()?;
         let (uid, gid) = (Some(metadata.uid()), Some(metadata.gid()));
         _ = fchown(&directory, uid, gid).or_else(|_| fchown(&directory, None, gid));
         _ = directory.set_permissions(metadata.permissions());
     }
-    Ok(is_created)
+    Ok((directory, is_created))
 }
 
 /// Returns false if another process has a lock on `file`.
@@ -90,17 +105,18 @@ fn try_lock_file(file: &File) -> io::Result<bool> {
 impl DirectoryLock {
     /// Creates `export_directory` if it is absent. Removes the files of killed runs if no other run is in progress.
     pub fn lock_directory(export_directory: &Path) -> io::Result<Self> {
-        let lock_directory = export_directory.join(LOCK_DIRECTORY);
-        let is_first_run = create_lock_directory(export_directory, &lock_directory)?;
-        let file = open_lock_file(&lock_directory.join(LOCK_FILE))?;
+        fs::create_dir_all(export_directory)?;
+        let directory = File::open(export_directory)?;
+        let (lock_directory, is_first_run) = open_lock_directory(&directory)?;
+        let file = open_lock_file(&lock_directory, LOCK_FILE)?;
         if try_lock_file(&file)? {
-            let mut stale_entries = fs::read_dir(&lock_directory)?.collect::<io::Result<Vec<_>>>()?;
-            stale_entries
-                .retain(|entry| entry.file_name().to_string_lossy().starts_with(TEMPORARY_FILE_PREFIX));
-            if is_first_run || !stale_entries.is_empty() {
+            let mut stale_names = list_entry_names(&lock_directory)?;
+            stale_names.retain(has_temporary_prefix);
+            if is_first_run || !stale_names.is_empty() {
                 // Files that cannot be removed must not prevent a backup.
-                let result = remove_temporary_files(export_directory, 1)
-                    .and_then(|()| stale_entries.iter().try_for_each(|entry| fs::remove_file(entry.path())));
+                let result = remove_temporary_files(&directory, 1).and_then(|()| {
+                    stale_names.iter().try_for_each(|name| unlinkat(&lock_directory, name, AtFlags::empty()))
+                });
                 if let Err(error) = result {
                     eprintln!("cannot remove the temporary files in {}: {error}", export_directory.display());
                 }
@@ -108,17 +124,20 @@ impl DirectoryLock {
             file.unlock()?;
         }
         file.lock_shared()?;
-        let marker_file =
-            NamedTempFile::with_prefix_in(TEMPORARY_FILE_PREFIX, &lock_directory)?.into_temp_path();
-        Ok(Self { lock_directory, _marker_file: marker_file, _file: file })
+        let nanoseconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
+        let marker_name = format!("{TEMPORARY_FILE_PREFIX}{}-{nanoseconds}", std::process::id());
+        open_lock_file(&lock_directory, &marker_name)?;
+        let lock_directory_path = export_directory.join(LOCK_DIRECTORY);
+        Ok(Self { lock_directory, lock_directory_path, marker_name, _file: file })
     }
 
     /// Waits up to `LOCK_TIMEOUT` until no other run has the lock of `item_name`, which is the name of a repository or a file.
-    pub fn lock_item(&self, item_name: &str, bar: &ProgressBar) -> Result<ItemLock> {
-        let path = self.lock_directory.join(TEMPORARY_FILE_PREFIX.to_owned() + &item_name.replace('/', "@"));
+    pub fn lock_item(&self, item_name: &str, bar: &ProgressBar) -> Result<ItemLock<'_>> {
+        let lock_directory = &self.lock_directory;
+        let file_name = TEMPORARY_FILE_PREFIX.to_owned() + &item_name.replace('/', "@");
         let deadline = Instant::now() + LOCK_TIMEOUT;
         let lock_file = || loop {
-            let file = open_lock_file(&path)?;
+            let file = open_lock_file(lock_directory, &file_name)?;
             if !try_lock_file(&file)? {
                 bar.suspend(|| eprintln!("waiting for another export of {item_name}"));
                 while !try_lock_file(&file)? {
@@ -130,20 +149,28 @@ impl DirectoryLock {
                 }
             }
             // The previous holder removes the file.
-            match fs::metadata(&path) {
-                Ok(metadata) if metadata.ino() == file.metadata()?.ino() => return Ok(file),
-                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-                Ok(_) | Err(_) => {}
+            match statat(lock_directory, &file_name, AtFlags::SYMLINK_NOFOLLOW) {
+                Ok(status) if status.st_ino == fstat(&file)?.st_ino => return Ok(file),
+                Ok(_) | Err(Errno::NOENT) => {}
+                Err(error) => return Err(error.into()),
             }
         };
-        let file = lock_file().with_context(|| format!("cannot lock {}", path.display()))?;
-        Ok(ItemLock { path, _file: file })
+        let file = lock_file().with_context(|| {
+            format!("cannot lock {}", self.lock_directory_path.join(&file_name).display())
+        })?;
+        Ok(ItemLock { lock_directory, file_name, _file: file })
     }
 }
 
-impl Drop for ItemLock {
+impl Drop for DirectoryLock {
     fn drop(&mut self) {
-        _ = fs::remove_file(&self.path);
+        _ = unlinkat(&self.lock_directory, &self.marker_name, AtFlags::empty());
+    }
+}
+
+impl Drop for ItemLock<'_> {
+    fn drop(&mut self) {
+        _ = unlinkat(self.lock_directory, &self.file_name, AtFlags::empty());
     }
 }
 
@@ -154,25 +181,25 @@ fn is_old_temporary_name(file_name: &str) -> bool {
 }
 
 /// Removes the temporary files in `directory`, and in its subdirectories down to `max_depth`.
-fn remove_temporary_files(directory: &Path, max_depth: usize) -> io::Result<()> {
-    let entries = match fs::read_dir(directory) {
-        // For example `lost+found`.
-        Err(error) if error.kind() == ErrorKind::PermissionDenied => return Ok(()),
+fn remove_temporary_files(directory: &File, max_depth: usize) -> Result<(), Errno> {
+    let names = match list_entry_names(directory) {
+        Err(Errno::ACCESS) => return Ok(()),
         result => result?,
     };
     // Other programs create files with the old names too.
-    let has_old_exports = directory.join(LOCK_FILE).exists();
-    for entry in entries {
-        let entry = entry?;
-        let file_name = entry.file_name().to_string_lossy().into_owned();
-        if file_name.starts_with(TEMPORARY_FILE_PREFIX)
-            || (has_old_exports && is_old_temporary_name(&file_name))
-        {
-            fs::remove_file(entry.path())?;
-        } else if max_depth > 0 && !file_name.starts_with('.') && entry.path().is_dir() {
+    let has_old_exports = names.iter().any(|name| name.as_bytes() == LOCK_FILE.as_bytes());
+    for name in &names {
+        let file_name = name.to_string_lossy();
+        if has_temporary_prefix(name) || (has_old_exports && is_old_temporary_name(&file_name)) {
+            unlinkat(directory, name, AtFlags::empty())?;
+        } else if max_depth > 0 && !file_name.starts_with('.') {
             // It has one export directory per subdirectory.
             let depth = if file_name == REPLACED_DIRECTORY { max_depth + 1 } else { max_depth - 1 };
-            remove_temporary_files(&entry.path(), depth)?;
+            match open_entry(directory, name, OFlags::DIRECTORY) {
+                // A file, a symbolic link, a removed entry, or a directory such as `lost+found`.
+                Err(Errno::NOTDIR | Errno::LOOP | Errno::NOENT | Errno::ACCESS | Errno::PERM) => {}
+                subdirectory => remove_temporary_files(&subdirectory?, depth)?,
+            }
         }
     }
     Ok(())
