@@ -40,6 +40,8 @@ pub(crate) struct RepositoryDescription {
     #[serde(flatten)]
     pub settings: RepositorySettings,
     pub max_stored_size: Option<u64>,
+    /// Nodes of releases up to 0.5.0 send none.
+    settings_version: Option<String>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -235,9 +237,18 @@ impl Client {
         self.update_settings(name, &serde_json::json!({"max_stored_size": max_stored_size}))
     }
 
-    /// A change of settings states no old value, so one that is delayed can undo a later one. Its unknown outcome
-    /// therefore gives an error that is not a [`RequestError`], which no caller repeats.
+    /// States the current `settings_version`, so that a delayed request cannot undo a later change. An unknown outcome
+    /// gives an error that is not a [`RequestError`], which no caller repeats.
     pub fn update_settings(&self, name: &RepositoryName, settings: &Value) -> Result<Value> {
+        let description: RepositoryDescription = self.get_json(&format!("repos/{name}"))?;
+        let mut request = settings.clone();
+        if let Some(version) = description.settings_version {
+            request["old_settings_version"] = version.into();
+        }
+        self.send_settings(name, &request)
+    }
+
+    pub fn send_settings(&self, name: &RepositoryName, settings: &Value) -> Result<Value> {
         self.call_api(Method::PATCH, &format!("repos/{name}"), settings).map_err(|error| match error.downcast_ref() {
             Some(cause @ (RequestError::Transport { .. } | RequestError::Status { status: 500.., .. })) if !cause.is_refusal() => {
                 anyhow!("{cause}; the change {settings} may still take effect, so check the settings once that node runs again")

@@ -233,7 +233,12 @@ mod tests {
         let urls = vec![format!("http://{}", listener.local_addr().unwrap())];
         let client = Client::new(refquorum_client::create_agent(None).unwrap(), urls, "token".into(), None);
         std::thread::spawn(move || listener.accept().unwrap().0.read_exact(&mut [0]));
-        let error = client.set_size_limit(&RepositoryName::parse_str("a/b").unwrap(), None).unwrap_err();
+        let error = client
+            .send_settings(
+                &RepositoryName::parse_str("a/b").unwrap(),
+                &serde_json::json!({"max_stored_size": null}),
+            )
+            .unwrap_err();
         assert!(!is_push_retryable(&error), "error={error}");
     }
 

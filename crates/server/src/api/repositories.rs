@@ -62,6 +62,8 @@ struct RepositoryDescription {
     id: String,
     #[serde(flatten)]
     settings: SettingsDescription,
+    /// An opaque value that changes with the settings, the name or a deletion, and never repeats.
+    settings_version: String,
     /// The compressed size of the objects in the answering replica, including the unreachable ones.
     stored_bytes: u64,
     /// The sorted names of the nodes that hold the repository.
@@ -103,12 +105,13 @@ pub(crate) async fn create_repository(call: &Call<'_>, name: &str) -> Result<Res
     (status = 200, description = "The repository", body = RepositoryDescription),
 ))]
 pub(crate) async fn describe_repository(repository: &Repository) -> Result<Response> {
-    repository.read_refs([]).await?;
+    let snapshot = repository.read_refs([]).await?;
     let summary =
         build_summary(repository.get_name(), repository.get_default_branch(), repository.get_object_format());
     let description = RepositoryDescription {
         id: format_repository_id(repository.get_id()),
         settings: SettingsDescription::new(summary, repository.get_settings()),
+        settings_version: repository.get_settings_version(&snapshot)?,
         stored_bytes: repository.read_stored_bytes().await?,
         replicas: repository.list_replica_names(),
     };
@@ -127,6 +130,10 @@ struct UpdateRepositoryRequest {
     #[serde(default, deserialize_with = "deserialize_present")]
     #[schema(nullable = false)]
     default_branch: Option<String>,
+    /// The request gets 409 `stale_settings` unless this is the repository's `settings_version`.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    #[schema(nullable = false)]
+    old_settings_version: Option<String>,
 }
 
 /// Tells a null field from an absent one.
@@ -148,7 +155,13 @@ pub(crate) async fn update_repository(call: &Call<'_>, name: &str) -> Result<Res
         settings.default_branch = default_branch.clone().or(settings.default_branch.take());
         settings.max_stored_size = request.max_stored_size.unwrap_or(settings.max_stored_size);
     };
-    let (fixed, mutable) = call.server.cluster.repositories.update_settings(&name, edit_settings).await?;
+    let (repositories, old_version) =
+        (&call.server.cluster.repositories, request.old_settings_version.as_deref());
+    let Some((fixed, mutable)) = repositories.update_settings(&name, old_version, edit_settings).await?
+    else {
+        let message = format_args!("the settings_version of {name} differs from old_settings_version");
+        return Err(Error::new(StatusCode::CONFLICT, "stale_settings", message));
+    };
     let summary = build_summary(&name, &fixed.default_branch, fixed.object_format);
     Ok(build_json_response(StatusCode::OK, &SettingsDescription::new(summary, mutable)))
 }

@@ -31,7 +31,7 @@ pub(super) use self::resolution::NameObservation;
 use super::Repositories;
 use crate::encoding::decode_value;
 use crate::replica_host::read_stored_value;
-use crate::{Error, Repository, Result};
+use crate::{Error, RefSnapshot, Repository, Result};
 
 const CACHED_NAME_COUNT: usize = 32_768;
 /// Bounds the retries of an operation that races with others on the same name.
@@ -73,7 +73,21 @@ fn refuse_if_unknown(error: Error) -> Error {
     }
 }
 
+/// The serial tells apart two repositories of one name whose roots are absent.
+fn format_settings_version(repository: &RepositoryId, root: &Root) -> String {
+    let RepositoryKey::Git { serial, .. } = &repository.key else {
+        unreachable!("only a Git repository has a root")
+    };
+    serial.iter().chain(&root.get_nonce().to_be_bytes()).map(|byte| format!("{byte:02x}")).collect()
+}
+
 impl Repository {
+    /// Returns the `expected_version` for [`Repositories::update_settings`] at the time of `snapshot`.
+    pub fn get_settings_version(&self, snapshot: &RefSnapshot) -> Result<String> {
+        let root = Root::decode_register(snapshot.0.get_value(ROOT_NAME.as_str()))?;
+        Ok(format_settings_version(&self.entry.repository, &root))
+    }
+
     /// Returns the settings of the local replica, which are at least as new as its last read.
     pub fn get_settings(&self) -> MutableSettings {
         let root = Root::decode_register(self.handle.get_registers().get_value(ROOT_NAME.as_str()));
@@ -261,21 +275,27 @@ impl Repositories {
         Err(build_contention_error(name))
     }
 
-    /// Applies `edit_settings` atomically, and returns all settings as they then are.
+    /// Applies `edit_settings` atomically, and returns all settings as they then are. Returns `None` without a change
+    /// if the repository has another version than `expected_version`.
     pub async fn update_settings(
         self: &Arc<Self>,
         name: &RepositoryName,
+        expected_version: Option<&str>,
         edit_settings: impl Fn(&mut MutableSettings),
-    ) -> Result<(RepositorySettings, MutableSettings)> {
+    ) -> Result<Option<(RepositorySettings, MutableSettings)>> {
         for _ in 0..MAX_ATTEMPT_COUNT {
             let resolution = self.resolve_valid_name(name).await?;
+            let version = format_settings_version(&resolution.root.repository, &resolution.root.value);
+            if expected_version.is_some_and(|expected| expected != version) {
+                return Ok(None);
+            }
             let mut record = resolution.build_record();
             edit_settings(&mut record.settings);
             let settings = (RepositorySettings::from_record(&record), record.settings.clone());
             if record.settings == resolution.root.value.get_settings()
                 || self.swap_record(&resolution.root, record).await?
             {
-                return Ok(settings);
+                return Ok(Some(settings));
             }
         }
         Err(build_contention_error(name))

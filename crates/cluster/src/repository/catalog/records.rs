@@ -117,6 +117,14 @@ impl Root {
         self.get_record().map(|record| record.settings.clone()).unwrap_or_default()
     }
 
+    /// Every change of the settings draws a new random nonce.
+    pub fn get_nonce(&self) -> u64 {
+        match self {
+            Self::Named { nonce, .. } | Self::Unchanged { nonce } | Self::Recorded { nonce, .. } => *nonce,
+            Self::Deleted => 0,
+        }
+    }
+
     pub fn validates_entry(&self, entry: &CatalogEntry) -> bool {
         match self {
             Self::Unchanged { .. } => entry.rename_nonce.is_none() && entry.undelete_count == 0,
