@@ -56,3 +56,32 @@ fn revocation_by_id_has_the_expiry_of_its_token() {
     let expected = json!({"id": issued["id"], "expires_at": issued["expires_at"]});
     assert!(list["revocations"].as_array().unwrap().contains(&expected), "list={list}");
 }
+
+#[test]
+fn restores_the_revocations_of_two_clusters_above_the_limit_of_one() {
+    let (cluster, directory) = (TestCluster::start_private(&["--set=group_count=1"]), create_directory());
+    let remote = cluster.create_remote();
+    let create_repo_command = |line: &str| {
+        let mut command = cluster.create_admin_command(&format!("repo {line}"));
+        command.current_dir(&directory);
+        command
+    };
+    let write_file = |entry_count: usize| {
+        let build_entry = |id| json!({"id": format!("{id:032x}"), "expires_at": u32::MAX});
+        let list = json!({"revocations": (1..=entry_count).map(build_entry).collect::<Vec<_>>()});
+        std::fs::write(directory.path().join("@revocations.json"), list.to_string()).unwrap();
+    };
+    let request = json!({"token": remote.issue_token(&[], 3600).token});
+    cluster.call_api(EAST_1, "POST", "tokens/revoke", &request).expect_status(204);
+    // The export of another cluster, whose list is full.
+    write_file(50_000);
+    expect_success(&mut create_repo_command("export ."));
+    cluster.run_admin(&format!("repo delete {}", remote.name));
+    expect_success(&mut create_repo_command("restore ."));
+    remote.send_get(WEST_1, "").expect_status(200);
+    let list = cluster.call_api(WEST_1, "GET", "tokens/revocations", &Value::Null).expect_json(200);
+    assert_eq!(list["revocations"].as_array().unwrap().len(), 50_001);
+
+    write_file(150_000);
+    assert_contains(&expect_failure(&mut create_repo_command("export .")), "has 150001 revocations");
+}

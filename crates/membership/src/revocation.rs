@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use refquorum_types::MAX_RESTORED_REVOCATION_COUNT;
 use refquorum_types::encoding::UnknownFields;
 use serde::{Deserialize, Serialize};
 
@@ -37,12 +38,14 @@ impl Revocations {
     /// Returns the list that replaces this one in the register, or `None` if that needs no change. It includes
     /// `adopted` and `tokens`, ids with their expiry times, and omits the entries that have expired at `now`.
     /// Its version exceeds `bypass_version`, so that no version from before a bypass of the register is used again.
+    /// With `is_restore`, `tokens` are from an export, and the limit is `MAX_RESTORED_REVOCATION_COUNT`.
     pub fn build_next_version(
         &self,
         adopted: &Self,
         tokens: impl IntoIterator<Item = (u128, u64)>,
         now: u64,
         bypass_version: u64,
+        is_restore: bool,
     ) -> Result<Option<Self>> {
         let is_new = |(id, time): &(u128, u64)| self.expiry_times.get(id).is_none_or(|stored| stored < time);
         let tokens: Vec<_> = tokens.into_iter().filter(is_new).collect();
@@ -59,12 +62,19 @@ impl Revocations {
         let margin = if is_full { 0 } else { EXPIRY_MARGIN_SECONDS };
         let pruned_entries = expiry_times.extract_if(.., |_, time| time.saturating_add(margin) < now);
         let pruned_until = pruned_entries.map(|(_, time)| time).fold(pruned_until, u64::max);
+        let has_added_entry = tokens.iter().any(|(id, _)| expiry_times.contains_key(id));
+        if is_restore && has_added_entry && expiry_times.len() > MAX_RESTORED_REVOCATION_COUNT {
+            return Err(MembershipError::Invalid(format!(
+                "more than {MAX_RESTORED_REVOCATION_COUNT} unexpired tokens would be revoked; rotate the token key instead"
+            )));
+        }
         for (has_expiry, explanation) in [
             (true, "unexpired tokens are already revoked; rotate the token key instead"),
             (false, "ids are already revoked without an expiry; pass expires_at, or the token itself"),
         ] {
             let has_new_entry = tokens.iter().any(|(_, time)| (*time != UNKNOWN_EXPIRY) == has_expiry);
-            if has_new_entry && count_entries(&expiry_times, has_expiry) > MAX_REVOCATION_COUNT {
+            if !is_restore && has_new_entry && count_entries(&expiry_times, has_expiry) > MAX_REVOCATION_COUNT
+            {
                 return Err(MembershipError::Invalid(format!("{MAX_REVOCATION_COUNT} {explanation}")));
             }
         }
@@ -113,7 +123,7 @@ mod tests {
     use super::*;
 
     fn add_token(list: &Revocations, id: u128, expires_at: u64, now: u64) -> Option<Revocations> {
-        list.build_next_version(list, Some((id, expires_at)), now, 0).unwrap()
+        list.build_next_version(list, Some((id, expires_at)), now, 0, false).unwrap()
     }
 
     #[test]
@@ -138,7 +148,7 @@ mod tests {
         ] {
             let tokens: Vec<_> = (1..=MAX_REVOCATION_COUNT as u128).map(|id| (id, stored_expiry)).collect();
             let list = Revocations::from_tokens(&tokens);
-            let next = list.build_next_version(&list, Some((0, new_expiry)), now, 0).ok().flatten();
+            let next = list.build_next_version(&list, Some((0, new_expiry)), now, 0, false).ok().flatten();
             assert_eq!(next.is_some(), expected, "stored_expiry={stored_expiry}, now={now}");
             assert!(
                 next.is_none_or(|next| next.contains_token(1, stored_expiry) && next.contains_token(0, 200))
@@ -153,13 +163,26 @@ mod tests {
     }
 
     #[test]
+    fn restore_has_its_own_limit() {
+        let tokens: Vec<_> = (1..MAX_RESTORED_REVOCATION_COUNT as u128).map(|id| (id, 200)).collect();
+        let restore_token = |list: &Revocations, token| {
+            list.build_next_version(list, Some(token), 101, 0, true).ok().flatten()
+        };
+        let full_list = restore_token(&Revocations::from_tokens(&tokens), (0, 200)).unwrap();
+        for (expires_at, expected) in [(100, true), (200, false), (UNKNOWN_EXPIRY, false)] {
+            let next = restore_token(&full_list, (u128::MAX, expires_at));
+            assert_eq!(next.is_some(), expected, "expires_at={expires_at}");
+        }
+    }
+
+    #[test]
     fn commits_the_union_of_two_branches_once() {
         let [left, right] = [1, 2].map(|id| add_token(&Revocations::default(), id, 100, 0).unwrap());
         let adopted = left.merge_list(&right).unwrap();
         assert!(adopted.has_uncommitted_entries);
-        let next = left.build_next_version(&adopted, None, 0, 50).unwrap().unwrap();
+        let next = left.build_next_version(&adopted, None, 0, 50, false).unwrap().unwrap();
         assert!(next.contains_token(1, 100) && next.contains_token(2, 100));
         assert_eq!((next.version, next.has_uncommitted_entries), (51, false));
-        assert!(next.build_next_version(&adopted, None, 0, 50).unwrap().is_none());
+        assert!(next.build_next_version(&adopted, None, 0, 50, false).unwrap().is_none());
     }
 }

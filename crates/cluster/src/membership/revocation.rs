@@ -20,12 +20,12 @@ impl MembershipDriver {
     /// Revokes the token `id`, which expires at the Unix time `expires_at`. After a success, no node serves a
     /// new request with it. After an unknown outcome, call [`Self::keep_revocation`].
     pub async fn revoke_token(self: &Arc<Self>, id: u128, expires_at: u64) -> Result<()> {
-        self.revoke_tokens(&[(id, expires_at)]).await
+        self.revoke_tokens(&[(id, expires_at)], false).await
     }
 
-    /// Like [`Self::revoke_token`], for several ids with their expiry times.
-    pub async fn revoke_tokens(self: &Arc<Self>, tokens: &[(u128, u64)]) -> Result<()> {
-        let version = self.commit_revocations(tokens).await?;
+    /// Like [`Self::revoke_token`], for several ids with their expiry times. `is_restore` raises the limit of the list.
+    pub async fn revoke_tokens(self: &Arc<Self>, tokens: &[(u128, u64)], is_restore: bool) -> Result<()> {
+        let version = self.commit_revocations(tokens, is_restore).await?;
         self.wait_until_enforced(version).await
     }
 
@@ -53,7 +53,7 @@ impl MembershipDriver {
                 .wait_for(|()| membership.view.load().state.revocations.has_uncommitted_entries)
                 .await
                 .ok();
-            if let Err(error) = self.commit_revocations(&[]).await {
+            if let Err(error) = self.commit_revocations(&[], false).await {
                 tracing::debug!(%error, "cannot commit the merged revocation list");
             }
             tokio::time::sleep(COMMIT_RETRY_INTERVAL).await;
@@ -61,7 +61,7 @@ impl MembershipDriver {
     }
 
     /// Adds this node's entries and `tokens` to the register, broadcasts the list, and returns its version.
-    async fn commit_revocations(self: &Arc<Self>, tokens: &[(u128, u64)]) -> Result<u64> {
+    async fn commit_revocations(self: &Arc<Self>, tokens: &[(u128, u64)], is_restore: bool) -> Result<u64> {
         let adopted = self.context.membership.view.load().state.revocations.clone();
         let now = self
             .context
@@ -71,7 +71,7 @@ impl MembershipDriver {
             .as_secs();
         let bypass_version = self.context.require_map()?.bypass_version;
         let edit_list = |list: &Revocations| {
-            Ok(list.build_next_version(&adopted, tokens.iter().copied(), now, bypass_version)?)
+            Ok(list.build_next_version(&adopted, tokens.iter().copied(), now, bypass_version, is_restore)?)
         };
         let revocations = self
             .update_system_register(REVOCATION_REGISTER, adopted.clone(), |list| list.version, edit_list)

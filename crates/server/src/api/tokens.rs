@@ -119,24 +119,26 @@ struct RevocationRequest {
     (status = 204, description = "Durable on a majority of every group. No node serves the token"),
 ))]
 pub(crate) async fn revoke_token(call: &Call<'_>) -> Result<Response> {
-    call.server.cluster.membership.revoke_tokens(&parse_revocation(call).await?).await?;
+    let request: RevocationRequest = call.parse_json().await?;
+    let is_restore = request.revocations.is_some();
+    call.server.cluster.membership.revoke_tokens(&parse_revocation(call, request)?, is_restore).await?;
     Ok(build_empty_response())
 }
 
 /// Makes a revocation with an unknown outcome take effect, even if the node that was to propose it has stopped.
 pub(crate) async fn keep_revocation(call: &Call<'_>) {
-    if let Ok(tokens) = parse_revocation(call).await {
+    if let Ok(tokens) = call.parse_json().await.and_then(|request| parse_revocation(call, request)) {
         call.server.cluster.membership.keep_revocation(&tokens).await;
     }
 }
 
 /// Returns the id and the expiry time of each token to revoke.
-async fn parse_revocation(call: &Call<'_>) -> Result<Vec<(u128, u64)>> {
+fn parse_revocation(call: &Call<'_>, request: RevocationRequest) -> Result<Vec<(u128, u64)>> {
     let parse_id = |id: String| {
         let id = u128::from_str_radix(&id, 16).ok().filter(|_| id.len() == 32);
         id.ok_or_else(|| Error::from_invalid("id is not 32 hexadecimal digits"))
     };
-    match call.parse_json().await? {
+    match request {
         RevocationRequest { token: Some(token), id: None, expires_at: None, revocations: None } => {
             let claims = call.server.tokens.decode_token(token.trim());
             let claims = claims.ok_or_else(|| Error::from_invalid("token is not signed by a current key"))?;
