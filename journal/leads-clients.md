@@ -20,5 +20,4 @@ Test: `default_branch::long_poll_outlasts_many_changes_of_the_default_branch`.
 
 ## `restore --overwrite` of a repository exactly at `max_refs_size`
 
-Reproduced, and left: after 2,900 other refs had been created and deleted, the last 3,000 refs were rejected with the limit's message, while 2,000 were accepted.
-Tombstones count towards the limit, and up to 2,048 of them are never purged, as `docs/protocol.md` states; that they were the cause here was not confirmed. A restore into a new repository succeeds.
+Reproduced, and fixed later: [B202](b202-restore-at-ref-limit.md).

@@ -34,6 +34,9 @@ pub struct UpdateRequest {
     pub removes_descendants: bool,
     /// Set for a small register that a deletion of refs or a collection may need.
     pub ignores_size_limit: bool,
+    /// Replaces [`Settings::max_registers_size`](crate::Settings::max_registers_size) for an import. The registers that
+    /// no client can remove do not count towards it.
+    pub max_import_size: Option<usize>,
     /// Opaque bytes that travel with the Accept: the new objects, if they are small.
     pub attachment: Bytes,
     /// The result of [`Self::build_transaction`], if the update may commit only as that transaction.

@@ -27,6 +27,8 @@ pub(crate) struct Statistics {
     pub size: usize,
     /// The part of `size` that is internal records.
     pub data_size: usize,
+    /// The part of `size` that is tombstones.
+    pub tombstone_size: usize,
 }
 
 impl Statistics {
@@ -36,6 +38,7 @@ impl Statistics {
         let size = estimate_size(name, stored.register.value.as_ref());
         self.size += size;
         self.data_size += size * usize::from(matches!(stored.register.value, Some(Value::Data(_))));
+        self.tombstone_size += size * usize::from(stored.register.value.is_none());
         self.tombstone_count += usize::from(stored.register.value.is_none());
     }
 
@@ -45,6 +48,7 @@ impl Statistics {
         let size = estimate_size(name, stored.register.value.as_ref());
         self.size -= size;
         self.data_size -= size * usize::from(matches!(stored.register.value, Some(Value::Data(_))));
+        self.tombstone_size -= size * usize::from(stored.register.value.is_none());
         self.tombstone_count -= usize::from(stored.register.value.is_none());
     }
 }

@@ -5,6 +5,9 @@ use refquorum_types::RefName;
 
 use crate::{Command, Host, Registers, Rejection, Replica, Transaction, UpdateRequest, Value};
 
+/// Exceeds the internal records that do not expire, such as the root and the lock of large updates.
+const MAX_PERMANENT_DATA_SIZE: usize = 16 << 10;
+
 /// Returns about the size of a register in a message.
 pub fn estimate_size(name: &RefName, value: Option<&Value>) -> usize {
     name.as_str().len() + 64 + value.and_then(Value::get_data).map_or(0, Bytes::len)
@@ -45,16 +48,28 @@ impl<H: Host> Replica<H> {
         self.committed.statistics.size
     }
 
+    /// Returns the size of the permanent internal records, and of the tombstones if they are too few for a purge.
+    fn compute_overhead_size(&self) -> usize {
+        let statistics = &self.committed.statistics;
+        let allows_purge = statistics.tombstone_count > self.settings.min_purge_count;
+        statistics.data_size.min(MAX_PERMANENT_DATA_SIZE)
+            + if allows_purge { 0 } else { statistics.tombstone_size }
+    }
+
     /// Returns the growth of `request`. Rejects the commands that enlarge their registers, if together with the
     /// updates in progress they exceed the size limit. A rename or deletion of the repository is exempt.
     pub(crate) fn check_size_limit(&self, request: &UpdateRequest) -> Result<usize, Vec<(usize, Rejection)>> {
-        let (statistics, max_size) = (&self.committed.statistics, self.settings.max_registers_size);
+        let statistics = &self.committed.statistics;
         let get_growth = |command: &Command| command.compute_growth(&self.committed.registers);
         let growth: usize = request.commands.iter().map(get_growth).sum();
         if growth == 0 || request.is_exclusive || request.ignores_size_limit {
             return Ok(growth);
         }
-        let is_full = statistics.size + self.pending.peer_growth + self.proposals.growth + growth > max_size;
+        let (size, max_size) = match request.max_import_size {
+            Some(max_size) => (statistics.size - self.compute_overhead_size(), max_size),
+            None => (statistics.size, self.settings.max_registers_size),
+        };
+        let is_full = size + self.pending.peer_growth + self.proposals.growth + growth > max_size;
         let max_data_size = compute_max_data_size(max_size);
         let find_rejection = |(index, command): (usize, &Command)| {
             let is_data = matches!(command.new, Some(Value::Data(_)));

@@ -1,6 +1,7 @@
 //! Makes the refs of a repository equal to those of a clone, in pushes that fit the limits of the cluster.
 
 use std::ops::Bound;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use refquorum_types::iterate_ancestors;
@@ -17,6 +18,21 @@ const BATCH_REF_COUNT: usize = 5000;
 const STAGING_PREFIX: &str = "refs/import-staging/";
 /// With a number, this names an absent branch that is the default one while the upload deletes the actual one.
 const TEMPORARY_BRANCH_PREFIX: &str = "import-staging-";
+/// In the rejection by `max_refs_size`, this precedes the number of bytes.
+const REFS_LIMIT_MESSAGE: &str = "refs exceed the limit of ";
+/// What a ref counts towards `max_refs_size` besides its name.
+const REF_OVERHEAD_SIZE: usize = 64;
+/// A rejection starts a purge only above 7/8 of `max_refs_size`. So many refs are less than the rest of any limit.
+const RETRY_BATCH_REF_COUNT: usize = 500;
+const PURGE_TIMEOUT: Duration = Duration::from_mins(5);
+const PURGE_POLL_INTERVAL: Duration = Duration::from_secs(3);
+
+/// Returns whether `error` is a rejection by `max_refs_size`, although `refs` alone fit in that limit.
+fn is_limit_transient(error: &anyhow::Error, refs: &RefMap) -> bool {
+    let parse_limit = || error.to_string().split_once(REFS_LIMIT_MESSAGE)?.1.split(' ').next()?.parse().ok();
+    let size: usize = refs.keys().map(|name| name.len() + REF_OVERHEAD_SIZE).sum();
+    parse_limit().is_some_and(|max_size| size <= max_size)
+}
 
 pub(super) fn is_staging_ref(name: &str, oid: &str) -> bool {
     name.strip_prefix(STAGING_PREFIX) == Some(oid)
@@ -41,7 +57,7 @@ impl Upload<'_> {
             .push_refs(&free_refs)
             .and_then(|()| self.stage_oids(blocked_refs.iter().map(|(_, oid)| *oid)))
         {
-            Err(error) if is_rejected_with(&error, "refs exceed the limit") => {}
+            Err(error) if is_rejected_with(&error, REFS_LIMIT_MESSAGE) => {}
             result => result?,
         }
         // The mark of an unfinished restore stays until the end.
@@ -50,9 +66,38 @@ impl Upload<'_> {
         self.set_default_branch(&self.select_interim_branch(source_refs, early_branch))?;
         self.delete_refs(|name, oid| !source_refs.contains_key(name) && !is_staging_ref(name, oid))?;
         self.set_default_branch(early_branch)?;
-        self.push_refs(&self.list_missing_refs(source_refs))?;
-        self.delete_refs(|name, oid| !source_refs.contains_key(name) && is_staging_ref(name, oid))?;
+        self.push_remaining_refs(source_refs)?;
+        self.delete_staging_refs(source_refs)?;
         self.set_default_branch(default_branch)
+    }
+
+    /// Deleted refs count towards `max_refs_size` until their purge, which a rejection starts in the background.
+    fn push_remaining_refs(&mut self, source_refs: &RefMap) -> Result<()> {
+        let mut first_rejection_time = None;
+        loop {
+            let ref_count =
+                if first_rejection_time.is_some() { RETRY_BATCH_REF_COUNT } else { BATCH_REF_COUNT };
+            match self
+                .list_missing_refs(source_refs)
+                .chunks(ref_count)
+                .try_for_each(|batch| self.push_batch(batch))
+            {
+                Err(error)
+                    if is_limit_transient(&error, source_refs)
+                        && first_rejection_time.get_or_insert_with(Instant::now).elapsed()
+                            < PURGE_TIMEOUT =>
+                {
+                    self.delete_staging_refs(source_refs)?;
+                    self.push.bar.set_message("waiting for the purge of deleted refs");
+                    std::thread::sleep(PURGE_POLL_INTERVAL);
+                }
+                result => return result,
+            }
+        }
+    }
+
+    fn delete_staging_refs(&mut self, source_refs: &RefMap) -> Result<()> {
+        self.delete_refs(|name, oid| !source_refs.contains_key(name) && is_staging_ref(name, oid))
     }
 
     /// Returns `default_branch` unless it must be deleted, which the cluster rejects for a default branch.

@@ -447,6 +447,9 @@ impl<'a> Push<'a> {
         let growth = self.commands.iter().map(|(_, command)| command.compute_max_growth()).sum();
         let permit = self.repository.admit_update(self.size, growth).await?;
         self.check_scope_limit().await?;
+        // Concurrent updates can take the exported repository above the threshold, but not above `max_refs_size`.
+        let is_import = self.repository.allows_unordered_trees;
+        let max_import_size = is_import.then_some(context.config.limits.max_refs_size as usize);
         let build_lock_error =
             || Error::Overloaded("another large update of the repository has taken the lock".into());
         while !self.commands.is_empty() {
@@ -468,8 +471,11 @@ impl<'a> Push<'a> {
                 self.reject_commands(vec![(self.commands.len() - 1, Rejection::Stale { actual: None })]);
                 continue;
             }
-            let mut request =
-                UpdateRequest { attachment: attachment.clone(), ..self.build_request(&registers) };
+            let mut request = UpdateRequest {
+                attachment: attachment.clone(),
+                max_import_size,
+                ..self.build_request(&registers)
+            };
             let proposer = context.ballot_clock.get_proposer();
             let id = TransactionId { proposer, counter: context.allocate_sequence().counter };
             request.commands.extend(permit.build_release_command());
