@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::{BufRead, BufReader};
-use std::net::TcpListener;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
+use refquorum_config::TEMPORARY_FILE_PREFIX;
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -593,4 +594,153 @@ fn export_follows_no_link_in_place_of_its_locks() {
         assert_contains(&expect_failure(&mut create_repo_command(&cluster, &directory, &line)), ".locks");
         assert_eq!(fs::metadata(other_file).unwrap().permissions().mode() & 0o777, 0o600, "target={target}");
     }
+}
+
+#[test]
+fn export_removes_no_file_in_a_linked_directory() {
+    let (cluster, directory, other_directory) =
+        (TestCluster::get_shared(), create_directory(), create_directory());
+    let other_file = other_directory.path().join(format!("{TEMPORARY_FILE_PREFIX}other"));
+    fs::write(&other_file, "").unwrap();
+    std::os::unix::fs::symlink(&other_directory, directory.path().join("linked")).unwrap();
+    let line = format!("export . {}", cluster.create_remote().name);
+    expect_success(&mut create_repo_command(&cluster, &directory, &line));
+    assert!(other_file.exists());
+}
+
+#[test]
+fn export_follows_no_link_that_replaces_its_locks_during_the_run() {
+    let (cluster, directory, other_directory) =
+        (TestCluster::get_shared(), create_directory(), create_directory());
+    create_distinct_repository(&cluster, "relinked/a");
+    let other_files = ["relinked@a", "@revocations.json"]
+        .map(|name| other_directory.path().join(format!("{TEMPORARY_FILE_PREFIX}{name}")));
+    other_files.iter().for_each(|path| fs::write(path, "").unwrap());
+    let mut export = spawn_suspended_export(&cluster, directory.path(), "relinked/a");
+    let lock_directory = directory.path().join("backup/.locks");
+    fs::rename(&lock_directory, directory.path().join("moved")).unwrap();
+    std::os::unix::fs::symlink(&other_directory, lock_directory).unwrap();
+    fs::write(directory.path().join("resume"), "").unwrap();
+    assert!(export.wait().unwrap().success());
+    assert_eq!(other_files.map(|path| path.exists()), [true, true]);
+    assert_eq!(fs::read_dir(directory.path().join("moved")).unwrap().count(), 1, "only .lock remains");
+}
+
+/// Runs `repo restore . --overwrite` through a proxy that closes the connection of the `PATCH` with `patch_index`
+/// instead of forwarding it. Returns the body of that request.
+fn intercept_settings_change(cluster: &TestCluster, directory: &Path, patch_index: usize) -> Value {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let mut restore =
+        create_command(&["repo", "restore", ".", "--overwrite", "--url", &format!("http://{address}")]);
+    restore.current_dir(directory).env("REFQUORUM_TOKEN", &cluster.description.admin_token);
+    let process = std::thread::spawn(move || {
+        let output = restore.output().unwrap();
+        // Ends the wait for a request.
+        _ = TcpStream::connect(address);
+        output
+    });
+    let mut patch_indexes = 0..;
+    loop {
+        let mut input = BufReader::new(listener.accept().unwrap().0);
+        let mut head = String::new();
+        while !head.ends_with("\r\n\r\n") {
+            assert_ne!(input.read_line(&mut head).unwrap(), 0, "the restore has exited without that PATCH");
+        }
+        let parse_length = |line: &str| line.to_lowercase().strip_prefix("content-length: ")?.parse().ok();
+        let mut body = vec![0; head.lines().find_map(parse_length).unwrap_or(0)];
+        input.read_exact(&mut body).unwrap();
+        if head.starts_with("PATCH") && patch_indexes.next() == Some(patch_index) {
+            drop(input);
+            assert!(!process.join().unwrap().status.success());
+            return serde_json::from_slice(&body).unwrap();
+        }
+        let mut upstream = cluster.connect_socket(EAST_1);
+        let head = head.replacen("\r\n", "\r\nConnection: close\r\n", 1);
+        upstream.write_all(&[head.into_bytes(), body].concat()).unwrap();
+        std::io::copy(&mut upstream, input.get_mut()).unwrap();
+    }
+}
+
+#[test]
+fn delayed_change_of_settings_does_not_undo_a_repeated_restore() {
+    let (cluster, directory, name) = (TestCluster::get_shared(), create_directory(), "delayed/a");
+    let remote = cluster.open_remote(name);
+    create_distinct_repository(&cluster, name);
+    remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": 1})).expect_status(200);
+    expect_success(&mut create_repo_command(&cluster, &directory, "export . delayed"));
+    let mut delayed_requests = Vec::new();
+    // The requests set the temporary limit, the default branch and the exported limit.
+    for patch_index in 0..3 {
+        cluster.run_admin("repo delete delayed/a");
+        delayed_requests.push(intercept_settings_change(&cluster, directory.path(), patch_index));
+        expect_success(&mut create_repo_command(&cluster, &directory, "restore ."));
+        let expected = json!({"max_stored_size": 2, "default_branch": "later"});
+        remote.call_api(EAST_1, "PATCH", "", &expected).expect_status(200);
+        let response = remote.call_api(WEST_1, "PATCH", "", &delayed_requests[patch_index]);
+        let description = remote.send_get(FAR_1, "").expect_json(200);
+        for field in ["max_stored_size", "default_branch"] {
+            assert_eq!(description[field], expected[field], "patch_index={patch_index}");
+        }
+        assert_eq!(response.expect_error(409), "stale_settings");
+    }
+    // Like the target of the first request, this repository has had no change of its settings.
+    cluster.run_admin("repo delete delayed/a");
+    cluster.run_admin("repo create delayed/a");
+    assert_eq!(
+        remote.call_api(WEST_1, "PATCH", "", &delayed_requests[0]).expect_error(409),
+        "stale_settings"
+    );
+}
+
+#[test]
+fn restores_a_repository_that_is_exactly_at_its_ref_limit() {
+    let (cluster, directory, name) =
+        (TestCluster::start_private(&["--set=limits.max_refs_size=8MiB"]), create_directory(), "full/a");
+    let (remote, oid) =
+        (cluster.open_remote(name), create_distinct_repository(&cluster, name)["refs/heads/main"].clone());
+    let update_refs = |names: &[String], old_oid, new_oid| {
+        let updates: Vec<_> = names.iter().map(|name| (&**name, old_oid, new_oid)).collect();
+        let mut status = 0;
+        wait_until("the transaction has a definite outcome", || {
+            status = remote.update_refs(EAST_1, &updates).status;
+            status < 500
+        });
+        status
+    };
+    let fill_repository = |label: &str| {
+        let (long_path, mut indexes) = (vec!["x".repeat(240); 4].join("/"), 0..);
+        for (batch_size, path) in [(500, &*long_path), (10, &*long_path), (10, "short"), (1, "short")] {
+            let mut build_names = || -> Vec<_> {
+                indexes
+                    .by_ref()
+                    .take(batch_size)
+                    .map(|index| format!("refs/{label}/{path}/{index}"))
+                    .collect()
+            };
+            while update_refs(&build_names(), None, Some(&*oid)) != 422 {}
+        }
+    };
+    fill_repository("old");
+    let expected = remote.wait_for_refs(EAST_1);
+    expect_success(&mut create_repo_command(&cluster, &directory, "export . full"));
+    // Only the second count of tombstones is enough for a purge.
+    for deletion_count in [100, 2500] {
+        let names: Vec<_> = expected.keys().rev().take(deletion_count).cloned().collect();
+        update_refs(&names, Some(&*oid), None);
+        if deletion_count > 2048 {
+            let names: Vec<_> = names[..2300].iter().map(|name| name.replace("/old/", "/new/")).collect();
+            wait_until("the tombstones are purged", || update_refs(&names, None, Some(&*oid)) != 422);
+        }
+        expect_success(&mut create_repo_command(&cluster, &directory, "restore . --overwrite"));
+        assert!(remote.wait_for_refs(WEST_1) == expected, "deletion_count={deletion_count}");
+    }
+    assert!(restore_refs(&cluster, &directory, name) == expected);
+
+    // These refs exceed the 2% that only an import may use.
+    let local = GitRepository::clone_remote(&["--mirror", &remote.get_url(EAST_1)]);
+    let commands: String = (0..700).map(|index| format!("create refs/tags/{index:0240} {oid}\n")).collect();
+    local.run_git_with_input(&["update-ref", "--stdin"], commands.as_bytes());
+    let output = expect_failure(&mut create_import(&cluster, name, local.get_path()));
+    assert_contains(&output, "refs exceed the limit of 8388608 bytes");
 }
