@@ -5,6 +5,6 @@
 - **Cause:** a segment copies objects from the branch packs, and `stored_bytes` added the sizes of all packs.
 - **Fix:** the manifest records the copied bytes of each branch pack, and `stored_bytes` omits them.
 - **Limit:** a demotion of segments forgets those bytes, because a merge may then remove the duplicates. After it, or after a crash during a packing, objects count twice
-  until the next collection. That is the true size on the disk.
+  until the next collection. B203 has fixed both.
 - **Cost:** an added field of the manifest.
 - **Test:** `packs::counts_an_object_once_after_a_segment_has_copied_it_from_a_branch_pack`.

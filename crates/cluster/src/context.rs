@@ -58,7 +58,7 @@ pub struct NodeContext {
     pub memory_budget: Arc<MemoryBudget>,
     pub(crate) node_id: NodeId,
     pub(crate) environment: Arc<dyn Environment>,
-    pub(crate) storage: Arc<Storage>,
+    pub storage: Arc<Storage>,
     pub(crate) transport: Arc<dyn PeerNetwork>,
     pub(crate) membership: Membership,
     pub(crate) peer_connectivity: PeerConnectivity,

@@ -25,6 +25,7 @@ pub mod receive_pack;
 mod space_check;
 mod spool_file;
 mod substitute_bases;
+mod temporary_file;
 pub mod upload_pack;
 mod zlib;
 
@@ -50,6 +51,7 @@ pub use reader::{MAX_BUFFERED_OBJECT_SIZE, ObjectReader};
 pub use space_check::SpaceCheck;
 pub use spool_file::{SpoolContent, SpoolFile};
 pub use substitute_bases::SubstituteBases;
+pub use temporary_file::TemporaryFile;
 
 type OidMap<V> = foldhash::HashMap<refquorum_types::ObjectId, V>;
 type OidSet = foldhash::HashSet<refquorum_types::ObjectId>;

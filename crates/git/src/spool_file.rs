@@ -8,7 +8,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tempfile::{NamedTempFile, TempPath};
+
+use crate::temporary_file::{TemporaryFile, TemporaryPath};
 
 /// The unit of a checksum and of a read.
 const BLOCK_SIZE: u64 = 4 << 10;
@@ -19,7 +20,7 @@ const MAX_READ_BUFFER_SIZE: u64 = 1 << 20;
 pub struct SpoolFile {
     content: SpoolContent,
     /// `None` for an unnamed file.
-    path: Option<TempPath>,
+    path: Option<TemporaryPath>,
 }
 
 /// The bytes that a [`SpoolFile`] had at one time. They stay readable after the file is renamed or deleted.
@@ -33,7 +34,7 @@ pub struct SpoolContent {
 
 impl SpoolFile {
     pub fn create_named(directory: &Path) -> io::Result<Self> {
-        let (file, path) = NamedTempFile::new_in(directory)?.into_parts();
+        let TemporaryFile { path, file } = TemporaryFile::create_file(directory)?;
         Ok(Self::from_parts(file, Some(path)))
     }
 
@@ -41,7 +42,7 @@ impl SpoolFile {
         Ok(Self::from_parts(tempfile::tempfile_in(directory)?, None))
     }
 
-    fn from_parts(file: File, path: Option<TempPath>) -> Self {
+    fn from_parts(file: File, path: Option<TemporaryPath>) -> Self {
         Self { content: SpoolContent { file: Arc::new(file), size: 0, checksums: Arc::default() }, path }
     }
 
@@ -51,14 +52,14 @@ impl SpoolFile {
 
     /// Returns `None` for an unnamed file.
     pub fn get_directory(&self) -> Option<&Path> {
-        self.path.as_ref()?.parent()
+        self.path.as_ref()?.get_directory()
     }
 
     /// Returns the file for its sync and rename. Fails for an unnamed file.
-    pub fn into_named_file(self) -> io::Result<NamedTempFile> {
+    pub fn into_named_file(self) -> io::Result<TemporaryFile> {
         let path = self.path.ok_or_else(|| io::Error::other("the spool file has no name"))?;
         let file = Arc::try_unwrap(self.content.file).or_else(|shared| shared.try_clone())?;
-        Ok(NamedTempFile::from_parts(file, path))
+        Ok(TemporaryFile { path, file })
     }
 
     pub(crate) fn truncate_file(&mut self, size: u64) -> io::Result<()> {

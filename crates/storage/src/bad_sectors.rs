@@ -1,4 +1,4 @@
-//! Tells a bad sector of the log, the index or the format marker from an outage of the disk, which must never discard a node.
+//! Tells a bad sector of the log, the index, the format marker or their inodes from an outage of the disk, which must never discard a node.
 
 use std::fs::{self, File};
 use std::io;
@@ -10,15 +10,18 @@ use rustix::fs::Advice;
 
 use crate::OpenError;
 use crate::background::Signal;
-use crate::directory::Directory;
+use crate::directory::{Directory, probe_entry};
 use crate::error::is_device_error;
 
 const ATTEMPT_COUNT: u32 = 8;
 
 /// Reads from the device, and not from the page cache.
 fn read_uncached(path: &Path) -> io::Result<()> {
-    let file = File::open(path)?;
-    rustix::fs::fadvise(&file, 0, None, Advice::DontNeed)?;
+    read_uncached_file(&File::open(path)?)
+}
+
+fn read_uncached_file(file: &File) -> io::Result<()> {
+    rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?;
     let (mut buffer, mut offset) = (vec![0; 256 << 10], 0);
     while let length @ 1.. = file.read_at(&mut buffer, offset)? {
         offset += length as u64;
@@ -50,14 +53,38 @@ impl Directory {
         Ok(true)
     }
 
-    /// Fails with [`OpenError::Corrupt`] if the format marker, or a file of the log or the index, has a bad sector.
-    pub fn check_sectors(&self, duration: Duration) -> Result<(), OpenError> {
-        let check_file = |path: &Path| match path.is_file()
-            && self.has_bad_sector(path, duration, &Signal::default())?
-        {
-            true => {
-                Err(OpenError::Corrupt(format!("{} has been unreadable for {duration:?}", path.display())))
+    /// Returns whether each [`probe_entry`] of `path` during `duration` fails, while the disk stores and delivers a new
+    /// file between them. Fails if it does not. No existing file is the evidence, because `path` may contain them all.
+    fn has_unreadable_inode(&self, path: &Path, duration: Duration) -> io::Result<bool> {
+        for _ in 0..ATTEMPT_COUNT {
+            match probe_entry(path) {
+                Err(error) if is_device_error(&error) => {
+                    let file = tempfile::tempfile_in(&self.outer_root)?;
+                    file.write_all_at(&[1; 4096], 0)?;
+                    file.sync_all()?;
+                    read_uncached_file(&file)?;
+                }
+                _ => return Ok(false),
             }
+            Signal::default().pause_task(duration / ATTEMPT_COUNT)?;
+        }
+        Ok(true)
+    }
+
+    /// Fails with [`OpenError::Corrupt`] if a directory, a marker, or a file of the log or the index has a bad sector.
+    pub fn check_sectors(&self, duration: Duration) -> Result<(), OpenError> {
+        let create_error = |path: &Path| {
+            OpenError::Corrupt(format!("{} has been unreadable for {duration:?}", path.display()))
+        };
+        for path in [&self.root].into_iter().chain(&self.list_entries()) {
+            if self.has_unreadable_inode(path, duration)? {
+                return Err(create_error(path));
+            }
+        }
+        let check_file = |path: &Path| match self.has_unreadable_inode(path, duration)?
+            || (path.is_file() && self.has_bad_sector(path, duration, &Signal::default())?)
+        {
+            true => Err(create_error(path)),
             false => Ok(()),
         };
         check_file(&self.get_format_path())?;

@@ -1,5 +1,6 @@
 //! The layout, lock and format marker of the data directory.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
@@ -8,7 +9,7 @@ use std::path::{Path, PathBuf};
 use tempfile::NamedTempFile;
 
 use crate::OpenError;
-use crate::error::{create_corruption_error, is_inode_damage};
+use crate::error::{create_corruption_error, is_device_error, is_inode_damage};
 
 /// The format that this release writes. See `docs/formats.md`.
 pub const DISK_FORMAT_VERSION: u16 = 6;
@@ -22,14 +23,15 @@ const NEW_FORMAT_FILE: &str = "FORMAT.new";
 const DAMAGE_FILE: &str = "DAMAGED";
 const UNREADABLE_FILE: &str = "UNREADABLE";
 const LOCK_FILE: &str = "LOCK";
-/// Holds the storage if its parent has an entry with a damaged inode, which can be neither moved nor replaced.
+/// Holds the storage if its parent has an entry with a damaged inode, which can be neither moved nor replaced. If it becomes
+/// unreadable itself, its successors are `relocated-1`, `relocated-2` and so on.
 const RELOCATED_DIRECTORY: &str = "relocated";
 const SUBDIRECTORIES: [&str; 4] = ["log", "index", "data", "spool"];
 
 pub struct Directory {
     /// The data directory, which has the lock.
-    outer_root: PathBuf,
-    root: PathBuf,
+    pub outer_root: PathBuf,
+    pub root: PathBuf,
     pub log: PathBuf,
     pub index: PathBuf,
     pub data: PathBuf,
@@ -44,41 +46,63 @@ pub struct Format {
     pub checksum_seed: u64,
 }
 
-pub struct DirectoryLock(File);
+pub struct DirectoryLock(Vec<File>);
 
 impl Drop for DirectoryLock {
     /// Closing the file is not enough: a forked child shares the lock until it executes its program.
     fn drop(&mut self) {
-        _ = self.0.unlock();
+        self.0.iter().rev().for_each(|file| _ = file.unlock());
     }
 }
 
 impl Directory {
     pub fn new(root: &Path) -> io::Result<Self> {
+        let (directory, result) = Self::locate_storage(root)?;
+        result.map(|()| directory)
+    }
+
+    /// Also returns the result of listing the innermost directory. After an error, the storage may be anywhere below it.
+    pub fn locate_storage(root: &Path) -> io::Result<(Self, io::Result<()>)> {
         fs::create_dir_all(root)?;
         let outer_root = root.canonicalize()?;
-        let mut root = outer_root.clone();
-        while root.join(RELOCATED_DIRECTORY).try_exists()? {
-            root.push(RELOCATED_DIRECTORY);
+        let (mut root, mut relocations) = (outer_root.clone(), Ok(list_relocations(&outer_root)?));
+        while let Some((_, path)) = relocations.as_mut().ok().and_then(BTreeMap::pop_last) {
+            (relocations, root) = (list_relocations(&path), path);
         }
         let [log, index, data, spool] = SUBDIRECTORIES.map(|name| root.join(name));
-        Ok(Self { outer_root, root, log, index, data, spool })
+        Ok((Self { outer_root, root, log, index, data, spool }, relocations.map(drop)))
     }
 
     /// Lists the subdirectories that [`Self::move_contents`] had to leave.
-    pub fn list_abandoned_directories(&self) -> Vec<PathBuf> {
-        let parents = self.root.ancestors().skip(1).take_while(|parent| parent.starts_with(&self.outer_root));
-        let paths = parents.flat_map(|parent| SUBDIRECTORIES.map(|name| parent.join(name)));
-        paths.filter(|path| !matches!(path.try_exists(), Ok(false))).collect()
+    pub fn list_abandoned_directories(&self) -> io::Result<Vec<PathBuf>> {
+        let mut paths = Vec::new();
+        for parent in self.root.ancestors().skip(1).take_while(|parent| parent.starts_with(&self.outer_root))
+        {
+            paths.extend(SUBDIRECTORIES.map(|name| parent.join(name)));
+            paths.extend(list_relocations(parent)?.into_values().filter(|path| !self.root.starts_with(path)));
+        }
+        paths.retain(|path| !matches!(path.try_exists(), Ok(false)));
+        Ok(paths)
     }
 
+    /// Locks the data directory itself. Releases up to 0.5.0 lock only `LOCK_FILE`, and do not start if it is unreadable.
     pub fn acquire_lock(&self) -> Result<DirectoryLock, OpenError> {
-        let file = File::create(self.outer_root.join(LOCK_FILE))?;
-        match file.try_lock() {
-            Ok(()) => Ok(DirectoryLock(file)),
-            Err(TryLockError::WouldBlock) => Err(OpenError::Locked(self.outer_root.clone())),
-            Err(TryLockError::Error(error)) => Err(error.into()),
+        let mut files = vec![File::open(&self.outer_root)?];
+        match File::options().write(true).create(true).truncate(false).open(self.outer_root.join(LOCK_FILE)) {
+            Err(error) if is_unreadable_entry(&error) => {
+                tracing::error!(%error, "cannot open the file {LOCK_FILE}; check the file system");
+            }
+            result => files.push(result?),
         }
+        let mut lock = DirectoryLock(Vec::new());
+        for file in files {
+            match file.try_lock() {
+                Ok(()) => lock.0.push(file),
+                Err(TryLockError::WouldBlock) => return Err(OpenError::Locked(self.outer_root.clone())),
+                Err(TryLockError::Error(error)) => return Err(error.into()),
+            }
+        }
+        Ok(lock)
     }
 
     /// Returns `None` for a new directory.
@@ -168,26 +192,35 @@ impl Directory {
     }
 
     /// Moves the stored data into `destination`. After an interruption, the remainder still opens as corrupt.
-    pub fn move_contents(&self, destination: &Path) -> io::Result<()> {
+    /// `listing_result` is that of [`Self::locate_storage`].
+    pub fn move_contents(&self, destination: &Path, listing_result: io::Result<()>) -> io::Result<()> {
         fs::create_dir(destination)?;
-        let [format_file, damage_file] = [FORMAT_FILE, DAMAGE_FILE].map(|name| self.root.join(name));
+        match listing_result {
+            Err(error) if is_unreadable_entry(&error) => {
+                return create_relocation(self.root.parent().expect("root is below outer_root"));
+            }
+            result => result?,
+        }
         let mut has_damaged_inode = false;
-        for path in [&self.index, &self.log, &self.data, &self.spool, &format_file, &damage_file] {
-            match path.try_exists() {
+        for path in &self.list_entries() {
+            match probe_entry(path) {
                 Ok(true) if let Some(name) = path.file_name() => {
                     fs::rename(path, destination.join(name))?;
                     sync_directory(&self.root)?;
                 }
-                Err(error) if is_inode_damage(&error) => has_damaged_inode = true,
+                Err(error) if is_unreadable_entry(&error) => has_damaged_inode = true,
                 result => _ = result?,
             }
         }
         sync_directory(destination)?;
-        if has_damaged_inode {
-            fs::create_dir(self.root.join(RELOCATED_DIRECTORY))?;
-            sync_directory(&self.root)?;
-        }
-        Ok(())
+        if has_damaged_inode { create_relocation(&self.root) } else { Ok(()) }
+    }
+
+    /// Lists the paths that an open looks up, in the order in which [`Self::move_contents`] moves them.
+    pub fn list_entries(&self) -> Vec<PathBuf> {
+        let files =
+            [FORMAT_FILE, DAMAGE_FILE, UNREADABLE_FILE, NEW_FORMAT_FILE].map(|name| self.root.join(name));
+        [&self.index, &self.log, &self.data, &self.spool].into_iter().cloned().chain(files).collect()
     }
 
     /// Makes every later open fail with [`OpenError::Corrupt`].
@@ -219,6 +252,44 @@ impl Directory {
         file.persist(self.root.join(name))?;
         sync_directory(&self.root)
     }
+}
+
+/// Returns the path of each relocated directory in `parent` by its number.
+fn list_relocations(parent: &Path) -> io::Result<BTreeMap<u64, PathBuf>> {
+    let parse_number = |name: &str| match name.strip_prefix(RELOCATED_DIRECTORY)? {
+        "" => Some(0),
+        suffix => suffix.strip_prefix('-')?.parse().ok(),
+    };
+    let mut paths = BTreeMap::new();
+    for entry in fs::read_dir(parent)? {
+        let entry = entry?;
+        paths.extend(entry.file_name().to_str().and_then(parse_number).map(|number| (number, entry.path())));
+    }
+    Ok(paths)
+}
+
+fn create_relocation(parent: &Path) -> io::Result<()> {
+    let name = match list_relocations(parent)?.pop_last() {
+        Some((number, _)) => format!("{RELOCATED_DIRECTORY}-{}", number + 1),
+        None => RELOCATED_DIRECTORY.into(),
+    };
+    fs::create_dir(parent.join(name))?;
+    sync_directory(parent)
+}
+
+/// Reads the inode of `path`, and its entries if it is a directory. Returns whether it exists.
+pub fn probe_entry(path: &Path) -> io::Result<bool> {
+    match path.metadata() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        Ok(metadata) if metadata.is_dir() => {
+            fs::read_dir(path)?.try_for_each(|entry| entry.map(drop)).map(|()| true)
+        }
+        result => result.map(|_| true),
+    }
+}
+
+fn is_unreadable_entry(error: &io::Error) -> bool {
+    is_inode_damage(error) || is_device_error(error)
 }
 
 fn encode_format(checksum_seed: u64) -> Vec<u8> {

@@ -19,7 +19,6 @@ use crate::packs::PackingQueue;
 use crate::record::{Header, Record};
 use crate::scheduler::{BlockingLock, block_until_callback, generate_random};
 use crate::space::{SpaceMonitor, SpaceUse};
-use crate::usage::UsagesBeforePacking;
 use crate::{OpenError, StorageOptions};
 
 pub struct Engine {
@@ -35,7 +34,6 @@ pub struct Engine {
     pub damage_table: DamageTable,
     pub packing_queue: PackingQueue,
     pub space: SpaceMonitor,
-    pub usages_before_packing: UsagesBeforePacking,
     pub write_load: WriteLoad,
     pub index_compaction_signal: Signal,
     pub scrub_signal: Signal,
@@ -131,7 +129,6 @@ impl Engine {
             index,
             data_files,
             space,
-            usages_before_packing: UsagesBeforePacking::default(),
             write_load,
             index_compaction_signal: Signal::default(),
             scrub_signal: Signal::default(),

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use refquorum_git::TemporaryFile;
 use refquorum_types::RepositoryId;
 use tokio::time::Instant;
 
@@ -73,6 +74,7 @@ impl Storage {
         self.engine
             .directory
             .check_leftover_files(|file| self.engine.data_files.get_usage(file).is_some())?;
+        TemporaryFile::repeat_failed_deletions(&self.engine.directory.spool)?;
         self.engine.data_files.sync_directory()
     }
 

@@ -26,7 +26,6 @@ mod space;
 mod spinning_lock;
 mod storage;
 mod summaries;
-mod usage;
 
 pub use batch::{MAX_KEY_LENGTH, StateBatch};
 pub use error::{Corruption, InsertError, OpenError};

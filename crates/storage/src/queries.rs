@@ -160,7 +160,7 @@ impl Storage {
     }
 
     pub fn get_object_usage(&self, repository: &RepositoryId) -> io::Result<ObjectUsage> {
-        self.engine.get_object_usage(repository)
+        Ok(self.engine.index.get_object_usage(repository)?.add_tiers(1))
     }
 
     fn scan_namespace(

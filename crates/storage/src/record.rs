@@ -84,6 +84,9 @@ pub enum Header {
     ReplacePacks {
         repository: RepositoryId,
         manifest: Manifest,
+        /// The bytes of the young entries of which `manifest` has the first packed copy.
+        #[serde(with = "refquorum_types::added_field")]
+        packed_young_bytes: u64,
     },
     UpdateDamage {
         repository: RepositoryId,

@@ -65,10 +65,13 @@ impl Storage {
             Some(scheduler) => scheduler.adjust_options(options),
             None => options,
         };
-        let directory = Arc::new(Directory::new(&options.data_directory)?);
+        let (directory, listing_result) = Directory::locate_storage(&options.data_directory)?;
+        let directory = Arc::new(directory);
         let directory_lock = Some(directory.acquire_lock()?);
         let bad_sector_timeout = options.bad_sector_timeout;
-        let result = Engine::open_directory(options, directory.clone());
+        let result = listing_result
+            .map_err(OpenError::Io)
+            .and_then(|()| Engine::open_directory(options, directory.clone()));
         if let Err(OpenError::Io(error)) = &result
             && may_be_device_error(error)
         {
@@ -98,14 +101,14 @@ impl Storage {
     /// Moves the contents of a closed `data_directory` into the new directory `destination`, which must be
     /// on the same file system. The next open finds a new storage.
     pub fn move_contents(data_directory: &Path, destination: &Path) -> Result<(), OpenError> {
-        let directory = Directory::new(data_directory)?;
+        let (directory, listing_result) = Directory::locate_storage(data_directory)?;
         let _lock = directory.acquire_lock()?;
-        Ok(directory.move_contents(destination)?)
+        Ok(directory.move_contents(destination, listing_result)?)
     }
 
     /// Lists the damaged directories that [`Self::move_contents`] has left in `data_directory`.
     pub fn list_abandoned_directories(data_directory: &Path) -> io::Result<Vec<PathBuf>> {
-        Ok(Directory::new(data_directory)?.list_abandoned_directories())
+        Directory::new(data_directory)?.list_abandoned_directories()
     }
 
     fn start_threads(&self, state: ThreadState) -> io::Result<()> {

@@ -8,14 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use refquorum_git::{
-    CacheKey, Error as GitError, ObjectCache, ObjectReader, PackOptions, ShortagePolicy, write_pack,
+    CacheKey, Error as GitError, ObjectCache, ObjectReader, PackOptions, ShortagePolicy, TemporaryFile,
+    write_pack,
 };
 use refquorum_placement::ClusterMap;
 use refquorum_replication::SeatCopy;
 use refquorum_storage::{ObjectStore, SpaceUse, Storage};
 use refquorum_types::{GroupId, NodeId, ObjectFormat, ObjectId, RepositoryId, RepositoryKey};
 use serde::{Deserialize, Serialize};
-use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::MembershipDriver;
@@ -132,7 +132,7 @@ fn write_bundle(
     reader: &ObjectReader<'_>,
     object_format: ObjectFormat,
     refs: &BundleRefs,
-) -> Result<NamedTempFile, GitError> {
+) -> Result<TemporaryFile, GitError> {
     let file = storage.create_spool_file()?.into_named_file()?;
     let mut output = BufWriter::new(ReserveCheckingWriter { storage, file: file.as_file() });
     writeln!(output, "# v3 git bundle\n@object-format={}", object_format.as_str())?;
@@ -248,7 +248,7 @@ impl MembershipDriver {
                 }
             };
             fs::create_dir_all(&directory)?;
-            file.persist(&path)?;
+            file.rename_file(&path)?;
             tracing::warn!(path = %path.display(), "saved the refs that a recovery has excluded");
         }
         let mut directories =

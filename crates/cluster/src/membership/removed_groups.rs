@@ -12,10 +12,13 @@ use refquorum_membership::{SeatTask, View};
 use refquorum_types::GroupId;
 
 use super::MembershipDriver;
+use crate::context::write_metadata;
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::BlockingPool;
 
 const RECORD_KEY_PREFIX: &[u8] = b"removed_groups/";
+/// Exists once every removal has a record. Versions up to 0.4.0 wrote none.
+const COMPLETENESS_KEY: &[u8] = b"removed_groups_are_recorded";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_mins(1);
 
@@ -35,6 +38,23 @@ impl MembershipDriver {
             .await;
     }
 
+    /// Records, once per storage, an unverified removal of each group that an earlier version may have removed.
+    async fn record_earlier_removals(&self) -> io::Result<()> {
+        let (view, storage) = (self.context.membership.get_view(), &self.context.storage);
+        if storage.get_metadata(COMPLETENESS_KEY)?.is_some() {
+            return Ok(());
+        }
+        // A new storage has no map yet.
+        for (group, _) in view.state.map.iter().flat_map(|map| map.iterate_groups()) {
+            if !view.state.occupancies.contains_key(&group) {
+                let removal = (group, !view.state.identity.storage_id);
+                storage.put_metadata(&build_key(&removal), Some(&encode_value(&removal)));
+            }
+        }
+        write_metadata(storage, COMPLETENESS_KEY, &true).await;
+        Ok(())
+    }
+
     fn list_unverified_removals(&self, view: &View) -> io::Result<Vec<Removal>> {
         let records = self.context.storage.scan_metadata(RECORD_KEY_PREFIX)?.into_iter();
         let mut removals: Vec<Removal> =
@@ -48,6 +68,10 @@ impl MembershipDriver {
     }
 
     pub(super) async fn run_removed_group_erasures(self: Arc<Self>) {
+        while let Err(error) = self.record_earlier_removals().await {
+            tracing::warn!(%error, "cannot record the earlier removals of groups yet");
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
             if let Err(error) = self.erase_removed_groups().await {

@@ -247,7 +247,17 @@ fn restored_node_without_a_seat_erases_the_bytes_of_its_groups() {
 
 #[test]
 fn restored_node_erases_the_bytes_of_a_group_that_it_removed_before_the_backup() {
-    run_sequence(&["east-3"], 6, async |simulation| {
+    check_restoration_after_removal(true);
+}
+
+#[test]
+fn restored_node_erases_the_bytes_of_a_group_that_it_removed_without_a_record() {
+    check_restoration_after_removal(false);
+}
+
+/// Without `has_removal_records`, the backup has the metadata of version 0.4.0.
+fn check_restoration_after_removal(has_removal_records: bool) {
+    run_sequence(&["east-3"], 6, async move |simulation| {
         let wait_until_idle = async || {
             let is_idle = |status: &ClusterStatus| {
                 let mut reports = status.nodes.iter().map(|node| node.report.as_ref());
@@ -278,6 +288,15 @@ fn restored_node_erases_the_bytes_of_a_group_that_it_removed_before_the_backup()
             remains.extend(machine.map(|machine| (machine, name, secret)));
         }
         let (machine, name, secret) = remains.pop().expect("a node has the bytes of a former seat");
+        if !has_removal_records {
+            let deletion = machine.call_node(async |cluster| {
+                let storage = &cluster.context.storage;
+                for (key, _) in storage.scan_metadata(b"removed_groups").unwrap() {
+                    storage.wait_until_indexed(storage.put_metadata(&key, None)).await;
+                }
+            });
+            deletion.unwrap().await.unwrap();
+        }
         machine.create_image();
 
         simulation.push_commit("west-1", &name, true).await?;

@@ -132,7 +132,10 @@ impl<'a> Applier<'a> {
             Header::FinishRemoval { repository } => {
                 self.writer.delete_key(Key::for_repository(Table::Removal, &repository));
             }
-            Header::ReplacePacks { repository, manifest } => self.replace_packs(repository, manifest)?,
+            Header::ReplacePacks { repository, manifest, packed_young_bytes } => {
+                self.get_object_usage(&repository)?.packed_young_bytes += packed_young_bytes;
+                self.replace_packs(repository, manifest)?;
+            }
             Header::UpdateDamage { repository, damage, is_present } => {
                 let key = Key::for_repository(Table::Damage, &repository).add_bytes(&encode_value(&damage));
                 if is_present { self.writer.put_value(key, &damage) } else { self.writer.delete_key(key) }
@@ -290,6 +293,7 @@ impl<'a> Applier<'a> {
         let usage = self.get_object_usage(repository)?;
         usage.object_count -= 1;
         usage.stored_bytes -= entry.header.compressed_size;
+        usage.packed_young_bytes = usage.packed_young_bytes.saturating_sub(entry.header.compressed_size);
         self.get_file_usage(entry.file)?.live_bytes -= entry.header.compressed_size;
         Ok(())
     }

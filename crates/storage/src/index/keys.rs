@@ -208,6 +208,9 @@ pub struct RepositoryUsage {
     pub segments: PackSize,
     #[serde(with = "refquorum_types::added_field")]
     pub branch_packs: PackSize,
+    /// The part of `stored_bytes` that packing has copied but not yet deleted. Every deletion reduces it.
+    #[serde(with = "refquorum_types::added_field")]
+    pub packed_young_bytes: u64,
 }
 
 impl RepositoryUsage {
@@ -221,7 +224,9 @@ impl RepositoryUsage {
 
     /// Adds both tiers, after a division of the segments by `segment_divisor`.
     pub fn add_tiers(&self, segment_divisor: u64) -> ObjectUsage {
-        let Self { object_count, stored_bytes, added_bytes, segments, branch_packs } = *self;
+        let Self { object_count, stored_bytes, added_bytes, segments, branch_packs, packed_young_bytes } =
+            *self;
+        let stored_bytes = stored_bytes.saturating_sub(packed_young_bytes);
         ObjectUsage {
             object_count: object_count + branch_packs.object_count + segments.object_count / segment_divisor,
             stored_bytes: stored_bytes + branch_packs.byte_count + segments.byte_count / segment_divisor,

@@ -51,7 +51,7 @@ impl ObjectStore {
         while let Some((_, bytes)) = unindexed.insertions.pop_front_if(|(end, _)| *end <= indexed_position) {
             unindexed.total_bytes -= bytes;
         }
-        let stored_bytes = self.engine.get_object_usage(&self.repository)?.stored_bytes;
+        let stored_bytes = self.engine.index.get_object_usage(&self.repository)?.add_tiers(1).stored_bytes;
         let size = stored_bytes + unindexed.total_bytes + pack_bytes;
         if size > limit {
             return Err(InsertError::SizeLimit { size, limit });

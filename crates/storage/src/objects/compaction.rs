@@ -7,11 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashSet;
-use refquorum_git::{PackEntry, StoredEntry};
+use refquorum_git::{PackEntry, StoredEntry, TemporaryFile};
 use refquorum_types::{LogPosition, RepositoryId};
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
-use tempfile::NamedTempFile;
 
 use super::ObjectStore;
 use super::data_files::{DEAD_SHARE_DIVISOR, HiddenState, needs_compaction};
@@ -335,7 +334,7 @@ impl<'a> Output<'a> {
     }
 
     fn move_to_file(&self, limiter: &mut RateLimiter<'_>) -> io::Result<()> {
-        let spool_file = NamedTempFile::new_in(&self.engine.directory.spool)?;
+        let spool_file = TemporaryFile::create_file(&self.engine.directory.spool)?;
         let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, spool_file);
         let (mut length, mut writeback, mut copy_groups) = (0, WritebackCursor::default(), Vec::new());
         for (store, entries) in &self.groups {

@@ -13,7 +13,7 @@ use std::sync::{Arc, Weak};
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
-use tempfile::NamedTempFile;
+use refquorum_git::TemporaryFile;
 
 use super::shared_file::SharedFile;
 use crate::StorageOptions;
@@ -138,10 +138,10 @@ impl DataFiles {
     }
 
     /// Makes `spool_file` a durable data file. It is deleted at the next start unless a record names it.
-    pub fn adopt_file(&self, spool_file: NamedTempFile) -> io::Result<u64> {
+    pub fn adopt_file(&self, spool_file: TemporaryFile) -> io::Result<u64> {
         let file = self.allocate_file();
         spool_file.as_file().sync_all()?;
-        spool_file.persist(self.get_path(file))?;
+        spool_file.rename_file(&self.get_path(file))?;
         self.sync_directory()?;
         Ok(file)
     }

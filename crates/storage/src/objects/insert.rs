@@ -10,9 +10,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use refquorum_git::{
     EntrySource, IndexedPack, MAX_TOLERATED_DELTA_DEPTH, PackData, PackEntry, SpooledEntries, StoredEntry,
+    TemporaryFile,
 };
 use refquorum_types::{LogPosition, ObjectId};
-use tempfile::NamedTempFile;
 
 use super::data_files::HiddenState;
 use super::overlay::{Overlay, StoredBatch};
@@ -99,7 +99,7 @@ impl ObjectStore {
                 return Ok(Payload::Logged(bytes));
             }
             PackData::Memory(bytes) => {
-                let mut spool_file = NamedTempFile::new_in(&self.engine.directory.spool)?;
+                let mut spool_file = TemporaryFile::create_file(&self.engine.directory.spool)?;
                 spool_file.write_all(&bytes)?;
                 spool_file
             }
@@ -108,12 +108,12 @@ impl ObjectStore {
         self.prepare_file_payload(spool_file)
     }
 
-    pub(super) fn prepare_file_payload(&self, spool_file: NamedTempFile) -> io::Result<Payload> {
+    pub(super) fn prepare_file_payload(&self, spool_file: TemporaryFile) -> io::Result<Payload> {
         write_back_gradually(spool_file.as_file(), &self.engine.log)?;
         self.adopt_payload(spool_file)
     }
 
-    pub(super) fn adopt_payload(&self, spool_file: NamedTempFile) -> io::Result<Payload> {
+    pub(super) fn adopt_payload(&self, spool_file: TemporaryFile) -> io::Result<Payload> {
         match self.engine.data_files.adopt_file(spool_file) {
             Ok(file) => Ok(Payload::File { file, is_hidden: false }),
             Err(error) => {

@@ -59,7 +59,7 @@ impl ObjectStore {
             if page.len() < DELETION_PAGE_LENGTH { Ok(()) } else { self.engine.block_until_indexed(position) }
         })?;
         if self.load_packs()?.count_packs() > 0 {
-            self.replace_manifest(Manifest::default(), || Ok(true))?;
+            self.replace_manifest(Manifest::default(), 0, || Ok(true))?;
         }
         self.list_damage().into_iter().for_each(|damage| self.clear_damage(damage));
         self.engine.append_header(&Header::FinishRemoval { repository: self.repository.clone() });

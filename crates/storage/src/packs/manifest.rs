@@ -19,7 +19,8 @@ pub struct Manifest {
     /// own or an older pack. Of duplicates, the oldest counts.
     pub packs: Vec<PackRecord>,
     pub locators: Vec<LocatorRecord>,
-    /// The bytes of each branch pack, by its data file, that a segment has copied. The next collection removes them.
+    /// The bytes of each branch pack, by its data file, that a current or demoted segment has copied. The next
+    /// collection removes them, as does a merge with that copy.
     #[serde(with = "refquorum_types::added_field")]
     pub promoted_bytes: BTreeMap<u64, u64>,
 }
@@ -83,10 +84,6 @@ impl Manifest {
 
     /// Turns the segments from `first_index` on into the oldest branch packs.
     pub fn demote_segments(&mut self, first_index: usize) {
-        if first_index < self.count_segments() {
-            // A merge of branch packs may now remove those duplicates.
-            self.promoted_bytes.clear();
-        }
         self.packs[first_index..]
             .iter_mut()
             .for_each(|pack| (pack.tip, pack.commit_sample) = (None, Vec::new()));

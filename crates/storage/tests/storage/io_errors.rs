@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::fs;
+use std::io::Write;
 use std::ops::Range;
 use std::path::Path;
 use std::rc::Rc;
@@ -12,7 +13,9 @@ use refquorum_storage::{Corruption, OpenError, Storage};
 use refquorum_types::ObjectId;
 
 use crate::fixture::*;
-use crate::system_calls::{DAMAGED_INODE_PATHS, SHORT_WRITE_DIRECTORIES, run_with_read_hook};
+use crate::system_calls::{
+    DAMAGED_INODE_PATHS, FAILING_UNLINK_DIRECTORIES, SHORT_WRITE_DIRECTORIES, run_with_read_hook,
+};
 
 /// Fails the reads of `action` in `subdirectory` whose indexes are in `failing_indexes`. Also returns whether it had any.
 fn run_with_read_errors<T>(
@@ -259,7 +262,7 @@ fn creates_a_new_storage_beside_an_entry_whose_damaged_inode_cannot_move() {
         let fixture = Fixture::new();
         store_repository(&fixture.open_storage(), 1);
         let (root, path) = (&fixture.options.data_directory, fixture.get_path(name).canonicalize().unwrap());
-        DAMAGED_INODE_PATHS.lock().push(path.clone());
+        DAMAGED_INODE_PATHS.lock().push((path.clone(), Errno::EBADMSG));
         Storage::move_contents(root, &fixture.get_path("damaged")).unwrap();
         let storage = fixture.open_storage();
         assert_eq!(storage.get_state(&REPOSITORY, b"key").unwrap(), None, "name={name}");
@@ -268,7 +271,7 @@ fn creates_a_new_storage_beside_an_entry_whose_damaged_inode_cannot_move() {
         assert_eq!(Storage::list_abandoned_directories(root).unwrap().contains(&path), name != "FORMAT");
 
         // A check of the file system repairs the inode.
-        DAMAGED_INODE_PATHS.lock().retain(|other| *other != path);
+        DAMAGED_INODE_PATHS.lock().retain(|(other, _)| *other != path);
         assert_repository(&fixture.open_storage(), tree, 2);
     }
 }
@@ -310,4 +313,84 @@ fn erases_the_file_of_an_insertion_whose_lookup_has_failed() {
         storage.erase_dead_bytes(&[REPOSITORY]).unwrap();
         assert_eq!(fixture.list_files("data"), expected_files, "read_index={read_index}");
     }
+}
+
+#[test]
+fn erases_a_spool_file_whose_deletion_has_failed() {
+    let fixture = Fixture::new();
+    let storage = fixture.open_storage();
+    let directory = fixture.get_path("spool").canonicalize().unwrap();
+    let [mut dropped_file, open_file] = [(); 2].map(|()| storage.create_spool_file().unwrap());
+    dropped_file.write_all(b"secret").unwrap();
+    FAILING_UNLINK_DIRECTORIES.lock().push(directory.clone());
+    drop(dropped_file);
+    let error = storage.erase_dead_bytes(&[REPOSITORY]).unwrap_err();
+    assert!(error.to_string().contains("spool/"), "{error}");
+    Fixture::new().open_storage().erase_dead_bytes(&[REPOSITORY]).expect("another storage is unaffected");
+
+    FAILING_UNLINK_DIRECTORIES.lock().retain(|other| *other != directory);
+    storage.erase_dead_bytes(&[REPOSITORY]).unwrap();
+    assert_eq!((fixture.list_files("spool").len(), fixture.get_size("spool")), (1, 0));
+    drop(open_file);
+}
+
+/// Fails each lookup of `path` and its descendants during `action`.
+fn run_with_lookup_errors<T>(path: &Path, errno: Errno, action: impl FnOnce() -> T) -> T {
+    DAMAGED_INODE_PATHS.lock().push((path.into(), errno));
+    let result = action();
+    DAMAGED_INODE_PATHS.lock().retain(|(other, _)| other != path);
+    result
+}
+
+#[test]
+fn opens_and_locks_a_storage_whose_lock_file_has_a_damaged_inode() {
+    let fixture = Fixture::new();
+    let tree = store_repository(&fixture.open_storage(), 1);
+    let path = fixture.get_path("LOCK").canonicalize().unwrap();
+    let assert_locked = || assert!(matches!(fixture.try_open_storage(), Err(OpenError::Locked(_))));
+    for errno in [Errno::EBADMSG, Errno::EUCLEAN, Errno::EIO] {
+        let storage = run_with_lookup_errors(&path, errno, || fixture.open_storage());
+        assert_repository(&storage, tree, 1);
+        run_with_lookup_errors(&path, errno, assert_locked);
+        assert_locked();
+    }
+}
+
+#[test]
+fn replaces_a_relocated_storage_that_has_a_damaged_inode() {
+    let names = ["", "FORMAT", "log", "data", "DAMAGED", "UNREADABLE", "FORMAT.new"];
+    for (name, errno) in names.into_iter().flat_map(|name| [(name, Errno::EUCLEAN), (name, Errno::EIO)]) {
+        println!("name={name:?}, errno={errno}");
+        let fixture = Fixture::new();
+        let root = &fixture.options.data_directory.canonicalize().unwrap();
+        fs::create_dir(root.join("relocated")).unwrap();
+        store_repository(&fixture.open_storage(), 1);
+        let path = root.join("relocated").join(name);
+        let tree = run_with_lookup_errors(&path, errno, || {
+            assert!(matches!(fixture.try_open_storage(), Err(OpenError::Corrupt(_))));
+            Storage::move_contents(root, &fixture.get_path("damaged")).unwrap();
+            let storage = fixture.open_storage();
+            assert_eq!(storage.get_state(&REPOSITORY, b"key").unwrap(), None);
+            let has_objects = ["", "log", "data"].contains(&name);
+            assert_eq!(Storage::list_abandoned_directories(root).unwrap().contains(&path), has_objects);
+            store_repository(&storage, 2)
+        });
+
+        // A check of the file system has repaired the inode.
+        assert_repository(&fixture.open_storage(), tree, 2);
+        Storage::list_abandoned_directories(root).unwrap().iter().try_for_each(fs::remove_dir_all).unwrap();
+        assert_repository(&fixture.open_storage(), tree, 2);
+    }
+}
+
+#[test]
+fn takes_no_failed_lookup_during_an_outage_for_damage() {
+    let fixture = Fixture::new();
+    fs::create_dir(fixture.get_path("relocated")).unwrap();
+    let tree = store_repository(&fixture.open_storage(), 1);
+    let path = fixture.get_path("relocated").canonicalize().unwrap();
+    let open_storage = || run_with_lookup_errors(&path, Errno::EIO, || fixture.try_open_storage());
+    let (result, _) = run_with_read_errors(&fixture, "", (Errno::EIO, 0..usize::MAX), open_storage);
+    assert!(matches!(result, Err(OpenError::Io(_))));
+    assert_repository(&fixture.open_storage(), tree, 1);
 }

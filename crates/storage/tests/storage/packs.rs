@@ -609,3 +609,52 @@ fn counts_an_object_once_after_a_segment_has_copied_it_from_a_branch_pack() {
     storage.collect_garbage(&REPOSITORY, || Ok(roots)).unwrap();
     assert_eq!(count_blobs(), 55);
 }
+
+const LARGE_BLOB_BYTES: usize = 100_000;
+
+fn count_large_blobs(storage: &Storage) -> u64 {
+    storage.get_object_usage(&REPOSITORY).unwrap().stored_bytes / LARGE_BLOB_BYTES as u64
+}
+
+/// Stores 10 large blobs both in a branch pack and in a segment, and returns the tip of that segment.
+fn promote_large_blobs(store: &ObjectStore) -> ObjectId {
+    let tip = insert_versions(store, (0..10).map(|seed| generate_bytes(seed, LARGE_BLOB_BYTES)));
+    store.pack_objects(None).unwrap();
+    store.pack_objects(Some((RefName::from_trusted("refs/heads/main"), tip))).unwrap();
+    tip
+}
+
+#[test]
+fn counts_a_promoted_object_once_after_the_demotion_of_its_segment() {
+    // Each pack has 30 objects, so only the larger limit permits a merge.
+    for max_object_count in [40, 100] {
+        let mut fixture = Fixture::with_small_packs();
+        fixture.options.packing.max_size.object_count = max_object_count;
+        let storage = fixture.open_storage();
+        let store = storage.open_objects(&REPOSITORY);
+        let old_tip = promote_large_blobs(&store);
+        let new_tip = pack_versions(&store, (10..20).map(|seed| generate_bytes(seed, LARGE_BLOB_BYTES)));
+        assert_eq!(count_large_blobs(&storage), 20, "max_object_count={max_object_count}");
+        for tip in [old_tip, new_tip, old_tip] {
+            store.pack_objects(Some((RefName::from_trusted("refs/heads/main"), tip))).unwrap();
+            assert_eq!(count_large_blobs(&storage), 20, "max_object_count={max_object_count}");
+        }
+        storage.collect_garbage(&REPOSITORY, || Ok(vec![new_tip])).unwrap();
+        assert_eq!(count_large_blobs(&storage), 10, "max_object_count={max_object_count}");
+    }
+}
+
+#[test]
+fn counts_a_promoted_object_once_in_a_copy_of_the_packs() {
+    let fixtures = [(); 2].map(|()| Fixture::with_small_packs());
+    let storages = fixtures.each_ref().map(Fixture::open_storage);
+    let [source, target] = storages.each_ref().map(|storage| storage.open_objects(&REPOSITORY));
+    promote_large_blobs(&source);
+    let copy_pack = |installed, offer| {
+        let mut bytes = Vec::new();
+        source.send_pack_files(&offer, &mut bytes)?;
+        target.install_pack(target.receive_pack_files(offer, &mut &bytes[..])?, installed)
+    };
+    source.offer_packs().unwrap().into_iter().try_fold(Default::default(), copy_pack).unwrap();
+    assert_eq!(count_large_blobs(&storages[1]), 10);
+}

@@ -128,7 +128,7 @@ fn keeps_metadata_and_locks_the_directory() {
     storage.put_metadata(b"a2", Some(b"y"));
     storage.put_metadata(b"b", Some(b"z"));
     let position = storage.put_metadata(b"a1", None);
-    storage.create_spool_file().unwrap().into_named_file().unwrap().keep().unwrap();
+    std::mem::forget(storage.create_spool_file().unwrap());
     storage.close_storage();
     assert!(storage.block_until_indexed(storage.put_metadata(b"late", Some(b""))).is_err());
 

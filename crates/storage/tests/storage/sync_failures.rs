@@ -185,3 +185,36 @@ fn loses_no_object_at_any_failed_sync_of_the_packed_tier() {
     let failure_count = (0..).take_while(|index| run_packing_with_failure(*index)).count();
     assert!(failure_count > 50, "failure_count={failure_count}");
 }
+
+#[test]
+fn counts_each_object_once_after_any_interruption_of_its_packing() {
+    let _guard = TEST_LOCK.lock();
+    for sync_index in 0.. {
+        let mut fixture = Fixture::with_small_packs();
+        fixture.options.deletion_batch_length = 4;
+        install_disk(&fixture, "log");
+        let storage = fixture.open_storage();
+        let store = storage.open_objects(&REPOSITORY);
+        let oids: Vec<_> = (0..16).map(|seed| insert_blob(&store, &generate_bytes(seed, 10_000))).collect();
+        index_all_records(&storage);
+        DISK.lock().as_mut().unwrap().remaining_sync_count = sync_index;
+        let result = store.pack_objects(None);
+        storage.close_storage();
+        DISK.lock().take();
+
+        let storage = fixture.open_storage();
+        let count_blobs = || storage.get_object_usage(&REPOSITORY).unwrap().stored_bytes / 10_000;
+        assert_eq!(count_blobs(), 16, "sync_index={sync_index}");
+        let store = storage.open_objects(&REPOSITORY);
+        (16..24).for_each(|seed| _ = insert_blob(&store, &generate_bytes(seed, 10_000)));
+        index_all_records(&storage);
+        assert_eq!(count_blobs(), 24, "sync_index={sync_index}");
+        store.pack_objects(None).unwrap();
+        assert_eq!(count_blobs(), 24, "sync_index={sync_index}");
+        storage.collect_garbage(&REPOSITORY, || Ok(oids)).unwrap();
+        assert_eq!(count_blobs(), 16, "sync_index={sync_index}");
+        if result.is_ok() {
+            return assert!(sync_index > 1, "sync_index={sync_index}");
+        }
+    }
+}

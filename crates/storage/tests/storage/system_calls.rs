@@ -1,4 +1,4 @@
-//! Intercepts reads and writes. This executable defines `read`, `pread64`, `write` and `statx`, in place of the C library.
+//! Intercepts reads, writes, lookups and deletions. This executable defines their functions in place of the C library.
 
 use std::cell::RefCell;
 use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
@@ -18,8 +18,11 @@ thread_local! {
 /// Each `write` to a file in one of these stores only half of its buffer.
 pub static SHORT_WRITE_DIRECTORIES: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
 
-/// `statx` of these paths fails as for a damaged inode.
-pub static DAMAGED_INODE_PATHS: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
+/// `statx`, `open64`, `opendir`, `mkdir` and `unlink` fail for these paths and their descendants, with the given error.
+pub static DAMAGED_INODE_PATHS: Mutex<Vec<(PathBuf, Errno)>> = Mutex::new(Vec::new());
+
+/// `unlink` fails with `EIO` in these directories.
+pub static FAILING_UNLINK_DIRECTORIES: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
 
 /// Runs `hook` before each read that `action` makes on this thread.
 pub fn run_with_read_hook<T>(
@@ -34,6 +37,13 @@ pub fn run_with_read_hook<T>(
 
 fn get_path(descriptor: c_int) -> PathBuf {
     std::fs::read_link(format!("/proc/self/fd/{descriptor}")).unwrap_or_default()
+}
+
+/// Returns whether the lookup of `path` fails, and then sets `errno`.
+fn inject_lookup_error(path: &CStr) -> bool {
+    let path = PathBuf::from(&*path.to_string_lossy());
+    let fault = DAMAGED_INODE_PATHS.lock().iter().find(|(ancestor, _)| path.starts_with(ancestor)).cloned();
+    fault.inspect(|(_, errno)| errno.set()).is_some()
 }
 
 /// The reads of the hook itself are not intercepted.
@@ -87,11 +97,59 @@ unsafe extern "C" fn statx(
     output: *mut c_void,
 ) -> c_int {
     // SAFETY: a path that is not null is a C string.
-    let name = (!path.is_null()).then(|| unsafe { CStr::from_ptr(path) }.to_string_lossy());
-    if name.is_some_and(|name| DAMAGED_INODE_PATHS.lock().iter().any(|path| path == Path::new(&*name))) {
-        Errno::EBADMSG.set();
+    if !path.is_null() && inject_lookup_error(unsafe { CStr::from_ptr(path) }) {
         return -1;
     }
     // SAFETY: the arguments are those of the caller.
     unsafe { libc::syscall(libc::SYS_statx, directory, path, flags, mask, output) as c_int }
+}
+
+#[expect(unsafe_code, reason = "it replaces a function of the C library")]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn open64(path: *const c_char, flags: c_int, mode: c_uint) -> c_int {
+    // SAFETY: the arguments are those of the caller, whose `path` is a C string.
+    unsafe {
+        if inject_lookup_error(CStr::from_ptr(path)) {
+            return -1;
+        }
+        libc::syscall(libc::SYS_openat, libc::AT_FDCWD, path, flags, mode) as c_int
+    }
+}
+
+#[expect(unsafe_code, reason = "it replaces a function of the C library")]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn opendir(path: *const c_char) -> *mut libc::DIR {
+    // SAFETY: `path` is that of the caller, and nothing else owns the descriptor.
+    unsafe {
+        match open64(path, libc::O_RDONLY | libc::O_DIRECTORY | libc::O_CLOEXEC, 0) {
+            -1 => std::ptr::null_mut(),
+            descriptor => libc::fdopendir(descriptor),
+        }
+    }
+}
+
+#[expect(unsafe_code, reason = "it replaces a function of the C library")]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn unlink(path: *const c_char) -> c_int {
+    // SAFETY: `path` is a C string.
+    let name = unsafe { CStr::from_ptr(path) };
+    if inject_lookup_error(name) {
+        return -1;
+    }
+    let name = PathBuf::from(&*name.to_string_lossy());
+    if FAILING_UNLINK_DIRECTORIES.lock().iter().any(|directory| name.starts_with(directory)) {
+        Errno::EIO.set();
+        return -1;
+    }
+    // SAFETY: the argument is that of the caller.
+    unsafe { libc::unlinkat(libc::AT_FDCWD, path, 0) }
+}
+
+#[expect(unsafe_code, reason = "it replaces a function of the C library")]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn mkdir(path: *const c_char, mode: libc::mode_t) -> c_int {
+    // SAFETY: the arguments are those of the caller, whose `path` is a C string.
+    unsafe {
+        if inject_lookup_error(CStr::from_ptr(path)) { -1 } else { libc::mkdirat(libc::AT_FDCWD, path, mode) }
+    }
 }

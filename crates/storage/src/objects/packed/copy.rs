@@ -3,9 +3,9 @@
 
 use std::io::{self, Read, Write};
 
+use refquorum_git::TemporaryFile;
 use refquorum_types::{ObjectId, RefName};
 use serde::{Deserialize, Serialize};
-use tempfile::NamedTempFile;
 
 use super::MaintenanceSource;
 use super::writer::{ManifestUpdate, update_locators};
@@ -20,6 +20,9 @@ pub struct OfferedPack {
     hash_seed: u64,
     branch: Option<RefName>,
     record: PackRecord,
+    /// See [`crate::packs::Manifest::promoted_bytes`].
+    #[serde(with = "refquorum_types::added_field")]
+    promoted_bytes: Option<u64>,
 }
 
 impl OfferedPack {
@@ -35,8 +38,8 @@ impl OfferedPack {
 /// The verified files of an [`OfferedPack`].
 pub struct ReceivedPack {
     offer: OfferedPack,
-    data: NamedTempFile,
-    index: NamedTempFile,
+    data: TemporaryFile,
+    index: TemporaryFile,
 }
 
 /// The data files of the packs that one copy has installed.
@@ -47,8 +50,12 @@ impl ObjectStore {
     /// Returns the packs, oldest first.
     pub fn offer_packs(&self) -> io::Result<Vec<OfferedPack>> {
         let manifest = &self.load_packs()?.manifest;
-        let create_offer =
-            |record| OfferedPack { hash_seed: manifest.hash_seed, branch: manifest.branch.clone(), record };
+        let create_offer = |record: PackRecord| OfferedPack {
+            hash_seed: manifest.hash_seed,
+            branch: manifest.branch.clone(),
+            promoted_bytes: manifest.promoted_bytes.get(&record.data.number).copied(),
+            record,
+        };
         Ok(manifest.packs.iter().cloned().map(create_offer).collect())
     }
 
@@ -78,7 +85,7 @@ impl ObjectStore {
     pub fn receive_pack_files(&self, offer: OfferedPack, input: &mut dyn Read) -> io::Result<ReceivedPack> {
         let (spool, hash_kind) =
             (&self.engine.directory.spool, self.repository.get_object_format().to_hash_kind());
-        let (mut data, mut index) = (NamedTempFile::new_in(spool)?, NamedTempFile::new_in(spool)?);
+        let (mut data, mut index) = (TemporaryFile::create_file(spool)?, TemporaryFile::create_file(spool)?);
         let (mut hasher, mut trailer) = (gix_hash::hasher(hash_kind), hash_kind.null());
         let content_length = offer.record.data.length.saturating_sub(hash_kind.len_in_bytes() as u64);
         let mut buffer = vec![0; COPY_CHUNK_BYTES as usize];
@@ -115,10 +122,11 @@ impl ObjectStore {
         if !update.manifest.packs.iter().map(|pack| &pack.data.number).eq(&installed.0) {
             return Err(io::Error::other("the local packs have changed during the copy"));
         }
-        let OfferedPack { hash_seed, branch, record } = pack.offer;
+        let OfferedPack { hash_seed, branch, record, promoted_bytes } = pack.offer;
         let (data, index) = (update.adopt_file(pack.data)?, update.adopt_file(pack.index)?);
         (update.manifest.hash_seed, update.manifest.branch) = (hash_seed, branch);
         update.manifest.packs.push(PackRecord { data, index, ..record });
+        update.manifest.promoted_bytes.extend(promoted_bytes.map(|byte_count| (data.number, byte_count)));
         self.schedule_collection();
         update.commit_update()?;
         installed.0.push(data.number);

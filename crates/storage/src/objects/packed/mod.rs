@@ -107,6 +107,7 @@ impl ObjectStore {
     pub(super) fn replace_manifest(
         &self,
         mut manifest: Manifest,
+        packed_young_bytes: u64,
         is_allowed: impl FnOnce() -> io::Result<bool>,
     ) -> io::Result<bool> {
         let (engine, old_packs) = (&self.engine, self.load_packs()?);
@@ -116,8 +117,11 @@ impl ObjectStore {
         let packs = Arc::new(PackSet::new(engine.clone(), self.repository.clone(), manifest));
         let (files, mut old_files) = (packs.manifest.list_files(), old_packs.manifest.list_files());
         old_files.retain(|file, _| !files.contains_key(file));
-        let header =
-            Header::ReplacePacks { repository: self.repository.clone(), manifest: packs.manifest.clone() };
+        let header = Header::ReplacePacks {
+            repository: self.repository.clone(),
+            manifest: packs.manifest.clone(),
+            packed_young_bytes,
+        };
 
         let mut current_packs = self.packs.write();
         if !is_allowed()? {

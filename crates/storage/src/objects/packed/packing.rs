@@ -86,6 +86,11 @@ impl ObjectStore {
         Ok(self.engine.index.get_object_usage(&self.repository)?.get_young_size())
     }
 
+    /// Returns whether an interrupted step has left young entries that a pack has too. The caller holds `maintenance_lock`.
+    fn has_packed_young_entries(&self) -> io::Result<bool> {
+        Ok(self.engine.index.get_object_usage(&self.repository)?.packed_young_bytes > 0)
+    }
+
     fn run_packing(
         &self,
         default_branch: Option<(RefName, ObjectId)>,
@@ -193,6 +198,8 @@ impl ObjectStore {
         );
         census.check_lookups()?;
         let _deletion_guard = self.engine.data_files.deletion_lock.lock_shared();
+        let min_deduplicated_bytes =
+            if self.has_packed_young_entries()? { 0 } else { MIN_DEDUPLICATED_BYTES };
         for mut batch in batches.into_iter().filter(|batch| !batch.is_empty()) {
             batch.sort_unstable();
             let read_entry =
@@ -201,7 +208,7 @@ impl ObjectStore {
                 (self.load_packs()?, Vec::with_capacity(batch.len()), Vec::new());
             for entry in batch.into_iter().map(read_entry) {
                 let entry = entry?;
-                let is_duplicate = entry.header.compressed_size >= MIN_DEDUPLICATED_BYTES
+                let is_duplicate = entry.header.compressed_size >= min_deduplicated_bytes
                     && packs.find_oldest_entry(&entry.oid, usize::MAX)?.is_some();
                 if is_duplicate {
                     duplicates.push(YoungEntry::from_entry(&entry))
@@ -228,13 +235,23 @@ impl ObjectStore {
     ) -> io::Result<()> {
         let mut update = ManifestUpdate::begin_update(source, choose_space_use(&plan))?;
         let (mut young_entries, mut promoted_bytes) = (Vec::new(), 0);
-        for entry in plan.iterate_entries() {
-            if update.packs.find_pack_index(entry.file).is_some() {
+        let has_packed_young_entries = self.has_packed_young_entries()?;
+        for mut entry in plan.iterate_entries().copied() {
+            let mut is_packed = update.packs.find_pack_index(entry.file).is_some();
+            if !is_packed {
+                young_entries.push(YoungEntry::from_entry(&entry));
+                if has_packed_young_entries
+                    && let Some(found) = update.packs.find_oldest_entry(&entry.oid, usize::MAX)?
+                {
+                    (entry, is_packed) = (found.entry, true);
+                }
+            }
+            if is_packed {
                 promoted_bytes += entry.header.compressed_size;
                 *update.manifest.promoted_bytes.entry(entry.file).or_default() +=
                     entry.header.compressed_size;
             } else {
-                young_entries.push(YoungEntry::from_entry(entry));
+                update.packed_young_bytes += entry.header.compressed_size;
             }
         }
         let (branch, tip) = segment.unzip();
@@ -242,10 +259,8 @@ impl ObjectStore {
             if tip.is_some() { update.packs.get_segments().len() } else { update.packs.count_packs() };
         update.manifest.branch = branch.or(update.manifest.branch.take());
         update.replace_packs(index..index, plan, tip)?;
-        self.engine.run_with_capped_usage(&self.repository, || {
-            update.commit_update()?;
-            self.delete_young_entries(source, young_entries)
-        })?;
+        update.commit_update()?;
+        self.delete_young_entries(source, young_entries)?;
 
         let branch_pack_bytes = self.engine.index.get_object_usage(&self.repository)?.branch_packs.byte_count;
         if promoted_bytes > branch_pack_bytes / DUPLICATE_SHARE_DIVISOR {
@@ -295,14 +310,20 @@ impl ObjectStore {
         else {
             return Ok(false);
         };
-        let mut plan = PackPlan::default();
+        let (mut plan, mut promoted_bytes) = (PackPlan::default(), packs.manifest.promoted_bytes.clone());
         for pack_index in start..end {
             for found in source.list_pack_entries(&packs, pack_index)? {
                 source.pace_step()?;
+                if let Some(byte_count) = promoted_bytes.get_mut(&found.entry.file)
+                    && plan.has_object(&found.entry.oid)
+                {
+                    *byte_count = byte_count.saturating_sub(found.entry.header.compressed_size);
+                }
                 plan.add_entry(found.entry);
             }
         }
         let mut update = ManifestUpdate::begin_update(source, choose_space_use(&plan))?;
+        update.manifest.promoted_bytes = promoted_bytes;
         update.replace_packs(start..end, plan, packs.manifest.packs[end - 1].tip)?;
         update.commit_update()?;
         update_locators(source).map(|()| true)

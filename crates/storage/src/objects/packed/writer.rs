@@ -6,9 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use refquorum_git::packed::{PackPlan, write_planned_pack};
-use refquorum_git::{EntryHeader, StoredEntry};
+use refquorum_git::{EntryHeader, StoredEntry, TemporaryFile};
 use refquorum_types::ObjectId;
-use tempfile::NamedTempFile;
 
 use super::MaintenanceSource;
 use crate::SpaceUse;
@@ -27,6 +26,8 @@ pub(super) struct ManifestUpdate<'a> {
     /// The current packs.
     pub packs: Arc<PackSet>,
     pub manifest: Manifest,
+    /// See [`crate::record::Header::ReplacePacks`].
+    pub packed_young_bytes: u64,
     /// Deleted on drop.
     uncommitted_files: Vec<u64>,
 }
@@ -56,7 +57,7 @@ impl<'a> ManifestUpdate<'a> {
         if manifest.packs.is_empty() {
             manifest.hash_seed = generate_random();
         }
-        Ok(Self { source, space_use, packs, manifest, uncommitted_files: Vec::new() })
+        Ok(Self { source, space_use, packs, manifest, packed_young_bytes: 0, uncommitted_files: Vec::new() })
     }
 
     pub fn replace_packs(
@@ -128,7 +129,7 @@ impl<'a> ManifestUpdate<'a> {
         write_content: impl FnOnce(&mut dyn Write) -> io::Result<T>,
     ) -> io::Result<(FileRecord, T)> {
         let store = self.source.store;
-        let spool_file = NamedTempFile::new_in(&store.engine.directory.spool)?;
+        let spool_file = TemporaryFile::create_file(&store.engine.directory.spool)?;
         let mut output = BufWriter::with_capacity(
             WRITEBACK_BYTES as usize,
             CheckedFile { update: self, file: spool_file.as_file() },
@@ -138,7 +139,7 @@ impl<'a> ManifestUpdate<'a> {
         Ok((self.adopt_file(spool_file)?, result))
     }
 
-    pub fn adopt_file(&mut self, spool_file: NamedTempFile) -> io::Result<FileRecord> {
+    pub fn adopt_file(&mut self, spool_file: TemporaryFile) -> io::Result<FileRecord> {
         let store = self.source.store;
         let length = spool_file.as_file().metadata()?.len();
         let Payload::File { file: number, .. } = store.prepare_file_payload(spool_file)? else {
@@ -156,7 +157,9 @@ impl<'a> ManifestUpdate<'a> {
     pub fn commit_update_if(&mut self, is_allowed: impl FnOnce() -> io::Result<bool>) -> io::Result<bool> {
         // Once the record is appended, it may become durable whatever the result.
         let keep_files = |is_allowed: &bool| self.uncommitted_files.retain(|_| !is_allowed);
-        self.source.store.replace_manifest(self.manifest.clone(), || is_allowed().inspect(keep_files))
+        self.source.store.replace_manifest(self.manifest.clone(), self.packed_young_bytes, || {
+            is_allowed().inspect(keep_files)
+        })
     }
 }
 
