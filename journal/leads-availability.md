@@ -14,7 +14,7 @@ A model examined these on development builds, on a machine with a load average o
   A coordinator that resumed from a pause could handle its queued promises before its timer, and propose the expired update. It now refuses it (`refuses_an_update_whose_promises_arrive_during_a_pause_that_outlasts_its_timeout`).
   The test also assumed that its pause precedes the Accept. With a delay of 0.3 to 0.4 s the first update can still get 504, and from 0.5 s it commits. Both are correct.
   A looser assertion for a late pause was undone, because an independent reviewer (a model) showed that it would hide the first cause. The test can still fail on an overloaded machine.
-- **Short timeouts and lost connections:** see [B165](b165-lost-connection-holds-requests.md). **K51:** see [its file](k051-token-expiry-by-one-clock.md).
+- **Short timeouts and lost connections:** see [B165](b165-lost-connection-holds-requests.md). **K51:** see [its file](k051-token-expiry-by-one-clock.md). **K50:** see [its file](k050-long-poll-at-replica-shutdown.md).
 
 ## Open
 
@@ -28,7 +28,6 @@ A model examined these on development builds, on a machine with a load average o
   The refs are outside the budget, and replication may exceed it, as `docs/memory.md` says. No node ran out of memory.
 - **K37, a returning site.** At 300 pushes/s, both nodes of a site were ready 0.6 s after a stop of 10 s, and none of their 3,526 pushes outside that time failed. The recorded rate of 7,500 pushes/s needs more cores.
 - **K39, large transactions.** In two of those runs, no read of another repository failed. One run had three refused reads of the repository itself among 1,731, whose cause was not recorded, and the other none. The stall of a purge is B189.
-- **K50, a long poll at a replica's shutdown.** It returns the current value, from a barrier, which the guarantee `LongPoll` allows. Read, not run.
 - **Concurrent revocations.** An independent tester (a model) had 8 of 100 refused. They swap one register, and such a refusal has no effect. One request can name many tokens. Read, not run.
 - **A replica's 503 for an I/O error or a failed claim.** The proxying node passes it on. It is a retryable refusal, as for a direct request. Read, not run.
 - **Keyed duplicates that took 12.9 s during a disk stall.** Not examined.

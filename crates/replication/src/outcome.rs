@@ -177,7 +177,7 @@ impl<H: Host> Replica<H> {
         true
     }
 
-    /// Lets a small update without a transaction wait for a large transaction as long as a read does.
+    /// Lets a small update without a transaction wait for a large transaction, as a read does.
     fn postpone_refusal(&mut self, proposal: &mut HostProposal<H>) -> bool {
         let is_delayed = self.proposals.large_weight > 0
             || self.has_large_coordinator()
@@ -185,7 +185,7 @@ impl<H: Host> Replica<H> {
         if !is_delayed
             || proposal.weight > MAX_SMALL_WEIGHT
             || self.proposals.by_id.len() >= MAX_POSTPONED_COUNT
-            || self.now >= proposal.started_at + self.settings.max_read_delay
+            || self.now >= proposal.started_at + self.settings.max_update_delay
             || self.get_quorum_round_trip().is_none()
         {
             return false;

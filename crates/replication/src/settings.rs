@@ -8,9 +8,10 @@ pub struct Settings {
     pub request_timeout: Duration,
     /// The same, while the host reports that no majority is responsive. A client request can wait twice.
     pub no_majority_timeout: Duration,
-    /// A peer's load and a large transaction postpone the timeout of a read or a small update by at most this,
-    /// while a majority is responsive.
+    /// A peer's load and a large transaction postpone the timeout of a read by at most this, while a majority is responsive.
     pub max_read_delay: Duration,
+    /// The same for the refusal of a small update. A shutdown waits longer for it, so its outcome stays known.
+    pub max_update_delay: Duration,
     /// A Prepare or Accept without a majority after this long plus four round trips is retried.
     pub attempt_timeout: Duration,
     /// Extends the timeouts of a transaction for each unit of its [weight](crate::Transaction::compute_weight).
@@ -56,6 +57,7 @@ impl Default for Settings {
             request_timeout: Duration::from_millis(1500),
             no_majority_timeout: Duration::from_millis(500),
             max_read_delay: Duration::from_secs(30),
+            max_update_delay: Duration::from_secs(15),
             attempt_timeout: Duration::from_millis(200),
             timeout_per_register: Duration::from_micros(50),
             backoff_unit: Duration::from_millis(2),

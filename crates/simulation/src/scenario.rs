@@ -94,6 +94,7 @@ fn generate_settings(random: &mut Random, is_arbitrary: bool) -> Settings {
     let mut scale = |duration: Duration| duration * choose_value(random, percents) / 100 / divisor;
     Settings {
         max_read_delay: Settings::default().max_read_delay,
+        max_update_delay: defaults.max_update_delay,
         request_timeout: scale(defaults.request_timeout),
         no_majority_timeout: scale(defaults.no_majority_timeout),
         attempt_timeout: scale(defaults.attempt_timeout),

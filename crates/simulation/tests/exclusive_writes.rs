@@ -114,9 +114,9 @@ fn commits_an_update_that_a_large_write_delays_beyond_the_request_timeout() {
 }
 
 #[test]
-fn refuses_a_delayed_update_without_a_majority_or_after_max_read_delay() {
+fn refuses_a_delayed_update_without_a_majority_or_after_max_update_delay() {
     for (live_node_count, max_duration) in
-        [(2, Duration::from_secs(2)), (SEAT_COUNT, Duration::from_secs(31))]
+        [(2, Duration::from_secs(2)), (SEAT_COUNT, Duration::from_secs(16))]
     {
         let simulation = &mut create_large_repository();
         start_slow_directory_write(simulation);
