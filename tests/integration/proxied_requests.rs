@@ -126,7 +126,9 @@ fn long_poll_continues_after_the_shutdown_of_its_replica() {
         remote.read_ref(proxy, MAIN);
         for replica in &replicas {
             send_signal(cluster.get_node(replica).pid.unwrap(), "TERM");
-            wait_until("the replica has exited", || cluster.get_node(replica).pid.is_none());
+            wait_until("the replica has exited", || {
+                cluster.read_description().unwrap().get_node(replica).unwrap().pid.is_none()
+            });
         }
         wait_until("main has moved", || {
             let mut push = local.create_command(&["push", "--force", &remote.get_url(WEST_1), "main"]);
