@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 
-use refquorum_git::{IndexedPack, PackData};
+use refquorum_git::{EntrySource, IndexedPack, PackData};
 use refquorum_types::LogPosition;
 
 use super::{ObjectStore, Pin};
@@ -37,8 +37,18 @@ impl ObjectStore {
         max_stored_size: Option<u64>,
     ) -> Result<Pin, InsertError> {
         self.check_pack(&pack, |growth_bytes| SpaceUse::PushedObjects { growth_bytes })?;
-        let pack_bytes = get_stored_size(&pack);
-        let Some(limit) = max_stored_size.filter(|_| pack_bytes > 0) else { return self.store_pack(pack) };
+        let Some(limit) = max_stored_size else { return self.store_pack(pack) };
+        // The objects that are present do not count, so they must stay until the insertion.
+        let _pin = self.register_pin(pack.manifest.entries.iter().map(|entry| entry.oid).collect());
+        let mut pack_bytes = 0;
+        for entry in &pack.manifest.entries {
+            if self.find_entry(&entry.oid)?.is_none() {
+                pack_bytes += entry.header.compressed_size;
+            }
+        }
+        if pack_bytes == 0 {
+            return self.store_pack(pack);
+        }
         self.reserve_bytes(pack_bytes, limit)?;
         let result = self.store_pack(pack);
         self.unindexed_bytes.lock().insertions.push_back((self.engine.log.get_last_position(), pack_bytes));

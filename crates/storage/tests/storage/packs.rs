@@ -658,3 +658,16 @@ fn counts_a_promoted_object_once_in_a_copy_of_the_packs() {
     source.offer_packs().unwrap().into_iter().try_fold(Default::default(), copy_pack).unwrap();
     assert_eq!(count_large_blobs(&storages[1]), 10);
 }
+
+#[test]
+fn stores_no_second_copy_of_a_packed_object_from_a_logged_pack() {
+    let fixture = Fixture::with_small_packs();
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    pack_versions(&store, (0..10).map(|seed| generate_bytes(seed, LARGE_BLOB_BYTES)));
+    let tip = insert_versions(&store, (1..4).map(|seed| generate_bytes(seed, LARGE_BLOB_BYTES)));
+    index_all_records(&storage);
+    assert_eq!(count_large_blobs(&storage), 10);
+    storage.collect_garbage(&REPOSITORY, || Ok(vec![tip])).unwrap();
+    assert_eq!((read_closure(&store, &[tip]).len(), count_large_blobs(&storage)), (9, 3));
+}

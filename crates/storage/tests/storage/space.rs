@@ -78,3 +78,23 @@ fn deletes_only_unused_segments_to_start_on_a_full_disk() {
     }
     crashed.assert_healthy();
 }
+
+#[test]
+fn counts_only_the_absent_objects_of_a_pack_against_the_size_limit() {
+    let fixture = Fixture::with_small_packs();
+    let storage = fixture.open_storage();
+    let store = storage.open_objects(&REPOSITORY);
+    let push_blobs = |blob_count, limit| {
+        let mut builder = PackBuilder::default();
+        (0..blob_count).for_each(|seed| _ = builder.add_blob(&generate_bytes(seed, 10_000)));
+        index_all_records(&storage);
+        store.insert_pushed_pack(builder.build_pack(), Some(limit)).map(drop)
+    };
+    push_blobs(10, 115_000).unwrap();
+    for _ in 0..2 {
+        push_blobs(10, 1).unwrap();
+        push_blobs(11, 115_000).unwrap();
+        assert!(matches!(push_blobs(12, 115_000), Err(InsertError::SizeLimit { .. })));
+        store.pack_objects(None).unwrap();
+    }
+}
