@@ -478,3 +478,12 @@ fn waits_for_a_missing_machine_after_a_reboot_until_it_is_declared_lost() {
     reboot_nodes(&cluster, &[WEST_1]);
     repeat_assertion(|| assert_main_or_refusal(&remote, &NODES, &oid));
 }
+
+#[test]
+fn running_member_deletes_a_request_of_create_cluster() {
+    let cluster = TestCluster::start_private(&[]);
+    let path = cluster.get_node(EAST_1).data_directory.join("CREATE_CLUSTER");
+    wait_until("the request of the founding is deleted", || !path.exists());
+    expect_success(create_command(&["create-cluster", "--config"]).arg(cluster.get_config_file(EAST_1)));
+    wait_until("the repeated request is deleted", || !path.exists());
+}

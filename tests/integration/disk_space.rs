@@ -448,6 +448,16 @@ fn recovery_from_full_replicas_undoes_a_whole_push_after_a_write_of_the_root() {
     });
 }
 
+/// Inverts the first byte of an uncompressed blob on the disk of a node.
+fn damage_blob(cluster: &TestCluster, node_name: &str, content: &[u8]) {
+    let invert_byte = |path: PathBuf| {
+        let offset = fs::read(&path).ok()?.windows(32).position(|bytes| bytes == &content[..32])?;
+        File::options().write(true).open(path).ok()?.write_all_at(&[!content[0]], offset as u64).ok()
+    };
+    let files = fs::read_dir(get_filler_path(cluster, node_name).with_file_name("data")).unwrap();
+    files.map(|entry| entry.unwrap().path()).find_map(invert_byte).unwrap();
+}
+
 #[test]
 fn one_recovery_undoes_a_push_that_one_source_lacks_and_the_other_cannot_read() {
     let cluster = start_on_small_disks();
@@ -458,17 +468,66 @@ fn one_recovery_undoes_a_push_that_one_source_lacks_and_the_other_cannot_read() 
     assert_eq!(push_file(&remote, &local, WEST_2, &content), None);
     wait_until_merged(&remote);
     cluster.erase_nodes(&[EAST_1, WEST_1, FAR_1]);
-    let invert_byte = |path: PathBuf| {
-        let offset = fs::read(&path).ok()?.windows(32).position(|bytes| bytes == &content[..32])?;
-        File::options().write(true).open(path).ok()?.write_all_at(&[!content[0]], offset as u64).ok()
-    };
-    let files = fs::read_dir(get_filler_path(&cluster, WEST_2).with_file_name("data")).unwrap();
-    files.map(|entry| entry.unwrap().path()).find_map(invert_byte).unwrap();
+    damage_blob(&cluster, WEST_2, &content);
     crate::recovery::start_nodes(&cluster, &[EAST_1, WEST_1, FAR_1], EAST_2);
     wait_until("the recovery starts", || {
         cluster.create_admin_command("cluster recover --accept-data-loss").output().unwrap().status.success()
     });
     wait_for_ref(&remote, EAST_1, "main", &expected_oid);
+}
+
+#[test]
+fn one_recovery_undoes_a_damaged_push_that_a_full_source_has_missed() {
+    let cluster = start_on_small_disks();
+    let (remote, local) = create_repository(&cluster);
+    let (expected_oid, content) = (local.resolve_revision("main"), generate_random_bytes(6 << 20));
+    remote.wait_until_converged(EAST_1);
+    set_free_space(&cluster, EAST_2, 20 * MIB);
+    let side_oid = push_branch(&remote, "side", 6 * MIB);
+    wait_until_merged(&remote);
+    // Without space for registers, east-2 does not learn of the damaged value.
+    cluster.kill_nodes(&[EAST_2]);
+    set_free_space(&cluster, EAST_2, 14 * MIB);
+    assert_eq!(push_file(&remote, &local, WEST_2, &content), None);
+    cluster.erase_nodes(&[EAST_1, WEST_1, FAR_1]);
+    damage_blob(&cluster, WEST_2, &content);
+    crate::recovery::start_nodes(&cluster, &[EAST_1, EAST_2, WEST_1, FAR_1], WEST_2);
+    wait_until("the recovery starts", || {
+        cluster.create_admin_command("cluster recover --accept-data-loss").output().unwrap().status.success()
+    });
+    fs::remove_file(get_filler_path(&cluster, EAST_2)).unwrap();
+    wait_for_ref(&remote, EAST_1, "main", &expected_oid);
+    wait_for_ref(&remote, EAST_1, "side", &side_oid);
+}
+
+#[test]
+fn full_source_forgets_the_lost_updates_that_its_peers_reported_before_a_recovery() {
+    let cluster = start_on_small_disks();
+    let (remote, local) = create_repository(&cluster);
+    let old_oid = local.resolve_revision("main");
+    remote.wait_until_converged(EAST_1);
+    // Without space for this branch, west-2 merges only after the new generation has reused a version of `main`.
+    set_free_space(&cluster, WEST_2, 14 * MIB);
+    let side_oid = push_branch(&remote, "side", 6 * MIB);
+    remote.call_api(EAST_2, "POST", "/gc", &Value::Null).expect_status(200);
+    cluster.kill_nodes(&[EAST_2]);
+    assert_eq!(push_file(&remote, &local, EAST_1, b"lost"), None);
+    // The barrier of this read reports the register to west-2.
+    wait_for_ref(&remote, WEST_2, "main", &local.resolve_revision("main"));
+    cluster.erase_nodes(&[EAST_1, WEST_1, FAR_1]);
+    crate::recovery::start_nodes(&cluster, &[EAST_1, EAST_2, WEST_1, FAR_1], WEST_2);
+    wait_until("the recovery starts", || {
+        cluster.create_admin_command("cluster recover --accept-data-loss").output().unwrap().status.success()
+    });
+    wait_for_ref(&remote, EAST_1, "main", &old_oid);
+    wait_until("the update is not refused", || {
+        !remote.update_refs(EAST_1, &[("refs/heads/main", Some(&old_oid), Some(&side_oid))]).is_refused()
+    });
+    wait_for_ref(&remote, EAST_1, "main", &side_oid);
+    fs::remove_file(get_filler_path(&cluster, WEST_2)).unwrap();
+    cluster.wait_until_settled(EAST_1);
+    remote.wait_until_converged(EAST_1);
+    remote.assert_refs(&[("refs/heads/main", &side_oid), ("refs/heads/side", &side_oid)]);
 }
 
 #[test]

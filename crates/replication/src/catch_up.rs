@@ -3,6 +3,7 @@
 use refquorum_types::{NodeId, ObjectId, RefName, SEAT_COUNT};
 
 use crate::message::{BarrierReply, BarrierRequest, References};
+use crate::outcome::RecentCommits;
 use crate::pending::Pending;
 use crate::replica::lower_deadline;
 use crate::transaction::Status;
@@ -176,6 +177,18 @@ impl<H: Host> Replica<H> {
                 }
             }
             self.catch_up.peers[seat].complete_request_at = None;
+        }
+    }
+
+    /// Forgets the updates that this replica knows of but has not logged, as a reload would. A recovery ends every
+    /// occupancy, and may lose those updates and reuse their versions.
+    pub(crate) fn discard_occupancy_state(&mut self) {
+        self.discard_peer_reports();
+        self.catch_up.first_barrier_id = self.host.allocate_sequence();
+        self.recent_commits = RecentCommits::default();
+        let unvoted = self.pending.by_id.iter().filter(|(_, pending)| pending.get_vote_sequence().is_none());
+        for id in unvoted.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.pending.remove_transaction(id);
         }
     }
 

@@ -265,6 +265,12 @@ impl<H: Host> Replica<H> {
         if own_seat == self.own_seat && group.epoch == self.group.epoch {
             return;
         }
+        if self
+            .own_seat
+            .is_some_and(|seat| own_seat != Some(seat) || group.seats[seat] != self.group.seats[seat])
+        {
+            self.discard_occupancy_state();
+        }
         (self.group, self.own_seat) = (group, own_seat);
         self.held_ballots = HeldBallots::default();
         self.tallies.clear();

@@ -23,6 +23,7 @@ use crate::node::build_storage_options;
 use crate::rpc::{Rpc, RpcResult, Service};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const REQUEST_REMOVAL_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -159,12 +160,21 @@ impl MembershipDriver {
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
-        // The request must not outlast the storage, which a repair or a reinstallation may replace alone.
-        if self.context.membership.get_map().is_some()
-            && let Err(error) = fs::remove_file(config.get_founding_request_file())
-            && error.kind() != io::ErrorKind::NotFound
-        {
-            tracing::warn!(%error, "cannot delete the request of `refquorum create-cluster`");
+        self.remove_founding_requests().await;
+    }
+
+    /// Deletes every request that a member has or receives. It must not outlast the storage, which a repair or a
+    /// reinstallation may replace alone.
+    async fn remove_founding_requests(&self) {
+        loop {
+            let path = self.context.config.get_founding_request_file();
+            if self.context.membership.get_map().is_some()
+                && let Err(error) = self.context.run_blocking(move || fs::remove_file(path)).await
+                && error.kind() != io::ErrorKind::NotFound
+            {
+                return tracing::warn!(%error, "cannot delete the request of `refquorum create-cluster`");
+            }
+            tokio::time::sleep(REQUEST_REMOVAL_INTERVAL).await;
         }
     }
 

@@ -245,12 +245,16 @@ impl MembershipDriver {
         let (mut report, mut plans) = (DamageReport::default(), BTreeMap::<_, BTreeMap<_, _>>::new());
         let (mut checks, mut pass_count) = (BTreeSet::new(), 0);
         loop {
-            // The check of one source can reveal damage on another, after which all passes are repeated.
+            // A source can find damage in another repository meanwhile, after which all passes are repeated.
             for node in plan.list_source_nodes() {
                 for repository in self.call_node(node, ListDamagedRepositories).await? {
-                    let mut peers = plan.list_blocked_sources(&repository);
-                    if peers.remove(&node) && checks.insert((node, repository, peers)) {
-                        pass_count = 0;
+                    // The check of a lagging source does not reach the later values of the others.
+                    let sources = plan.list_blocked_sources(&repository);
+                    for &source in sources.iter().filter(|_| sources.contains(&node)) {
+                        let peers = Vec::from_iter(sources.iter().copied().filter(|peer| *peer != source));
+                        if checks.insert((source, repository.clone(), peers)) {
+                            pass_count = 0;
+                        }
                     }
                 }
             }
@@ -263,7 +267,6 @@ impl MembershipDriver {
             }
             (report, pass_count) = (DamageReport::default(), pass_count + 1);
             for (node, repository, peers) in checks.iter().cloned() {
-                let peers = peers.into_iter().collect();
                 let request = CheckRefs { repository: repository.clone(), peers, related_refs };
                 let (source_report, source_plan) = self.call_node(node, request).await?;
                 report.unreadable_refs.extend(source_report.unreadable_refs);
