@@ -228,3 +228,34 @@ fn resolves_a_divergence_of_the_system_registers_only_with_a_signature() {
         });
     }
 }
+
+#[test]
+fn resolved_system_registers_accept_changes_and_survive_a_restart_and_a_rebuild() {
+    let (cluster, revoked_ids) = start_fixture("diverged-system", &[]);
+    wait_for_metric(&cluster, 1);
+    wait_until("east-2 reaches all voters", || {
+        let line = format!("cluster divergence resolve system --keep {EAST_2}");
+        cluster.create_admin_command(&line).output().unwrap().status.success()
+    });
+    wait_for_metric(&cluster, 0);
+    let new_id = format!("{:032x}", 3);
+    wait_until("another token is revoked", || {
+        let request = json!({"id": new_id, "expires_at": 4_000_000_000u64});
+        cluster.call_api(FAR_1, "POST", "tokens/revoke", &request).status == 204
+    });
+
+    // The registration of the empty disk writes the map.
+    cluster.kill_nodes(&NODES);
+    cluster.erase_nodes(&[EAST_2]);
+    cluster.restart_nodes(&NODES);
+    cluster.wait_until_settled(EAST_1);
+    let old_ids = revoked_ids.as_array().unwrap().iter().map(|id| id.as_str().unwrap());
+    let expected_ids: Vec<_> = old_ids.chain([new_id.as_str()]).collect();
+    for node_name in NODES {
+        wait_until(&format!("{node_name} lists all revocations"), || {
+            let listing = cluster.call_api(node_name, "GET", "tokens/revocations", &Value::Null).text;
+            expected_ids.iter().all(|id| listing.contains(id))
+        });
+    }
+    wait_for_metric(&cluster, 0);
+}
