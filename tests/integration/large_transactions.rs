@@ -148,7 +148,15 @@ fn leaves_room_for_other_scopes_when_one_is_full() {
     update_names(&mirror, EAST_1, &build_names("mirror", 3 * max_count), None, Some(&oid)).expect_status(200);
 }
 
-/// Only one of the two updates fits in `max_refs_size`.
+/// Returns the bytes that the process of a node has written to its files and sockets.
+fn read_written_bytes(cluster: &TestCluster, node_name: &str) -> usize {
+    let text =
+        std::fs::read_to_string(format!("/proc/{}/io", cluster.get_node(node_name).pid.unwrap())).unwrap();
+    text.lines().find_map(|line| line.strip_prefix("wchar: ")?.parse().ok()).unwrap()
+}
+
+/// Only one of the two updates fits in `max_refs_size`. Three peers receive the end of the large Prepare only after the
+/// pause, so east-1 cannot have sent an Accept, however late the pause is. It finds their promises when it resumes.
 #[test]
 fn takes_the_lock_of_a_paused_coordinator_and_fails_its_update() {
     let cluster = TestCluster::start_private(&[
@@ -156,14 +164,25 @@ fn takes_the_lock_of_a_paused_coordinator_and_fails_its_update() {
         "--near-rtt=200ms",
         "--far-rtt=200ms",
     ]);
+    let peers = [EAST_2, WEST_2, FAR_1].map(|node_name| PreloadedNode::replace_process(&cluster, node_name));
+    cluster.wait_until_settled(EAST_1);
     let (remote, oid) = create_remote(&cluster);
+    remote.wait_until_converged(EAST_1);
     let [first_names, second_names] =
         ["first", "second"].map(|directory| build_names(directory, (5 << 20) / REF_SIZE));
-    let read_sent_bytes = || read_node_metric(&cluster, EAST_1, "refquorum_peer_sent_bytes_total");
+    let prepare_size: usize = first_names.iter().map(String::len).sum();
+    let expected_bytes = read_written_bytes(&cluster, EAST_1) + (NODES.len() - 1) * prepare_size;
+    peers.iter().for_each(|peer| peer.set_receive_limit(Some(2 << 20)));
     std::thread::scope(|scope| {
         let first = scope.spawn(|| update_names(&remote, EAST_1, &first_names, None, Some(&oid)));
-        wait_until("east-1 has the lock and sends the large Prepare", || read_sent_bytes() > 4 << 20);
+        wait_until("east-1 has the lock and sends the large Prepare", || {
+            read_node_metric(&cluster, EAST_1, "refquorum_peer_sent_bytes_total") > prepare_size
+        });
+        wait_until("east-1 has written the Prepare to all peers, or its update has timed out", || {
+            read_written_bytes(&cluster, EAST_1) > expected_bytes || first.is_finished()
+        });
         cluster.pause_node(EAST_1).unwrap();
+        peers.iter().for_each(|peer| peer.set_receive_limit(None));
         let second = update_names(&remote, WEST_1, &second_names, None, Some(&oid));
         cluster.resume_node(EAST_1).unwrap();
         second.expect_status(200);

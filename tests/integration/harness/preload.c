@@ -1,4 +1,4 @@
-// Shifts the time of day of a process, and injects disk faults into it. See preload.rs.
+// Shifts the time of day of a process, injects disk faults into it, and delays its large messages. See preload.rs.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -19,6 +19,8 @@ static const volatile struct faults {
     int64_t disk_state;
     // The process kills itself in place of the sync with this number. The first has the number 1.
     int64_t fatal_sync_number;
+    // Unless this is 0, a thread blocks at a socket descriptor from which the process has since received more bytes.
+    int64_t max_received_bytes;
 } *faults;
 
 __attribute__((constructor)) static void map_fault_file(void) {
@@ -61,4 +63,14 @@ ssize_t write(int descriptor, const void *data, size_t length) {
 
 ssize_t pwrite64(int descriptor, const void *data, size_t length, off64_t offset) {
     return lacks_space(descriptor, offset, length) ? -1 : syscall(SYS_pwrite64, descriptor, data, length, offset);
+}
+
+ssize_t recv(int descriptor, void *data, size_t length, int flags) {
+    enum { COUNTER_COUNT = 4096 };
+    static _Atomic int64_t byte_counts[COUNTER_COUNT];
+    _Atomic int64_t *byte_count = &byte_counts[descriptor % COUNTER_COUNT];
+    while (faults->max_received_bytes != 0 && *byte_count > faults->max_received_bytes) usleep(10000);
+    ssize_t result = syscall(SYS_recvfrom, descriptor, data, length, flags, NULL, NULL);
+    if (faults->max_received_bytes != 0 && result > 0) *byte_count += result;
+    return result;
 }

@@ -1,4 +1,4 @@
-//! A node whose time of day and disk a test controls, through the `LD_PRELOAD` library in `preload.c`.
+//! A node whose time of day, disk and sockets a test controls, through the `LD_PRELOAD` library in `preload.c`.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -9,6 +9,8 @@ use tempfile::TempDir;
 use super::{NodeProcess, TIMEOUT, TestCluster, create_command, create_directory, expect_success};
 
 const SOURCE_FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/integration/harness/preload.c");
+/// The size of `struct faults`.
+const FAULT_FILE_SIZE: u64 = 32;
 
 /// Mirrors `enum disk_state`.
 pub enum DiskState {
@@ -32,6 +34,7 @@ pub fn preload_faults(command: &mut Command, fatal_sync_number: i64) -> (File, T
     let [library_path, fault_path] = ["preload.so", "faults"].map(|name| directory.path().join(name));
     expect_success(Command::new("cc").args(["-shared", "-fPIC", SOURCE_FILE, "-o"]).arg(&library_path));
     let fault_file = File::create(&fault_path).unwrap();
+    fault_file.set_len(FAULT_FILE_SIZE).unwrap();
     fault_file.write_all_at(&fatal_sync_number.to_ne_bytes(), 16).unwrap();
     command.env("LD_PRELOAD", library_path).env("FAULT_FILE", fault_path);
     (fault_file, directory)
@@ -57,6 +60,11 @@ impl PreloadedNode {
 
     pub fn set_clock_offset(&self, seconds: i64) {
         self.fault_file.write_all_at(&seconds.to_ne_bytes(), 0).unwrap();
+    }
+
+    /// Blocks the reads of each socket that receives more than `max_received_bytes` from now on. `None` resumes them.
+    pub fn set_receive_limit(&self, max_received_bytes: Option<i64>) {
+        self.fault_file.write_all_at(&max_received_bytes.unwrap_or(0).to_ne_bytes(), 24).unwrap();
     }
 
     pub fn set_disk_state(&self, state: DiskState) {
