@@ -146,22 +146,71 @@ pub(crate) fn list_common_tips(handle: &ReplicaHandle) -> Vec<ObjectId> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+    use std::net::SocketAddr;
+
+    use http::{Request, Response};
+    use parking_lot::Mutex;
+    use refquorum_transport::*;
     use refquorum_types::RefName;
 
     use super::*;
     use crate::MAX_INLINE_PACK_SIZE;
-    use crate::test_network::{PendingFailures, start_faulty_node};
-    use crate::test_node::{TestNode, push_blob_to_ref};
+    use crate::environment::PeerNetwork;
+    use crate::test_network::{forward_methods, start_node_with_network};
+    use crate::test_node::{TestNode, push_blob_to_ref, wait_until};
+
+    /// Fails the first [`PullObjects`] to each peer, and records that peer.
+    struct FirstPullFailingNetwork(Transport, Arc<Mutex<BTreeSet<NodeId>>>);
+
+    impl PeerNetwork for FirstPullFailingNetwork {
+        fn send_request(
+            &self,
+            node: NodeId,
+            request: Request<Body>,
+        ) -> BoxFuture<'_, Result<Response<Body>, RequestError>> {
+            if request.uri().path() != PullObjects::PATH || !self.1.lock().insert(node) {
+                return Box::pin(self.0.send_request(node, request));
+            }
+            Box::pin(std::future::ready(Err(RequestError::MaybeSent {
+                node,
+                reason: "connection reset".into(),
+            })))
+        }
+
+        forward_methods! {
+            start_serving(handler: Arc<dyn PeerHandler>);
+            set_peers(peers: Vec<Peer>);
+            enqueue_frame(to: NodeId, frame: Frame) -> bool;
+            flush();
+            request_heartbeats();
+            get_write_delay() -> Duration;
+            probe_peer(node: NodeId, timeout: Duration) -> BoxFuture<'_, bool>;
+            reload_credentials(credentials: &Credentials) -> Result<(), TransportError>;
+            get_local_address() -> SocketAddr;
+            get_statistics() -> Statistics;
+            shutdown() -> BoxFuture<'_, ()>;
+        }
+
+        /// A loaded machine must not make a peer unresponsive.
+        fn get_round_trip(&self, _node: NodeId) -> Option<Duration> {
+            Some(Duration::from_millis(1))
+        }
+    }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn repeats_a_pull_whose_connection_has_failed() {
-        // Without a repetition, these leave two copies. With one, they defeat at most one peer.
-        let failures = PendingFailures::new(vec![PullObjects::PATH; 3].into());
-        let nodes =
-            TestNode::start_cluster_with(async |config| start_faulty_node(config, failures.clone()).await)
-                .await;
+        let failed_peers = Arc::new(Mutex::default());
+        let create_network = |transport| FirstPullFailingNetwork(transport, failed_peers.clone());
+        let start_node = async |config| start_node_with_network(config, create_network).await;
+        let nodes = TestNode::start_cluster_with(start_node).await;
         let (replicas, name) =
             (TestNode::create_repository(&nodes).await, RefName::from_trusted("refs/tags/a"));
+        // A node is ready once two of its peers have reported that they vote.
+        let count_peers =
+            || nodes[0].cluster.context.list_responsive_replicas(replicas[0].get_id().group).len();
+        wait_until("the coordinator knows of four voting peers", || count_peers() == 4).await;
         push_blob_to_ref(&replicas[0], name, 2 * MAX_INLINE_PACK_SIZE).await.unwrap();
+        assert_eq!(failed_peers.lock().len(), 4);
     }
 }
