@@ -12,7 +12,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 use crate::{Cluster, RefUpdate, Repository, RepositorySettings, initialize_node, request_founding};
 
-const CONDITION_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const CONDITION_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The advertised addresses of the founders "a" to "e".
 struct Founders {

@@ -8,7 +8,8 @@ use refquorum_git::{ObjectKind, PackData, PackWriter, hash_object};
 use refquorum_types::{ObjectFormat, ObjectId, RefName};
 
 use super::Event;
-use crate::test_node::{TestNode, wait_until};
+use crate::environment::BlockingPool;
+use crate::test_node::{CONDITION_TIMEOUT, TestNode};
 use crate::{RefUpdate, Repository};
 
 const BRANCH_COUNT: usize = 16;
@@ -48,7 +49,10 @@ fn count_replica_threads() -> usize {
 
 impl TestRepository {
     async fn create_repository(nodes: &[TestNode]) -> Self {
-        Self { replicas: TestNode::create_repository(nodes).await, pacing_time: Cell::default() }
+        let mut replicas = TestNode::create_repository(nodes).await;
+        // With a lower `hop_count`, a lagging replica returns `Error::Elsewhere` instead of catching up.
+        replicas.iter_mut().for_each(|replica| replica.hop_count = 2);
+        Self { replicas, pacing_time: Cell::default() }
     }
 
     /// Reports a write rate above or below the thresholds, and waits until the threads start or exit.
@@ -60,7 +64,18 @@ impl TestRepository {
             repositories.replicas.submit_events(handle, [Event::Sync]);
         }
         let expected = if is_paced { self.replicas.len() } else { 0 };
-        wait_until(&format!("{expected} replica threads run"), || count_replica_threads() == expected).await;
+        // An inline count can outlast the threads' start or exit. A loop of calls would then never yield to the pushes.
+        let context = &self.replicas[0].repositories.context;
+        let wait_for_threads = async {
+            while context.run_in_pool(BlockingPool::NormalPriority, count_replica_threads).await != expected {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        let result = tokio::time::timeout(CONDITION_TIMEOUT, wait_for_threads).await;
+        assert!(
+            result.is_ok(),
+            "the number of replica threads is not {expected} after {CONDITION_TIMEOUT:?}"
+        );
     }
 
     /// Checks each push with a read through another node. A forced push starts a new history.
