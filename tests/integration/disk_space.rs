@@ -166,8 +166,16 @@ fn starts_and_purges_on_a_disk_without_a_free_byte() {
     remote.call_api(EAST_1, "DELETE", "?purge=true", &Value::Null).expect_status(204);
     let (remote, local) = (cluster.open_remote("tests/new"), GitRepository::create_with_history(20));
     // The peers report the freed space with their next heartbeats.
-    wait_until("the creation succeeds", || remote.call_api(EAST_1, "PUT", "", &Value::Null).status == 201);
-    wait_until("a push succeeds", || push_file(&remote, &local, EAST_1, b"content").is_none());
+    wait_until("the creation succeeds", || {
+        let response = remote.call_api(EAST_1, "PUT", "", &Value::Null);
+        assert!(matches!(response.status, 201 | 503), "status={}: {}", response.status, response.text);
+        response.status == 201
+    });
+    wait_until("a push succeeds", || {
+        let Some(output) = push_file(&remote, &local, EAST_1, b"content") else { return true };
+        assert!(output.contains("overloaded") || output.contains("no quorum"), "{output}");
+        false
+    });
     assert_eq!(list_pids(&cluster).len(), NODES.len());
 }
 
