@@ -160,6 +160,64 @@ fn one_clock_decides_no_expiry() {
     agent.wait_for_refs(EAST_1);
 }
 
+/// Waits until the cluster time of `node_name` is, or is not, beyond the expiry of the token of `agent`.
+#[track_caller]
+fn wait_for_status(agent: &Remote, node_name: &str, expected_status: u16) {
+    wait_until(&format!("{node_name} answers with status {expected_status}"), || {
+        agent.send_get(node_name, "").status == expected_status
+    });
+}
+
+/// Checks that west-1 accepts the token of `agent`, and dates a new token by a correct clock.
+#[track_caller]
+fn assert_correct_token_time(agent: &Remote) {
+    // A read of all replicas follows a heartbeat of each.
+    agent.wait_until_converged(WEST_1);
+    let request = json!({"repository": agent.name, "ttl_seconds": 1});
+    let issued = agent.cluster.call_api(WEST_1, "POST", "tokens", &request).expect_json(201);
+    let mut expiring_agent = agent.cluster.open_remote(&agent.name);
+    expiring_agent.token = issued["token"].as_str().unwrap().into();
+    wait_for_status(&expiring_agent, WEST_2, 401);
+    agent.wait_for_refs(WEST_1);
+}
+
+/// The eastern nodes measure only three clocks, so their own two decide their cluster time. West-1 measures all five.
+#[test]
+fn two_clocks_that_are_ahead_date_no_token_and_no_change_of_another_node() {
+    let cluster = TestCluster::start_private(SMALL_CLUSTER);
+    let remote = cluster.create_remote();
+    let oid = remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "1"));
+    let agent = remote.issue_token(&[], 3600);
+    let nodes = [EAST_1, EAST_2].map(|node_name| PreloadedNode::replace_process(&cluster, node_name));
+    remote.wait_until_converged(WEST_1);
+    let dev_arguments = ["dev", "partition", "east-1,east-2", "--except", WEST_1, "--dir"];
+    expect_success(create_command(&dev_arguments).arg(cluster.get_directory()));
+    nodes.iter().for_each(|node| node.set_clock_offset(3 * 3600));
+    [EAST_1, EAST_2].iter().for_each(|node_name| wait_for_status(&agent, node_name, 401));
+    assert_correct_token_time(&agent);
+
+    remote.create_commit(WEST_1, &build_file_commit(MAIN, Some(&oid), "2"));
+    let history = remote.send_get(WEST_1, &format!("/history/{MAIN}")).expect_json(200);
+    let [new_time, old_time] =
+        [0, 1].map(|index| history["changes"][index]["unix_milliseconds"].as_u64().unwrap());
+    assert!(new_time < old_time + 3_600_000, "{history}");
+}
+
+/// The eastern nodes cannot measure during the partition, so they return with the time from before the correction.
+#[test]
+fn returning_nodes_with_an_outdated_time_expire_no_token() {
+    let cluster = TestCluster::start_private(SMALL_CLUSTER);
+    let agent = cluster.create_remote().issue_token(&[], 3600);
+    let nodes = [EAST_1, EAST_2, FAR_1].map(|node_name| PreloadedNode::replace_process(&cluster, node_name));
+    nodes.iter().for_each(|node| node.set_clock_offset(3 * 3600));
+    NODES.iter().for_each(|node_name| wait_for_status(&agent, node_name, 401));
+    cluster.partition_nodes(&[EAST_1, EAST_2]).unwrap();
+    nodes.iter().for_each(|node| node.set_clock_offset(0));
+    [WEST_1, WEST_2, FAR_1].iter().for_each(|node_name| wait_for_status(&agent, node_name, 200));
+    cluster.heal_partition().unwrap();
+    assert_correct_token_time(&agent);
+}
+
 #[test]
 fn bearer_token_alone_neither_recovers_nor_declares() {
     let cluster = TestCluster::start_private(SMALL_CLUSTER);

@@ -52,19 +52,29 @@ struct ClockBounds {
     max_median: SystemTime,
     /// Three clocks have reached this time.
     confirmed_time: SystemTime,
+    /// The time for the peers, from `confirmed_time` to `min_median`. Those differ only if three clocks have answered.
+    announced_time: SystemTime,
 }
 
 impl ClockBounds {
-    /// Each of `ranges` has the earliest and the latest possible time of one clock.
-    fn from_ranges(ranges: impl Iterator<Item = (SystemTime, SystemTime)>) -> Option<Self> {
+    /// Each of `ranges` has the earliest and the latest possible time of one clock. Three clocks do not tell whether
+    /// two are ahead or one is behind, so `announced_time` stays as near to `previous_time` as they allow.
+    fn from_ranges(
+        ranges: impl Iterator<Item = (SystemTime, SystemTime)>,
+        previous_time: Option<SystemTime>,
+    ) -> Option<Self> {
         let (mut min_times, mut max_times): (Vec<_>, Vec<_>) = ranges.unzip();
         min_times.sort_unstable();
         max_times.sort_unstable();
         let count = min_times.len();
+        let confirmed_time = min_times[count.checked_sub(QUORUM_SIZE)?];
+        let min_median = min_times[(count - 1) / 2];
         Some(Self {
-            confirmed_time: min_times[count.checked_sub(QUORUM_SIZE)?],
-            min_median: min_times[(count - 1) / 2],
+            confirmed_time,
+            min_median,
             max_median: max_times[count / 2],
+            announced_time: previous_time
+                .map_or(confirmed_time, |time| time.min(min_median).max(confirmed_time)),
         })
     }
 }
@@ -124,9 +134,9 @@ impl NodeContext {
         }
     }
 
-    /// Returns the time that this node sends to its peers: the earliest that the median clock may show.
+    /// Returns the time that this node sends to its peers. It is at most the earliest that the median clock may show.
     pub(crate) fn get_min_cluster_time(&self) -> Option<SystemTime> {
-        self.cluster_clock.measurement.read().map(|(bounds, at)| bounds.min_median + at.elapsed())
+        self.cluster_clock.measurement.read().map(|(bounds, at)| bounds.announced_time + at.elapsed())
     }
 
     /// Returns the cluster time, with the local clock as the default. Two peers with wrong clocks must not expire tokens,
@@ -170,7 +180,9 @@ impl NodeContext {
             .into_iter()
             .flatten()
             .map(|(time, sent_at, received_at)| (time + (now - received_at), time + (now - sent_at)));
-        let Some(bounds) = ClockBounds::from_ranges(ranges) else { return false };
+        let previous_time =
+            self.cluster_clock.measurement.read().map(|(bounds, at)| bounds.announced_time + (now - at));
+        let Some(bounds) = ClockBounds::from_ranges(ranges, previous_time) else { return false };
         *self.cluster_clock.measurement.write() = Some((bounds, now));
         let [latest, previous] = &mut *self.cluster_clock.peer_times.write();
         *previous = std::mem::take(latest);
@@ -235,7 +247,8 @@ mod tests {
         let (clock, start_time) =
             (&nodes[0].cluster.context.cluster_clock, nodes[1].cluster.context.get_system_time());
         let past = start_time - Duration::from_hours(1);
-        let bounds = ClockBounds { min_median: past, max_median: past, confirmed_time: past };
+        let bounds =
+            ClockBounds { min_median: past, max_median: past, confirmed_time: past, announced_time: past };
         *clock.measurement.write() = Some((bounds, Instant::now()));
         *clock.peer_times.write() = Default::default();
         let repository =
@@ -273,11 +286,33 @@ mod tests {
     }
 
     #[test]
+    fn announces_neither_two_clocks_that_are_ahead_nor_one_that_falls_behind() {
+        let build_time = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
+        for (clocks, previous, expected) in [
+            (&[50, 99, 99][..], None, 50),
+            (&[50, 99, 99], Some(50), 50),
+            (&[0, 50, 50], Some(50), 50),
+            (&[50, 50, 50], Some(0), 50),
+            (&[50, 50, 99], Some(99), 50),
+            (&[50, 50, 99, 99], Some(99), 50),
+            (&[0, 0, 50, 50, 50], Some(0), 50),
+        ] {
+            let ranges = clocks.iter().map(|seconds| (build_time(*seconds), build_time(seconds + 1)));
+            let bounds = ClockBounds::from_ranges(ranges, previous.map(build_time)).unwrap();
+            assert_eq!(
+                bounds.announced_time,
+                build_time(expected),
+                "clocks={clocks:?}, previous={previous:?}"
+            );
+        }
+    }
+
+    #[test]
     fn excludes_a_minority_of_wrong_clocks() {
         let build_time = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
         let compute_bounds = |clocks: &[u64]| {
             let ranges = clocks.iter().map(|seconds| (build_time(*seconds), build_time(seconds + 1)));
-            ClockBounds::from_ranges(ranges)
+            ClockBounds::from_ranges(ranges, None)
                 .map(|bounds| [bounds.confirmed_time, bounds.min_median, bounds.max_median])
         };
         for clocks in [&[50, 99, 50][..], &[50, 0, 50, 50], &[99, 50, 50, 50], &[0, 50, 0, 50, 50]] {
