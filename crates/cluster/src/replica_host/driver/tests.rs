@@ -65,7 +65,7 @@ impl TestRepository {
         }
         let expected = if is_paced { self.replicas.len() } else { 0 };
         // An inline count can outlast the threads' start or exit. A loop of calls would then never yield to the pushes.
-        let context = &self.replicas[0].repositories.context;
+        let context = &self.replicas[0].repositories.replicas.context;
         let wait_for_threads = async {
             while context.run_in_pool(BlockingPool::NormalPriority, count_replica_threads).await != expected {
                 tokio::time::sleep(Duration::from_millis(5)).await;
