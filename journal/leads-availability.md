@@ -13,7 +13,7 @@ A model examined these on development builds, on a machine with a load average o
 - **An Accept after the deadline.** `takes_the_lock_of_a_paused_coordinator_and_fails_its_update` once got 504 instead of 503, and its log does not tell which of two causes it was.
   A coordinator that resumed from a pause could handle its queued promises before its timer, and propose the expired update. It now refuses it (`refuses_an_update_whose_promises_arrive_during_a_pause_that_outlasts_its_timeout`).
   The test also assumed that its pause precedes the Accept. With a delay of 0.3 to 0.4 s the first update can still get 504, and from 0.5 s it commits. Both are correct.
-  A looser assertion for a late pause was undone, because an independent reviewer (a model) showed that it would hide the first cause. The test can still fail on an overloaded machine.
+  A looser assertion for a late pause was undone, because an independent reviewer (a model) showed that it would hide the first cause. [The test now holds the Prepare](unreliable-tests.md) until the pause.
 - **Short timeouts and lost connections:** see [B165](b165-lost-connection-holds-requests.md). **K51:** see [its file](k051-token-expiry-by-one-clock.md).
 
 ## Open

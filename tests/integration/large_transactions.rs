@@ -156,7 +156,7 @@ fn read_written_bytes(cluster: &TestCluster, node_name: &str) -> usize {
 }
 
 /// Only one of the two updates fits in `max_refs_size`. Three peers receive the end of the large Prepare only after the
-/// pause, so east-1 cannot have sent an Accept, however late the pause is. It finds their promises when it resumes.
+/// pause, so east-1 cannot have sent an Accept, however late the pause is.
 #[test]
 fn takes_the_lock_of_a_paused_coordinator_and_fails_its_update() {
     let cluster = TestCluster::start_private(&[

@@ -160,6 +160,11 @@ fn one_clock_decides_no_expiry() {
     agent.wait_for_refs(EAST_1);
 }
 
+fn connect_east_only_to_west_1(cluster: &TestCluster) {
+    let dev_arguments = ["dev", "partition", "east-1,east-2", "--except", WEST_1, "--dir"];
+    expect_success(create_command(&dev_arguments).arg(cluster.get_directory()));
+}
+
 /// Waits until the cluster time of `node_name` is, or is not, beyond the expiry of the token of `agent`.
 #[track_caller]
 fn wait_for_status(agent: &Remote, node_name: &str, expected_status: u16) {
@@ -171,8 +176,12 @@ fn wait_for_status(agent: &Remote, node_name: &str, expected_status: u16) {
 /// Checks that west-1 accepts the token of `agent`, and dates a new token by a correct clock.
 #[track_caller]
 fn assert_correct_token_time(agent: &Remote) {
-    // A read of all replicas follows a heartbeat of each.
-    agent.wait_until_converged(WEST_1);
+    wait_until("west-1 has exchanged heartbeats with all nodes", || {
+        NODES
+            .iter()
+            .all(|node_name| agent.cluster.read_node_status(WEST_1, node_name)["is_reachable"] == true)
+    });
+    agent.wait_for_refs(WEST_1);
     let request = json!({"repository": agent.name, "ttl_seconds": 1});
     let issued = agent.cluster.call_api(WEST_1, "POST", "tokens", &request).expect_json(201);
     let mut expiring_agent = agent.cluster.open_remote(&agent.name);
@@ -189,9 +198,7 @@ fn two_clocks_that_are_ahead_date_no_token_and_no_change_of_another_node() {
     let oid = remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "1"));
     let agent = remote.issue_token(&[], 3600);
     let nodes = [EAST_1, EAST_2].map(|node_name| PreloadedNode::replace_process(&cluster, node_name));
-    remote.wait_until_converged(WEST_1);
-    let dev_arguments = ["dev", "partition", "east-1,east-2", "--except", WEST_1, "--dir"];
-    expect_success(create_command(&dev_arguments).arg(cluster.get_directory()));
+    connect_east_only_to_west_1(&cluster);
     nodes.iter().for_each(|node| node.set_clock_offset(3 * 3600));
     [EAST_1, EAST_2].iter().for_each(|node_name| wait_for_status(&agent, node_name, 401));
     assert_correct_token_time(&agent);
@@ -203,7 +210,8 @@ fn two_clocks_that_are_ahead_date_no_token_and_no_change_of_another_node() {
     assert!(new_time < old_time + 3_600_000, "{history}");
 }
 
-/// The eastern nodes cannot measure during the partition, so they return with the time from before the correction.
+/// The eastern nodes miss the correction of the cluster time. They return with three clocks to measure, so they keep
+/// sending the old time.
 #[test]
 fn returning_nodes_with_an_outdated_time_expire_no_token() {
     let cluster = TestCluster::start_private(SMALL_CLUSTER);
@@ -212,9 +220,10 @@ fn returning_nodes_with_an_outdated_time_expire_no_token() {
     nodes.iter().for_each(|node| node.set_clock_offset(3 * 3600));
     NODES.iter().for_each(|node_name| wait_for_status(&agent, node_name, 401));
     cluster.partition_nodes(&[EAST_1, EAST_2]).unwrap();
-    nodes.iter().for_each(|node| node.set_clock_offset(0));
+    let [.., far_node] = &nodes;
+    far_node.set_clock_offset(0);
     [WEST_1, WEST_2, FAR_1].iter().for_each(|node_name| wait_for_status(&agent, node_name, 200));
-    cluster.heal_partition().unwrap();
+    connect_east_only_to_west_1(&cluster);
     assert_correct_token_time(&agent);
 }
 

@@ -1,0 +1,28 @@
+# Tests that depended on the machine's load
+
+A developer (a model) examined these. No cause was in the system.
+
+## `takes_the_lock_of_a_paused_coordinator_and_fails_its_update`
+
+- **Cause:** The pause had to come between the Prepare and the promises, which left it about 0.3 s.
+- **Fix:** Three peers stop reading in the middle of the Prepare until the coordinator is paused. The assertions are the same. It passed with a pause that was 0.4, 1 and 6 s late.
+- **Limit:** Without the refusal of [an Accept after the deadline](leads-availability.md), it passed six of six runs. The reliable test of that rule is the one in the simulation.
+
+## `repeats_a_pull_whose_connection_has_failed`
+
+- **Cause:** Its four failures were immediate and shared, so two peers failed twice, and the push needed both others. A node is ready with two responsive peers, and a loaded machine can make one unresponsive.
+  With one peer omitted, the test failed. Load alone did not reproduce that in about 290 runs.
+- **Wrong attempt:** Three failures, which made the test weaker.
+- **Fix:** The first pull of each of the four peers fails, so every copy needs a repetition. The test waits until all four vote, and its network reports them as responsive.
+
+## `commits_pushes_while_replicas_start_and_leave_their_threads`
+
+- **Symptom:** One run took 14 minutes instead of 7 s. The first guess was a lost wakeup in the driver.
+- **Cause:** One task runs the pushes and a loop that starts and stops the threads. The loop yielded only if its count of the threads in `/proc` was wrong. If the count is slow, the threads have changed before it ends, and the pushes are never polled.
+  With 2,500 idle threads in the process, the test's thread was busy and had not finished after 5 minutes. The original run left no trace that would confirm this cause.
+- **Fix:** The count runs on a blocking thread. With the same idle threads, the test takes 8 s.
+- **A second cause:** One of about 120 runs on two shared cores failed, because a lagging replica answered a read with `Elsewhere`, which a server would proxy. The test's replicas now wait until they have caught up.
+
+## `starts_and_purges_on_a_disk_without_a_free_byte`
+
+Its waits for a creation and a push accepted any failure. They now accept only refusals.
