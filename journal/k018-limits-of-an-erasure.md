@@ -1,6 +1,6 @@
 # K18: an erasure can fail or leave remains
 
-A model compared this admission with the manual and the code. Nothing was run for it. No part of it contradicts a guarantee.
+A model compared this admission with the manual and the code. A [later run](suspected-cases.md) agrees. No part of it contradicts a guarantee.
 
 | Admission | Today |
 | --- | --- |

@@ -1,6 +1,6 @@
 # K22: nodes trust every peer with a certificate of their CA
 
-A model compared this admission with the manual and the code. Nothing was run for it. All of it still holds, and the fault model excludes it.
+A model compared this admission with the manual and the code. A [later run](suspected-cases.md) agrees. All of it still holds, and the fault model excludes it.
 
 | Admission | Today |
 | --- | --- |
