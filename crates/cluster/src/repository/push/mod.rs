@@ -134,6 +134,8 @@ struct Push<'a> {
     assumed_settings: Option<MutableSettings>,
     /// The stored objects on which the attachment depends.
     prerequisites: Vec<ObjectId>,
+    /// The objects in the attachment.
+    attached_oids: HashSet<ObjectId>,
     pushed_pack: Option<Arc<PushedPack>>,
 }
 
@@ -252,6 +254,7 @@ impl<'a> Push<'a> {
             pins: Vec::new(),
             assumed_settings: None,
             prerequisites: Vec::new(),
+            attached_oids: HashSet::default(),
             pushed_pack: None,
         };
         let mut seen_names = HashSet::default();
@@ -399,11 +402,11 @@ impl<'a> Push<'a> {
             Box::pin(self.audit_new_values()).await?;
         }
         // Objects that came with an earlier request may be on this replica only.
-        let stored_oids = match attachment.as_ref().is_none_or(Bytes::is_empty) {
-            true => self.list_oids(|command| &command.new),
-            false if self.commands.is_empty() => Vec::new(),
-            false => std::mem::take(&mut self.prerequisites),
-        };
+        let mut stored_oids = self.list_oids(|command| &command.new);
+        stored_oids.retain(|oid| !self.attached_oids.contains(oid));
+        if !self.commands.is_empty() {
+            stored_oids.append(&mut self.prerequisites);
+        }
         Box::pin(self.replicate_new_values(stored_oids)).await?;
         if let Some(spare_nodes) =
             repository.repositories.replicas.list_spare_incomplete_replicas(&repository.handle.id)

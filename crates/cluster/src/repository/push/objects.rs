@@ -46,6 +46,7 @@ struct StoredPack {
     attachment: Option<Bytes>,
     /// The stored objects on which `attachment` depends.
     prerequisites: Vec<ObjectId>,
+    attached_oids: HashSet<ObjectId>,
     pushed_pack: Option<Arc<PushedPack>>,
 }
 
@@ -92,11 +93,13 @@ impl Repository {
             if pack.manifest.entries.is_empty() { Some(Bytes::new()) } else { encode_attachment(&pack) };
         let prerequisites =
             attachment.as_ref().map_or_else(Vec::new, |_| pack.manifest.prerequisites.clone());
+        let attached_entries = if attachment.is_some() { &pack.manifest.entries[..] } else { &[] };
+        let attached_oids = attached_entries.iter().map(|entry| entry.oid).collect();
         let pushed_pack =
             self.repositories.transfer.pushed_packs.register_pack(&self.handle.id, &pack, new_oids)?;
         let _permit = self.handle.transfer.gate.acquire_permit()?;
         match self.handle.objects.insert_pushed_pack(pack, self.get_settings().max_stored_size) {
-            Ok(pin) => Ok(Ok(StoredPack { pin, attachment, prerequisites, pushed_pack })),
+            Ok(pin) => Ok(Ok(StoredPack { pin, attachment, prerequisites, attached_oids, pushed_pack })),
             Err(InsertError::SizeLimit { size, limit }) => {
                 Err(GitError::LimitExceeded { name: MAX_STORED_SIZE_NAME, limit, actual: size })
             }
@@ -145,12 +148,13 @@ impl Push<'_> {
                 result => (inline_result, self.assumed_settings) = (result?.ok(), Some(settings)),
             }
         }
-        let StoredPack { pin, attachment, prerequisites, pushed_pack } = match inline_result {
+        let StoredPack { pin, attachment, prerequisites, attached_oids, pushed_pack } = match inline_result {
             Some(stored) => stored,
             None => Box::pin(self.complete_and_store_pack(data)).await?,
         };
         self.pins.push(pin);
-        (self.prerequisites, self.pushed_pack) = (prerequisites, pushed_pack);
+        (self.prerequisites, self.attached_oids, self.pushed_pack) =
+            (prerequisites, attached_oids, pushed_pack);
         Ok(attachment)
     }
 
@@ -370,8 +374,18 @@ mod tests {
         check_copies_precede_proposal(Some(ObjectKind::Tree)).await;
     }
 
-    /// Points a ref to a commit that only the coordinator stores, or to a new commit that links to that commit or its
-    /// tree, according to `link_kind`.
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn proposes_a_small_pack_only_once_a_majority_has_the_target_of_its_tag() {
+        check_copies_precede_proposal(Some(ObjectKind::Tag)).await;
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn proposes_a_small_pack_only_once_a_majority_has_the_new_values_outside_it() {
+        check_copies_precede_proposal(Some(ObjectKind::Blob)).await;
+    }
+
+    /// Points a ref to a commit that only the coordinator stores, to a new commit that links to that commit or its
+    /// tree, or to a new tag of it, according to `link_kind`. With `Blob`, the first has a pack of an unrelated blob.
     async fn check_copies_precede_proposal(link_kind: Option<ObjectKind>) {
         let nodes = TestNode::start_cluster().await;
         let (repositories, name) =
@@ -410,7 +424,20 @@ mod tests {
         let (new_oid, pack) = match (link_kind, child.unwrap()) {
             (None, _) => (commit.oid, None),
             (Some(ObjectKind::Commit), child) => (child.oid, Some(PackData::Memory(child.pack))),
-            (Some(_), _) => {
+            (Some(ObjectKind::Blob), _) => {
+                let mut writer = PackWriter::new(ObjectFormat::Sha1);
+                writer.add_object(ObjectKind::Blob, b"unrelated");
+                (commit.oid, Some(PackData::Memory(writer.finish_pack().unwrap().into())))
+            }
+            (Some(ObjectKind::Tag), _) => {
+                let content =
+                    format!("object {}\ntype commit\ntag a\ntagger a <a> 0 +0000\n\na\n", commit.oid);
+                let mut writer = PackWriter::new(ObjectFormat::Sha1);
+                writer.add_object(ObjectKind::Tag, content.as_bytes());
+                let oid = hash_object(ObjectFormat::Sha1, ObjectKind::Tag, content.as_bytes()).unwrap();
+                (oid, Some(PackData::Memory(writer.finish_pack().unwrap().into())))
+            }
+            (Some(ObjectKind::Tree), _) => {
                 let tree = hash_object(ObjectFormat::Sha1, ObjectKind::Tree, b"").unwrap();
                 let content = format!("tree {tree}\nauthor a <a> 0 +0000\ncommitter a <a> 0 +0000\n\nb\n");
                 let mut writer = PackWriter::new(ObjectFormat::Sha1);
@@ -419,7 +446,9 @@ mod tests {
                 (oid, Some(PackData::Memory(writer.finish_pack().unwrap().into())))
             }
         };
-        let updates = [RefUpdate { name: branch, old_oid: None, new_oid: Some(new_oid) }];
+        let name =
+            if link_kind == Some(ObjectKind::Tag) { RefName::from_trusted("refs/tags/a") } else { branch };
+        let updates = [RefUpdate { name, old_oid: None, new_oid: Some(new_oid) }];
         let mut update = std::pin::pin!(repository.update_refs(&updates, true, pack));
         tokio::time::timeout(Duration::from_secs(1), &mut update)
             .await
