@@ -193,7 +193,7 @@ impl<H: Host> Replica<H> {
     pub(crate) fn run_step<T>(&mut self, action: impl FnOnce(&mut Self) -> T) -> T {
         self.now = self.host.get_time();
         if self.pending.large_weight > 0 {
-            self.reads.delayed_at = self.now;
+            self.reads.delayed_at = self.reads.delayed_at.max(self.now);
         }
         self.refresh_group();
         let result = action(self);
@@ -250,7 +250,7 @@ impl<H: Host> Replica<H> {
             }
             Message::Barrier(request) => self.handle_barrier(seat, request),
             Message::BarrierReply(reply) => self.handle_barrier_reply(seat, reply),
-            Message::Loading => self.reads.delayed_at = self.now,
+            Message::Loading => self.reads.delayed_at = self.reads.delayed_at.max(self.now),
             Message::Release { proposer, names } => {
                 names.iter().for_each(|name| self.promises.end_protection(name, proposer));
             }
@@ -264,6 +264,12 @@ impl<H: Host> Replica<H> {
         let group = group.unwrap_or(self.group);
         if own_seat == self.own_seat && group.epoch == self.group.epoch {
             return;
+        }
+        if self
+            .own_seat
+            .is_some_and(|seat| own_seat != Some(seat) || group.seats[seat] != self.group.seats[seat])
+        {
+            self.discard_occupancy_state();
         }
         (self.group, self.own_seat) = (group, own_seat);
         self.held_ballots = HeldBallots::default();
