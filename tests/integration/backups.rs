@@ -744,3 +744,23 @@ fn restores_a_repository_that_is_exactly_at_its_ref_limit() {
     let output = expect_failure(&mut create_import(&cluster, name, local.get_path()));
     assert_contains(&output, "refs exceed the limit of 8388608 bytes");
 }
+
+#[test]
+fn restore_fails_without_a_change_if_an_export_replaces_its_bundle() {
+    let (cluster, directory, name) = (TestCluster::get_shared(), create_directory(), "mixed/a");
+    let remote = cluster.open_remote(name);
+    create_distinct_repository(&cluster, name);
+    expect_success(&mut create_repo_command(&cluster, &directory, "export first mixed"));
+    remote.create_commit(EAST_1, &build_file_commit("refs/heads/trunk", None, "1"));
+    remote.call_api(EAST_1, "PATCH", "", &json!({"default_branch": "trunk"})).expect_status(200);
+    let expected = remote.list_refs(EAST_1);
+    expect_success(&mut create_repo_command(&cluster, &directory, "export second mixed"));
+    cluster.run_admin("repo delete mixed/a");
+    let mut restore = create_repo_command(&cluster, &directory, "restore first");
+    let hook = r#"[ "$1" = clone ] && mv "$directory"/second/mixed/* "$directory/first/mixed""#;
+    wrap_git(&mut restore, directory.path(), hook);
+    assert_contains(&expect_failure(&mut restore), "was replaced while it was read");
+    remote.send_get(EAST_1, "").expect_status(404);
+    assert_eq!(restore_refs(&cluster, directory.path().join("first"), name), expected);
+    assert_settings(&cluster, name, ["trunk", "sha1"]);
+}

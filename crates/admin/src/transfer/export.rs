@@ -191,7 +191,7 @@ impl Export<'_> {
         listing: &RefListing,
     ) -> bool {
         let Ok(stored) = files.read_metadata() else { return false };
-        let list_stored_refs = || self.list_refs(files.find_bundle(&stored)?);
+        let list_stored_refs = || self.list_refs(files.find_bundle(&stored)?.path);
         stored == self.build_metadata(description, stored.bundle_xxh3_128.clone())
             && match stored.has_bundle {
                 true => list_stored_refs().is_ok_and(|stored| stored.refs == listing.refs),
@@ -300,8 +300,12 @@ pub(crate) fn restore_repositories(
             is_restore: true,
         };
         let outcome = match metadata.has_bundle {
-            true => import
-                .import_source(&Source::from_path(files.find_bundle(&metadata)?)?, Some(metadata.settings)),
+            true => {
+                let bundle = files.find_bundle(&metadata)?;
+                import.import_source(&Source::from_path(bundle.path)?, Some(metadata.settings), || {
+                    bundle.check_unchanged()
+                })
+            }
             false => import.import_empty(&metadata.settings),
         }?;
         // The limit comes last, because the repository may have exceeded it before it was set.

@@ -6,6 +6,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
@@ -51,6 +52,25 @@ fn remove_if_present(path: &Path) -> io::Result<()> {
     if path.try_exists()? { fs::remove_file(path) } else { Ok(()) }
 }
 
+/// A bundle that an export may replace at any time. Its descriptor keeps the inode number from being reused.
+pub(super) struct OpenBundle<'a> {
+    pub path: &'a Path,
+    file: File,
+}
+
+impl OpenBundle<'_> {
+    /// No file returns to a path, so a success means that every read of `path` so far was of one file.
+    pub fn check_unchanged(&self) -> Result<()> {
+        let inode = self.file.metadata()?.ino();
+        ensure!(
+            fs::metadata(self.path).is_ok_and(|metadata| metadata.ino() == inode),
+            "{} was replaced while it was read: repeat the restore",
+            self.path.display()
+        );
+        Ok(())
+    }
+}
+
 /// A caller that changes the files must hold the item lock of `name`.
 pub(super) struct ExportFiles<'a> {
     export_directory: &'a Path,
@@ -88,17 +108,24 @@ impl<'a> ExportFiles<'a> {
     }
 
     /// Returns the bundle that `metadata` describes, after it has verified the checksum.
-    pub fn find_bundle(&self, metadata: &Metadata) -> Result<&Path> {
-        if self.is_new_bundle_committed(metadata)? {
-            return Ok(&self.new_bundle_file);
+    pub fn find_bundle(&self, metadata: &Metadata) -> Result<OpenBundle<'_>> {
+        if let Ok(file) = File::open(&self.new_bundle_file)
+            && self.is_new_bundle_committed(metadata)?
+        {
+            return Ok(OpenBundle { path: &self.new_bundle_file, file });
         }
+        let path = self.bundle_file.display();
+        let file = File::open(&self.bundle_file).with_context(|| format!("cannot read {path}"))?;
         if let Some(expected) = &metadata.bundle_xxh3_128 {
-            let path = self.bundle_file.display();
             let actual =
                 compute_checksum(&self.bundle_file).with_context(|| format!("cannot read {path}"))?;
+            ensure!(
+                actual == *expected || self.read_metadata()? == *metadata,
+                "{path} was replaced while it was read: repeat the restore"
+            );
             ensure!(actual == *expected, "{path} is damaged: checksum={actual}, expected {expected}");
         }
-        Ok(&self.bundle_file)
+        Ok(OpenBundle { path: &self.bundle_file, file })
     }
 
     pub fn create_temporary_file(&self) -> Result<TempPath> {

@@ -83,15 +83,24 @@ pub(crate) fn import_repositories(
         &entries,
         |(name, _)| name,
         |(name, source), bar| {
-            Import { client, name, destination, bar, precedes_limit: false, is_restore: false }
-                .import_source(source, None)
+            Import { client, name, destination, bar, precedes_limit: false, is_restore: false }.import_source(
+                source,
+                None,
+                || Ok(()),
+            )
         },
     )
 }
 
 impl Import<'_> {
     /// Without `settings`, the default branch and the object format are those of `source`.
-    pub fn import_source(&self, source: &Source, settings: Option<RepositorySettings>) -> Result<Outcome> {
+    /// `check_source` runs after the last read of `source`, and before the first change of the repository.
+    pub fn import_source(
+        &self,
+        source: &Source,
+        settings: Option<RepositorySettings>,
+        check_source: impl FnOnce() -> Result<()>,
+    ) -> Result<Outcome> {
         let (listing, head) = list_source(source, self.bar)?;
         self.check_ref_names(&listing)?;
         let default_branch = select_default_branch(source, head, &listing.refs);
@@ -105,12 +114,14 @@ impl Import<'_> {
                 }
             };
             if has_same_settings && listing.refs == self.client.list_refs(self.name)? {
+                check_source()?;
                 return Ok(Outcome::from_success("unchanged", describe_listing(&listing)));
             }
         }
         let directory = self.destination.transfer.create_clone_directory()?;
         let clone = directory.path();
         self.clone_source(source, clone)?;
+        check_source()?;
         ensure!(!clone.join("shallow").exists(), "the source is shallow: run `git fetch --unshallow` in it");
         let listing = list_source_refs(&Source::from_path(clone)?, self.bar)?;
         self.check_ref_names(&listing)?;
