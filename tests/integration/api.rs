@@ -122,3 +122,22 @@ fn serves_status_routes_without_a_token() {
     send_get("/readyz").expect_status(200);
     assert_contains(&send_get("/metrics").expect_status(200).text, "# TYPE ");
 }
+
+#[test]
+fn rejects_an_array_as_the_body() {
+    let cluster = TestCluster::get_shared();
+    let response = cluster.create_remote().call_api(EAST_1, "PATCH", "", &json!([1]));
+    assert_eq!(response.expect_error(422), "invalid_request");
+}
+
+#[test]
+fn rejects_an_invalid_mode_of_a_deletion() {
+    let cluster = TestCluster::get_shared();
+    let (remote, mut request) = (cluster.create_remote(), build_file_commit(MAIN, None, "1"));
+    request["old_oid"] = remote.create_commit(EAST_1, &request).into();
+    request["changes"] = json!([{"path": request["changes"][0]["path"], "delete": true, "mode": "zz"}]);
+    assert_contains(
+        &remote.call_api(EAST_1, "POST", "/commits", &request).expect_status(422).text,
+        "expected mode",
+    );
+}

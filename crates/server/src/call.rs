@@ -156,6 +156,10 @@ impl Call<'_> {
         let body = self.body.clone();
         let parse_body = move || {
             let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body).trim_ascii_end();
+            // Serde would assign the elements of an array to the fields of a struct.
+            if json.trim_ascii_start().starts_with(b"[") {
+                return Err(Error::from_invalid("invalid JSON body: expected an object, not an array"));
+            }
             serde_json::from_slice(if json.is_empty() { b"{}" } else { json }).map_err(|error| {
                 let message = redact_tokens(&format!("invalid JSON body: {error}"));
                 if error.is_data() { Error::from_invalid(message) } else { Error::from_malformed(message) }

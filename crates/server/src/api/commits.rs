@@ -86,6 +86,13 @@ impl Change {
         let reject_change =
             |reason: &str| Error::from_invalid(format_args!("change of {:?}: {reason}", self.path));
         let path = self.path.as_bytes().to_vec();
+        let mode = match self.mode.as_deref() {
+            Some("100644") => Some(FileMode::FILE),
+            Some("100755") => Some(FileMode::EXECUTABLE),
+            Some("120000") => Some(FileMode::SYMLINK),
+            Some(_) => return Err(reject_change("expected mode 100644, 100755 or 120000")),
+            None => None,
+        };
         let content = match (self.content, self.content_base64, self.delete) {
             (None, None, true) => return Ok(FileChange::Delete { path }),
             (Some(text), None, false) => text.into_bytes(),
@@ -93,13 +100,6 @@ impl Change {
                 .decode(text.replace(['\r', '\n'], ""))
                 .map_err(|error| reject_change(&format!("invalid content_base64: {error}")))?,
             _ => return Err(reject_change("expected exactly one of content, content_base64 and delete")),
-        };
-        let mode = match self.mode.as_deref() {
-            Some("100644") => Some(FileMode::FILE),
-            Some("100755") => Some(FileMode::EXECUTABLE),
-            Some("120000") => Some(FileMode::SYMLINK),
-            Some(_) => return Err(reject_change("expected mode 100644, 100755 or 120000")),
-            None => None,
         };
         Ok(FileChange::Write { path, mode, content: content.into() })
     }
