@@ -9,7 +9,8 @@
 - **Second cause:** the one remaining purge takes about 5 s, and its longest step occupies each replica for 1.1 to 1.6 s. Healthy replicas therefore refused updates after 1.5 s with `no quorum`.
   Reads expired too, behind the promises and during the step that applies the commit, because only a pending transaction postponed their timeout.
 - **Second fix:** a small update now waits for a large transaction, for up to 15 s and with longer backoffs. A large promise or commit postpones the timeout of reads in proportion to its weight. Only timeouts change.
-- **Result:** with six clients, three runs had 7 to 11 refusals before, and two had none after. With all nodes on two cores of a loaded machine, one run had 26 before, three of them in another directory, and one had a single refused read
+- **Result:** with six clients, three runs had 7 to 11 refusals before, and two had none after. With a client for another directory on every node, two runs had 11 and 12 before, one each in that directory, and two had none after.
+  With all nodes on two cores of a loaded machine, one run had 26 before, three of them in another directory, and one had a single refused read
   before promises postponed reads. Two such runs of the final timeouts ended in their setup, with a 503 for a transaction of 100,000 refs, whose cause was not traced.
 - **Failed attempt at bounded transactions:** a tombstone can be dropped only below the version of an ancestor, and a flat directory has no smaller ancestor. The attempt therefore raised the version of the directory in steps,
   each of which read, lifted and dropped only the registers below that version. The reference model was adapted to it. Four of eleven short ranges of seeds failed, two with an update that took effect but was reported as
