@@ -8,3 +8,4 @@
 - **Not chosen:** The old settings as the condition, because a restore can return to them, and another repository of that name can have them.
 - **Cost:** One more read per change. Nodes of 0.5.0 have no version, so the command sends them no condition. A run that changes no setting does not invalidate an earlier request.
 - **Test:** `backups::delayed_change_of_settings_does_not_undo_a_repeated_restore`.
+- **Found by a reviewer (a model):** a description could have the size limit of a later version. Both are now from one snapshot (`api::describes_one_size_limit_per_settings_version`).

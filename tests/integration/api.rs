@@ -141,3 +141,34 @@ fn rejects_an_invalid_mode_of_a_deletion() {
         "expected mode",
     );
 }
+
+#[test]
+fn describes_one_size_limit_per_settings_version() {
+    let cluster = TestCluster::get_shared();
+    let (remote, limits) = (cluster.create_remote(), std::sync::Mutex::new(std::collections::HashMap::new()));
+    let is_finished = std::sync::atomic::AtomicBool::new(false);
+    let read_descriptions = |node_name| {
+        while !is_finished.load(std::sync::atomic::Ordering::Relaxed) {
+            let response = remote.send_get(node_name, "");
+            if response.status == 200 {
+                let mut description = response.expect_json(200);
+                let [version, limit] =
+                    ["settings_version", "max_stored_size"].map(|field| description[field].take());
+                assert_eq!(*limits.lock().unwrap().entry(version).or_insert(limit.clone()), limit);
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        for node_name in [EAST_1, EAST_2, WEST_1, WEST_2] {
+            scope.spawn(move || read_descriptions(node_name));
+        }
+        let writer = scope.spawn(|| {
+            for limit in 1..=200 {
+                remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": limit}));
+            }
+        });
+        let result = writer.join();
+        is_finished.store(true, std::sync::atomic::Ordering::Relaxed);
+        result.unwrap();
+    });
+}

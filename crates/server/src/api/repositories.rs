@@ -105,13 +105,13 @@ pub(crate) async fn create_repository(call: &Call<'_>, name: &str) -> Result<Res
     (status = 200, description = "The repository", body = RepositoryDescription),
 ))]
 pub(crate) async fn describe_repository(repository: &Repository) -> Result<Response> {
-    let snapshot = repository.read_refs([]).await?;
+    let (settings, settings_version) = repository.get_versioned_settings(&repository.read_refs([]).await?)?;
     let summary =
         build_summary(repository.get_name(), repository.get_default_branch(), repository.get_object_format());
     let description = RepositoryDescription {
         id: format_repository_id(repository.get_id()),
-        settings: SettingsDescription::new(summary, repository.get_settings()),
-        settings_version: repository.get_settings_version(&snapshot)?,
+        settings: SettingsDescription::new(summary, settings),
+        settings_version,
         stored_bytes: repository.read_stored_bytes().await?,
         replicas: repository.list_replica_names(),
     };

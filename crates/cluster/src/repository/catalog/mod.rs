@@ -82,10 +82,10 @@ fn format_settings_version(repository: &RepositoryId, root: &Root) -> String {
 }
 
 impl Repository {
-    /// Returns the `expected_version` for [`Repositories::update_settings`] at the time of `snapshot`.
-    pub fn get_settings_version(&self, snapshot: &RefSnapshot) -> Result<String> {
+    /// Returns the settings in `snapshot`, and their `expected_version` for [`Repositories::update_settings`].
+    pub fn get_versioned_settings(&self, snapshot: &RefSnapshot) -> Result<(MutableSettings, String)> {
         let root = Root::decode_register(snapshot.0.get_value(ROOT_NAME.as_str()))?;
-        Ok(format_settings_version(&self.entry.repository, &root))
+        Ok((root.get_settings(), format_settings_version(&self.entry.repository, &root)))
     }
 
     /// Returns the settings of the local replica, which are at least as new as its last read.
