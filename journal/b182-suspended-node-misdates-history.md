@@ -9,5 +9,5 @@
 - **Not chosen:** Acceptors that refuse an old time would also refuse slow large transactions. Discarding the measurement at each disagreement would let one wrong peer stop a node's writes.
 - **Cost:** About 10 bytes per heartbeat and protocol message, and a change of the peer protocol.
 - **Test:** `cluster_clock::tests::dates_a_change_by_the_peers_after_a_suspension_of_its_coordinator` in `refquorum-cluster`.
-- **Undone for tokens:** At first tokens also expired by the time of two peers. An independent tester (a model) showed that two wrong clocks, or two nodes that had missed a correction, then gave 401 on nodes with correct clocks. A suspended node therefore accepts expired tokens until its next measurement, usually within 5 s.
+- **Undone for tokens:** At first tokens also expired by the time of two peers. An independent tester (a model) showed that two wrong clocks, or two nodes that had missed a correction, then gave 401 on nodes with correct clocks. A suspended node whose time of day has stopped too ([B213](b213-expired-token-after-suspension.md)) therefore accepts expired tokens until its next measurement, usually within 5 s.
   Tests: `token_validity::returning_nodes_with_an_outdated_time_expire_no_token` and `two_clocks_that_are_ahead_date_no_token_and_no_change_of_another_node`. The same triggers dated changes late: see [B204](b204-two-clocks-date-changes-late.md).

@@ -160,6 +160,15 @@ fn one_clock_decides_no_expiry() {
     agent.wait_for_refs(EAST_1);
 }
 
+/// Runs a collection with a retention of one hour, before which the node measures the clocks.
+fn measure_and_collect(remote: &Remote, node_name: &str) {
+    wait_until("the collection succeeds", || {
+        let response = remote.call_api(node_name, "POST", "/gc", &json!({"retention_seconds": 3600}));
+        assert!(matches!(response.status, 200 | 503), "status={}: {}", response.status, response.text);
+        response.status == 200
+    });
+}
+
 fn connect_east_only_to_west_1(cluster: &TestCluster) {
     let dev_arguments = ["dev", "partition", "east-1,east-2", "--except", WEST_1, "--dir"];
     expect_success(create_command(&dev_arguments).arg(cluster.get_directory()));
@@ -218,6 +227,9 @@ fn returning_nodes_with_an_outdated_time_expire_no_token() {
     let agent = cluster.create_remote().issue_token(&[], 3600);
     let nodes = [EAST_1, EAST_2, FAR_1].map(|node_name| PreloadedNode::replace_process(&cluster, node_name));
     nodes.iter().for_each(|node| node.set_clock_offset(3 * 3600));
+    [EAST_1, EAST_2]
+        .iter()
+        .for_each(|node_name| measure_and_collect(&cluster.open_remote(&agent.name), node_name));
     NODES.iter().for_each(|node_name| wait_for_status(&agent, node_name, 401));
     cluster.partition_nodes(&[EAST_1, EAST_2]).unwrap();
     let [.., far_node] = &nodes;
@@ -225,6 +237,40 @@ fn returning_nodes_with_an_outdated_time_expire_no_token() {
     [WEST_1, WEST_2, FAR_1].iter().for_each(|node_name| wait_for_status(&agent, node_name, 200));
     connect_east_only_to_west_1(&cluster);
     assert_correct_token_time(&agent);
+}
+
+#[test]
+fn two_of_four_clocks_expire_no_history_and_no_receipt() {
+    let cluster = TestCluster::start_private(SMALL_CLUSTER);
+    let remote = cluster.create_remote();
+    let build_keyed_commit = |old_oid, content| {
+        let mut request = build_file_commit(MAIN, old_oid, content);
+        request["idempotency_key"] = content.into();
+        request
+    };
+    let first_request = build_keyed_commit(None, "1");
+    let (oid, agent) = (remote.create_commit(WEST_1, &first_request), remote.issue_token(&[], 3600));
+    let nodes = [EAST_1, EAST_2].map(|node_name| PreloadedNode::replace_process(&cluster, node_name));
+    remote.wait_until_converged(EAST_1);
+    cluster.kill_nodes(&[FAR_1]);
+    nodes.iter().for_each(|node| node.set_clock_offset(25 * 3600));
+    wait_for_status(&agent, EAST_1, 401);
+    measure_and_collect(&remote, EAST_1);
+    remote.create_commit(EAST_1, &build_keyed_commit(Some(&oid), "2"));
+    let history = remote.send_get(WEST_1, &format!("/history/{MAIN}")).expect_json(200);
+    let duplicate_status = remote.call_api(WEST_1, "POST", "/commits", &first_request).status;
+    assert_eq!((history["changes"].as_array().unwrap().len(), duplicate_status), (2, 200), "{history}");
+}
+
+#[test]
+fn rejects_no_token_as_expired_before_the_first_measurement() {
+    let cluster = TestCluster::start_private(SMALL_CLUSTER);
+    let agent = cluster.create_remote().issue_token(&[], 3600);
+    cluster.partition_nodes(&[WEST_1]).unwrap();
+    let node = PreloadedNode::spawn_process(&cluster, WEST_1, 0);
+    node.set_clock_offset(3 * 3600);
+    wait_until("west-1 serves its status", || !cluster.read_node_status(WEST_1, WEST_1).is_null());
+    agent.send_get(WEST_1, "").expect_status(503);
 }
 
 #[test]

@@ -139,17 +139,21 @@ impl NodeContext {
         self.cluster_clock.measurement.read().map(|(bounds, at)| bounds.announced_time + at.elapsed())
     }
 
-    /// Returns the cluster time, with the local clock as the default. Two peers with wrong clocks must not expire tokens,
-    /// so their times do not count.
+    /// Returns the cluster time, with the local clock as the default, or a later one that both the local clock and two
+    /// peers have reached, as after a suspension. Two peers with wrong clocks therefore expire no token.
     pub fn get_token_time(&self) -> SystemTime {
-        self.get_cluster_time().unwrap_or_else(|| self.get_system_time())
+        let local_time = self.get_system_time();
+        match self.get_cluster_time() {
+            Some(time) if time < local_time => self.estimate_cluster_time().min(local_time),
+            time => time.unwrap_or(local_time),
+        }
     }
 
     /// Returns the cluster time, with the local clock as the default, or a later one that two peers have sent.
     /// After a barrier, it therefore includes a suspension that the monotonic clock has missed.
     pub(crate) fn estimate_cluster_time(&self) -> SystemTime {
         let [latest, previous] = self.cluster_clock.peer_times.read().map(|times| times.confirmed);
-        let own_time = self.get_token_time();
+        let own_time = self.get_cluster_time().unwrap_or_else(|| self.get_system_time());
         latest
             .max(previous)
             .map_or(own_time, |start_time| own_time.max(start_time + self.started_at.elapsed()))
@@ -208,8 +212,13 @@ impl NodeContext {
         result.map_err(|_| self.build_no_quorum_error("fewer than three nodes have reported their clocks"))
     }
 
-    /// Until this holds, the node must date nothing that is replicated.
-    pub(crate) fn has_cluster_time(&self) -> bool {
+    /// Like [`Self::get_confirmed_time`], but waits as [`Self::require_cluster_time`] does.
+    pub(crate) async fn require_confirmed_time(self: &Arc<Self>) -> Result<SystemTime> {
+        self.require_cluster_time().await.map(|_| self.get_confirmed_time())
+    }
+
+    /// Until this holds, the node must date nothing that is replicated, and reject no token as expired.
+    pub fn has_cluster_time(&self) -> bool {
         self.cluster_clock.measurement.read().is_some()
     }
 
@@ -256,7 +265,8 @@ mod tests {
         let deletion = RefUpdate { name: name.clone(), old_oid: Some(oid), new_oid: None };
         assert_eq!(repository.update_refs(&[deletion], true, None).await.unwrap(), [Ok(())]);
         let time = replicas[1].list_history(&name, None, 1).await.unwrap().changes[0].time;
-        for time in [time, nodes[0].cluster.context.estimate_cluster_time()] {
+        let context = &nodes[0].cluster.context;
+        for time in [time, context.estimate_cluster_time(), context.get_token_time()] {
             assert!(time >= start_time - Duration::from_mins(1), "time={time:?}, start_time={start_time:?}");
         }
     }

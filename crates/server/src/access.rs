@@ -18,7 +18,15 @@ use crate::token::Claims;
 pub(crate) fn check_token(server: &Server, claims: &Claims, checks_expiry: bool) -> Result<()> {
     server.tokens.check_verifying_key(claims)?;
     if checks_expiry {
-        claims.check_expiry(server.cluster.context.get_token_time())?;
+        let context = &server.cluster.context;
+        let has_cluster_time = context.has_cluster_time();
+        match claims.check_expiry(context.get_token_time()) {
+            Err(_) if !has_cluster_time => {
+                let cause = "the token has expired by this node's clock, but fewer than three nodes have reported their clocks";
+                return Err(ClusterError::NoQuorum(cause.into()).into());
+            }
+            result => result?,
+        }
     }
     match server.cluster.context.is_token_revoked(claims.get_id(), claims.get_expiry_time()) {
         true => Err(ClusterError::RevokedToken.into()),

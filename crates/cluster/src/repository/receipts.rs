@@ -193,8 +193,8 @@ impl Repository {
         BuiltCommit { oid, tree, parent_time, pack }: BuiltCommit,
         digest: RequestDigest,
     ) -> Result<Result<Option<ObjectId>, RefError>> {
-        // This time expires other receipts, so it must not depend on one clock.
-        let now = self.repositories.context.require_cluster_time().await?;
+        // This time expires other receipts, so three clocks must have reached it.
+        let now = self.repositories.context.require_confirmed_time().await?;
         // The barrier reveals a suspension of this node, which would date the receipt too early.
         self.confirm_root().await?;
         let time = self.repositories.context.estimate_cluster_time();

@@ -181,7 +181,7 @@ impl Repository {
             min_horizon = min_horizon.advance_purge_count(group.epoch);
         } else if let Some(retention) = retention {
             context.measure_clocks().await;
-            let now = context.require_cluster_time().await?;
+            let now = context.require_confirmed_time().await?;
             min_horizon = min_horizon.advance_times(now, retention);
         }
         self.raise_horizon(min_horizon, is_erasure).await?;
