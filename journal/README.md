@@ -74,6 +74,7 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [Simulating the replication protocol](simulation.md)
 - [The cost of a small fetch](small-fetches.md)
 - [The log, the index and the collector](storage-engine.md)
+- [Runs of the suspected cases](suspected-cases.md)
 - [TLS provider and key exchange groups](tls.md)
 - [A purge of tombstones was late without a near majority](tombstone-purge-without-near-majority.md)
 - [The length of a tombstone purge](tombstone-purges.md)
@@ -81,6 +82,7 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [Transactions carry no pack](transactions-without-packs.md)
 - [Peer transport](transport.md)
 - [Retaining deleted repositories](undelete.md)
+- [Tests that depended on the machine's load](unreliable-tests.md)
 - [Writing small packs once](write-once.md)
 
 ## Bugs
@@ -279,10 +281,33 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B193: behind HAProxy, a long poll restarts its wait (open)](b193-haproxy-restarts-long-poll.md)
 - [B194: an object counted twice after the default branch had reached it](b194-promoted-object-counts-twice.md)
 - [B195: packing one large commit takes memory in proportion (given up)](b195-packing-of-large-commit.md)
-- [B196: concurrent writes of the root block a large repository (open)](b196-concurrent-root-writes.md)
+- [B196: concurrent writes of the root blocked a large repository](b196-concurrent-root-writes.md)
+- [B197: a repository was refused as diverged after a recovery from a full source](b197-divergence-after-recovery.md)
+- [B198: a recovery from a damaged source and a lagging full one needed a second command](b198-second-recovery-with-lagging-source.md)
+- [B199: an update stays undecided if two replicas are full and a third fails (open)](b199-undecided-update-beside-full-replicas.md)
+- [B200: an erasure succeeded beside a spool file whose deletion had failed](b200-erasure-beside-undeleted-spool-file.md)
+- [B201: a restored backup of 0.4.0 kept the bytes of removed groups](b201-restored-backup-without-removal-records.md)
+- [B202: a restore kept failing for a repository at `max_refs_size`](b202-restore-at-ref-limit.md)
+- [B203: an object counted twice after a crash, a forced update or a rebuild](b203-objects-counted-twice.md)
+- [B204: two clocks that were ahead made correct nodes date changes late](b204-two-clocks-date-changes-late.md)
+- [B205: a delayed change of settings undid a repeated restore](b205-delayed-settings-change.md)
+- [B206: the revocations of two clusters failed a restore](b206-revocations-of-two-clusters.md)
+- [B207: an export created and removed files through symbolic links](b207-export-follows-links.md)
+- [B208: a small push proposed a new value that only its coordinator had](b208-new-value-outside-small-pack.md)
+- [B209: `max_stored_size` rejected a push without a new object](b209-size-limit-counted-stored-objects.md)
+- [B210: a JSON commit stored a packed object again](b210-logged-pack-duplicated-packed-objects.md)
+- [B211: a restore combined the settings of one export with the refs of the next](b211-restore-mixes-two-exports.md)
+- [B212: two wrong clocks of four expired receipts](b212-two-of-four-clocks-expire-receipts.md)
+- [B213: a node accepted expired tokens after a suspension](b213-expired-token-after-suspension.md)
+- [B214: two wrong clocks of four purged recent history](b214-two-of-four-clocks-purge-history.md)
+- [B215: a starting node rejected valid tokens by its own clock](b215-valid-token-rejected-after-start.md)
+- [B217: an unreadable `LOCK` or `relocated/` failed every start](b217-unreadable-lock-or-relocated-directory.md)
+- [B218: `create-cluster` on a running member left its request](b218-founding-request-on-member.md)
+- [B219: the API accepted an array as a body, and an invalid mode of a deletion](b219-invalid-json-accepted.md)
 - [K7: damage to the newest log data looks like a shorter log](k007-damaged-log-tail.md)
 - [K14: one unexplained "repository not found"](k014-repository-not-found.md)
 - [K18: an erasure can fail or leave remains](k018-limits-of-an-erasure.md)
 - [K22: nodes trust every peer with a certificate of their CA](k022-trust-in-peers.md)
 - [K26: the plans of a packing and a rebuild grow with the input](k026-unbounded-plans.md)
+- [K50: a proxied long poll ended early when its replica shut down](k050-long-poll-at-replica-shutdown.md)
 - [K51: one wrong clock decided the expiry of tokens](k051-token-expiry-by-one-clock.md)

@@ -1,4 +1,4 @@
-# BNEW: `create-cluster` on a running member left its request
+# B218: `create-cluster` on a running member left its request
 
 - **Finder:** an independent tester (a model).
 - **Symptom:** `CREATE_CLUSTER` stayed in the data directory until the next start. A reinstallation of all founders that kept this file would have created an

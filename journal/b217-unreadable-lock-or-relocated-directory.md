@@ -1,4 +1,4 @@
-# BNEW: an unreadable `LOCK` or `relocated/` failed every start
+# B217: an unreadable `LOCK` or `relocated/` failed every start
 
 - **Finder:** a developer (a model), as the rest of B168.
 - **Symptom:** the node exited at each start, although the rest of its disk worked.

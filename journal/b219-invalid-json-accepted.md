@@ -1,4 +1,4 @@
-# BNEW: the API accepted an array as a body, and an invalid mode of a deletion
+# B219: the API accepted an array as a body, and an invalid mode of a deletion
 
 - **Finder:** an independent tester (a model).
 - **Symptom:** `PATCH /REPO` with the body `[1]` set `max_stored_size` to 1. A deletion with `"mode": "zz"` was committed.
