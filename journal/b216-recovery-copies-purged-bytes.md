@@ -1,7 +1,9 @@
-# B216: a recovery copies bytes of a purged repository from a backup (open)
+# B216: a recovery copies bytes of a purged repository from a backup
 
 - **Finder:** an independent tester (a model).
 - **Symptom:** after a recovery with a backup from before a purge, the intact nodes have the replaced values of the purged repository again, and another purge answers 404.
-- **Cause,** by the code: a seat copy filters the history of its sources by the horizon, but not by a purged root. An intact node has already collected for that erasure.
-- **Attempts:** none, for lack of time.
-- **Test:** `tests/known_bugs/run B216`.
+- **Cause:** a seat copy filtered the history of its sources by the horizon, but not by a purged root. An intact node has already collected for that erasure.
+- **Fix:** a copy takes no history of a repository whose newest root is purged. A collection drops that history by the same rule. Bytes that an earlier
+  release has copied in this way are not erased by this fix; erase the data directory of such a node, which then rebuilds itself.
+- **Cost:** none.
+- **Test:** `recovery::copies_no_history_of_a_purged_repository_from_a_backup`.

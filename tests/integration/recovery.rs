@@ -129,3 +129,33 @@ fn recovers_only_the_blocked_groups_of_a_larger_cluster() {
     cluster.wait_until_settled(intact_node);
     workload.assert_complete(lost_nodes[0]);
 }
+
+#[test]
+fn copies_no_history_of_a_purged_repository_from_a_backup() {
+    let cluster = TestCluster::start_private(&["--set", "group_count=1"]);
+    let (remote, local) = (cluster.create_remote(), GitRepository::create_empty());
+    let secret = crate::erasure::push_secret(&remote, &local);
+    remote.wait_until_converged(EAST_1);
+    crate::erasure::rewind_main(&remote, &local);
+    remote.wait_until_converged(EAST_1);
+    let (backup_directory, data_directory) = (create_directory(), &cluster.get_node(WEST_1).data_directory);
+    let copy_directory = |source: &Path, destination: &Path| {
+        expect_success(std::process::Command::new("cp").arg("-aT").args([source, destination]));
+    };
+    cluster.kill_nodes(&[WEST_1]);
+    copy_directory(data_directory, backup_directory.path());
+    cluster.restart_nodes(&[WEST_1]);
+    wait_until("the purge is complete", || {
+        remote.call_api(EAST_1, "DELETE", "?purge=true", &Value::Null).status == 204
+    });
+
+    cluster.erase_nodes(&[EAST_1, WEST_1, WEST_2]);
+    copy_directory(backup_directory.path(), data_directory);
+    start_nodes(&cluster, &[EAST_1, WEST_1, WEST_2], EAST_2);
+    post_recovery(&cluster, EAST_2, &json!({"accept_data_loss": true})).expect_status(200);
+    cluster.wait_until_settled(EAST_2);
+    for node_name in [EAST_1, EAST_2, WEST_2, FAR_1] {
+        assert!(secret.find_files(&cluster, node_name).is_empty(), "node={node_name} has the secret");
+    }
+    wait_until("west-1 has erased the secret", || secret.find_files(&cluster, WEST_1).is_empty());
+}

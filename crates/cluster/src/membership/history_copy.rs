@@ -15,6 +15,7 @@ use super::MembershipDriver;
 use super::seat_import::list_haves;
 use crate::object_transfer::fetch::Purpose;
 use crate::replica_host::ReplicaHandle;
+use crate::repository::catalog::{ROOT_NAME, is_deletion_marker};
 use crate::repository::history::entries::{
     HISTORY_PREFIX, HistoryEntry, build_end_key, build_key, build_key_prefix, decode_entry, encode_entry,
 };
@@ -127,6 +128,15 @@ pub(super) fn get_horizon((handle, copies): Snapshots<'_>) -> Horizon {
         .fold(Horizon::from_registers(&handle.get_registers()), Horizon::merge_horizon)
 }
 
+/// Returns whether the repository has a history after the import. A source may be a backup from before its purge.
+fn keeps_history((handle, copies): Snapshots<'_>) -> bool {
+    let (local, name) = (handle.get_registers(), ROOT_NAME.as_str());
+    let roots = copies.iter().filter_map(|copy| find_register(copy, name)).chain(local.get_register(name));
+    let newest_root = roots.max_by_key(|root| root.version);
+    matches!(handle.id.key, RepositoryKey::Git { .. })
+        && !newest_root.is_some_and(|root| is_deletion_marker(&ROOT_NAME, root.value.as_ref()))
+}
+
 /// Returns the entries that the source of `copy` will write for its votes once it has caught up.
 fn list_voted_entries(copy: &SeatCopy, local: &Registers, copies: &[SeatCopy], time: SystemTime) -> Entries {
     let writes = copy.votes.iter().flat_map(|vote| {
@@ -180,9 +190,11 @@ impl MembershipDriver {
         repositories: &[Snapshots<'_>],
         is_incremental: bool,
     ) -> RpcResult<()> {
-        let is_git = |(handle, _): &&Snapshots<'_>| matches!(handle.id.key, RepositoryKey::Git { .. });
-        let repositories: BTreeMap<_, _> =
-            repositories.iter().filter(is_git).map(|snapshots| (&snapshots.0.id, *snapshots)).collect();
+        let repositories: BTreeMap<_, _> = repositories
+            .iter()
+            .filter(|snapshots| keeps_history(**snapshots))
+            .map(|snapshots| (&snapshots.0.id, *snapshots))
+            .collect();
         if self.context.config.retention.is_zero() {
             return Ok(());
         }
