@@ -10,4 +10,5 @@
 - **Fix:** when its occupancy ends, a replica forgets the reports, the snapshot of a merge in progress, its recent commits and every transaction without its own vote,
   and ignores the replies to earlier barriers. A reload does the same. `cluster divergence resolve` ends a divergence that is already stored.
 - **Cost:** none.
-- **Test:** `disk_space::full_source_forgets_the_lost_updates_that_its_peers_reported_before_a_recovery`.
+- **Test:** `disk_space::full_source_forgets_the_lost_updates_that_its_peers_reported_before_a_recovery`. With a deletion of 2,100 refs in place of its push,
+  version 0.5.0 logged the divergence of `refs/heads`, and the fix passed, in one run each.
