@@ -301,7 +301,7 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B213: a node accepted expired tokens after a suspension](b213-expired-token-after-suspension.md)
 - [B214: two wrong clocks of four purged recent history](b214-two-of-four-clocks-purge-history.md)
 - [B215: a starting node rejected valid tokens by its own clock](b215-valid-token-rejected-after-start.md)
-- [B216: a recovery copies bytes of a purged repository from a backup (open)](b216-recovery-copies-purged-bytes.md)
+- [B216: a recovery copies bytes of a purged repository from a backup](b216-recovery-copies-purged-bytes.md)
 - [B217: an unreadable `LOCK` or `relocated/` failed every start](b217-unreadable-lock-or-relocated-directory.md)
 - [B218: `create-cluster` on a running member left its request](b218-founding-request-on-member.md)
 - [B219: the API accepted an array as a body, and an invalid mode of a deletion](b219-invalid-json-accepted.md)
