@@ -307,6 +307,7 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B219: the API accepted an array as a body, and an invalid mode of a deletion](b219-invalid-json-accepted.md)
 - [B220: a root write of a large repository hangs after the loss of the majority (open)](b220-root-write-without-majority.md)
 - [B221: the outdated time of two peers dates the tokens of a node that is ahead (open)](b221-outdated-time-dates-tokens.md)
+- [B233: damage that no source has detected needs a second recovery (open)](b233-undetected-damage-needs-second-recovery.md)
 - [K7: damage to the newest log data looks like a shorter log](k007-damaged-log-tail.md)
 - [K14: one unexplained "repository not found"](k014-repository-not-found.md)
 - [K18: an erasure can fail or leave remains](k018-limits-of-an-erasure.md)
