@@ -88,8 +88,10 @@ impl Directory {
     /// Locks the data directory itself. Releases up to 0.5.0 lock only `LOCK_FILE`, and do not start if it is unreadable.
     pub fn acquire_lock(&self) -> Result<DirectoryLock, OpenError> {
         let mut files = vec![File::open(&self.outer_root)?];
-        match File::options().write(true).create(true).truncate(false).open(self.outer_root.join(LOCK_FILE)) {
-            Err(error) if is_unreadable_entry(&error) => {
+        let path = self.outer_root.join(LOCK_FILE);
+        match File::options().write(true).create(true).truncate(false).open(&path) {
+            // The kernel caches the inode while another process has the file open, so the probe then succeeds.
+            Err(error) if is_unreadable_entry(&error) && probe_entry(&path).is_err() => {
                 tracing::error!(%error, "cannot open the file {LOCK_FILE}; check the file system");
             }
             result => files.push(result?),

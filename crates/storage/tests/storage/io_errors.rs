@@ -14,7 +14,8 @@ use refquorum_types::ObjectId;
 
 use crate::fixture::*;
 use crate::system_calls::{
-    DAMAGED_INODE_PATHS, FAILING_UNLINK_DIRECTORIES, SHORT_WRITE_DIRECTORIES, run_with_read_hook,
+    DAMAGED_INODE_PATHS, FAILING_OPEN_PATHS, FAILING_UNLINK_DIRECTORIES, SHORT_WRITE_DIRECTORIES,
+    run_with_read_hook,
 };
 
 /// Fails the reads of `action` in `subdirectory` whose indexes are in `failing_indexes`. Also returns whether it had any.
@@ -354,6 +355,19 @@ fn opens_and_locks_a_storage_whose_lock_file_has_a_damaged_inode() {
         run_with_lookup_errors(&path, errno, assert_locked);
         assert_locked();
     }
+}
+
+#[test]
+fn opens_no_locked_storage_after_one_failed_open_of_its_lock_file() {
+    let fixture = Fixture::new();
+    fixture.open_storage().close_storage();
+    let path = fixture.get_path("LOCK").canonicalize().unwrap();
+    // Releases up to 0.5.0 lock only this file.
+    let lock_file = fs::File::open(&path).unwrap();
+    lock_file.lock().unwrap();
+    FAILING_OPEN_PATHS.lock().push(path);
+    assert!(matches!(fixture.try_open_storage(), Err(OpenError::Io(_))));
+    assert!(matches!(fixture.try_open_storage(), Err(OpenError::Locked(_))));
 }
 
 #[test]

@@ -21,6 +21,9 @@ pub static SHORT_WRITE_DIRECTORIES: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new())
 /// `statx`, `open64`, `opendir`, `mkdir` and `unlink` fail for these paths and their descendants, with the given error.
 pub static DAMAGED_INODE_PATHS: Mutex<Vec<(PathBuf, Errno)>> = Mutex::new(Vec::new());
 
+/// The next `open64` of each of these paths fails with `EIO`.
+pub static FAILING_OPEN_PATHS: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
+
 /// `unlink` fails with `EIO` in these directories.
 pub static FAILING_UNLINK_DIRECTORIES: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
 
@@ -44,6 +47,13 @@ fn inject_lookup_error(path: &CStr) -> bool {
     let path = PathBuf::from(&*path.to_string_lossy());
     let fault = DAMAGED_INODE_PATHS.lock().iter().find(|(ancestor, _)| path.starts_with(ancestor)).cloned();
     fault.inspect(|(_, errno)| errno.set()).is_some()
+}
+
+/// Removes `path` from `FAILING_OPEN_PATHS`. Returns whether it was there, and then sets `errno`.
+fn inject_open_error(path: &CStr) -> bool {
+    let path = PathBuf::from(&*path.to_string_lossy());
+    let fault = FAILING_OPEN_PATHS.lock().extract_if(.., |other| *other == path).next();
+    fault.inspect(|_| Errno::EIO.set()).is_some()
 }
 
 /// The reads of the hook itself are not intercepted.
@@ -109,7 +119,7 @@ unsafe extern "C" fn statx(
 unsafe extern "C" fn open64(path: *const c_char, flags: c_int, mode: c_uint) -> c_int {
     // SAFETY: the arguments are those of the caller, whose `path` is a C string.
     unsafe {
-        if inject_lookup_error(CStr::from_ptr(path)) {
+        if inject_lookup_error(CStr::from_ptr(path)) || inject_open_error(CStr::from_ptr(path)) {
             return -1;
         }
         libc::syscall(libc::SYS_openat, libc::AT_FDCWD, path, flags, mode) as c_int
