@@ -6,6 +6,7 @@ use std::io;
 use refquorum_git::{EntrySource, IndexedPack, PackData};
 use refquorum_types::LogPosition;
 
+use super::insert::is_logged;
 use super::{ObjectStore, Pin};
 use crate::{DiskSpace, InsertError, SpaceUse};
 
@@ -38,11 +39,13 @@ impl ObjectStore {
     ) -> Result<Pin, InsertError> {
         self.check_pack(&pack, |growth_bytes| SpaceUse::PushedObjects { growth_bytes })?;
         let Some(limit) = max_stored_size else { return self.store_pack(pack) };
-        // The objects that are present do not count, so they must stay until the insertion.
+        // The objects that the insertion skips do not count, so they must stay until then.
         let _pin = self.register_pin(pack.manifest.entries.iter().map(|entry| entry.oid).collect());
+        // `store_new_entries` compares a logged pack only with the young tier.
+        let find_duplicate = if is_logged(&pack.data) { Self::find_young_entry } else { Self::find_entry };
         let mut pack_bytes = 0;
         for entry in &pack.manifest.entries {
-            if self.find_entry(&entry.oid)?.is_none() {
+            if find_duplicate(self, &entry.oid)?.is_none() {
                 pack_bytes += entry.header.compressed_size;
             }
         }

@@ -25,9 +25,6 @@ use crate::{InsertError, SpaceUse};
 
 /// Largest pack that goes into the log. `insert_pack` treats a larger memory pack as a file pack.
 pub const MAX_LOGGED_PACK_BYTES: usize = 8 << 20;
-/// A smaller entry of a logged pack or a new branch pack gets no lookup in the older packs, which bounds the lookups per
-/// byte. A collection removes the packed duplicates.
-pub(super) const MIN_DEDUPLICATED_BYTES: u64 = 512;
 /// A file pack with more entries takes several records, and is hidden until the last is appended.
 const MAX_RECORD_ENTRY_COUNT: usize = 2048;
 /// Records of a bulk insertion that may await the indexer.
@@ -98,7 +95,7 @@ impl ObjectStore {
 
     pub(super) fn prepare_payload(&self, data: PackData) -> io::Result<Payload> {
         let spool_file = match data {
-            PackData::Memory(bytes) if bytes.len() <= MAX_LOGGED_PACK_BYTES => {
+            PackData::Memory(bytes) if is_logged(&data) => {
                 return Ok(Payload::Logged(bytes));
             }
             PackData::Memory(bytes) => {
@@ -153,15 +150,12 @@ impl ObjectStore {
         Ok(())
     }
 
-    /// Stores those of the pinned `entries` that are absent. A logged pack may duplicate a packed object that is
-    /// small or whose lookup fails, because a vote waits for its insertion.
+    /// Stores those of the pinned `entries` that are absent. Only a file, whose insertion blocks anyway, is compared
+    /// with the packs.
     fn store_new_entries(&self, entries: &[PackEntry], payload: Payload) -> io::Result<LogPosition> {
-        let is_packed = |entry: &PackEntry| match payload {
-            Payload::File { .. } => Ok(self.find_packed_entry(&entry.oid)?.is_some()),
-            Payload::Logged(_) => Ok(entry.header.compressed_size >= MIN_DEDUPLICATED_BYTES
-                && matches!(self.find_packed_entry(&entry.oid), Ok(Some(_)))),
-        };
-        let are_packed: Vec<_> = (entries.iter().map(is_packed).collect::<io::Result<_>>())
+        let compared_entries = if matches!(payload, Payload::File { .. }) { entries } else { &[] };
+        let is_packed = |entry: &PackEntry| Ok(self.find_packed_entry(&entry.oid)?.is_some());
+        let are_packed: Vec<_> = (compared_entries.iter().map(is_packed).collect::<io::Result<_>>())
             .inspect_err(|_| self.discard_payload(&mut self.overlay.write(), entries, &payload))?;
         self.store_entries(entries, payload, |index, current| {
             current.is_none() && are_packed.get(index) != Some(&true)
@@ -318,6 +312,11 @@ impl ObjectStore {
         overlay.superseding_position = position;
         position
     }
+}
+
+/// Returns whether `data` becomes a [`Payload::Logged`].
+pub(super) fn is_logged(data: &PackData) -> bool {
+    matches!(data, PackData::Memory(bytes) if bytes.len() <= MAX_LOGGED_PACK_BYTES)
 }
 
 /// Checks what the storage itself relies on, because a manifest may come from a peer.

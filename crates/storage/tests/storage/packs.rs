@@ -660,14 +660,42 @@ fn counts_a_promoted_object_once_in_a_copy_of_the_packs() {
 }
 
 #[test]
-fn stores_no_second_copy_of_a_packed_object_from_a_logged_pack() {
+fn reads_the_logged_duplicate_of_a_packed_object_with_undetected_damage() {
+    let fixture = Fixture::with_small_packs();
+    let storage = fixture.open_storage();
+    let (store, content) = (storage.open_objects(&REPOSITORY), generate_bytes(1, 1000));
+    pack_versions(&store, (0..10).map(|seed| generate_bytes(seed, 1000)));
+    let entry = store.find_entry(&hash_blob(&content)).unwrap().unwrap();
+    flip_byte(&fixture.get_path(&format!("data/{}", entry.file)), entry.offset + 100);
+    assert_eq!(read_blob(&store, &insert_blob(&store, &content)).unwrap(), content);
+}
+
+#[test]
+fn keeps_the_depth_of_a_logged_delta_whose_whole_base_duplicates_a_packed_delta() {
+    let fixture = Fixture::with_small_packs();
+    let storage = fixture.open_storage();
+    let (store, base_content) = (storage.open_objects(&REPOSITORY), generate_bytes(1, 1005));
+    pack_versions(&store, (1000..1010).map(|length| generate_bytes(1, length)));
+    let get_base_depth = || store.find_base(&hash_blob(&base_content)).unwrap().unwrap().header.get_depth();
+    assert_ne!(get_base_depth(), 0);
+    let mut builder = PackBuilder::default();
+    builder.add_blob(&base_content);
+    builder.add_blob_delta(&base_content, &generate_bytes(1, 1100));
+    store.insert_pack(builder.build_pack()).unwrap();
+    assert_eq!(get_base_depth(), 0);
+}
+
+#[test]
+fn admits_a_logged_pack_under_a_size_limit_while_a_pack_index_is_damaged() {
     let fixture = Fixture::with_small_packs();
     let storage = fixture.open_storage();
     let store = storage.open_objects(&REPOSITORY);
-    pack_versions(&store, (0..10).map(|seed| generate_bytes(seed, LARGE_BLOB_BYTES)));
-    let tip = insert_versions(&store, (1..4).map(|seed| generate_bytes(seed, LARGE_BLOB_BYTES)));
-    index_all_records(&storage);
-    assert_eq!(count_large_blobs(&storage), 10);
-    storage.collect_garbage(&REPOSITORY, || Ok(vec![tip])).unwrap();
-    assert_eq!((read_closure(&store, &[tip]).len(), count_large_blobs(&storage)), (9, 3));
+    pack_versions(&store, (1..9).map(|seed| generate_bytes(seed, 100)));
+    let index_file = store.get_packed_history().unwrap().unwrap().get_segments()[0].id + 1;
+    flip_byte(&fixture.get_path(&format!("data/{index_file}")), 20);
+    let mut builder = PackBuilder::default();
+    let oid = builder.add_blob(b"content");
+    store.find_entry(&oid).unwrap_err();
+    store.insert_pushed_pack(builder.build_pack(), Some(1 << 20)).unwrap();
+    assert_eq!(read_blob(&store, &oid).unwrap(), b"content");
 }

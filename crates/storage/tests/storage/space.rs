@@ -84,17 +84,39 @@ fn counts_only_the_absent_objects_of_a_pack_against_the_size_limit() {
     let fixture = Fixture::with_small_packs();
     let storage = fixture.open_storage();
     let store = storage.open_objects(&REPOSITORY);
-    let push_blobs = |blob_count, limit| {
+    let push_blobs = |blob_count, limit, is_file| {
         let mut builder = PackBuilder::default();
         (0..blob_count).for_each(|seed| _ = builder.add_blob(&generate_bytes(seed, 10_000)));
         index_all_records(&storage);
-        store.insert_pushed_pack(builder.build_pack(), Some(limit)).map(drop)
+        let pack = if is_file { builder.build_file_pack(&storage) } else { builder.build_pack() };
+        store.insert_pushed_pack(pack, Some(limit)).map(drop)
     };
-    push_blobs(10, 115_000).unwrap();
-    for _ in 0..2 {
-        push_blobs(10, 1).unwrap();
-        push_blobs(11, 115_000).unwrap();
-        assert!(matches!(push_blobs(12, 115_000), Err(InsertError::SizeLimit { .. })));
+    push_blobs(10, 115_000, false).unwrap();
+    // The objects are packed in the second iteration, and only a file pack skips packed objects.
+    for is_file in [false, true] {
+        push_blobs(10, 1, is_file).unwrap();
+        push_blobs(11, 115_000, is_file).unwrap();
+        assert!(matches!(push_blobs(12, 115_000, is_file), Err(InsertError::SizeLimit { .. })));
         store.pack_objects(None).unwrap();
+    }
+}
+
+#[test]
+fn holds_the_size_limit_against_logged_duplicates_of_packed_objects() {
+    for blob_size in [400, 10_000] {
+        let fixture = Fixture::with_small_packs();
+        let storage = fixture.open_storage();
+        let (store, mut builder) = (storage.open_objects(&REPOSITORY), PackBuilder::default());
+        (0..20).for_each(|seed| _ = builder.add_blob(&generate_bytes(seed, blob_size)));
+        store.insert_pack(builder.build_pack()).unwrap();
+        store.pack_objects(None).unwrap();
+        let get_stored_bytes = || {
+            index_all_records(&storage);
+            storage.get_object_usage(&REPOSITORY).unwrap().stored_bytes
+        };
+        let limit = get_stored_bytes();
+        let result = store.insert_pushed_pack(builder.build_pack(), Some(limit));
+        assert!(matches!(result, Ok(_) | Err(InsertError::SizeLimit { .. })), "result={result:?}");
+        assert_eq!(get_stored_bytes(), limit, "blob_size={blob_size}");
     }
 }

@@ -16,7 +16,6 @@ use super::writer::{ManifestUpdate, update_locators};
 use crate::batch::to_unix_ms;
 use crate::objects::census::{Census, Marks};
 use crate::objects::garbage::Garbage;
-use crate::objects::insert::MIN_DEDUPLICATED_BYTES;
 use crate::objects::{ObjectStore, OidSet, convert_git_error};
 use crate::pacing::Urgency;
 use crate::record::Header;
@@ -25,6 +24,8 @@ use crate::{SpaceUse, Storage};
 
 /// The insertion of a smaller pack never postpones packing.
 const MIN_LARGE_PIN_LENGTH: usize = 2048;
+/// A smaller entry enters a branch pack without a lookup in the older packs. A collection removes the duplicates.
+const MIN_DEDUPLICATED_BYTES: u64 = 512;
 /// A collection is due at once if a segment has duplicated 1 in this many bytes of the branch packs.
 const DUPLICATE_SHARE_DIVISOR: u64 = 32;
 /// A reader gets a smaller entry with one read, directly after its lookup.
