@@ -295,7 +295,7 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B207: an export created and removed files through symbolic links](b207-export-follows-links.md)
 - [B208: a small push proposed a new value that only its coordinator had](b208-new-value-outside-small-pack.md)
 - [B209: `max_stored_size` rejected a push without a new object](b209-size-limit-counted-stored-objects.md)
-- [B210: a JSON commit stored a packed object again](b210-logged-pack-duplicated-packed-objects.md)
+- [B210: a JSON commit or small push stores a packed object again (open)](b210-logged-pack-duplicated-packed-objects.md)
 - [B211: a restore combined the settings of one export with the refs of the next](b211-restore-mixes-two-exports.md)
 - [B212: two wrong clocks of four expired receipts](b212-two-of-four-clocks-expire-receipts.md)
 - [B213: a node accepted expired tokens after a suspension](b213-expired-token-after-suspension.md)
@@ -307,7 +307,11 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B219: the API accepted an array as a body, and an invalid mode of a deletion](b219-invalid-json-accepted.md)
 - [B220: a root write of a large repository hangs after the loss of the majority (open)](b220-root-write-without-majority.md)
 - [B221: the outdated time of two peers dates the tokens of a node that is ahead (open)](b221-outdated-time-dates-tokens.md)
+- [B223: a small push relied on an unverified packed copy of its objects](b223-logged-pack-relied-on-packed-copy.md)
+- [B224: one failed open of `LOCK` ignored the lock of an older release](b224-failed-open-ignored-lock.md)
 - [B233: damage that no source has detected needs a second recovery (open)](b233-undetected-damage-needs-second-recovery.md)
+- [B234: an export of an unfinished restore into a new directory succeeded](b234-export-of-unfinished-restore.md)
+- [B235: `repo restore --overwrite` failed at the size limit that it replaces](b235-restore-fails-at-replaced-limit.md)
 - [K7: damage to the newest log data looks like a shorter log](k007-damaged-log-tail.md)
 - [K14: one unexplained "repository not found"](k014-repository-not-found.md)
 - [K18: an erasure can fail or leave remains](k018-limits-of-an-erasure.md)

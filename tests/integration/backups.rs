@@ -529,6 +529,8 @@ fn export_keeps_the_files_of_an_unfinished_restore() {
     wrap_git(&mut restore, hook_directory.path(), "[ \"$1\" = pack-objects ] && exit 1");
     expect_failure(&mut restore);
     assert_contains(&expect_failure(&mut export), "restore of this repository has not finished");
+    let mut new_export = create_repo_command(&cluster, &hook_directory, "export new unfinished");
+    assert_contains(&expect_failure(&mut new_export), "restore of this repository has not finished");
     expect_success(&mut create_repo_command(&cluster, &directory, "restore ."));
     assert_eq!(cluster.open_remote(name).list_refs(WEST_1), expected);
     assert_settings(&cluster, name, ["main", "sha1"]);
@@ -548,6 +550,27 @@ fn restore_of_a_deleted_branch_keeps_the_removed_limit() {
     assert_contains(&expect_failure(&mut restore), "max_stored_size differs");
     assert_eq!(remote.send_get(EAST_1, "").expect_json(200)["max_stored_size"], Value::Null);
     assert_eq!(remote.list_refs(EAST_1)[branch], oid);
+}
+
+#[test]
+fn overwriting_restore_ignores_the_limit_that_it_replaces() {
+    let (cluster, directory) = (TestCluster::get_shared(), create_directory());
+    for (name, limit) in [("replaced-limit/a", Value::Null), ("replaced-limit/b", json!(1))] {
+        let (expected, remote) = (create_distinct_repository(&cluster, name), cluster.open_remote(name));
+        remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": limit})).expect_status(200);
+        expect_success(&mut create_repo_command(&cluster, &directory, &format!("export . {name}")));
+        cluster.run_admin(&format!("repo delete {name}"));
+        cluster.run_admin(&format!("repo create {name}"));
+        let remote = cluster.open_remote(name);
+        remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": 1})).expect_status(200);
+        expect_success(&mut create_repo_command(
+            &cluster,
+            &directory,
+            &format!("restore . {name} --overwrite"),
+        ));
+        assert_eq!(remote.list_refs(WEST_1), expected);
+        assert_eq!(remote.send_get(EAST_1, "").expect_json(200)["max_stored_size"], limit);
+    }
 }
 
 #[test]

@@ -132,10 +132,9 @@ impl Export<'_> {
         };
         let (description, mut listing, clone) =
             self.client.run_with_failover(|error| !is_missing_repository(error), export_from_url)?;
-        let has_other_id = |stored: Metadata| stored.id.as_ref() != Some(&description.id);
         ensure!(
-            !(is_restore_unfinished(&description) && files.read_metadata().is_ok_and(has_other_id)),
-            "a restore of this repository has not finished, so its files are kept: repeat the restore, or set the \
+            !is_restore_unfinished(&description),
+            "a restore of this repository has not finished, so it is not exported: repeat the restore, or set the \
              default branch and the size limit"
         );
         match &clone {
@@ -297,6 +296,7 @@ pub(crate) fn restore_repositories(
             destination,
             bar,
             precedes_limit: metadata.max_stored_size.is_some(),
+            replaces_limit: destination.overwrite && metadata.id.is_some(),
             is_restore: true,
         };
         let outcome = match metadata.has_bundle {

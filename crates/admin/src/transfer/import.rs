@@ -62,6 +62,8 @@ pub(super) struct Import<'a> {
     pub bar: &'a ProgressBar,
     /// The caller sets a size limit afterwards, so a repository with [`PENDING_BRANCH`] and without one first gets [`PENDING_SIZE_LIMIT`].
     pub precedes_limit: bool,
+    /// The caller replaces any size limit afterwards, so a limit becomes [`PENDING_SIZE_LIMIT`] before the refs change.
+    pub replaces_limit: bool,
     /// A new repository first gets [`PENDING_BRANCH`].
     pub is_restore: bool,
 }
@@ -83,11 +85,16 @@ pub(crate) fn import_repositories(
         &entries,
         |(name, _)| name,
         |(name, source), bar| {
-            Import { client, name, destination, bar, precedes_limit: false, is_restore: false }.import_source(
-                source,
-                None,
-                || Ok(()),
-            )
+            Import {
+                client,
+                name,
+                destination,
+                bar,
+                precedes_limit: false,
+                replaces_limit: false,
+                is_restore: false,
+            }
+            .import_source(source, None, || Ok(()))
         },
     )
 }
@@ -163,7 +170,12 @@ impl Import<'_> {
             self.check_remote_refs(&remote_refs, &listing.refs)?;
             let description: RepositoryDescription = client.get_json(&format!("repos/{name}"))?;
             let is_starting = description.settings.default_branch == PENDING_BRANCH;
-            if self.precedes_limit && is_starting && description.max_stored_size.is_none() {
+            let needs_pending_limit = match description.max_stored_size {
+                None => self.precedes_limit && is_starting,
+                Some(PENDING_SIZE_LIMIT) => false,
+                Some(_) => self.replaces_limit && remote_refs != listing.refs,
+            };
+            if needs_pending_limit {
                 client.set_size_limit(name, Some(PENDING_SIZE_LIMIT))?;
             }
             has_changed |= remote_refs != listing.refs || description.settings != *settings;
