@@ -239,3 +239,26 @@ fn settings_are_current_on_every_node_and_survive_a_rename_and_a_deletion() {
     cluster.run_admin("repo update deletion/settings --max-stored-size none");
     assert_limit(&renamed, Value::Null);
 }
+
+/// The delays put the near rename between the far node's reads of the two names, which never exist together.
+#[test]
+fn second_of_two_concurrent_renames_finds_no_source() {
+    let cluster = TestCluster::start_private(&["--far-rtt=100ms"]);
+    for delay_milliseconds in (0..400).step_by(25) {
+        let remote = cluster.create_remote();
+        let request = json!({"name": format!("{}-renamed", remote.name)});
+        let rename_repository = |node_name| remote.call_api(node_name, "POST", "/rename", &request).status;
+        let statuses = std::thread::scope(|scope| {
+            let far_rename = scope.spawn(|| rename_repository(FAR_1));
+            std::thread::sleep(std::time::Duration::from_millis(delay_milliseconds));
+            [rename_repository(EAST_1), far_rename.join().unwrap()]
+        });
+        assert!(
+            matches!(
+                statuses,
+                [200, 404] | [404, 200] | [200 | 404 | 503 | 504, 503 | 504] | [503 | 504, 200 | 404]
+            ),
+            "statuses={statuses:?}, delay_milliseconds={delay_milliseconds}"
+        );
+    }
+}

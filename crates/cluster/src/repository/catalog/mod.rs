@@ -244,8 +244,16 @@ impl Repositories {
         new_name: &RepositoryName,
     ) -> Result<()> {
         for _ in 0..MAX_ATTEMPT_COUNT {
-            self.resolve_valid_name(name).await?;
-            let free_name = self.prepare_entry_replacement(new_name).await?;
+            let source = self.resolve_valid_name(name).await?.entry;
+            let free_name = self.prepare_entry_replacement(new_name).await;
+            // Both names have existed together only if the source has kept `name` throughout.
+            if matches!(free_name, Err(Error::RepositoryExists(_))) {
+                let current = self.resolve_valid_name(name).await?.entry;
+                if current.repository != source.repository || !current.is_equivalent(&source) {
+                    continue;
+                }
+            }
+            let free_name = free_name?;
             // The root is read before the new entry is written, so whoever finds that entry can fail this rename.
             let resolution = self.resolve_valid_name(name).await?;
             // After the rename, only the old entry has the predecessor.
