@@ -22,11 +22,12 @@ use super::catalog::{ROOT_NAME, is_deletion_marker};
 use super::collection::{CollectionMode, Collector, PIN_TIMEOUT};
 use super::history::fallback_values::FindRetainedValues;
 use super::history::{FindAbsentEntries, HORIZON_NAME, Horizon};
+use crate::context::write_metadata;
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::BlockingPool;
 use crate::membership::{build_bundle_directory, list_quarantine_directories};
 use crate::object_transfer::insertion_gate::InsertionGate;
-use crate::replica_host::{ReadOptions, ReplicaHandle};
+use crate::replica_host::{ReadOptions, ReplicaHandle, read_stored_value};
 use crate::rpc::{Router, Rpc, RpcResult, Service};
 use crate::{Error, NodeContext, Repository, Result};
 
@@ -42,6 +43,10 @@ const COLLECTION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The state keys of the erasure counts up to which a replica has removed the objects, and has erased their bytes.
 const COLLECTED_COUNT_KEY: &[u8] = b"erasure/collected";
 const ERASED_COUNT_KEY: &[u8] = b"erasure/erased";
+/// This metadata key exists once [`Collector::repeat_earlier_purges`] is complete.
+const REPEATED_PURGES_KEY: &[u8] = b"earlier_purges_are_repeated";
+const PURGE_RETRY_DELAY: Duration = Duration::from_mins(1);
+const PAGE_SIZE: usize = 1024;
 
 /// Passes a register that a replica loads or stores to its `gate`.
 pub(crate) fn update_insertion_gate(gate: &InsertionGate, name: &RefName, register: &Register) {
@@ -338,6 +343,61 @@ impl Collector {
             self.erase_local_bytes(vec![handle.id.clone()]).await?;
         }
         Ok(true)
+    }
+
+    /// Erases the purged repositories again, once per storage. Up to version 0.5.0, a recovery could copy their objects
+    /// from a backup to a replica that had completed the erasure.
+    pub(super) async fn repeat_earlier_purges(self: Arc<Self>) {
+        while let Err(error) = self.try_repeat_earlier_purges().await {
+            tracing::warn!(%error, "cannot repeat the erasure of the purged repositories yet");
+            tokio::time::sleep(PURGE_RETRY_DELAY).await;
+        }
+    }
+
+    async fn try_repeat_earlier_purges(self: &Arc<Self>) -> RpcResult<()> {
+        let storage = &self.context.storage;
+        if storage.get_metadata(REPEATED_PURGES_KEY)?.is_some() {
+            return Ok(());
+        }
+        let repositories = self.list_purged_repositories().await?;
+        for repository in &repositories {
+            if storage.get_object_usage(repository)?.object_count > 0 {
+                self.collect_local_copy(repository, None).await?;
+            }
+        }
+        if !repositories.is_empty() {
+            self.erase_local_bytes(repositories).await?;
+        }
+        write_metadata(storage, REPEATED_PURGES_KEY, &true).await;
+        Ok(())
+    }
+
+    /// Lists the permanently deleted repositories that this node has collected for an erasure.
+    async fn list_purged_repositories(self: &Arc<Self>) -> io::Result<Vec<RepositoryId>> {
+        let (mut repositories, mut start_after) = (Vec::new(), None);
+        loop {
+            let collector = self.clone();
+            let scan_page = move || {
+                let storage = &collector.context.storage;
+                let page = storage.list_all_repositories(start_after.as_ref(), PAGE_SIZE)?;
+                for id in &page {
+                    if read_collected_count(storage, id)? > 0
+                        && is_deletion_marker(
+                            &ROOT_NAME,
+                            read_stored_value(storage, id, &ROOT_NAME)?.as_ref(),
+                        )
+                    {
+                        repositories.push(id.clone());
+                    }
+                }
+                io::Result::Ok((repositories, page.get(PAGE_SIZE - 1).cloned()))
+            };
+            (repositories, start_after) =
+                self.context.run_in_pool(BlockingPool::NormalPriority, scan_page).await?;
+            if start_after.is_none() {
+                return Ok(repositories);
+            }
+        }
     }
 
     /// Removes the objects of erasures that a restored disk or an interrupted copy has missed. It follows an import of the voters'

@@ -109,5 +109,6 @@ impl Repositories {
         self.context.spawn_task(self.collector.clone().run_packing());
         self.context.spawn_task(self.collector.clone().run_damage_collections());
         self.context.spawn_task(self.collector.clone().run_collections(self.clone()));
+        self.context.spawn_task(self.collector.clone().repeat_earlier_purges());
     }
 }

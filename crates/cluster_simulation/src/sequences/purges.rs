@@ -3,7 +3,8 @@
 use std::path::Path;
 
 use futures_util::future::join;
-use refquorum_cluster::{Error, RefUpdate};
+use refquorum_cluster::{Error, PurgeScope, RefUpdate};
+use refquorum_git::{CacheKey, Limits, ObjectCache, ObjectReader, PackData, index_pack};
 use refquorum_replication::Message;
 use refquorum_types::RefName;
 
@@ -308,4 +309,41 @@ fn check_restoration_after_removal(has_removal_records: bool) {
         assert!(!contains_bytes(machine.get_data_directory(), &secret));
         Ok(())
     });
+}
+
+#[test]
+fn upgraded_node_erases_the_objects_that_it_copied_after_a_purge() {
+    for is_collected in [false, true] {
+        run_sequence(&[], 1, async move |simulation| {
+            let machine = simulation.get_machine("east-1");
+            let push = simulation.workload.build_push(REPOSITORY, &REF_NAMES[..1], true);
+            let pack = push.pack.unwrap();
+            let secret = pack.rchunks(20).nth(1).unwrap().to_vec();
+            let name = simulation.create_repository_in_group("purged", 0).await;
+            // Writes the state that a recovery of version 0.5.0 has left.
+            let setup = run_command(machine, async move |cluster| {
+                let (name, storage) = (RepositoryName::parse_str(&name).unwrap(), &cluster.context.storage);
+                let id = cluster.repositories.open_repository(&name, 0).await?.get_id().clone();
+                cluster.repositories.purge_repositories(&name, PurgeScope::All).await?;
+                let (store, cache) = (storage.open_objects(&id), ObjectCache::new(1 << 20));
+                let reader = ObjectReader::new(&*store, &cache, CacheKey(0));
+                store.insert_pack(index_pack(PackData::Memory(pack), &reader, &Limits::default())?).unwrap();
+                if is_collected {
+                    let storage = storage.clone();
+                    let collect_garbage = move || storage.collect_garbage(&id, || Ok(Vec::new()));
+                    cluster.context.run_blocking(collect_garbage).await?;
+                }
+                storage.wait_until_indexed(storage.put_metadata(b"earlier_purges_are_repeated", None)).await;
+                Ok(())
+            });
+            setup.await.unwrap();
+            machine.kill_process();
+            assert!(contains_bytes(machine.get_data_directory(), &secret));
+            simulation.settle_cluster().await?;
+            // The first attempt can precede the node's vote, and the next one follows after a minute.
+            sleep(Duration::from_mins(2)).await;
+            assert!(!contains_bytes(machine.get_data_directory(), &secret), "is_collected={is_collected}");
+            Ok(())
+        });
+    }
 }
