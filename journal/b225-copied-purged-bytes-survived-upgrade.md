@@ -8,3 +8,5 @@
 - **Rejected:** resetting the stored counts. Each purged repository would then overwrite the log by itself.
 - **Cost:** one background scan of the node's repositories after the upgrade, and one erasure if any is purged. Neither was timed. A new metadata key, which older versions ignore.
 - **Test:** `sequences::purges::upgraded_node_erases_the_objects_that_it_copied_after_a_purge` in the whole-node simulation.
+- **Changed tests:** the new task shifted the random storage options of the simulation. The two tests of `check_restoration_after_removal` then failed in their setup,
+  which needs a data file that several groups share. They now set the two options that ensure it, and keep their seeds and assertions.

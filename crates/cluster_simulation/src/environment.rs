@@ -34,6 +34,7 @@ thread_local! {
     /// By node name.
     static CLOCK_OFFSETS: RefCell<BTreeMap<&'static str, Duration>> = const { RefCell::new(BTreeMap::new()) };
     static EXITING_PROCESSES: RefCell<BTreeSet<ProcessId>> = const { RefCell::new(BTreeSet::new()) };
+    static USES_SHARED_DATA_FILE: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Each method refers to the process of the running task.
@@ -45,6 +46,14 @@ pub fn reset_environment(max_disk_latency: Duration) {
     MAX_DISK_LATENCY.set(max_disk_latency);
     CLOCK_OFFSETS.take();
     EXITING_PROCESSES.take();
+}
+
+/// Each storage that `action` opens keeps small repositories unpacked, in one data file of up to 1 MiB.
+#[cfg(test)]
+pub fn run_with_shared_data_file(action: impl FnOnce()) {
+    USES_SHARED_DATA_FILE.set(true);
+    action();
+    USES_SHARED_DATA_FILE.set(false);
 }
 
 /// Sets the time by which the time of day of a node is ahead.
@@ -124,7 +133,9 @@ impl Environment for SimulatedEnvironment {
 impl VirtualScheduler for SimulatedEnvironment {
     /// Small files make images cheap, and checkpoints, recycled segments and compactions frequent.
     fn adjust_options(&self, mut options: StorageOptions) -> StorageOptions {
-        options.packing.min_size.object_count = choose_item(&[1, 8, 4096]);
+        let uses_shared_file = USES_SHARED_DATA_FILE.get();
+        options.packing.min_size.object_count =
+            if uses_shared_file { 4096 } else { choose_item(&[1, 8, 4096]) };
         options.packing.max_size.object_count =
             options.packing.min_size.object_count * choose_item(&[4, 128]);
         options.packing.delay = Duration::from_secs(choose_item(&[0, 5]));
@@ -132,7 +143,7 @@ impl VirtualScheduler for SimulatedEnvironment {
         StorageOptions {
             segment_bytes: 64 << 10,
             checkpoint_bytes: choose_item(&[8 << 10, 32 << 10]),
-            data_file_bytes: choose_item(&[2 << 10, 1 << 20]),
+            data_file_bytes: if uses_shared_file { 1 << 20 } else { choose_item(&[2 << 10, 1 << 20]) },
             deletion_batch_length: choose_item(&[1, 8, 2048]),
             entry_cache_bytes: 16 << 10,
             measure_space: Arc::new(|_| Ok((DISK_BYTES, DISK_BYTES))),

@@ -9,6 +9,7 @@ use refquorum_replication::Message;
 use refquorum_types::RefName;
 
 use super::*;
+use crate::environment::run_with_shared_data_file;
 
 const BARRIER_TIME: Duration = Duration::from_millis(150);
 const PROPAGATION_TIME: Duration = Duration::from_secs(1);
@@ -248,12 +249,12 @@ fn restored_node_without_a_seat_erases_the_bytes_of_its_groups() {
 
 #[test]
 fn restored_node_erases_the_bytes_of_a_group_that_it_removed_before_the_backup() {
-    check_restoration_after_removal(true);
+    run_with_shared_data_file(|| check_restoration_after_removal(true));
 }
 
 #[test]
 fn restored_node_erases_the_bytes_of_a_group_that_it_removed_without_a_record() {
-    check_restoration_after_removal(false);
+    run_with_shared_data_file(|| check_restoration_after_removal(false));
 }
 
 /// Without `has_removal_records`, the backup has the metadata of version 0.4.0.
