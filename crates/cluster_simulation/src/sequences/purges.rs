@@ -3,11 +3,13 @@
 use std::path::Path;
 
 use futures_util::future::join;
-use refquorum_cluster::{Error, RefUpdate};
+use refquorum_cluster::{Error, PurgeScope, RefUpdate};
+use refquorum_git::{CacheKey, Limits, ObjectCache, ObjectReader, PackData, index_pack};
 use refquorum_replication::Message;
 use refquorum_types::RefName;
 
 use super::*;
+use crate::environment::run_with_shared_data_file;
 
 const BARRIER_TIME: Duration = Duration::from_millis(150);
 const PROPAGATION_TIME: Duration = Duration::from_secs(1);
@@ -247,12 +249,12 @@ fn restored_node_without_a_seat_erases_the_bytes_of_its_groups() {
 
 #[test]
 fn restored_node_erases_the_bytes_of_a_group_that_it_removed_before_the_backup() {
-    check_restoration_after_removal(true);
+    run_with_shared_data_file(|| check_restoration_after_removal(true));
 }
 
 #[test]
 fn restored_node_erases_the_bytes_of_a_group_that_it_removed_without_a_record() {
-    check_restoration_after_removal(false);
+    run_with_shared_data_file(|| check_restoration_after_removal(false));
 }
 
 /// Without `has_removal_records`, the backup has the metadata of version 0.4.0.
@@ -308,4 +310,41 @@ fn check_restoration_after_removal(has_removal_records: bool) {
         assert!(!contains_bytes(machine.get_data_directory(), &secret));
         Ok(())
     });
+}
+
+#[test]
+fn upgraded_node_erases_the_objects_that_it_copied_after_a_purge() {
+    for is_collected in [false, true] {
+        run_sequence(&[], 1, async move |simulation| {
+            let machine = simulation.get_machine("east-1");
+            let push = simulation.workload.build_push(REPOSITORY, &REF_NAMES[..1], true);
+            let pack = push.pack.unwrap();
+            let secret = pack.rchunks(20).nth(1).unwrap().to_vec();
+            let name = simulation.create_repository_in_group("purged", 0).await;
+            // Writes the state that a recovery of version 0.5.0 has left.
+            let setup = run_command(machine, async move |cluster| {
+                let (name, storage) = (RepositoryName::parse_str(&name).unwrap(), &cluster.context.storage);
+                let id = cluster.repositories.open_repository(&name, 0).await?.get_id().clone();
+                cluster.repositories.purge_repositories(&name, PurgeScope::All).await?;
+                let (store, cache) = (storage.open_objects(&id), ObjectCache::new(1 << 20));
+                let reader = ObjectReader::new(&*store, &cache, CacheKey(0));
+                store.insert_pack(index_pack(PackData::Memory(pack), &reader, &Limits::default())?).unwrap();
+                if is_collected {
+                    let storage = storage.clone();
+                    let collect_garbage = move || storage.collect_garbage(&id, || Ok(Vec::new()));
+                    cluster.context.run_blocking(collect_garbage).await?;
+                }
+                storage.wait_until_indexed(storage.put_metadata(b"earlier_purges_are_repeated", None)).await;
+                Ok(())
+            });
+            setup.await.unwrap();
+            machine.kill_process();
+            assert!(contains_bytes(machine.get_data_directory(), &secret));
+            simulation.settle_cluster().await?;
+            // The first attempt can precede the node's vote, and the next one follows after a minute.
+            sleep(Duration::from_mins(2)).await;
+            assert!(!contains_bytes(machine.get_data_directory(), &secret), "is_collected={is_collected}");
+            Ok(())
+        });
+    }
 }
