@@ -4,6 +4,6 @@
 - **Symptom:** `PATCH /REPO` with the body `[1]` set `max_stored_size` to 1. A deletion with `"mode": "zz"` was committed.
 - **Cause:** Serde also reads a struct from an array of its fields. The mode was parsed only for a write.
 - **Fix:** Both get 422.
-- **Left:** A nested object, such as an `author`, can still be an array of its fields in order. It has the same checks and effect as the object.
+- **Later:** The fix caused [B222](b222-deletion-with-directory-mode.md), and left out nested objects, which are [B230](b230-array-as-nested-object.md).
 - **Cost:** None.
 - **Tests:** `api::rejects_an_array_as_the_body`, `api::rejects_an_invalid_mode_of_a_deletion`.

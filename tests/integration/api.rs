@@ -143,6 +143,47 @@ fn rejects_an_invalid_mode_of_a_deletion() {
 }
 
 #[test]
+fn accepts_each_mode_of_a_tree_listing_in_a_deletion() {
+    let cluster = TestCluster::get_shared();
+    let remote = cluster.create_remote();
+    for (mode, write_status) in
+        [("100644", 201), ("100755", 201), ("120000", 201), ("040000", 422), ("40000", 422), ("160000", 422)]
+    {
+        let mut request = build_file_commit(&format!("refs/heads/{mode}"), None, "1");
+        request["changes"] = json!([{"path": "directory/file", "content": "1"}]);
+        request["old_oid"] = remote.create_commit(EAST_1, &request).into();
+        request["changes"] = json!([{"path": "directory", "delete": true, "mode": mode}]);
+        request["old_oid"] = remote.create_commit(EAST_1, &request).into();
+        request["changes"] = json!([{"path": "file", "content": "1", "mode": mode}]);
+        remote.call_api(EAST_1, "POST", "/commits", &request).expect_status(write_status);
+    }
+}
+
+#[test]
+fn rejects_an_array_as_a_nested_object() {
+    let cluster = TestCluster::get_shared();
+    let remote = cluster.create_remote();
+    let mut responses = Vec::new();
+    for (field, array) in [
+        ("author", json!(["A", "a@example.com"])),
+        ("committer", json!(["A", "a@example.com"])),
+        ("changes", json!([["file", "1", null, false, null]])),
+    ] {
+        let mut request = build_file_commit(&format!("refs/heads/{field}"), None, "1");
+        request[field] = array;
+        responses.push(remote.call_api(EAST_1, "POST", "/commits", &request));
+    }
+    let mut request = build_file_commit(MAIN, None, "1");
+    request["committer"] = json!(null);
+    let request = json!({"updates": [["refs/heads/a", null, remote.create_commit(EAST_1, &request)]]});
+    responses.push(remote.call_api(EAST_1, "POST", "/ref-transactions", &request));
+    let request = json!({"revocations": [["1".repeat(32), 1]]});
+    responses.push(cluster.call_api(EAST_1, "POST", "tokens/revoke", &request));
+    assert_eq!(responses.iter().map(|response| response.status).collect::<Vec<_>>(), [422; 5]);
+    responses.iter().for_each(|response| assert_contains(&response.text, "expected an object"));
+}
+
+#[test]
 fn describes_one_size_limit_per_settings_version() {
     let cluster = TestCluster::get_shared();
     let (remote, limits) = (cluster.create_remote(), std::sync::Mutex::new(std::collections::HashMap::new()));

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::contents::pin_object;
+use super::json_object::JsonObject;
 use super::refs::apply_transaction;
 use super::{parse_oid_field, parse_ref_name};
 use crate::call::Call;
@@ -40,10 +41,13 @@ struct CreateCommitRequest {
     /// The default is `old_oid`. Set it to start a new branch from an existing commit.
     parent_oid: Option<String>,
     message: String,
-    author: Identity,
+    #[schema(value_type = Identity)]
+    author: JsonObject<Identity>,
     /// The default is `author`.
-    committer: Option<Identity>,
-    changes: Vec<Change>,
+    #[schema(value_type = Option<Identity>)]
+    committer: Option<JsonObject<Identity>>,
+    #[schema(value_type = Vec<Change>)]
+    changes: Vec<JsonObject<Change>>,
     /// 1 to 128 visible ASCII characters. It becomes the trailer `Idempotency-Key` of the message.
     idempotency_key: Option<String>,
 }
@@ -66,6 +70,7 @@ struct Change {
     #[serde(default)]
     delete: bool,
     /// `100644`, `100755` or `120000`. The default is `100755` if the file was executable, else `100644`.
+    /// A deletion ignores the mode, which may then also be `040000` or `160000`.
     mode: Option<String>,
 }
 
@@ -90,7 +95,13 @@ impl Change {
             Some("100644") => Some(FileMode::FILE),
             Some("100755") => Some(FileMode::EXECUTABLE),
             Some("120000") => Some(FileMode::SYMLINK),
-            Some(_) => return Err(reject_change("expected mode 100644, 100755 or 120000")),
+            // A tree object has the mode of a directory without its leading zero.
+            Some("040000" | "40000" | "160000") if self.delete => None,
+            Some(_) => {
+                return Err(reject_change(
+                    "expected mode 100644, 100755 or 120000, or with delete=true also 040000 or 160000",
+                ));
+            }
             None => None,
         };
         let content = match (self.content, self.content_base64, self.delete) {
@@ -118,12 +129,12 @@ impl CreateCommitRequest {
             message += &format!("\nIdempotency-Key: {key}\n");
         }
         let unix_seconds = (get_unix_milliseconds(std::time::SystemTime::now()) / 1000).cast_signed();
-        let changes = self.changes.into_iter().map(Change::into_file_change);
+        let changes = self.changes.into_iter().map(|change| change.0.into_file_change());
         Ok(CommitRequest {
             parent,
             changes: changes.collect::<Result<_>>()?,
-            committer: self.committer.unwrap_or_else(|| self.author.clone()).into_signature(unix_seconds),
-            author: self.author.into_signature(unix_seconds),
+            committer: self.committer.unwrap_or_else(|| self.author.clone()).0.into_signature(unix_seconds),
+            author: self.author.0.into_signature(unix_seconds),
             message,
         })
     }

@@ -9,6 +9,7 @@ use refquorum_types::{ObjectId, RefName, RefTarget};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::json_object::JsonObject;
 use super::{parse_oid_field, parse_ref_name};
 use crate::call::{Call, decode_component};
 use crate::error::{Error, Result};
@@ -115,7 +116,8 @@ pub(crate) async fn list_refs(call: &Call<'_>, repository: &Repository) -> Resul
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct TransactionRequest {
-    updates: Vec<UpdateRequest>,
+    #[schema(value_type = Vec<UpdateRequest>)]
+    updates: Vec<JsonObject<UpdateRequest>>,
 }
 
 /// Both oids are required, so that a misspelled field cannot delete a ref. Null means absent.
@@ -143,7 +145,7 @@ struct TransactionResult {
 pub(crate) async fn update_refs(call: &Call<'_>, repository: &Repository) -> Result<Response> {
     let request: TransactionRequest = call.parse_json().await?;
     let (format, claims) = (repository.get_object_format(), call.claims.clone());
-    let parse_update = move |update: &UpdateRequest| {
+    let parse_update = move |JsonObject(update): &JsonObject<UpdateRequest>| {
         let name = parse_ref_name(&update.name)?;
         claims.check_write(&name)?;
         let old_oid = parse_oid_field(format, "old_oid", update.old_oid.as_deref())?;

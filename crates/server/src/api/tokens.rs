@@ -7,6 +7,7 @@ use refquorum_types::RepositoryName;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::json_object::JsonObject;
 use super::parse_oid_field;
 use crate::call::Call;
 use crate::error::{Error, Result};
@@ -111,7 +112,8 @@ struct RevocationRequest {
     /// With `id`: the token's `expires_at`, after which the revocation is forgotten. Ids since 0.5.0 include it.
     expires_at: Option<u64>,
     /// Several tokens, as `GET /tokens/revocations` lists them.
-    revocations: Option<Vec<Revocation>>,
+    #[schema(value_type = Option<Vec<Revocation>>)]
+    revocations: Option<Vec<JsonObject<Revocation>>>,
 }
 
 /// Revoke a token. Needs an admin token.
@@ -151,7 +153,7 @@ fn parse_revocation(call: &Call<'_>, request: RevocationRequest) -> Result<Vec<(
         RevocationRequest { token: None, id: None, expires_at: None, revocations: Some(revocations) } => {
             revocations
                 .into_iter()
-                .map(|Revocation { id, expires_at }| Ok((parse_id(id)?, expires_at)))
+                .map(|JsonObject(Revocation { id, expires_at })| Ok((parse_id(id)?, expires_at)))
                 .collect()
         }
         _ => Err(Error::from_invalid(
