@@ -21,6 +21,7 @@ impl<H: Host> Replica<H> {
             return;
         }
         let has_transient_state = !(self.pending.by_id.is_empty()
+            && self.proposals.large_weight == 0
             && self.recent_commits.is_empty()
             && self.divergence.is_none()
             && self.tallies.is_empty()
@@ -40,6 +41,7 @@ impl<H: Host> Replica<H> {
         }
         self.announce_divergence();
         self.store_cursors();
+        self.expire_proposals_without_majority();
         self.held_ballots.remove_expired(now);
         self.recent_commits.remove_expired(now);
         self.promises.forget_promises(now.saturating_sub(2 * self.settings.ballot_lifetime));
@@ -72,6 +74,10 @@ impl<H: Host> Replica<H> {
     /// Starts to settle a transaction that has been undecided for `timeout`, unless that is in progress.
     pub(crate) fn settle_transaction(&mut self, transaction: &Arc<Transaction>, timeout: Duration) {
         let is_due = match self.pending.by_id.get(&transaction.id) {
+            // A lost Prepare would be repeated only after its long timeout, even if the majority returns earlier.
+            Some(pending) if pending.weight > MAX_SMALL_WEIGHT && self.get_quorum_round_trip().is_none() => {
+                false
+            }
             Some(pending) => {
                 let allowance = self.get_size_allowance(pending.weight);
                 // A Prepare would undo the long attempt of another coordinator.

@@ -76,6 +76,8 @@ pub(crate) struct Proposal<T> {
     pub purge_count: u128,
     /// The attempts that have ended with neither a majority nor a refusal.
     pub timeout_count: u32,
+    /// The consecutive maintenance passes that found no responsive majority. Only large proposals count them.
+    pub no_majority_pass_count: u32,
     pub refusers: SeatSet,
     /// The weight of the registers that the proposal involves, which extends its timeouts.
     pub weight: usize,
@@ -104,6 +106,11 @@ impl<T> Proposal<T> {
             Goal::Settle(..) => self.settled_resolution = Some(resolution),
             _ => self.resolution = Some(resolution),
         }
+    }
+
+    /// Returns whether a caller awaits the outcome.
+    pub fn has_caller(&self) -> bool {
+        matches!(self.goal, Goal::Update { .. } | Goal::Settle(_, Some(_)))
     }
 
     /// Updates and purges queue behind each other. The others must not delay an update.
@@ -145,9 +152,7 @@ impl<T> Default for Proposals<T> {
 
 impl<T> Proposals<T> {
     pub fn has_updates(&self) -> bool {
-        self.by_id
-            .values()
-            .any(|proposal| matches!(proposal.goal, Goal::Update { .. } | Goal::Settle(_, Some(_))))
+        self.by_id.values().any(|proposal| proposal.has_caller())
     }
 
     pub fn get_next_deadline(&self) -> Option<Timestamp> {

@@ -16,6 +16,10 @@ use crate::{
     TransactionId, UpdateOutcome, UpdateRequest,
 };
 
+/// A large proposal ends after this many consecutive maintenance passes without a responsive majority. Unlike
+/// elapsed time, the count does not grow during a long step or a pause of this node.
+const MAX_NO_MAJORITY_PASS_COUNT: u32 = 5;
+
 pub(crate) type HostProposal<H> = Proposal<<H as Host>::UpdateToken>;
 
 /// `Some` ends the proposal. Only the outcome of an update is reported.
@@ -95,6 +99,7 @@ impl<H: Host> Replica<H> {
             attempt_count: 0,
             purge_count: 0,
             timeout_count: 0,
+            no_majority_pass_count: 0,
             refusers: SeatSet::default(),
             weight,
             growth: 0,
@@ -233,6 +238,23 @@ impl<H: Host> Replica<H> {
                     replica.end_attempt(proposal)
                 }
             });
+        }
+    }
+
+    /// Runs in each maintenance pass. The timeouts of a large proposal allow for the work of its peers, and can
+    /// exceed a minute, which its caller should not wait for if they are unresponsive.
+    pub(crate) fn expire_proposals_without_majority(&mut self) {
+        let has_majority = self.get_quorum_round_trip().is_some();
+        let mut expired_ids = Vec::new();
+        for proposal in self.proposals.by_id.values_mut() {
+            if proposal.weight > MAX_SMALL_WEIGHT && proposal.has_caller() {
+                let pass_count = &mut proposal.no_majority_pass_count;
+                *pass_count = if has_majority { 0 } else { *pass_count + 1 };
+                expired_ids.extend((*pass_count >= MAX_NO_MAJORITY_PASS_COUNT).then_some(proposal.id));
+            }
+        }
+        for id in expired_ids {
+            self.modify_proposal(id, |_, proposal| abandon_proposal(proposal));
         }
     }
 

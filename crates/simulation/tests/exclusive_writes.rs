@@ -141,3 +141,69 @@ fn answers_requests_that_wait_for_the_peers_to_apply_a_large_commit() {
     let outcomes = [read, push].map(|id| await_outcome(simulation, id));
     assert_eq!(outcomes, [Outcome::Read(Ok(())), COMMITTED]);
 }
+
+/// Starts a write of the root on node 0, and holds the answers to its Accept if `is_proposed`, or else to its Prepare.
+fn start_held_root_write(simulation: &mut Simulation, is_proposed: bool) -> OperationId {
+    simulation.set_message_filter(move |envelope| match envelope.message {
+        Message::Promise(_) if !is_proposed => Delivery::Hold,
+        Message::Accepted { .. } => Delivery::Hold,
+        _ => Delivery::Deliver,
+    });
+    let write = start_large_write(simulation, 0, "refs");
+    simulation.advance_time(FAR_ROUND_TRIP).unwrap();
+    write
+}
+
+#[test]
+fn ends_a_large_write_whose_coordinator_has_lost_the_majority() {
+    for (is_proposed, expected) in [(false, UpdateOutcome::Refused), (true, UpdateOutcome::Unknown)] {
+        let simulation = &mut create_large_repository();
+        let write = start_held_root_write(simulation, is_proposed);
+        (2..SEAT_COUNT).for_each(|node| simulation.pause_node(node));
+        simulation.advance_time(Duration::from_secs(6)).unwrap();
+        assert_eq!(simulation.get_operation(write).outcome, Some(Outcome::Update(expected)));
+
+        (2..SEAT_COUNT).for_each(|node| simulation.resume_node(node));
+        simulation.set_message_filter(|_| Delivery::Deliver);
+        simulation.advance_time(STEP_DURATION).unwrap();
+        assert_eq!(simulation.get_chosen_value("refs").is_some(), is_proposed);
+        for node in 0..SEAT_COUNT {
+            let read = simulation.start_read(node, Selector::Name(RefName::from_trusted("refs/e")), true);
+            assert_eq!(await_outcome(simulation, read), Outcome::Read(Ok(())), "node={node}");
+        }
+        let next_write = start_large_write(simulation, 1, "refs");
+        assert_eq!(await_outcome(simulation, next_write), COMMITTED, "is_proposed={is_proposed}");
+    }
+}
+
+#[test]
+fn commits_a_slow_large_write_after_repeated_short_losses_of_the_majority() {
+    for is_proposed in [false, true] {
+        let simulation = &mut create_large_repository();
+        let write = start_held_root_write(simulation, is_proposed);
+        for _ in 0..4 {
+            (2..SEAT_COUNT).for_each(|node| simulation.pause_node(node));
+            simulation.advance_time(Duration::from_secs(3)).unwrap();
+            (2..SEAT_COUNT).for_each(|node| simulation.resume_node(node));
+            simulation.advance_time(STEP_DURATION).unwrap();
+        }
+        assert_eq!(simulation.get_operation(write).outcome, None, "is_proposed={is_proposed}");
+        simulation.set_message_filter(|_| Delivery::Deliver);
+        assert_eq!(await_outcome(simulation, write), COMMITTED, "is_proposed={is_proposed}");
+    }
+}
+
+#[test]
+fn settles_an_abandoned_large_write_once_the_majority_is_responsive() {
+    let simulation = &mut create_large_repository();
+    let write = start_held_root_write(simulation, true);
+    simulation.set_message_filter(|_| Delivery::Drop);
+    (1..SEAT_COUNT).for_each(|node| simulation.pause_node(node));
+    simulation.advance_time(2 * STEP_DURATION).unwrap();
+    assert_eq!(simulation.get_operation(write).outcome, Some(Outcome::Update(UpdateOutcome::Unknown)));
+
+    (1..SEAT_COUNT).for_each(|node| simulation.resume_node(node));
+    simulation.set_message_filter(|_| Delivery::Deliver);
+    simulation.advance_time(STEP_DURATION).unwrap();
+    assert!(simulation.get_registers(0).unwrap().get_value("refs").is_some());
+}
