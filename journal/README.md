@@ -305,17 +305,21 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B217: an unreadable `LOCK` or `relocated/` failed every start](b217-unreadable-lock-or-relocated-directory.md)
 - [B218: `create-cluster` on a running member left its request](b218-founding-request-on-member.md)
 - [B219: the API accepted an array as a body, and an invalid mode of a deletion](b219-invalid-json-accepted.md)
-- [B220: a root write of a large repository hangs after the loss of the majority (open)](b220-root-write-without-majority.md)
+- [B220: a root write of a large repository hung after the loss of the majority](b220-root-write-without-majority.md)
 - [B221: the outdated time of two peers dated the tokens of a node that was ahead](b221-outdated-time-dates-tokens.md)
+- [B222: a deletion with the mode of a directory or submodule got 422](b222-deletion-with-directory-mode.md)
 - [B223: a small push relied on an unverified packed copy of its objects](b223-logged-pack-relied-on-packed-copy.md)
 - [B224: one failed open of `LOCK` ignored the lock of an older release](b224-failed-open-ignored-lock.md)
+- [B225: the purged objects that a recovery of 0.5.0 had copied survived the upgrade](b225-copied-purged-bytes-survived-upgrade.md)
 - [B227: a resumed node accepted expired tokens until its next measurement](b227-expired-token-before-next-measurement.md)
 - [B228: two wrong clocks of four decided the expiry of tokens](b228-two-of-four-clocks-expire-tokens.md)
 - [B229: a wrong clock that no majority contradicts dates tokens (open)](b229-clock-without-majority.md)
+- [B230: the API accepted an array in place of a nested object](b230-array-as-nested-object.md)
 - [B233: damage that no source has detected needs a second recovery (open)](b233-undetected-damage-needs-second-recovery.md)
 - [B234: an export of an unfinished restore into a new directory succeeded](b234-export-of-unfinished-restore.md)
 - [B235: `repo restore --overwrite` failed at the size limit that it replaces](b235-restore-fails-at-replaced-limit.md)
 - [B236: the second of two concurrent renames got 409 in place of 404](b236-concurrent-rename-gets-conflict.md)
+- [B237: every whole push of `bench api` failed](b237-bench-api-reused-closed-connection.md)
 - [K7: damage to the newest log data looks like a shorter log](k007-damaged-log-tail.md)
 - [K14: one unexplained "repository not found"](k014-repository-not-found.md)
 - [K18: an erasure can fail or leave remains](k018-limits-of-an-erasure.md)

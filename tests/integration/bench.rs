@@ -143,4 +143,5 @@ fn api_routes_answer_correctly_and_every_waiter_is_notified() {
     assert_eq!(count_requests("long poll", "notification"), 100);
     assert!(count_requests("commit retry", "commit_retry") >= NODES.len() as u64);
     assert!(count_requests("push beside 300 refs", "whole_push") >= NODES.len() as u64);
+    assert_answered(&report, &["whole_push"]);
 }

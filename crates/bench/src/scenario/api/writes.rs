@@ -172,6 +172,10 @@ impl Scenario<'_> {
         let own_ref = agent.value.map(|oid| (agent.name.as_bytes(), oid));
         let expected_refs = own_ref.into_iter().chain([(MAIN_REF.as_bytes(), self.fixture.commit_oid)]);
         check_equality("the advertisement", refs, expected_refs.collect())?;
+        let mut connection = match connection.into_idle() {
+            Some(connection) => connection,
+            None => remote.pool.endpoint.open_connection().await?,
+        };
         let response = connection.exchange_request(host, &remote.build_push_request(body)).await?;
         parse_push_response(response.status, response.body, 1)
     }
