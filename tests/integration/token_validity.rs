@@ -1,6 +1,7 @@
 //! A token that has become invalid stays invalid, also for requests that wait, and other tokens are unaffected.
 
 use std::io::Write;
+use std::time::{Duration, UNIX_EPOCH};
 
 use refquorum_config::TokenKeys;
 use serde_json::{Value, json};
@@ -239,6 +240,80 @@ fn returning_nodes_with_an_outdated_time_expire_no_token() {
     assert_correct_token_time(&agent);
 }
 
+/// Returns whether `node_name` dates a new token more than an hour in the future.
+fn is_token_time_ahead(remote: &Remote, node_name: &str) -> bool {
+    let (request, mut expires_at) = (json!({"repository": remote.name, "ttl_seconds": 1}), None);
+    wait_until("the node issues a token", || {
+        let response = remote.cluster.call_api(node_name, "POST", "tokens", &request);
+        expires_at =
+            (response.status != 503).then(|| response.expect_json(201)["expires_at"].as_u64().unwrap());
+        expires_at.is_some()
+    });
+    expires_at.unwrap() > UNIX_EPOCH.elapsed().unwrap().as_secs() + 3600
+}
+
+/// The eastern nodes cannot measure their corrected clocks until the partition ends. The clock of west-1 stays ahead.
+#[test]
+fn outdated_time_of_two_peers_dates_no_token_and_no_change() {
+    let cluster = TestCluster::start_private(SMALL_CLUSTER);
+    let remote = cluster.create_remote();
+    let oid = remote.create_commit(EAST_1, &build_file_commit(MAIN, None, "1"));
+    let agent = remote.issue_token(&[], 3600);
+    let nodes = [EAST_1, EAST_2, WEST_1].map(|node_name| PreloadedNode::replace_process(&cluster, node_name));
+    nodes.iter().for_each(|node| node.set_clock_offset(3 * 3600));
+    NODES.iter().for_each(|node_name| wait_for_status(&agent, node_name, 401));
+    // These collections commit a horizon in the future, which dates the later changes of their repository.
+    let collected_remote = cluster.create_remote();
+    [EAST_1, EAST_2, WEST_1].iter().for_each(|node_name| measure_and_collect(&collected_remote, node_name));
+    cluster.partition_nodes(&[EAST_1, EAST_2]).unwrap();
+    nodes[..2].iter().for_each(|node| node.set_clock_offset(0));
+    [WEST_2, FAR_1].iter().for_each(|node_name| wait_for_status(&agent, node_name, 200));
+    // A node keeps the times of its peers for two measurements.
+    (0..2).for_each(|_| measure_and_collect(&collected_remote, WEST_1));
+    wait_for_status(&agent, WEST_1, 200);
+    cluster.heal_partition().unwrap();
+    assert_correct_token_time(&agent);
+
+    remote.create_commit(WEST_1, &build_file_commit(MAIN, Some(&oid), "2"));
+    let history = remote.send_get(WEST_1, &format!("/history/{MAIN}")).expect_json(200);
+    let time = Duration::from_millis(history["changes"][0]["unix_milliseconds"].as_u64().unwrap());
+    assert!(time < UNIX_EPOCH.elapsed().unwrap() + Duration::from_hours(1), "{history}");
+}
+
+#[test]
+fn two_of_four_clocks_expire_no_token() {
+    let cluster = TestCluster::start_private(SMALL_CLUSTER);
+    let remote = cluster.create_remote();
+    let agent = remote.issue_token(&[], 3600);
+    let nodes = [EAST_1, EAST_2].map(|node_name| PreloadedNode::replace_process(&cluster, node_name));
+    remote.wait_until_converged(EAST_1);
+    cluster.kill_nodes(&[FAR_1]);
+    nodes.iter().for_each(|node| node.set_clock_offset(3 * 3600));
+    wait_until("east-1 refuses the token", || {
+        measure_and_collect(&remote, EAST_1);
+        let response = agent.send_get(EAST_1, "");
+        response.status == 503 && response.text.contains("too few clocks")
+    });
+    agent.wait_for_refs(WEST_1);
+}
+
+/// To the isolated node, the jump is a suspension: its time of day advances, and its monotonic clock does not.
+#[test]
+fn isolated_node_accepts_no_token_that_has_expired_during_its_suspension() {
+    let cluster = TestCluster::start_private(SMALL_CLUSTER);
+    let node = PreloadedNode::replace_process(&cluster, WEST_1);
+    measure_and_collect(&cluster.create_remote(), WEST_1);
+    let keys = TokenKeys::load_file(&cluster.get_token_key_file()).unwrap();
+    cluster.partition_nodes(&[WEST_1]).unwrap();
+    node.set_clock_offset(3 * 3600);
+    for (ttl_hours, expected_status) in [(1, 503), (4, 200)] {
+        let token = refquorum_server::sign_admin_token(&keys, Duration::from_hours(ttl_hours));
+        cluster
+            .call_api_with_token(&token, WEST_1, "GET", "cluster", &Value::Null)
+            .expect_status(expected_status);
+    }
+}
+
 #[test]
 fn two_of_four_clocks_expire_no_history_and_no_receipt() {
     let cluster = TestCluster::start_private(SMALL_CLUSTER);
@@ -249,12 +324,12 @@ fn two_of_four_clocks_expire_no_history_and_no_receipt() {
         request
     };
     let first_request = build_keyed_commit(None, "1");
-    let (oid, agent) = (remote.create_commit(WEST_1, &first_request), remote.issue_token(&[], 3600));
+    let oid = remote.create_commit(WEST_1, &first_request);
     let nodes = [EAST_1, EAST_2].map(|node_name| PreloadedNode::replace_process(&cluster, node_name));
     remote.wait_until_converged(EAST_1);
     cluster.kill_nodes(&[FAR_1]);
     nodes.iter().for_each(|node| node.set_clock_offset(25 * 3600));
-    wait_for_status(&agent, EAST_1, 401);
+    wait_until("east-1 follows its own clock", || is_token_time_ahead(&remote, EAST_1));
     measure_and_collect(&remote, EAST_1);
     remote.create_commit(EAST_1, &build_keyed_commit(Some(&oid), "2"));
     let history = remote.send_get(WEST_1, &format!("/history/{MAIN}")).expect_json(200);

@@ -1,6 +1,7 @@
 //! The time of day according to most of five nodes, so that no single clock dates or deletes replicated data.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -16,17 +17,73 @@ use crate::{NodeContext, Result};
 const MAX_SITE_CLOCK_COUNT: usize = 2;
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
-const FIRST_MEASUREMENT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Limits the wait of a request for a measurement.
+const MEASUREMENT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The API reports the expiry of a token in this unit.
+const EXPIRY_RESOLUTION: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct ClusterClock {
     /// The latest one, which the monotonic clock advances.
     measurement: RwLock<Option<(ClockBounds, Instant)>>,
-    /// Held by the request that takes the first measurement.
-    first_measurement_lock: tokio::sync::Mutex<()>,
-    /// Those since the latest measurement, and those of the interval before it, because a suspension may have
+    /// Both local clocks at the start of `measurement`. Locked before the other fields.
+    measurement_start: RwLock<Option<(SystemTime, Instant)>>,
+    /// Held by a request that takes a measurement.
+    measurement_lock: tokio::sync::Mutex<()>,
+    peer_times: RwLock<PeerClocks>,
+}
+
+/// The cluster times that one peer has sent, each less the monotonic time since the start of this node. Such a time
+/// is constant until the peer's cluster time changes or this node is suspended.
+#[derive(Clone, Copy, Default)]
+struct PeerClock {
+    /// The highest since the latest measurement, and that of the interval before it, because a suspension may have
     /// interrupted that measurement.
-    peer_times: RwLock<[PeerTimes; 2]>,
+    recent_times: [Option<SystemTime>; 2],
+    /// A time that a later measurement has refuted, and its error.
+    outdated_time: Option<(SystemTime, Duration)>,
+}
+
+impl PeerClock {
+    /// Subtracts the error of `outdated_time`, unless `time` is nearer to the measurement: then the peer has corrected it.
+    fn correct_time(&self, time: SystemTime) -> SystemTime {
+        match self.outdated_time {
+            Some((outdated_time, error)) if time > outdated_time - error / 2 => time - error,
+            _ => time,
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+struct PeerClocks {
+    clocks: BTreeMap<NodeId, PeerClock>,
+    /// Aggregates the corrected `recent_times` of `clocks`.
+    corrected_times: PeerTimes,
+}
+
+impl PeerClocks {
+    fn add_time(&mut self, time: SystemTime, sender: NodeId) {
+        let clock = self.clocks.entry(sender).or_default();
+        clock.recent_times[0] = clock.recent_times[0].max(Some(time));
+        self.corrected_times = self.corrected_times.add_time(clock.correct_time(time), sender);
+    }
+
+    /// Starts the interval after a measurement in which three clocks have not exceeded `max_time`. `snapshot` precedes
+    /// that measurement, so no suspension explains a higher time in it.
+    fn start_interval(&mut self, snapshot: &Self, max_time: SystemTime) {
+        self.corrected_times = PeerTimes::default();
+        for (node, clock) in &mut self.clocks {
+            clock.outdated_time = snapshot.clocks.get(node).and_then(|old_clock| {
+                let [latest, previous] = old_clock.recent_times;
+                let time = latest.or(previous).or(old_clock.outdated_time.map(|(time, _)| time))?;
+                Some((time, time.duration_since(max_time).ok()?))
+            });
+            clock.recent_times = [None, clock.recent_times[0]];
+            if let Some(time) = clock.recent_times[1] {
+                self.corrected_times = self.corrected_times.add_time(clock.correct_time(time), *node);
+            }
+        }
+    }
 }
 
 /// The highest cluster times that peers have sent, each less the monotonic time since the start of this node.
@@ -52,6 +109,10 @@ struct ClockBounds {
     max_median: SystemTime,
     /// Three clocks have reached this time.
     confirmed_time: SystemTime,
+    /// Three clocks have not exceeded this time.
+    max_time: SystemTime,
+    /// Equals `max_median`, except that it limits the earlier of the two middle clocks of four.
+    max_lower_median: SystemTime,
     /// The time for the peers, from `confirmed_time` to `min_median`. Those differ only if three clocks have answered.
     announced_time: SystemTime,
 }
@@ -73,6 +134,8 @@ impl ClockBounds {
             confirmed_time,
             min_median,
             max_median: max_times[count / 2],
+            max_time: max_times[QUORUM_SIZE - 1],
+            max_lower_median: max_times[(count - 1) / 2],
             announced_time: previous_time
                 .map_or(confirmed_time, |time| time.min(min_median).max(confirmed_time)),
         })
@@ -129,8 +192,7 @@ impl NodeContext {
     /// Records the cluster time in a heartbeat or a protocol message. Must precede the delivery of the message.
     pub(crate) fn observe_peer_time(&self, sender: NodeId, time: Option<SystemTime>) {
         if let Some(start_time) = time.and_then(|time| time.checked_sub(self.started_at.elapsed())) {
-            let [latest, _] = &mut *self.cluster_clock.peer_times.write();
-            *latest = latest.add_time(start_time, sender);
+            self.cluster_clock.peer_times.write().add_time(start_time, sender);
         }
     }
 
@@ -139,9 +201,43 @@ impl NodeContext {
         self.cluster_clock.measurement.read().map(|(bounds, at)| bounds.announced_time + at.elapsed())
     }
 
+    /// A token has expired if the start of this range has reached its expiry, and is valid if the end has not.
+    /// In between, the clocks disagree.
+    pub fn get_token_time_range(&self) -> RangeInclusive<SystemTime> {
+        // The end is read first, so that the time between both reads does not widen the range.
+        let max_time = self.estimate_cluster_time();
+        let measurement = *self.cluster_clock.measurement.read();
+        let min_time = measurement.map_or(SystemTime::UNIX_EPOCH, |(bounds, measured_at)| {
+            let elapsed = measured_at.elapsed();
+            self.get_system_time().clamp(bounds.min_median + elapsed, bounds.max_lower_median + elapsed)
+        });
+        min_time..=max_time.max(min_time)
+    }
+
+    /// Returns whether `time` follows the latest measurement, but two peers or a jump of the local clock have passed it.
+    /// Only another measurement tells a suspension of this node from wrong clocks.
+    pub fn may_have_skipped_time(&self, time: SystemTime) -> bool {
+        let Some((start_time, started_at)) = *self.cluster_clock.measurement_start.read() else {
+            return false;
+        };
+        let Some((bounds, measured_at)) = *self.cluster_clock.measurement.read() else { return false };
+        let (local_time, measured_time) = (self.get_system_time(), bounds.max_median + measured_at.elapsed());
+        let jump = local_time.duration_since(start_time + started_at.elapsed()).unwrap_or_default();
+        measured_time < time && time <= local_time.min(measured_time + jump).max(self.estimate_cluster_time())
+    }
+
+    /// Returns the start time of a new token. Must follow a barrier.
+    pub async fn measure_token_time(self: &Arc<Self>) -> SystemTime {
+        if self.may_have_skipped_time(self.estimate_cluster_time() - EXPIRY_RESOLUTION) {
+            // A failure leaves the times of the barrier, which suffice if the clocks are correct.
+            self.require_new_measurement().await.ok();
+        }
+        self.get_token_time()
+    }
+
     /// Returns the cluster time, with the local clock as the default, or a later one that both the local clock and two
-    /// peers have reached, as after a suspension. Two peers with wrong clocks therefore expire no token.
-    pub fn get_token_time(&self) -> SystemTime {
+    /// peers have reached, as after a suspension. Two peers with wrong clocks therefore date no token.
+    fn get_token_time(&self) -> SystemTime {
         let local_time = self.get_system_time();
         match self.get_cluster_time() {
             Some(time) if time < local_time => self.estimate_cluster_time().min(local_time),
@@ -152,11 +248,9 @@ impl NodeContext {
     /// Returns the cluster time, with the local clock as the default, or a later one that two peers have sent.
     /// After a barrier, it therefore includes a suspension that the monotonic clock has missed.
     pub(crate) fn estimate_cluster_time(&self) -> SystemTime {
-        let [latest, previous] = self.cluster_clock.peer_times.read().map(|times| times.confirmed);
+        let peer_time = self.cluster_clock.peer_times.read().corrected_times.confirmed;
         let own_time = self.get_cluster_time().unwrap_or_else(|| self.get_system_time());
-        latest
-            .max(previous)
-            .map_or(own_time, |start_time| own_time.max(start_time + self.started_at.elapsed()))
+        peer_time.map_or(own_time, |start_time| own_time.max(start_time + self.started_at.elapsed()))
     }
 
     /// Returns a time that three clocks have reached.
@@ -174,6 +268,8 @@ impl NodeContext {
         if nodes.len() < QUORUM_SIZE {
             return false;
         }
+        let snapshot = self.cluster_clock.peer_times.read().clone();
+        let (start_time, started_at) = (self.get_system_time(), Instant::now());
         let read_clock = async |node| {
             let sent_at = Instant::now();
             Some((self.call_node(node, ReadClock).await.ok()?, sent_at, Instant::now()))
@@ -187,9 +283,14 @@ impl NodeContext {
         let previous_time =
             self.cluster_clock.measurement.read().map(|(bounds, at)| bounds.announced_time + (now - at));
         let Some(bounds) = ClockBounds::from_ranges(ranges, previous_time) else { return false };
-        *self.cluster_clock.measurement.write() = Some((bounds, now));
-        let [latest, previous] = &mut *self.cluster_clock.peer_times.write();
-        *previous = std::mem::take(latest);
+        let mut measurement_start = self.cluster_clock.measurement_start.write();
+        // Of concurrent measurements, the one that has started last is the most current.
+        if measurement_start.is_none_or(|(_, at)| at <= started_at) {
+            *measurement_start = Some((start_time, started_at));
+            *self.cluster_clock.measurement.write() = Some((bounds, now));
+            let max_time = bounds.max_time - (now - self.started_at);
+            self.cluster_clock.peer_times.write().start_interval(&snapshot, max_time);
+        }
         true
     }
 
@@ -198,17 +299,28 @@ impl NodeContext {
         if let Some(time) = self.get_cluster_time() {
             return Ok(time);
         }
+        self.wait_for_measurement(self.started_at).await
+    }
+
+    /// Like [`Self::require_cluster_time`], but waits for a measurement that starts after the call.
+    pub async fn require_new_measurement(self: &Arc<Self>) -> Result<SystemTime> {
+        self.wait_for_measurement(Instant::now()).await
+    }
+
+    async fn wait_for_measurement(self: &Arc<Self>, min_start: Instant) -> Result<SystemTime> {
         let wait_for_time = async {
-            let _guard = self.cluster_clock.first_measurement_lock.lock().await;
+            let _guard = self.cluster_clock.measurement_lock.lock().await;
             loop {
-                match self.get_cluster_time() {
+                let is_current =
+                    self.cluster_clock.measurement_start.read().is_some_and(|(_, at)| at >= min_start);
+                match self.get_cluster_time().filter(|_| is_current) {
                     Some(time) => return time,
                     None if self.measure_clocks().await => {}
                     None => tokio::time::sleep(RETRY_INTERVAL).await,
                 }
             }
         };
-        let result = Box::pin(tokio::time::timeout(FIRST_MEASUREMENT_TIMEOUT, wait_for_time)).await;
+        let result = Box::pin(tokio::time::timeout(MEASUREMENT_TIMEOUT, wait_for_time)).await;
         result.map_err(|_| self.build_no_quorum_error("fewer than three nodes have reported their clocks"))
     }
 
@@ -217,8 +329,8 @@ impl NodeContext {
         self.require_cluster_time().await.map(|_| self.get_confirmed_time())
     }
 
-    /// Until this holds, the node must date nothing that is replicated, and reject no token as expired.
-    pub fn has_cluster_time(&self) -> bool {
+    /// Until this holds, the node must date nothing that is replicated.
+    pub(crate) fn has_cluster_time(&self) -> bool {
         self.cluster_clock.measurement.read().is_some()
     }
 
@@ -256,8 +368,7 @@ mod tests {
         let (clock, start_time) =
             (&nodes[0].cluster.context.cluster_clock, nodes[1].cluster.context.get_system_time());
         let past = start_time - Duration::from_hours(1);
-        let bounds =
-            ClockBounds { min_median: past, max_median: past, confirmed_time: past, announced_time: past };
+        let bounds = ClockBounds::from_ranges([(past, past); QUORUM_SIZE].into_iter(), None).unwrap();
         *clock.measurement.write() = Some((bounds, Instant::now()));
         *clock.peer_times.write() = Default::default();
         let repository =
@@ -268,6 +379,40 @@ mod tests {
         let context = &nodes[0].cluster.context;
         for time in [time, context.estimate_cluster_time(), context.get_token_time()] {
             assert!(time >= start_time - Duration::from_mins(1), "time={time:?}, start_time={start_time:?}");
+        }
+    }
+
+    #[test]
+    fn detects_a_suspension_through_peers_with_an_outdated_time() {
+        let build_time = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
+        let add_times = |clocks: &mut PeerClocks, seconds| {
+            [1, 2].into_iter().for_each(|sender| clocks.add_time(build_time(seconds), NodeId(sender)));
+        };
+        // The measured time is 1000, and a suspension adds 20 to the times of the peers.
+        for (before, during, after, expected) in [
+            (1000, 1000, 1020, 1020),
+            (1000, 1020, 1000, 1020),
+            (9000, 9000, 9000, 1000),
+            (9000, 9000, 9020, 1020),
+            (9000, 9020, 9000, 1020),
+            (9000, 9000, 1020, 1020),
+        ] {
+            for silent_interval_count in [0, 3] {
+                let mut clocks = PeerClocks::default();
+                add_times(&mut clocks, before);
+                for _ in 0..silent_interval_count {
+                    clocks.start_interval(&clocks.clone(), build_time(1000));
+                }
+                let snapshot = clocks.clone();
+                add_times(&mut clocks, during);
+                clocks.start_interval(&snapshot, build_time(1000));
+                add_times(&mut clocks, after);
+                assert_eq!(
+                    clocks.corrected_times.confirmed,
+                    Some(build_time(expected)),
+                    "before={before}, during={during}, after={after}, silent_interval_count={silent_interval_count}"
+                );
+            }
         }
     }
 

@@ -17,21 +17,38 @@ use crate::token::Claims;
 /// Only the node that the client called checks the expiry, so that it can proxy an upload that began in time.
 pub(crate) fn check_token(server: &Server, claims: &Claims, checks_expiry: bool) -> Result<()> {
     server.tokens.check_verifying_key(claims)?;
-    if checks_expiry {
-        let context = &server.cluster.context;
-        let has_cluster_time = context.has_cluster_time();
-        match claims.check_expiry(context.get_token_time()) {
-            Err(_) if !has_cluster_time => {
-                let cause = "the token has expired by this node's clock, but fewer than three nodes have reported their clocks";
-                return Err(ClusterError::NoQuorum(cause.into()).into());
-            }
-            result => result?,
-        }
+    let context = &server.cluster.context;
+    let time_range = checks_expiry.then(|| context.get_token_time_range());
+    if let Some(time_range) = &time_range {
+        claims.check_expiry(*time_range.start())?;
     }
-    match server.cluster.context.is_token_revoked(claims.get_id(), claims.get_expiry_time()) {
-        true => Err(ClusterError::RevokedToken.into()),
-        false => Ok(()),
+    if context.is_token_revoked(claims.get_id(), claims.get_expiry_time()) {
+        return Err(ClusterError::RevokedToken.into());
     }
+    if time_range.is_some_and(|time_range| claims.check_expiry(*time_range.end()).is_err()) {
+        return Err(build_unconfirmed_expiry_error());
+    }
+    Ok(())
+}
+
+/// Like [`check_token`], but first measures the clocks if the token may have expired during a suspension of this node.
+pub(crate) async fn check_arriving_token(
+    server: &Server,
+    claims: &Claims,
+    checks_expiry: bool,
+) -> Result<()> {
+    let context = &server.cluster.context;
+    let is_unconfirmed = checks_expiry
+        && context.may_have_skipped_time(claims.get_exact_expiry_time())
+        && Box::pin(context.require_new_measurement()).await.is_err();
+    check_token(server, claims, checks_expiry)?;
+    if is_unconfirmed { Err(build_unconfirmed_expiry_error()) } else { Ok(()) }
+}
+
+fn build_unconfirmed_expiry_error() -> Error {
+    let cause =
+        "the token has expired by the clock of this node or of two peers, but too few clocks confirm that";
+    ClusterError::NoQuorum(cause.into()).into()
 }
 
 impl Call<'_> {
@@ -44,8 +61,10 @@ impl Call<'_> {
     pub fn build_token_check(&self) -> TokenCheck {
         let (server, claims, checks_expiry) = (self.server.clone(), self.claims.clone(), self.checks_expiry);
         Arc::new(move || {
-            check_token(&server, &claims, checks_expiry)
-                .map_err(|error| ClusterError::InvalidToken(error.to_string()))
+            check_token(&server, &claims, checks_expiry).map_err(|error| match error {
+                Error::Cluster(error @ ClusterError::NoQuorum(_)) => error,
+                error => ClusterError::InvalidToken(error.to_string()),
+            })
         })
     }
 

@@ -12,7 +12,7 @@ use refquorum_git::upload_pack::ProtocolVersion;
 use refquorum_transport::Body;
 use refquorum_types::RepositoryName;
 
-use crate::access::check_token;
+use crate::access::check_arriving_token;
 use crate::api::{audit, cluster, commits, contents, divergences, openapi, refs, repositories, tokens};
 use crate::body::RequestBody;
 use crate::call::{Call, Origin, RequestId, confirm_answer, parse_repository_name};
@@ -91,16 +91,16 @@ async fn serve_route(
 ) -> Result<Response> {
     let hop_count = if let Origin::Peer { hop_count } = origin { hop_count } else { 0 };
     let checks_expiry = hop_count == 0;
-    let authenticate = || {
+    let authenticate = async || {
         admit_request(server, route, origin)?;
         let claims = server.tokens.verify_header(head.headers.get(AUTHORIZATION))?;
-        check_token(server, &claims, checks_expiry).map(|()| claims)
+        check_arriving_token(server, &claims, checks_expiry).await.map(|()| claims)
     };
     let (claims, name) = match route {
         Route::Public(route) => return serve_public_route(server, route),
-        Route::Admin(_) => (authenticate()?, None),
+        Route::Admin(_) => (authenticate().await?, None),
         Route::Repository(name, _) | Route::Push(name) => {
-            (authenticate()?, Some(parse_repository_name(name)?))
+            (authenticate().await?, Some(parse_repository_name(name)?))
         }
     };
     name.as_ref().map_or_else(|| claims.check_admin(), |name| claims.check_repository(name))?;

@@ -1,31 +1,27 @@
-"""Two nodes that have missed a correction of the clocks make a correct node date a change in the future.
+"""Two nodes that have missed a correction of the clocks make a restarted node date a change in the future.
 
-Trigger: three clocks are 3 hours ahead, and are corrected while two nodes are cut off. A commit follows their return.
+Trigger: three clocks are 3 hours ahead, and are corrected while two nodes are cut off. west-1 restarts meanwhile.
+A commit through it follows their return.
 Expected: the history has the time of that commit.
 Actual: its time is 3 hours later. Each returning node sends its old cluster time until it has measured again.
 With --control the clocks are corrected before the partition.
 """
 
-import os
-import struct
-import subprocess
 import time
-from pathlib import Path
 
-from known_support import IS_CONTROL, REPOSITORY, THREAD_OPTIONS, check_program
+from clock_support import OFFSET_SECONDS, OffsetSetter, restart_with_clock_offset
+from known_support import IS_CONTROL, REPOSITORY, THREAD_OPTIONS
 from support import NODES, Cluster, Verdict, run_test, wait_until
 
-PRELOAD_SOURCE = Path(__file__).resolve().parents[2] / "integration/harness/preload.c"
 SHIFTED_NODES = ["east-1", "east-2", "far-1"]
-OFFSET_SECONDS = 3 * 3600
 MAX_ROUND_COUNT = 3
 
 
-def measure_date_error(cluster: Cluster, fault_descriptor: int, token: str, old_oid: str) -> tuple[float, str]:
+def measure_date_error(cluster: Cluster, write_offset: OffsetSetter, token: str, old_oid: str) -> tuple[float, str]:
     """Returns the seconds by which the latest time in the history is in the future, and the new oid of main."""
 
     def set_offset(seconds: int, nodes: list[str]) -> None:
-        os.pwrite(fault_descriptor, struct.pack("q", seconds), 0)
+        write_offset(seconds)
         expected_status = 401 if seconds else 200
 
         def has_adopted_offset(node: str) -> bool:
@@ -38,8 +34,10 @@ def measure_date_error(cluster: Cluster, fault_descriptor: int, token: str, old_
         set_offset(0, NODES)
     cluster.run_dev("partition", "east-1,east-2")
     set_offset(0, NODES[2:])
-    # A node keeps the times of its peers for two measurements.
-    time.sleep(12)
+    cluster.kill_nodes(["west-1"])
+    cluster.start_nodes(["west-1"])
+    set_offset(0, ["west-1"])
+    old_oid = cluster.commit_file("west-1", REPOSITORY, old_oid, "file", old_oid)
     cluster.run_dev("heal")
     for _ in range(8):
         time.sleep(0.5)
@@ -57,27 +55,13 @@ def measure_date_error(cluster: Cluster, fault_descriptor: int, token: str, old_
 def test_returning_nodes(cluster: Cluster) -> Verdict:
     cluster.create_repository(REPOSITORY)
     oid, token = cluster.commit_file("west-1", REPOSITORY, None, "file", "first"), cluster.issue_token(REPOSITORY, [])
-    library_path, fault_path = cluster.root_directory / "preload.so", cluster.root_directory / "faults"
-    check_program("cc", "-shared", "-fPIC", PRELOAD_SOURCE, "-o", library_path)
-    fault_path.write_bytes(bytes(32))
-    environment = {**os.environ, "LD_PRELOAD": str(library_path), "FAULT_FILE": str(fault_path)}
-    processes = []
-    try:
-        for node in SHIFTED_NODES:
-            cluster.kill_nodes([node])
-            command = [cluster.binary, "node", "--config", cluster.get_node_directory(node) / "node.toml"]
-            processes.append(subprocess.Popen(command, env=environment, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+    with restart_with_clock_offset(cluster, SHIFTED_NODES, 0) as write_offset:
         assert cluster.wait_until_ready(NODES, 90), "the nodes are not ready"
-        with fault_path.open("r+b") as fault_file:
-            for _ in range(MAX_ROUND_COUNT):
-                error_seconds, oid = measure_date_error(cluster, fault_file.fileno(), token, oid)
-                if error_seconds > OFFSET_SECONDS / 2:
-                    return False, f"west-1 has dated a change {error_seconds:.0f} s in the future"
-        return True, f"no change of {MAX_ROUND_COUNT} rounds is dated in the future"
-    finally:
-        for process in processes:
-            process.kill()
-            process.wait()
+        for _ in range(MAX_ROUND_COUNT):
+            error_seconds, oid = measure_date_error(cluster, write_offset, token, oid)
+            if error_seconds > OFFSET_SECONDS / 2:
+                return False, f"west-1 has dated a change {error_seconds:.0f} s in the future"
+    return True, f"no change of {MAX_ROUND_COUNT} rounds is dated in the future"
 
 
 run_test(test_returning_nodes, *THREAD_OPTIONS)

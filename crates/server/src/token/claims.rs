@@ -74,6 +74,10 @@ impl Claims {
         self.expiry_unix_milliseconds.div_ceil(1000)
     }
 
+    pub fn get_exact_expiry_time(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_millis(self.expiry_unix_milliseconds)
+    }
+
     pub fn check_expiry(&self, now: SystemTime) -> Result<()> {
         match get_unix_milliseconds(now) < self.expiry_unix_milliseconds {
             true => Ok(()),
