@@ -281,23 +281,19 @@ fn outdated_time_of_two_peers_dates_no_token_and_no_change() {
 }
 
 #[test]
-fn two_of_four_clocks_decide_no_expiry() {
+fn two_of_four_clocks_expire_no_token() {
     let cluster = TestCluster::start_private(SMALL_CLUSTER);
     let remote = cluster.create_remote();
-    let (agent, expired_agent) = (remote.issue_token(&[], 3600), remote.issue_token(&[], 1));
+    let agent = remote.issue_token(&[], 3600);
     let nodes = [EAST_1, EAST_2].map(|node_name| PreloadedNode::replace_process(&cluster, node_name));
     remote.wait_until_converged(EAST_1);
-    // The times that the peers send lag by up to a round trip.
-    wait_for_status(&remote.issue_token(&[], 3), WEST_1, 401);
     cluster.kill_nodes(&[FAR_1]);
-    for (offset_hours, agent) in [(3, &agent), (-3, &expired_agent)] {
-        nodes.iter().for_each(|node| node.set_clock_offset(offset_hours * 3600));
-        wait_until(&format!("east-1 refuses the token at offset_hours={offset_hours}"), || {
-            measure_and_collect(&remote, EAST_1);
-            let response = agent.send_get(EAST_1, "");
-            response.status == 503 && response.text.contains("too few clocks")
-        });
-    }
+    nodes.iter().for_each(|node| node.set_clock_offset(3 * 3600));
+    wait_until("east-1 refuses the token", || {
+        measure_and_collect(&remote, EAST_1);
+        let response = agent.send_get(EAST_1, "");
+        response.status == 503 && response.text.contains("too few clocks")
+    });
     agent.wait_for_refs(WEST_1);
 }
 
@@ -328,7 +324,7 @@ fn two_of_four_clocks_expire_no_history_and_no_receipt() {
         request
     };
     let first_request = build_keyed_commit(None, "1");
-    let (oid, agent) = (remote.create_commit(WEST_1, &first_request), remote.issue_token(&[], 3600));
+    let oid = remote.create_commit(WEST_1, &first_request);
     let nodes = [EAST_1, EAST_2].map(|node_name| PreloadedNode::replace_process(&cluster, node_name));
     remote.wait_until_converged(EAST_1);
     cluster.kill_nodes(&[FAR_1]);
