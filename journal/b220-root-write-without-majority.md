@@ -15,6 +15,7 @@
   | `PATCH`, unknown outcome | 60.9 and 61.2 s | 4.4 to 5.3 s |
   | Transaction of 100,000 refs, refused, one run each | 10.4 s | 5.0 s |
 
+  With all five nodes on one core and no partition, five concurrent `PATCH` requests all committed, after 19 to 55 s.
 - **Cost:** A large write no longer outlasts a loss of the majority of more than about 4 s. After partitions of 7 to 22 s it got 200, and now gets 503 or 504.
 - **Tests:** `ends_a_large_write_whose_coordinator_has_lost_the_majority` and `settles_an_abandoned_large_write_once_the_majority_is_responsive` in `crates/simulation/tests/exclusive_writes.rs`.
   `commits_a_slow_large_write_after_repeated_short_losses_of_the_majority` passes with and without the fix.
