@@ -6,6 +6,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 
 use crate::OpenError;
@@ -36,6 +37,8 @@ pub struct Directory {
     pub index: PathBuf,
     pub data: PathBuf,
     pub spool: PathBuf,
+    /// The spool files of earlier processes that are not deleted yet.
+    leftover_spool_files: Mutex<Vec<PathBuf>>,
 }
 
 /// The contents of the format marker.
@@ -70,7 +73,8 @@ impl Directory {
             (relocations, root) = (list_relocations(&path), path);
         }
         let [log, index, data, spool] = SUBDIRECTORIES.map(|name| root.join(name));
-        Ok((Self { outer_root, root, log, index, data, spool }, relocations.map(drop)))
+        let leftover_spool_files = Mutex::default();
+        Ok((Self { outer_root, root, log, index, data, spool, leftover_spool_files }, relocations.map(drop)))
     }
 
     /// Lists the subdirectories that [`Self::move_contents`] had to leave.
@@ -139,7 +143,26 @@ impl Directory {
     /// Creates the subdirectories and deletes leftover spool files.
     pub fn prepare_subdirectories(&self) -> io::Result<()> {
         [&self.log, &self.data, &self.spool].into_iter().try_for_each(fs::create_dir_all)?;
-        fs::read_dir(&self.spool)?.try_for_each(|entry| remove_unused_file(&entry?.path()))
+        for entry in fs::read_dir(&self.spool)? {
+            let path = entry?.path();
+            if let Err(error) = remove_unused_file(&path) {
+                ignore_device_error(&path, error)?;
+                self.leftover_spool_files.lock().push(path);
+            }
+        }
+        Ok(())
+    }
+
+    /// Repeats the deletions that have failed in [`Self::prepare_subdirectories`].
+    pub fn repeat_failed_deletions(&self) -> io::Result<()> {
+        let mut paths = self.leftover_spool_files.lock();
+        while let Some(path) = paths.last() {
+            remove_unused_file(path).map_err(|error| {
+                io::Error::new(error.kind(), format!("cannot delete {}: {error}", path.display()))
+            })?;
+            paths.pop();
+        }
+        Ok(())
     }
 
     /// Fails if a data or spool file has a damaged inode. A repair of the file system can restore its bytes.
@@ -317,6 +340,12 @@ pub fn remove_unused_file(path: &Path) -> io::Result<()> {
         }
         result => result,
     }
+}
+
+/// Lets a start continue if the deletion of the unused file `path` has failed with `EIO`. An erasure must repeat it.
+pub fn ignore_device_error(path: &Path, error: io::Error) -> io::Result<()> {
+    tracing::error!(path = %path.display(), %error, "cannot remove an unused file");
+    if is_device_error(&error) { Ok(()) } else { Err(error) }
 }
 
 pub fn sync_directory(path: &Path) -> io::Result<()> {

@@ -70,6 +70,7 @@ impl Storage {
         let _guard = self.engine.erasure_lock.lock();
         compact_files_of_repositories(&self.engine, is_selected)?;
         self.engine.data_files.repeat_failed_deletions()?;
+        self.engine.directory.repeat_failed_deletions()?;
         self.erase_log()?;
         self.engine
             .directory

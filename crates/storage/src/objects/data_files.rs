@@ -18,7 +18,7 @@ use refquorum_git::TemporaryFile;
 use super::shared_file::SharedFile;
 use crate::StorageOptions;
 use crate::background::{Signal, WRITEBACK_BYTES, WritebackCursor};
-use crate::directory::{remove_unused_file, sync_directory};
+use crate::directory::{ignore_device_error, remove_unused_file, sync_directory};
 use crate::error::repeat_failed_read;
 use crate::index::Index;
 use crate::index::keys::{FileUsage, Key, Table, decode_number};
@@ -111,7 +111,9 @@ impl DataFiles {
         for entry in fs::read_dir(&self.directory)? {
             let file = entry?.file_name().to_str().and_then(|name| name.parse().ok());
             if let Some(file) = file.filter(|file| self.get_usage(*file).is_none()) {
-                self.delete_file(file)?;
+                // If the file remains, a new one with its number would be unwritable, or be deleted by an erasure.
+                self.next_file.fetch_max(file.saturating_add(1), Ordering::Relaxed);
+                self.delete_file(file).or_else(|error| ignore_device_error(&self.get_path(file), error))?;
             }
         }
         Ok(())

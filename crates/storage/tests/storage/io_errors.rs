@@ -408,3 +408,32 @@ fn takes_no_failed_lookup_during_an_outage_for_damage() {
     assert!(matches!(result, Err(OpenError::Io(_))));
     assert_repository(&fixture.open_storage(), tree, 1);
 }
+
+#[test]
+fn opens_a_storage_with_an_unreadable_unused_file_and_erases_it_later() {
+    for directory in ["data", "spool"] {
+        let fixture = Fixture::new();
+        insert_blob(&fixture.open_storage().open_objects(&REPOSITORY), b"old");
+        // A crash has left the next data file without a record.
+        let last_path = fixture.list_files("data").pop().unwrap();
+        let next_file = last_path.file_name().unwrap().to_str().unwrap().parse::<u64>().unwrap() + 1;
+        let path = fixture.get_path(directory).canonicalize().unwrap().join(next_file.to_string());
+        fs::write(&path, b"secret").unwrap();
+        let storage = run_with_lookup_errors(&path, Errno::EIO, || {
+            let storage = fixture.open_storage();
+            insert_blob(&storage.open_objects(&REPOSITORY), b"new");
+            index_all_records(&storage);
+            storage.erase_dead_bytes(&[REPOSITORY]).unwrap_err();
+            storage
+        });
+        storage.erase_dead_bytes(&[REPOSITORY]).unwrap();
+        assert!(!path.exists(), "path={path:?}");
+        storage.close_storage();
+
+        let storage = fixture.open_storage();
+        for content in [b"old", b"new"] {
+            assert_eq!(read_blob(&storage.open_objects(&REPOSITORY), &hash_blob(content)).unwrap(), content);
+        }
+        fixture.assert_healthy();
+    }
+}
