@@ -272,6 +272,29 @@ fn nginx_passes_a_large_push_and_avoids_failed_nodes() {
     check_load_balancer(NGINX_TEMPLATE, create_nginx_command);
 }
 
+#[test]
+#[ignore = "needs nginx; .ci/run runs it"]
+fn nginx_checks_previously_failed_nodes_before_a_refusal() {
+    let cluster = TestCluster::start_private(&[]);
+    let remote = cluster.create_remote();
+    let is_failing = Arc::new(AtomicBool::new(false));
+    let map_address = |address| {
+        let is_failing = is_failing.clone();
+        start_relay(address, Arc::new(move |_| is_failing.load(SeqCst)))
+    };
+    let balancer = start_balancer(&cluster, &remote, NGINX_TEMPLATE, create_nginx_command, map_address);
+    let agent = create_agent(Some(&balancer.key_file)).unwrap();
+    let get_status =
+        || agent.get(format!("https://{}/healthz", balancer.address)).call().unwrap().status().as_u16();
+    is_failing.store(true, SeqCst);
+    assert_eq!(get_status(), 503);
+    is_failing.store(false, SeqCst);
+    let statuses = std::thread::scope(|scope| {
+        [(); 8].map(|()| scope.spawn(get_status)).map(|thread| thread.join().unwrap())
+    });
+    assert_eq!(statuses, [200; 8]);
+}
+
 fn create_nginx_command(config_file: &Path) -> Command {
     let main_file = config_file.with_extension("main");
     let directories =
