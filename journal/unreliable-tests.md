@@ -26,3 +26,9 @@ A developer (a model) examined these. No cause was in the system.
 ## `starts_and_purges_on_a_disk_without_a_free_byte`
 
 Its waits for a creation and a push accepted any failure. They now accept only refusals.
+
+## `serves_all_clones_that_share_a_base_pack`
+
+- **Symptom:** On two shared cores, the test counted 51 of 75 responses as refusals. The one that it printed ended with a pack's last object and a flush packet.
+- **Cause:** It kept only the first and last 1,000 bytes of a response. After a long wait, keepalive packets filled the first part, so the signature `PACK` was dropped.
+- **Fix:** It keeps everything up to that signature. The assertions are unchanged.

@@ -30,8 +30,11 @@ fn request_clone(
     socket.write_all(body.as_bytes()).unwrap();
     let mut response = Vec::new();
     while (&socket).take(MIB).read_to_end(&mut response).unwrap() > 0 {
-        if response.len() > 2000 {
-            response.drain(1000..response.len() - 1000);
+        // Any number of keepalive packets precedes the pack.
+        if let Some(pack_offset) = response.windows(4).position(|bytes| bytes == b"PACK")
+            && response.len() > pack_offset + 2000
+        {
+            response.drain(pack_offset + 1000..response.len() - 1000);
         }
         std::thread::sleep(read_interval);
     }
