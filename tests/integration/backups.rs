@@ -573,6 +573,64 @@ fn overwriting_restore_ignores_the_limit_that_it_replaces() {
     }
 }
 
+/// Exports a new repository, and then replaces its branch `topic` by `topic/child`, so that a restore needs two pushes.
+/// Returns the exported refs.
+fn export_and_replace_branch(cluster: &TestCluster, directory: &Path, name: &str) -> RefMap {
+    let (local, remote) = (GitRepository::create_empty(), || cluster.open_remote(name));
+    local.commit_file("file", "1");
+    local.run_git(&["branch", "topic"]);
+    expect_success(&mut create_import(cluster, name, local.get_path()));
+    expect_success(&mut create_repo_command(cluster, directory, &format!("export . {name}")));
+    local.run_git(&["push", &remote().get_url(EAST_1), ":topic"]);
+    remote().create_commit(EAST_1, &build_file_commit("refs/heads/topic/child", None, "2"));
+    local.list_refs()
+}
+
+/// Runs `repo restore --overwrite` so that it fails between the deletion of `topic/child` and the creation of `topic`.
+fn interrupt_overwriting_restore(cluster: &TestCluster, directory: &Path, name: &str) {
+    let (mut restore, hook_directory) =
+        (create_repo_command(cluster, directory, "restore . --overwrite"), create_directory());
+    wrap_git(
+        &mut restore,
+        hook_directory.path(),
+        r#"[ "$1" = pack-objects ] && ! mkdir "$directory/first" && exit 1"#,
+    );
+    expect_failure(&mut restore);
+    let refs = cluster.open_remote(name).list_refs(EAST_1);
+    assert!(!refs.keys().any(|name| name.starts_with("refs/heads/topic")), "refs={refs:?}");
+}
+
+#[test]
+fn export_keeps_the_files_of_an_unfinished_overwriting_restore() {
+    let (cluster, directory, name) = (TestCluster::get_shared(), create_directory(), "overwritten/a");
+    let expected = export_and_replace_branch(&cluster, directory.path(), name);
+    let create_command = |line| create_repo_command(&cluster, &directory, line);
+    interrupt_overwriting_restore(&cluster, directory.path(), name);
+    assert_contains(&expect_failure(&mut create_command("export . overwritten")), "has not finished");
+
+    expect_success(&mut create_command("restore . --overwrite"));
+    assert_eq!(cluster.open_remote(name).list_refs(WEST_1), expected);
+    expect_success(&mut create_command("export . overwritten"));
+}
+
+#[test]
+fn export_detects_an_overwriting_restore_that_starts_before_its_clone() {
+    let (cluster, directory, name) = (TestCluster::get_shared(), create_directory(), "concurrent-restore/a");
+    let expected = export_and_replace_branch(&cluster, directory.path(), name);
+    let (mut export, hook_directory) =
+        (create_repo_command(&cluster, &directory, "export . concurrent-restore"), create_directory());
+    let hook = r#"case " $* " in *" clone "*) mkdir "$directory/first" && touch "$directory/paused";; esac
+        while [ -e "$directory/paused" ]; do sleep 0.05; done"#;
+    wrap_git(&mut export, hook_directory.path(), hook);
+    let export = std::thread::spawn(move || expect_failure(&mut export));
+    let pause_file = hook_directory.path().join("paused");
+    wait_until("the export starts its clone", || pause_file.exists());
+    interrupt_overwriting_restore(&cluster, directory.path(), name);
+    fs::remove_file(pause_file).unwrap();
+    assert_contains(&export.join().unwrap(), "has not finished");
+    assert_eq!(restore_refs(&cluster, &directory, name), expected);
+}
+
 #[test]
 fn every_writer_of_an_export_directory_can_take_its_locks() {
     let (cluster, directory) = (TestCluster::get_shared(), create_directory());

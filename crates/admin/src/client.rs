@@ -41,7 +41,7 @@ pub(crate) struct RepositoryDescription {
     pub settings: RepositorySettings,
     pub max_stored_size: Option<u64>,
     /// Nodes of releases up to 0.5.0 send none.
-    settings_version: Option<String>,
+    pub settings_version: Option<String>,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -127,6 +127,11 @@ impl Export<'_> {
                     current.id == description.id && current.settings == description.settings,
                     "the repository or its default branch has changed during the clone"
                 );
+                // A restore changes the settings before the refs, and may have finished since the clone read those.
+                ensure!(
+                    current.settings_version == description.settings_version,
+                    "the repository's settings_version has changed during the clone"
+                );
             }
             Ok((description, listing, clone))
         };

@@ -62,7 +62,7 @@ pub(super) struct Import<'a> {
     pub bar: &'a ProgressBar,
     /// The caller sets a size limit afterwards, so a repository with [`PENDING_BRANCH`] and without one first gets [`PENDING_SIZE_LIMIT`].
     pub precedes_limit: bool,
-    /// The caller replaces any size limit afterwards, so a limit becomes [`PENDING_SIZE_LIMIT`] before the refs change.
+    /// The caller replaces any size limit afterwards, so an existing repository gets [`PENDING_SIZE_LIMIT`] before its refs change.
     pub replaces_limit: bool,
     /// A new repository first gets [`PENDING_BRANCH`].
     pub is_restore: bool,
@@ -171,9 +171,9 @@ impl Import<'_> {
             let description: RepositoryDescription = client.get_json(&format!("repos/{name}"))?;
             let is_starting = description.settings.default_branch == PENDING_BRANCH;
             let needs_pending_limit = match description.max_stored_size {
-                None => self.precedes_limit && is_starting,
+                None if is_starting => self.precedes_limit,
                 Some(PENDING_SIZE_LIMIT) => false,
-                Some(_) => self.replaces_limit && remote_refs != listing.refs,
+                _ => self.replaces_limit && remote_refs != listing.refs,
             };
             if needs_pending_limit {
                 client.set_size_limit(name, Some(PENDING_SIZE_LIMIT))?;
