@@ -218,3 +218,47 @@ fn counts_each_object_once_after_any_interruption_of_its_packing() {
         }
     }
 }
+
+/// Shows the open bug B244.
+#[test]
+#[should_panic(expected = "stored_bytes counts duplicates after the collection")]
+fn counts_each_object_once_if_a_collection_follows_its_interrupted_packing() {
+    collect_after_each_interruption(8);
+}
+
+#[test]
+fn counts_each_object_once_if_a_collection_without_garbage_follows_its_interrupted_packing() {
+    collect_after_each_interruption(0);
+}
+
+/// Interrupts a packing at each sync of the log, adds `garbage_count` unreachable blobs, and runs a collection.
+fn collect_after_each_interruption(garbage_count: u64) {
+    let _guard = TEST_LOCK.lock();
+    for sync_index in 0.. {
+        let mut fixture = Fixture::with_small_packs();
+        fixture.options.deletion_batch_length = 4;
+        install_disk(&fixture, "log");
+        let storage = fixture.open_storage();
+        let store = storage.open_objects(&REPOSITORY);
+        let oids: Vec<_> = (0..16).map(|seed| insert_blob(&store, &generate_bytes(seed, 10_000))).collect();
+        index_all_records(&storage);
+        DISK.lock().as_mut().unwrap().remaining_sync_count = sync_index;
+        let result = store.pack_objects(None);
+        storage.close_storage();
+        DISK.lock().take();
+
+        let storage = fixture.open_storage();
+        let store = storage.open_objects(&REPOSITORY);
+        (16..16 + garbage_count).for_each(|seed| _ = insert_blob(&store, &generate_bytes(seed, 10_000)));
+        storage.collect_garbage(&REPOSITORY, || Ok(oids)).unwrap();
+        let blob_count = storage.get_object_usage(&REPOSITORY).unwrap().stored_bytes / 10_000;
+        assert!(
+            blob_count <= 16,
+            "stored_bytes counts duplicates after the collection: blob_count={blob_count}, sync_index={sync_index}"
+        );
+        assert_eq!(blob_count, 16, "sync_index={sync_index}");
+        if result.is_ok() {
+            return assert!(sync_index > 1, "sync_index={sync_index}");
+        }
+    }
+}
