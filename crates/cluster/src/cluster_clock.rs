@@ -259,12 +259,17 @@ impl NodeContext {
         measurement.map_or(SystemTime::UNIX_EPOCH, |(bounds, at)| bounds.confirmed_time + at.elapsed())
     }
 
-    /// Reads the clocks of the first responsive nodes of each site, so that all nodes follow the same ones.
+    /// Returns the first responsive nodes of each site, so that all nodes follow the same clocks.
+    fn select_responsive_clocks(&self) -> Vec<NodeId> {
+        let Some(map) = self.membership.get_map() else { return Vec::new() };
+        let nodes = map.nodes.iter().filter(|node| self.is_node_responsive(node.id));
+        select_clocks(nodes.map(|node| (node.id, node.site.as_str())))
+    }
+
+    /// Reads the clocks of [`Self::select_responsive_clocks`].
     /// Returns false, and keeps the previous measurement, unless three of them answer.
     pub(crate) async fn measure_clocks(self: &Arc<Self>) -> bool {
-        let Some(map) = self.membership.get_map() else { return false };
-        let nodes = map.nodes.iter().filter(|node| self.is_node_responsive(node.id));
-        let nodes = select_clocks(nodes.map(|node| (node.id, node.site.as_str())));
+        let nodes = self.select_responsive_clocks();
         if nodes.len() < QUORUM_SIZE {
             return false;
         }
@@ -334,10 +339,24 @@ impl NodeContext {
         self.cluster_clock.measurement.read().is_some()
     }
 
+    /// Waits until the selection changes to five clocks. A change to four is ignored, because two wrong clocks of
+    /// four could replace a correct median of three.
+    async fn wait_for_complete_selection(&self, mut previous_nodes: Vec<NodeId>) {
+        loop {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+            let nodes = self.select_responsive_clocks();
+            if nodes.len() == SEAT_COUNT && nodes != previous_nodes {
+                return;
+            }
+            previous_nodes = nodes;
+        }
+    }
+
     pub(crate) async fn run_clock_measurements(self: Arc<Self>) {
         loop {
-            let is_measured = self.measure_clocks().await;
-            tokio::time::sleep(if is_measured { MEASUREMENT_INTERVAL } else { RETRY_INTERVAL }).await;
+            let nodes = self.select_responsive_clocks();
+            let interval = if self.measure_clocks().await { MEASUREMENT_INTERVAL } else { RETRY_INTERVAL };
+            tokio::time::timeout(interval, self.wait_for_complete_selection(nodes)).await.ok();
         }
     }
 }
