@@ -27,6 +27,8 @@ use crate::rpc::{Rpc, RpcResult, Service};
 const DIRECTORY_NAME: &str = "excluded";
 const PAGE_LENGTH: usize = 512;
 const CACHE_SIZE: u64 = 16 << 20;
+/// Matches no replica, so that [`CompareRefs`] returns only purged repositories.
+const UNMATCHED_HASH: u128 = 0;
 
 pub(super) type BundleRefs = Vec<(String, ObjectId)>;
 
@@ -187,14 +189,16 @@ impl MembershipDriver {
     async fn list_differing_repositories(
         self: &Arc<Self>,
         map: &ClusterMap,
-        request: CompareRefs,
+        mut request: CompareRefs,
     ) -> RpcResult<(Option<NodeId>, Vec<RepositoryId>)> {
         let (view, group) = (self.context.membership.get_view(), request.group);
         let mut members = Vec::from_iter(map.list_members(group));
         members.retain(|node| !request.hashes.is_empty() && view.is_reachable(&*self.context, *node));
-        members.sort_by_key(|node| !view.has_complete_copy(&*self.context, group, *node));
+        let mut complete_members = members.clone();
+        complete_members.retain(|node| view.has_complete_copy(&*self.context, group, *node));
+        members.sort_by_key(|node| !complete_members.contains(node));
         let mut result = Ok((None, BTreeSet::new()));
-        for node in members {
+        for &node in &members {
             match self.call_node(node, request.clone()).await {
                 Ok(Some(redundant_repositories)) => {
                     result = Ok((Some(node), redundant_repositories));
@@ -204,9 +208,30 @@ impl MembershipDriver {
                 Err(error) => result = Err(error),
             }
         }
-        let ((member, redundant_repositories), repositories) =
-            (result?, request.hashes.into_iter().map(|(id, _)| id));
-        Ok((member, repositories.filter(|id| !redundant_repositories.contains(id)).collect()))
+        let (member, redundant_repositories) = result?;
+        request.hashes.retain(|(id, _)| !redundant_repositories.contains(id));
+        if let Some(member) = member.filter(|node| !complete_members.contains(node)) {
+            members.retain(|node| *node != member);
+            self.remove_purged_repositories(&mut request, &members).await;
+        }
+        Ok((member, request.hashes.into_iter().map(|(id, _)| id).collect()))
+    }
+
+    /// Removes from `request` the repositories whose deletion marker one of `members` has. Until a copy is complete, that
+    /// may be a single source of the recovery. A failed call removes none, and does not fail the recovery.
+    async fn remove_purged_repositories(self: &Arc<Self>, request: &mut CompareRefs, members: &[NodeId]) {
+        request.hashes.iter_mut().for_each(|(_, hash)| *hash = UNMATCHED_HASH);
+        for &node in members {
+            if request.hashes.is_empty() {
+                return;
+            }
+            match self.call_node(node, request.clone()).await.map(Option::unwrap_or_default) {
+                Ok(purged_repositories) => request.hashes.retain(|(id, _)| !purged_repositories.contains(id)),
+                Err(error) => {
+                    tracing::warn!(%node, %error, "cannot check whether excluded repositories are purged")
+                }
+            }
+        }
     }
 
     /// Blocks. The file name has the hash of the refs, so a repetition keeps the bundle of an interrupted removal.

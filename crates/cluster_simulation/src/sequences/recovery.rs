@@ -486,6 +486,63 @@ fn bundle_has_the_excluded_values_that_a_later_push_has_replaced() {
 }
 
 #[test]
+fn excluded_node_saves_no_purged_repository_while_all_copies_are_partial() {
+    run_sequence(&[], 1, async |simulation| {
+        let (machine, purged_name) = (simulation.get_machine("east-1"), "simulation/purged");
+        simulation.create_repository("east-1", purged_name).await?;
+        simulation.push_commit("east-1", purged_name, true).await?;
+        simulation.push_commit("east-1", REPOSITORY, true).await?;
+        sleep(REACTION_TIME).await;
+        machine.create_image();
+        simulation.push_commit("east-1", REPOSITORY, true).await?;
+        assert!(simulation.send_request("east-1", purged_name, Request::PurgeRepository).await?.is_success());
+        sleep(REACTION_TIME).await;
+
+        // east-1 asks the members in the order of their ids, so the source is the last.
+        let mut erased_names = FOUNDER_NAMES[1..].to_vec();
+        erased_names.sort_by_key(|name| NodeId::from_name(name));
+        let source_name = erased_names.pop().unwrap();
+        simulation.record_losses(&simulation.machines, true);
+        simulation.erase_machines(&erased_names);
+        simulation.start_nodes(&erased_names);
+        sleep(REACTION_TIME).await;
+        simulation.run_recovery(source_name, &[]).await;
+        simulation.settle_cluster().await?;
+
+        let block_paths = |paths: &[&'static str]| {
+            let requests =
+                paths.iter().flat_map(|path| FOUNDER_NAMES.map(|name| (NodeId::from_name(name), *path)));
+            *simulation.network.blocked_requests.lock() = requests.collect();
+        };
+        simulation.record_losses(&simulation.machines, true);
+        simulation.erase_machines(&erased_names);
+        machine.restore_random_image(Scope::DataDirectory);
+        // The erased nodes begin a copy, but import nothing.
+        block_paths(&["/export-packs", "/compare-refs"]);
+        simulation.start_nodes(&[&erased_names[..], &["east-1"]].concat());
+        sleep(REACTION_TIME).await;
+        simulation.run_recovery(source_name, &[]).await;
+        sleep(REACTION_TIME).await;
+        // The source reboots, and cannot complete its merge.
+        block_paths(&["/list-digests", "/compare-refs"]);
+        simulation.get_machine(source_name).cut_power();
+        simulation.start_nodes(&[source_name]);
+        sleep(REACTION_TIME).await;
+        block_paths(&["/list-digests"]);
+        sleep(REACTION_TIME).await;
+        block_paths(&[]);
+
+        let list_paths =
+            |path| std::fs::read_dir(path).into_iter().flatten().map(|entry| entry.unwrap().path());
+        let bundles: Vec<_> =
+            list_paths(machine.get_data_directory().join("excluded")).flat_map(list_paths).collect();
+        assert_eq!(bundles.len(), 1, "bundles={bundles:?}");
+        assert!(bundles[0].to_string_lossy().contains(&REPOSITORY.replace('/', "+")), "bundles={bundles:?}");
+        Ok(())
+    });
+}
+
+#[test]
 fn small_repositories_are_copied_in_batches_although_the_nearest_member_is_empty() {
     run_sequence(&[], 1, async |simulation| {
         let oid = simulation.push_commit("east-1", REPOSITORY, true).await?;
