@@ -311,15 +311,22 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B223: a small push relied on an unverified packed copy of its objects](b223-logged-pack-relied-on-packed-copy.md)
 - [B224: one failed open of `LOCK` ignored the lock of an older release](b224-failed-open-ignored-lock.md)
 - [B225: the purged objects that a recovery of 0.5.0 had copied survived the upgrade](b225-copied-purged-bytes-survived-upgrade.md)
+- [B226: `EIO` for one unused data or spool file failed every start](b226-unreadable-unused-file-failed-start.md)
 - [B227: a resumed node accepted expired tokens until its next measurement](b227-expired-token-before-next-measurement.md)
 - [B228: two wrong clocks of four decided the expiry of tokens](b228-two-of-four-clocks-expire-tokens.md)
 - [B229: a wrong clock that no majority contradicts dates tokens (open)](b229-clock-without-majority.md)
 - [B230: the API accepted an array in place of a nested object](b230-array-as-nested-object.md)
+- [B231: nginx refused concurrent requests although every node was serving](b231-nginx-skips-recovered-nodes.md)
 - [B233: damage that no source has detected needs a second recovery (open)](b233-undetected-damage-needs-second-recovery.md)
 - [B234: an export of an unfinished restore into a new directory succeeded](b234-export-of-unfinished-restore.md)
 - [B235: `repo restore --overwrite` failed at the size limit that it replaces](b235-restore-fails-at-replaced-limit.md)
 - [B236: the second of two concurrent renames got 409 in place of 404](b236-concurrent-rename-gets-conflict.md)
 - [B237: every whole push of `bench api` failed](b237-bench-api-reused-closed-connection.md)
+- [B238: two clocks that were ahead dated changes late for 5 s after a restart](b238-three-clocks-date-change-late.md)
+- [B239: an excluded node saved a purged repository as a bundle](b239-excluded-bundle-of-purged-repository.md)
+- [B243: a restored image lists history that a release before 0.3.0 has purged (open)](b243-restored-image-lists-purged-history.md)
+- [B244: objects of an interrupted packing count twice after a collection (open)](b244-collection-after-interrupted-packing.md)
+- [B245: an export replaced the backup of an unfinished `repo restore --overwrite`](b245-export-during-overwriting-restore.md)
 - [K7: damage to the newest log data looks like a shorter log](k007-damaged-log-tail.md)
 - [K14: one unexplained "repository not found"](k014-repository-not-found.md)
 - [K18: an erasure can fail or leave remains](k018-limits-of-an-erasure.md)

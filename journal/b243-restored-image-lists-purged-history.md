@@ -1,4 +1,4 @@
-# B243: a restored image lists history that a release before 0.3.0 has purged
+# B243: a restored image lists history that a release before 0.3.0 has purged (open)
 
 - **Finder:** an independent tester (a model).
 - **Symptom:** two disks got an image under 0.2.0, which then purged the history. After the upgrade and the restoration of those images, four or five nodes listed the last change before the image, with the time of the restoration.

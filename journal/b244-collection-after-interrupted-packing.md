@@ -1,4 +1,4 @@
-# B244: objects of an interrupted packing count twice after a collection
+# B244: objects of an interrupted packing count twice after a collection (open)
 
 - **Finder:** a developer (a model), as the limit of B203.
 - **Symptom:** a packing of 16 blobs is interrupted after its manifest, and a collection then removes 8 other blobs. `stored_bytes` counts 24 blobs until the next packing.

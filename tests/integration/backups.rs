@@ -632,6 +632,23 @@ fn export_detects_an_overwriting_restore_that_starts_before_its_clone() {
 }
 
 #[test]
+fn export_keeps_the_files_of_an_unfinished_restore_into_an_empty_repository() {
+    let (cluster, directory, name) = (TestCluster::get_shared(), create_directory(), "precreated/a");
+    let expected = create_distinct_repository(&cluster, name);
+    let create_command = |line| create_repo_command(&cluster, &directory, line);
+    expect_success(&mut create_command("export . precreated"));
+    cluster.run_admin("repo delete precreated/a");
+    cluster.run_admin("repo create precreated/a");
+    let (mut restore, hook_directory) = (create_command("restore ."), create_directory());
+    wrap_git(&mut restore, hook_directory.path(), "[ \"$1\" = pack-objects ] && exit 1");
+    expect_failure(&mut restore);
+    assert_contains(&expect_failure(&mut create_command("export . precreated")), "has not finished");
+    expect_success(&mut create_command("restore ."));
+    assert_eq!(cluster.open_remote(name).list_refs(WEST_1), expected);
+    expect_success(&mut create_command("export . precreated"));
+}
+
+#[test]
 fn every_writer_of_an_export_directory_can_take_its_locks() {
     let (cluster, directory) = (TestCluster::get_shared(), create_directory());
     fs::set_permissions(&directory, fs::Permissions::from_mode(0o770)).unwrap();

@@ -301,7 +301,7 @@ pub(crate) fn restore_repositories(
             destination,
             bar,
             precedes_limit: metadata.max_stored_size.is_some(),
-            replaces_limit: destination.overwrite && metadata.id.is_some(),
+            recorded_limit: metadata.id.is_some().then_some(metadata.max_stored_size),
             is_restore: true,
         };
         let outcome = match metadata.has_bundle {

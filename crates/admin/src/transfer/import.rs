@@ -62,8 +62,9 @@ pub(super) struct Import<'a> {
     pub bar: &'a ProgressBar,
     /// The caller sets a size limit afterwards, so a repository with [`PENDING_BRANCH`] and without one first gets [`PENDING_SIZE_LIMIT`].
     pub precedes_limit: bool,
-    /// The caller replaces any size limit afterwards, so an existing repository gets [`PENDING_SIZE_LIMIT`] before its refs change.
-    pub replaces_limit: bool,
+    /// The `max_stored_size` that the caller sets afterwards, if any. An existing repository gets [`PENDING_SIZE_LIMIT`]
+    /// before its refs change, unless it has another limit that it must keep.
+    pub recorded_limit: Option<Option<u64>>,
     /// A new repository first gets [`PENDING_BRANCH`].
     pub is_restore: bool,
 }
@@ -91,7 +92,7 @@ pub(crate) fn import_repositories(
                 destination,
                 bar,
                 precedes_limit: false,
-                replaces_limit: false,
+                recorded_limit: None,
                 is_restore: false,
             }
             .import_source(source, None, || Ok(()))
@@ -173,7 +174,12 @@ impl Import<'_> {
             let needs_pending_limit = match description.max_stored_size {
                 None if is_starting => self.precedes_limit,
                 Some(PENDING_SIZE_LIMIT) => false,
-                _ => self.replaces_limit && remote_refs != listing.refs,
+                limit => {
+                    remote_refs != listing.refs
+                        && self
+                            .recorded_limit
+                            .is_some_and(|recorded| self.destination.overwrite || recorded == limit)
+                }
             };
             if needs_pending_limit {
                 client.set_size_limit(name, Some(PENDING_SIZE_LIMIT))?;
