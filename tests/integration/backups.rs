@@ -649,6 +649,20 @@ fn export_keeps_the_files_of_an_unfinished_restore_into_an_empty_repository() {
 }
 
 #[test]
+fn failed_restore_of_a_deleted_branch_keeps_the_limit() {
+    let (cluster, directory, branch) = (TestCluster::get_shared(), create_directory(), "refs/heads/topic");
+    let (remote, hook_directory) = (cluster.create_remote(), create_directory());
+    let oid = remote.create_commit(EAST_1, &build_file_commit(branch, None, "content"));
+    remote.call_api(EAST_1, "PATCH", "", &json!({"max_stored_size": 1 << 20})).expect_status(200);
+    expect_success(&mut create_repo_command(&cluster, &directory, &format!("export . {}", remote.name)));
+    remote.update_refs(EAST_1, &[(branch, Some(&oid), None)]).expect_status(200);
+    let mut restore = create_repo_command(&cluster, &directory, "restore .");
+    wrap_git(&mut restore, hook_directory.path(), "[ \"$1\" = pack-objects ] && exit 1");
+    expect_failure(&mut restore);
+    assert_eq!(remote.send_get(EAST_1, "").expect_json(200)["max_stored_size"], 1 << 20);
+}
+
+#[test]
 fn every_writer_of_an_export_directory_can_take_its_locks() {
     let (cluster, directory) = (TestCluster::get_shared(), create_directory());
     fs::set_permissions(&directory, fs::Permissions::from_mode(0o770)).unwrap();

@@ -63,7 +63,7 @@ pub(super) struct Import<'a> {
     /// The caller sets a size limit afterwards, so a repository with [`PENDING_BRANCH`] and without one first gets [`PENDING_SIZE_LIMIT`].
     pub precedes_limit: bool,
     /// The `max_stored_size` that the caller sets afterwards, if any. An existing repository gets [`PENDING_SIZE_LIMIT`]
-    /// before its refs change, unless it has another limit that it must keep.
+    /// before its refs change, with `--overwrite`, or if it is empty and neither it nor the export has a limit.
     pub recorded_limit: Option<Option<u64>>,
     /// A new repository first gets [`PENDING_BRANCH`].
     pub is_restore: bool,
@@ -175,10 +175,11 @@ impl Import<'_> {
                 None if is_starting => self.precedes_limit,
                 Some(PENDING_SIZE_LIMIT) => false,
                 limit => {
-                    remote_refs != listing.refs
-                        && self
-                            .recorded_limit
-                            .is_some_and(|recorded| self.destination.overwrite || recorded == limit)
+                    let is_unused = remote_refs.is_empty() && limit.is_none();
+                    let may_set_limit = |recorded: Option<u64>| {
+                        self.destination.overwrite || (is_unused && recorded.is_none())
+                    };
+                    remote_refs != listing.refs && self.recorded_limit.is_some_and(may_set_limit)
                 }
             };
             if needs_pending_limit {
