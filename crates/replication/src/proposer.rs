@@ -245,16 +245,27 @@ impl<H: Host> Replica<H> {
     /// exceed a minute, which its caller should not wait for if they are unresponsive.
     pub(crate) fn expire_proposals_without_majority(&mut self) {
         let has_majority = self.get_quorum_round_trip().is_some();
-        let mut expired_ids = Vec::new();
+        let (mut expired_ids, mut interrupted_ids) = (Vec::new(), Vec::new());
         for proposal in self.proposals.by_id.values_mut() {
             if proposal.weight > MAX_SMALL_WEIGHT && proposal.has_caller() {
                 let pass_count = &mut proposal.no_majority_pass_count;
+                // Only the first timeout is brought forward, or a flapping majority would end every attempt.
+                if has_majority && *pass_count > 0 && proposal.timeout_count == 0 {
+                    interrupted_ids.extend(proposal.phase.get_ballot().map(|_| proposal.id));
+                }
                 *pass_count = if has_majority { 0 } else { *pass_count + 1 };
                 expired_ids.extend((*pass_count >= MAX_NO_MAJORITY_PASS_COUNT).then_some(proposal.id));
             }
         }
         for id in expired_ids {
             self.modify_proposal(id, |_, proposal| abandon_proposal(proposal));
+        }
+        // The Prepare or Accept may have been lost while the majority was unresponsive.
+        for id in interrupted_ids {
+            self.modify_proposal(id, |replica, proposal| {
+                proposal.timeout_count += 1;
+                replica.requeue_proposal(proposal)
+            });
         }
     }
 

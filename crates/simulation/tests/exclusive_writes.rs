@@ -207,3 +207,43 @@ fn settles_an_abandoned_large_write_once_the_majority_is_responsive() {
     simulation.advance_time(STEP_DURATION).unwrap();
     assert!(simulation.get_registers(0).unwrap().get_value("refs").is_some());
 }
+
+#[test]
+fn repeats_a_lost_accept_of_a_large_write_when_the_majority_returns() {
+    let simulation = &mut create_large_repository();
+    simulation.set_message_filter(|envelope| match envelope.message {
+        Message::Accept { .. } => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    let write = start_large_write(simulation, 0, "refs");
+    simulation.advance_time(FAR_ROUND_TRIP).unwrap();
+    (2..SEAT_COUNT).for_each(|node| simulation.pause_node(node));
+    simulation.advance_time(Duration::from_secs(2)).unwrap();
+    (2..SEAT_COUNT).for_each(|node| simulation.resume_node(node));
+    simulation.set_message_filter(|_| Delivery::Deliver);
+    simulation.advance_time(Duration::from_secs(3)).unwrap();
+    assert_eq!(simulation.get_operation(write).outcome, Some(COMMITTED));
+}
+
+#[test]
+fn restarts_a_large_write_only_once_for_a_flapping_majority() {
+    let simulation = &mut create_large_repository();
+    start_held_root_write(simulation, false);
+    let prepare_count = Rc::new(Cell::new(0));
+    let counter = prepare_count.clone();
+    simulation.set_message_filter(move |envelope| match envelope.message {
+        Message::Promise(_) => Delivery::Hold,
+        Message::Prepare { .. } if envelope.receiver == 1 => {
+            counter.set(counter.get() + 1);
+            Delivery::Deliver
+        }
+        _ => Delivery::Deliver,
+    });
+    for _ in 0..4 {
+        (2..SEAT_COUNT).for_each(|node| simulation.pause_node(node));
+        simulation.advance_time(Duration::from_secs(2)).unwrap();
+        (2..SEAT_COUNT).for_each(|node| simulation.resume_node(node));
+        simulation.advance_time(Duration::from_secs(2)).unwrap();
+    }
+    assert_eq!(prepare_count.get(), 1);
+}
