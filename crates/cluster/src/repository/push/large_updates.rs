@@ -27,6 +27,9 @@ const LARGE_WAIT_TIMEOUT: Duration = Duration::from_secs(45);
 /// A lock that has not changed for this long is replaced, because its holder may have stopped.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(15);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The wait for a lock ends after this many consecutive polls without a responsive majority. Unlike elapsed time,
+/// the count does not grow during a pause of this node.
+const MAX_NO_MAJORITY_POLL_COUNT: u32 = 400;
 
 /// No ref has this name, because a component of a ref name cannot start with a period.
 static LOCK_NAME: LazyLock<RefName> = LazyLock::new(|| RefName::from_trusted("refs/.lock"));
@@ -88,6 +91,7 @@ impl Lock<'_> {
     async fn write_nonce(&self) -> Result<()> {
         let Repository { repositories, handle, .. } = self.repository;
         let mut has_contention = false;
+        let mut no_majority_poll_count = 0;
         loop {
             let registers = handle.get_registers();
             self.repository.check_root(&registers)?;
@@ -114,6 +118,10 @@ impl Lock<'_> {
                         }
                     }
                 }
+            }
+            no_majority_poll_count = if self.can_reach_majority() { 0 } else { no_majority_poll_count + 1 };
+            if no_majority_poll_count >= MAX_NO_MAJORITY_POLL_COUNT {
+                return Err(self.repository.build_refusal());
             }
             tokio::time::sleep(LOCK_POLL_INTERVAL).await;
         }
@@ -234,17 +242,42 @@ mod tests {
     use super::*;
     use crate::test_node::TestNode;
 
-    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-    async fn continues_the_wait_for_a_lock_in_the_next_request() {
-        let nodes = TestNode::start_cluster().await;
-        let repository = &TestNode::create_repository(&nodes).await[0];
+    async fn write_foreign_lock(repository: &Repository) {
         let Repository { repositories, handle, .. } = repository;
         let command =
             Command { name: LOCK_NAME.clone(), expected: None, new: Some(Value::Data(vec![0; 16].into())) };
         let request = UpdateRequest { commands: vec![command], ..UpdateRequest::default() };
         assert_eq!(repositories.replicas.update_registers(handle, request).await, UpdateOutcome::Committed);
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn continues_the_wait_for_a_lock_in_the_next_request() {
+        let nodes = TestNode::start_cluster().await;
+        let repository = &TestNode::create_repository(&nodes).await[0];
+        write_foreign_lock(repository).await;
         let try_lock = || timeout(LOCK_TIMEOUT * 2 / 3, repository.admit_update(MAX_SMALL_SIZE + 1, 0));
         assert!(try_lock().await.is_err());
         assert!(try_lock().await.expect("the wait has restarted").is_ok());
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn ends_the_wait_for_a_lock_after_the_loss_of_the_majority() {
+        let nodes = TestNode::start_cluster().await;
+        let repository = &TestNode::create_repository(&nodes).await[0];
+        write_foreign_lock(repository).await;
+        for node in &nodes[2..] {
+            node.cluster.context.transport.shutdown().await;
+        }
+        let prevent_lock_expiry = async {
+            loop {
+                repository.repositories.observed_locks.0.lock().clear();
+                tokio::time::sleep(LOCK_POLL_INTERVAL).await;
+            }
+        };
+        let error = tokio::select! {
+            result = repository.admit_update(MAX_SMALL_SIZE + 1, 0) => result.err(),
+            error = prevent_lock_expiry => error,
+        };
+        assert!(matches!(error, Some(Error::NoQuorum(_))), "error={error:?}");
     }
 }
