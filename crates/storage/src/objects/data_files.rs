@@ -222,7 +222,15 @@ impl DataFiles {
 
     pub fn repeat_failed_deletions(&self) -> io::Result<()> {
         let files = self.undeleted_files.lock().clone();
-        self.delete_files(files)
+        let results = files.into_iter().map(|file| {
+            self.delete_file(file).map_err(|error| {
+                io::Error::new(
+                    error.kind(),
+                    format!("cannot delete {}: {error}", self.get_path(file).display()),
+                )
+            })
+        });
+        results.reduce(Result::and).unwrap_or(Ok(()))
     }
 
     pub fn sync_files(&self, files: &[Arc<File>]) -> io::Result<()> {
