@@ -327,6 +327,8 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B243: a restored image lists history that a release before 0.3.0 has purged (open)](b243-restored-image-lists-purged-history.md)
 - [B244: objects of an interrupted packing count twice after a collection (open)](b244-collection-after-interrupted-packing.md)
 - [B245: an export replaced the backup of an unfinished `repo restore --overwrite`](b245-export-during-overwriting-restore.md)
+- [B246: a large repository was unreadable for 15 s after a partition of 2 s](b246-lost-accept-after-short-partition.md)
+- [B247: the wait for `refs/.lock` ignored the loss of the majority](b247-lock-wait-without-majority.md)
 - [B248: an export does not detect some unfinished restores (open)](b248-unmarked-restore.md)
 - [K7: damage to the newest log data looks like a shorter log](k007-damaged-log-tail.md)
 - [K14: one unexplained "repository not found"](k014-repository-not-found.md)
