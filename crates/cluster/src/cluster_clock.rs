@@ -21,6 +21,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const MEASUREMENT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The API reports the expiry of a token in this unit.
 const EXPIRY_RESOLUTION: Duration = Duration::from_secs(1);
+/// A larger jump of the local clock may be a suspension, which the peers do not reveal if they were suspended too.
+const MAX_IGNORED_JUMP: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct ClusterClock {
@@ -214,21 +216,28 @@ impl NodeContext {
         min_time..=max_time.max(min_time)
     }
 
+    /// Returns how much more the local clock has advanced than the monotonic one since the latest measurement started.
+    fn get_clock_jump(&self) -> Duration {
+        let Some((start_time, started_at)) = *self.cluster_clock.measurement_start.read() else {
+            return Duration::ZERO;
+        };
+        self.get_system_time().duration_since(start_time + started_at.elapsed()).unwrap_or_default()
+    }
+
     /// Returns whether `time` follows the latest measurement, but two peers or a jump of the local clock have passed it.
     /// Only another measurement tells a suspension of this node from wrong clocks.
     pub fn may_have_skipped_time(&self, time: SystemTime) -> bool {
-        let Some((start_time, started_at)) = *self.cluster_clock.measurement_start.read() else {
-            return false;
-        };
+        let jump = self.get_clock_jump();
         let Some((bounds, measured_at)) = *self.cluster_clock.measurement.read() else { return false };
         let (local_time, measured_time) = (self.get_system_time(), bounds.max_median + measured_at.elapsed());
-        let jump = local_time.duration_since(start_time + started_at.elapsed()).unwrap_or_default();
         measured_time < time && time <= local_time.min(measured_time + jump).max(self.estimate_cluster_time())
     }
 
     /// Returns the start time of a new token. Must follow a barrier.
     pub async fn measure_token_time(self: &Arc<Self>) -> SystemTime {
-        if self.may_have_skipped_time(self.estimate_cluster_time() - EXPIRY_RESOLUTION) {
+        if self.get_clock_jump() > MAX_IGNORED_JUMP
+            || self.may_have_skipped_time(self.estimate_cluster_time() - EXPIRY_RESOLUTION)
+        {
             // A failure leaves the times of the barrier, which suffice if the clocks are correct.
             self.require_new_measurement().await.ok();
         }
@@ -299,8 +308,12 @@ impl NodeContext {
         true
     }
 
-    /// Like [`Self::get_cluster_time`], but waits for the first measurement, and fails if that does not succeed.
+    /// Like [`Self::get_cluster_time`], but waits for the first measurement after a start or a jump of the local clock,
+    /// and fails if that does not succeed.
     pub(crate) async fn require_cluster_time(self: &Arc<Self>) -> Result<SystemTime> {
+        if self.get_clock_jump() > MAX_IGNORED_JUMP {
+            return self.require_new_measurement().await;
+        }
         if let Some(time) = self.get_cluster_time() {
             return Ok(time);
         }
