@@ -1,6 +1,6 @@
 # B240: a suspension of all nodes dated changes and tokens early
 
-- **Finder:** an independent tester (a model).
+- **Finder:** an independent tester (a model). Version 0.5.0 fails too.
 - **Symptom:** until its next measurement, within 5 s, a node dated ref changes and tokens early by the length of the suspension. A collection then removed a value that had just been replaced.
 - **Cause:** the fix of [B182](b182-suspended-node-misdates-history.md) corrects a resumed node by the times of two peers. Here those had missed the suspension too.
 - **Fix:** if the local clock has advanced by 1 s more than the monotonic one since the latest measurement, a node measures again before it starts an update or issues a token. One wrong clock still dates nothing.

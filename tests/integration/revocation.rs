@@ -68,6 +68,26 @@ fn refuses_commands_that_follow_the_revocation_or_expiry() {
     remote.assert_refs(&[(MAIN, &second_oid)]);
 }
 
+/// The jump is a suspension of all nodes, so no peer reveals it.
+#[test]
+fn refuses_commands_whose_token_has_expired_during_a_suspension() {
+    let cluster = TestCluster::start_private(&[]);
+    let nodes = NODES.map(|node_name| PreloadedNode::replace_process(&cluster, node_name));
+    cluster.wait_until_settled(WEST_1);
+    let remote = cluster.create_remote();
+    let [first_oid, second_oid] = push_commits(&remote);
+    let (push, fetch) =
+        (build_push(&second_oid, &first_oid), format!("0032want {second_oid}\n00000009done\n"));
+    for (offset_hours, service, body) in
+        [(2, "git-receive-pack", &push[..]), (4, "git-upload-pack", fetch.as_bytes())]
+    {
+        let socket = send_headers(&remote.issue_token(&[MAIN], 3600), service, body.len());
+        nodes.iter().for_each(|node| node.set_clock_offset(offset_hours * 3600));
+        assert_contains(&finish_request(socket, body), "expired");
+    }
+    remote.assert_refs(&[(MAIN, &second_oid)]);
+}
+
 #[test]
 fn finishes_an_upload_whose_commands_precede_the_expiry() {
     let cluster = TestCluster::get_shared();

@@ -57,6 +57,11 @@ impl Call<'_> {
         check_token(self.server, self.claims, self.checks_expiry)
     }
 
+    /// See [`check_arriving_token`]. Follows a wait for the client.
+    pub async fn check_arriving_token(&self) -> Result<()> {
+        check_arriving_token(self.server, self.claims, self.checks_expiry).await
+    }
+
     /// Returns [`Self::check_token`] for the cluster to call after each wait of a write.
     pub fn build_token_check(&self) -> TokenCheck {
         let (server, claims, checks_expiry) = (self.server.clone(), self.claims.clone(), self.checks_expiry);

@@ -142,8 +142,8 @@ async fn serve_route(
     if !route.has_body() && !call.body.is_empty() {
         Box::pin(call.check_empty_body()).await?;
     }
-    if route.is_write() {
-        call.check_token()?;
+    if route.is_write() || route.has_body() {
+        call.check_arriving_token().await?;
     }
     if let (Origin::Client(connection), Route::Repository(_, RepositoryRoute::ReadRef { .. })) =
         (origin, route)

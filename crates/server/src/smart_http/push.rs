@@ -91,7 +91,8 @@ pub(crate) async fn serve_push(
         return Ok(response);
     }
     let upload = match call
-        .check_token()
+        .check_arriving_token()
+        .await
         .and(open_result)
         .and_then(|()| check_command_count(call, &section.request))
     {
