@@ -261,3 +261,8 @@ seats moved to dedicated nodes†.
 
 At 1,000 nodes the cluster map has about 100 KB, planning a change takes at most 14 ms, and heartbeats take 0.04 cores per node. The commands and all runs on B are in
 [`separate-machines.md`](separate-machines.md).
+
+## Commit 853a03f, shortly before 0.6.0
+
+Three runs of the main job alternated with 0.2.0. A whole push had a median of 6.9 ms near and 79 to 80 far, against 4.7 to 4.9 and 53.
+Its p99 was 11 to 12 and 106, against 6.2 to 9.3 and 55 to 61. The p99 of a near read was 3.0, 2.9 and 50, against 2.8 to 3.2.

@@ -2,7 +2,7 @@
 //!
 //! A duplicate never replaces a stored entry. Every delta is thus stored after its base, which rules out
 //! delta cycles. Maintenance only replaces an entry with a copy of itself, the whole object, or a delta against a whole entry.
-//! A logged insertion can duplicate a small packed object: see [`super::select_base`].
+//! A small insertion ignores the packs, so it can duplicate a packed object: see [`super::select_base`].
 
 use std::io::{self, Write};
 use std::sync::Arc;
