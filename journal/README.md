@@ -326,6 +326,7 @@ The [known issues](../README.md#known-issues) say which bugs are open.
 - [B239: an excluded node saved a purged repository as a bundle](b239-excluded-bundle-of-purged-repository.md)
 - [B240: a suspension of all nodes dated changes and tokens early](b240-suspension-of-all-nodes.md)
 - [B241: a resumed node accepted commands whose token had expired during its suspension](b241-commands-after-suspension.md)
+- [B242: a change directly after a suspension of all nodes can be dated early (open)](b242-suspension-with-stopped-clock.md)
 - [B243: a restored image lists history that a release before 0.3.0 has purged (open)](b243-restored-image-lists-purged-history.md)
 - [B244: objects of an interrupted packing count twice after a collection (open)](b244-collection-after-interrupted-packing.md)
 - [B245: an export replaced the backup of an unfinished `repo restore --overwrite`](b245-export-during-overwriting-restore.md)

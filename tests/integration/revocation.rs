@@ -86,6 +86,16 @@ fn refuses_commands_whose_token_has_expired_during_a_suspension() {
         assert_contains(&finish_request(socket, body), "expired");
     }
     remote.assert_refs(&[(MAIN, &second_oid)]);
+
+    let agent = remote.issue_token(&[], 3600);
+    std::thread::scope(|scope| {
+        let poll = scope
+            .spawn(|| agent.send_get(WEST_1, &format!("/{MAIN}?wait_seconds=60&known_oid={second_oid}")));
+        std::thread::sleep(Duration::from_millis(500));
+        nodes.iter().for_each(|node| node.set_clock_offset(6 * 3600));
+        remote.update_refs(EAST_1, &[(MAIN, Some(&second_oid), Some(&first_oid))]).expect_status(200);
+        assert_contains(&poll.join().unwrap().text, "expired");
+    });
 }
 
 #[test]

@@ -352,13 +352,15 @@ impl NodeContext {
         self.cluster_clock.measurement.read().is_some()
     }
 
-    /// Waits until the selection changes to five clocks. A change to four is ignored, because two wrong clocks of
-    /// four could replace a correct median of three.
-    async fn wait_for_complete_selection(&self, mut previous_nodes: Vec<NodeId>) {
+    /// Waits until the local clock jumps, or the selection changes to five clocks. A change to four is ignored, because
+    /// two wrong clocks of four could replace a correct median of three.
+    async fn wait_for_clock_change(&self, mut previous_nodes: Vec<NodeId>) {
         loop {
             tokio::time::sleep(RETRY_INTERVAL).await;
             let nodes = self.select_responsive_clocks();
-            if nodes.len() == SEAT_COUNT && nodes != previous_nodes {
+            if (nodes.len() == SEAT_COUNT && nodes != previous_nodes)
+                || self.get_clock_jump() > MAX_IGNORED_JUMP
+            {
                 return;
             }
             previous_nodes = nodes;
@@ -369,7 +371,7 @@ impl NodeContext {
         loop {
             let nodes = self.select_responsive_clocks();
             let interval = if self.measure_clocks().await { MEASUREMENT_INTERVAL } else { RETRY_INTERVAL };
-            tokio::time::timeout(interval, self.wait_for_complete_selection(nodes)).await.ok();
+            tokio::time::timeout(interval, self.wait_for_clock_change(nodes)).await.ok();
         }
     }
 }

@@ -57,7 +57,7 @@ impl Call<'_> {
         check_token(self.server, self.claims, self.checks_expiry)
     }
 
-    /// See [`check_arriving_token`]. Follows a wait for the client.
+    /// See [`check_arriving_token`]. Follows a wait that a suspension may have interrupted.
     pub async fn check_arriving_token(&self) -> Result<()> {
         check_arriving_token(self.server, self.claims, self.checks_expiry).await
     }

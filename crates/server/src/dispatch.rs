@@ -159,7 +159,7 @@ async fn serve_route(
         // A write that may have had an effect keeps its outcome.
         result if route.is_write() && !result.as_ref().is_err_and(Error::is_rejection) => result,
         // The barrier of the request has made the revocation list current. An error may reveal something too.
-        result => call.check_token().and(result),
+        result => call.check_arriving_token().await.and(result),
     }
 }
 

@@ -63,17 +63,39 @@ fn restarted_node_dates_a_change_by_five_clocks_once_they_are_responsive() {
         simulation.wait_for_status("east-1", "all nodes are reachable", is_connected).await?;
         // In virtual time, this exceeds a measurement, but not the interval between two periodic ones.
         sleep(Duration::from_secs(1)).await;
-
-        simulation.push_commit("east-1", REPOSITORY, true).await?;
-        let list_history = run_command(simulation.get_machine("west-1"), async |cluster| {
-            let name = RepositoryName::parse_str(REPOSITORY).unwrap();
-            let repository = cluster.repositories.open_repository(&name, 1).await?;
-            let page = repository.list_history(&RefName::from_trusted(REF_NAMES[0]), None, 1).await?;
-            Ok((page.changes[0].time, cluster.context.get_system_time()))
-        });
-        let (change_time, correct_time) = list_history.await.unwrap();
-        let error = change_time.duration_since(correct_time).unwrap_or_else(|error| error.duration());
-        assert!(error < Duration::from_mins(1), "change_time={change_time:?}, correct_time={correct_time:?}");
-        Ok(())
+        check_change_time(simulation, "east-1", "west-1").await
     });
+}
+
+/// All nodes have been suspended, and the time of day of west-1 has stopped too.
+#[test]
+fn suspended_peers_correct_a_coordinator_whose_clock_has_stopped() {
+    run_sequence(&[], 1, async |simulation| {
+        simulation.push_commit("west-1", REPOSITORY, true).await?;
+        for name in ["east-1", "east-2", "west-2", "far-1"] {
+            set_clock_offset(name, Duration::from_mins(10));
+        }
+        // In virtual time, this exceeds a measurement, but not the interval between two periodic ones.
+        sleep(Duration::from_secs(1)).await;
+        check_change_time(simulation, "west-1", "east-1").await
+    });
+}
+
+/// Pushes through `coordinator`, and compares the time of that change with the clock of `correct_node`.
+async fn check_change_time(
+    simulation: &Simulation,
+    coordinator: &'static str,
+    correct_node: &'static str,
+) -> Result<(), Violation> {
+    simulation.push_commit(coordinator, REPOSITORY, true).await?;
+    let list_history = run_command(simulation.get_machine(correct_node), async |cluster| {
+        let name = RepositoryName::parse_str(REPOSITORY).unwrap();
+        let repository = cluster.repositories.open_repository(&name, 1).await?;
+        let page = repository.list_history(&RefName::from_trusted(REF_NAMES[0]), None, 1).await?;
+        Ok((page.changes[0].time, cluster.context.get_system_time()))
+    });
+    let (change_time, correct_time) = list_history.await.unwrap();
+    let error = change_time.duration_since(correct_time).unwrap_or_else(|error| error.duration());
+    assert!(error < Duration::from_mins(1), "change_time={change_time:?}, correct_time={correct_time:?}");
+    Ok(())
 }
