@@ -32,3 +32,9 @@ Its waits for a creation and a push accepted any failure. They now accept only r
 - **Symptom:** On two shared cores, the test counted 51 of 75 responses as refusals. The one that it printed ended with a pack's last object and a flush packet.
 - **Cause:** It kept only the first and last 1,000 bytes of a response. After a long wait, keepalive packets filled the first part, so the signature `PACK` was dropped.
 - **Fix:** It keeps everything up to that signature. The assertions are unchanged.
+
+## `runs_the_main_job`
+
+- **Symptom:** One run against stock Git counted a push to `main` as `refused: failed to update ref`.
+- **Cause,** by the code: Git 2.47 gives that reason to the loser of a race. The generator recognized a loser only if the winner's answer had already arrived. The failure was not reproduced.
+- **Fix:** Against stock Git, an unanswered update of the same old value also explains a rejection. The test and the check of a cluster's answers are unchanged.

@@ -87,6 +87,12 @@ impl RefHistory {
         self.state.lock().current
     }
 
+    /// Returns whether `value` is superseded, or an unresolved update may have superseded it.
+    pub fn may_be_superseded(&self, value: RefValue) -> bool {
+        let state = self.state.lock();
+        state.current != value || state.updates.iter().any(|update| update.old == value)
+    }
+
     pub fn has_update_in_flight(&self) -> bool {
         self.state.lock().updates.iter().any(|update| !update.has_unknown_outcome)
     }
@@ -242,6 +248,16 @@ impl State {
 mod tests {
     use super::*;
     use crate::testing::create_oid;
+
+    #[test]
+    fn counts_an_unanswered_update_as_a_possible_successor() {
+        let [old, new] = [1, 2].map(|byte| Some(create_oid(byte)));
+        let history = RefHistory::new(old);
+        let ticket = history.begin_update(old, new);
+        assert!(history.may_be_superseded(old));
+        history.finish_update(ticket, &Outcome::Refused(String::new())).unwrap();
+        assert!(!history.may_be_superseded(old));
+    }
 
     /// Runs steps on a ref whose value is 1, and returns the index of the first wrong one.
     /// `push A 1 2` begins update A, `ok A` finishes it, `send` starts a read that `late 1` answers,

@@ -182,6 +182,10 @@ impl Workload<'_> {
         // A push with an unknown outcome, or a concurrent one on main, can supersede the old value.
         let is_superseded = match &outcome {
             Ok(Outcome::Stale) => true,
+            // Stock Git names no reason, and its answer to the loser can precede that to the winner.
+            Ok(Outcome::Rejected(_)) if !self.run.target.is_cluster() => {
+                tracked.get_history().may_be_superseded(push.old)
+            }
             Ok(Outcome::Rejected(_)) => tracked.get_history().get_current() != push.old,
             _ => false,
         };
