@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use refquorum_membership::MembershipError;
 use refquorum_replication::ReadError;
-use refquorum_types::{NodeId, QUORUM_SIZE, RepositoryName, SEAT_COUNT};
+use refquorum_types::{ClusterVersion, NodeId, QUORUM_SIZE, RepositoryName, SEAT_COUNT};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -38,6 +38,8 @@ pub enum Error {
     OutcomeUnknown(String),
     #[error("{0}")]
     InvalidRequest(String),
+    #[error("{feature} requires cluster_version={version}: run `refquorum cluster upgrade`")]
+    UpgradeRequired { feature: &'static str, version: ClusterVersion },
     /// See `refquorum_git::Error::is_client_error`.
     #[error(transparent)]
     Git(#[from] refquorum_git::Error),

@@ -7,19 +7,23 @@
 mod admission;
 mod anti_entropy;
 mod cluster_clock;
+mod cluster_version;
 mod context;
 mod disk_stall;
 mod divergence;
 mod encoding;
 pub mod environment;
 mod error;
+mod maintenance;
 mod membership;
 mod node;
 mod object_transfer;
 mod proxy;
+mod recovery;
 mod replica_host;
 mod repository;
 mod rpc;
+mod seat_copy;
 #[cfg(test)]
 mod test_network;
 #[cfg(test)]

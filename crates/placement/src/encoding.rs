@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use refquorum_types::encoding::{UnknownFields, decode_value, encode_value};
-use refquorum_types::{Epoch, Group, GroupId, NodeId, SEAT_COUNT, Seat};
+use refquorum_types::{ClusterVersion, Epoch, Group, GroupId, NodeId, SEAT_COUNT, Seat};
 use serde::{Deserialize, Serialize};
 
 use crate::map::{has_duplicate, validate_group_count};
@@ -37,6 +37,8 @@ pub(crate) struct EncodedMap {
     lineage: Vec<u64>,
     #[serde(with = "refquorum_types::added_field")]
     withdrawal_counts: BTreeMap<NodeId, u64>,
+    #[serde(with = "refquorum_types::added_field")]
+    cluster_version: ClusterVersion,
     unknown_fields: UnknownFields,
 }
 
@@ -102,6 +104,7 @@ impl From<ClusterMap> for EncodedMap {
             bypass_version: map.bypass_version,
             lineage: map.lineage,
             withdrawal_counts: map.withdrawal_counts,
+            cluster_version: map.cluster_version,
             unknown_fields: map.unknown_fields,
         }
     }
@@ -162,6 +165,7 @@ impl TryFrom<EncodedMap> for ClusterMap {
         map.bypass_version = encoded.bypass_version;
         map.lineage = encoded.lineage;
         map.withdrawal_counts = encoded.withdrawal_counts;
+        map.cluster_version = encoded.cluster_version;
         map.unknown_fields = encoded.unknown_fields;
         Ok(map)
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use refquorum_types::encoding::UnknownFields;
-use refquorum_types::{Epoch, Group, GroupId, NodeId, RepositoryName, SEAT_COUNT};
+use refquorum_types::{ClusterVersion, Epoch, Group, GroupId, NodeId, RepositoryName, SEAT_COUNT};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -115,6 +115,8 @@ pub struct ClusterMap {
     pub bypass_version: u64,
     /// The generations of all recoveries of group 0 from which this map descends, oldest first.
     pub lineage: Vec<u64>,
+    /// The active version, which every voter obeys.
+    pub cluster_version: ClusterVersion,
     pub(crate) node_indexes: BTreeMap<NodeId, usize>,
     /// A node stores and forwards the map of a newer version unchanged.
     pub(crate) unknown_fields: UnknownFields,
@@ -142,6 +144,7 @@ impl ClusterMap {
             salvage_nodes: BTreeSet::new(),
             bypass_version: 0,
             lineage: Vec::new(),
+            cluster_version: ClusterVersion::NEWEST,
             node_indexes,
             unknown_fields: UnknownFields::default(),
         };

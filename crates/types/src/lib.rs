@@ -1,10 +1,12 @@
 //! Identifiers and names that every refquorum crate shares.
 
+mod cluster_version;
 pub mod encoding;
 mod group;
 mod ref_name;
 mod repository;
 
+pub use cluster_version::ClusterVersion;
 pub use encoding::added_field;
 pub use gix_hash::ObjectId;
 pub use group::{Epoch, Group, GroupId, NodeId, QUORUM_SIZE, SEAT_COUNT, Seat};

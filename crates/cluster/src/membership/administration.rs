@@ -116,7 +116,7 @@ impl Rpc for DescribeNode {
     }
 }
 
-pub(super) fn find_node(map: &ClusterMap, name: &str) -> Result<NodeId> {
+pub(crate) fn find_node(map: &ClusterMap, name: &str) -> Result<NodeId> {
     let node = map.nodes.iter().find(|node| node.name == name).map(|node| node.id);
     node.ok_or_else(|| Error::InvalidRequest(format!("node {name:?} is not in the cluster map")))
 }

@@ -1,35 +1,21 @@
 //! Drives the `refquorum_membership` state machine: stores its state, exchanges it with the peers, and copies and
 //! removes seats. `docs/membership.md` states the rules.
 
-mod administration;
-mod data_directory;
+pub(crate) mod administration;
+pub(crate) mod data_directory;
 mod declaration;
-mod excluded_data;
-mod excluded_history;
 mod founding;
-mod history_copy;
 mod marks;
 mod peers;
 mod reachability;
 mod rebalancer;
-mod receipt_copy;
-mod recovery;
 mod registration;
 pub(crate) mod relays;
-mod removed_groups;
-mod restart;
-mod reversion_plans;
-mod reverted_values;
 mod revocation;
-mod seat_copy;
-mod seat_export;
-mod seat_import;
-mod seats;
 mod state;
-mod synchronization;
+pub(crate) mod synchronization;
 #[cfg(test)]
 mod tests;
-mod unreadable_refs;
 mod witness;
 
 use std::sync::atomic::AtomicU64;
@@ -39,20 +25,20 @@ use arc_swap::ArcSwap;
 use refquorum_membership::View;
 pub(crate) use refquorum_membership::{Report, RunPosition};
 use refquorum_placement::ClusterMap;
-use refquorum_types::{Epoch, Group, GroupId, LogPosition, NodeId, RepositoryId};
+use refquorum_types::{ClusterVersion, Epoch, Group, GroupId, LogPosition, NodeId, RepositoryId};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+pub use crate::recovery::command::RecoveryReport;
+pub(crate) use crate::recovery::excluded_data::build_bundle_directory;
+pub use crate::recovery::unreadable_refs::{RelatedRef, UnreadableRef};
 pub use administration::{ClusterStatus, DedicatedGroup, NodeCommand, NodeReport, NodeStatus};
 pub(crate) use data_directory::{list_quarantine_directories, open_storage};
-pub(crate) use excluded_data::build_bundle_directory;
 pub use founding::{Initialization, initialize_node, request_founding};
 use marks::Marks;
 use peers::Peers;
-pub use recovery::RecoveryReport;
 use registration::RegistrationQueue;
 use state::QueuedEdit;
-pub use unreadable_refs::{RelatedRef, UnreadableRef};
 
 use crate::NodeContext;
 use crate::object_transfer::ObjectTransfer;
@@ -61,19 +47,19 @@ use crate::rpc::{Router, Service};
 
 pub(crate) struct Membership {
     node_id: NodeId,
-    view: ArcSwap<View>,
+    pub(crate) view: ArcSwap<View>,
     /// Serializes the changes of `view`, each of which waits for the log.
     update_lock: tokio::sync::Mutex<()>,
     queued_edits: parking_lot::Mutex<Vec<QueuedEdit>>,
     /// The storage id that a peer's mark has disproved. The lock orders the replacements of `view`.
     suspended_storage_id: parking_lot::Mutex<Option<u64>>,
-    view_changes: watch::Sender<()>,
+    pub(crate) view_changes: watch::Sender<()>,
     /// The peer that last showed a newer map or revocation list.
     newer_peer: watch::Sender<Option<NodeId>>,
     marks: Marks,
     peers: Peers,
     /// The index holds every vote that this node cast under a map older than this version.
-    indexed_map_version: AtomicU64,
+    pub(crate) indexed_map_version: AtomicU64,
     /// Whether the first map of this process had another address for this node than its configuration.
     has_new_address: OnceLock<bool>,
     /// The last result of `NodeContext::list_awaited_nodes`, with its time.
@@ -89,6 +75,11 @@ impl Membership {
     /// Returns the durably adopted map, or `None` before the node has joined.
     pub fn get_map(&self) -> Option<Arc<ClusterMap>> {
         self.view.load().state.map.clone()
+    }
+
+    /// Returns the active version of the adopted map, or the oldest version before the node has joined.
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        self.view.load().state.map.as_ref().map(|map| map.cluster_version).unwrap_or_default()
     }
 
     pub fn get_view(&self) -> Arc<View> {
@@ -179,12 +170,12 @@ impl Membership {
 
 /// Changes the membership state: follows and edits the cluster map, and copies and removes seats.
 pub struct MembershipDriver {
-    context: Arc<NodeContext>,
-    transfer: Arc<ObjectTransfer>,
-    replicas: Arc<ReplicaHost>,
+    pub(crate) context: Arc<NodeContext>,
+    pub(crate) transfer: Arc<ObjectTransfer>,
+    pub(crate) replicas: Arc<ReplicaHost>,
     registrations: RegistrationQueue,
     /// After a power loss, all peers ask for the digests of many groups at once.
-    digest_scan_permits: tokio::sync::Semaphore,
+    pub(crate) digest_scan_permits: tokio::sync::Semaphore,
 }
 
 impl Service for MembershipDriver {
@@ -195,25 +186,25 @@ impl Service for MembershipDriver {
     fn add_routes(self: &Arc<Self>, router: &mut Router) {
         router.add_rpc::<administration::DescribeNode>(self);
         router.add_rpc::<declaration::RecordDeclaration>(self);
-        router.add_rpc::<excluded_data::CompareRefs>(self);
-        router.add_rpc::<excluded_history::FindKnownEntries>(self);
+        router.add_rpc::<crate::recovery::excluded_data::CompareRefs>(self);
+        router.add_rpc::<crate::recovery::excluded_history::FindKnownEntries>(self);
         router.add_rpc::<founding::PromiseFounding>(self);
-        router.add_rpc::<history_copy::ExportHistory>(self);
-        router.add_rpc::<receipt_copy::ExportReceipts>(self);
-        router.add_rpc::<recovery::ListOccupancies>(self);
+        router.add_rpc::<crate::seat_copy::history_copy::ExportHistory>(self);
+        router.add_rpc::<crate::seat_copy::receipt_copy::ExportReceipts>(self);
+        router.add_rpc::<crate::recovery::command::ListOccupancies>(self);
         router.add_rpc::<registration::RegisterNode>(self);
-        router.add_rpc::<restart::AcceptRestart>(self);
-        router.add_rpc::<restart::PromiseRestart>(self);
-        router.add_rpc::<seat_export::ExportPacks>(self);
-        router.add_rpc::<seat_export::ExportSeat>(self);
-        router.add_rpc::<seat_export::ListDigests>(self);
+        router.add_rpc::<crate::recovery::restart::AcceptRestart>(self);
+        router.add_rpc::<crate::recovery::restart::PromiseRestart>(self);
+        router.add_rpc::<crate::seat_copy::export::ExportPacks>(self);
+        router.add_rpc::<crate::seat_copy::export::ExportSeat>(self);
+        router.add_rpc::<crate::seat_copy::export::ListDigests>(self);
         router.add_rpc::<synchronization::FetchState>(self);
         router.add_rpc::<synchronization::OfferState>(self);
-        router.add_rpc::<unreadable_refs::CheckRefs>(self);
-        router.add_rpc::<unreadable_refs::FindReadableRoots>(self);
-        router.add_rpc::<unreadable_refs::ListDamagedRepositories>(self);
-        router.add_rpc::<reversion_plans::ReadKeptValues>(self);
-        router.add_rpc::<reversion_plans::RevertRefs>(self);
+        router.add_rpc::<crate::recovery::unreadable_refs::CheckRefs>(self);
+        router.add_rpc::<crate::recovery::unreadable_refs::FindReadableRoots>(self);
+        router.add_rpc::<crate::recovery::unreadable_refs::ListDamagedRepositories>(self);
+        router.add_rpc::<crate::recovery::reversion_plans::ReadKeptValues>(self);
+        router.add_rpc::<crate::recovery::reversion_plans::RevertRefs>(self);
     }
 }
 

@@ -56,7 +56,7 @@ impl Rpc for RegisterNode {
 
 impl MembershipDriver {
     /// Returns the request that this node has to make in `state`, if any.
-    pub(super) fn build_registration(&self, state: &State) -> Option<Registration> {
+    pub(crate) fn build_registration(&self, state: &State) -> Option<Registration> {
         let config = &self.context.config;
         let description = NodeDescription {
             name: config.name.clone(),

@@ -30,13 +30,13 @@ const GENERATIONS_KEY: &[u8] = b"reported_generations";
 const OCCUPANCY_KEY_PREFIX: &[u8] = b"occupancy/";
 
 /// Changes the state, and returns the callback that reports the result.
-pub(super) type QueuedEdit = Box<dyn FnOnce(&mut State) -> Box<dyn FnOnce() + Send> + Send>;
+pub(crate) type QueuedEdit = Box<dyn FnOnce(&mut State) -> Box<dyn FnOnce() + Send> + Send>;
 
-pub(super) fn put_value(storage: &Storage, key: &[u8], value: Option<&impl Serialize>) {
+pub(crate) fn put_value(storage: &Storage, key: &[u8], value: Option<&impl Serialize>) {
     storage.put_metadata(key, value.map(encode_value).as_deref());
 }
 
-pub(super) fn load_state(storage: &Storage) -> io::Result<State> {
+pub(crate) fn load_state(storage: &Storage) -> io::Result<State> {
     let decode_occupancy = |(key, value): (Vec<u8>, Vec<u8>)| {
         Ok((decode_value(&key[OCCUPANCY_KEY_PREFIX.len()..])?, decode_value(&value)?))
     };
@@ -54,7 +54,7 @@ pub(super) fn load_state(storage: &Storage) -> io::Result<State> {
 }
 
 /// Appends the differences of `new` from `old`. No prefix of the records lets the node vote wrongly.
-pub(super) fn append_changes(storage: &Storage, old: &State, new: &State) {
+pub(crate) fn append_changes(storage: &Storage, old: &State, new: &State) {
     let build_key = |group: &GroupId| [OCCUPANCY_KEY_PREFIX, &encode_value(group)].concat();
     if !Arc::ptr_eq(&new.revocations, &old.revocations) {
         put_value(storage, REVOCATIONS_KEY, Some(&new.revocations));
@@ -146,7 +146,7 @@ impl Membership {
     }
 
     /// Ends all voting under `storage_id` at once.
-    pub(super) fn suspend_voting(&self, storage_id: u64) {
+    pub(crate) fn suspend_voting(&self, storage_id: u64) {
         let mut suspended_storage_id = self.suspended_storage_id.lock();
         let state = &self.view.load().state;
         if state.identity.storage_id == storage_id
@@ -160,7 +160,7 @@ impl Membership {
 impl MembershipDriver {
     /// Applies `edit`, and returns its result once the state and all earlier records are durable and in effect.
     /// Concurrent changes share one sync.
-    pub(super) fn update_state<T: Send + 'static>(
+    pub(crate) fn update_state<T: Send + 'static>(
         self: &Arc<Self>,
         edit: impl FnOnce(&mut State) -> T + Send + 'static,
     ) -> TaskHandle<T> {

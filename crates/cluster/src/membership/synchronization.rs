@@ -20,8 +20,8 @@ use crate::replica_host::register::{ReadRegister, SwapRegister};
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::{Error, Result};
 
-pub(super) const MAP_REGISTER: &str = "map";
-pub(super) const REVOCATION_REGISTER: &str = "revocations";
+pub(crate) const MAP_REGISTER: &str = "map";
+pub(crate) const REVOCATION_REGISTER: &str = "revocations";
 const MAX_ATTEMPT_COUNT: usize = 32;
 const REGISTER_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const OFFER_INTERVAL: Duration = Duration::from_secs(1);
@@ -81,14 +81,14 @@ impl Membership {
 }
 
 impl MembershipDriver {
-    pub(super) async fn adopt_update(self: &Arc<Self>, update: StateUpdate) {
+    pub(crate) async fn adopt_update(self: &Arc<Self>, update: StateUpdate) {
         if self.context.membership.view.load().state.needs_update(&update) {
             let (node_id, random_id) = (self.context.node_id, self.context.environment.generate_random());
             self.update_state(move |state| state.handle_update(node_id, update, random_id)).await;
         }
     }
 
-    pub(super) async fn fetch_state(self: &Arc<Self>, peer: NodeId) -> RpcResult<()> {
+    pub(crate) async fn fetch_state(self: &Arc<Self>, peer: NodeId) -> RpcResult<()> {
         let view = self.context.membership.view.load_full();
         let (map_version, revocation_version) =
             (view.state.get_map_version(), view.state.revocations.version);
@@ -97,7 +97,7 @@ impl MembershipDriver {
         Ok(())
     }
 
-    pub(super) async fn run_state_fetches(self: Arc<Self>) {
+    pub(crate) async fn run_state_fetches(self: Arc<Self>) {
         let mut newer_peer = self.context.membership.newer_peer.subscribe();
         loop {
             let peer = *newer_peer.borrow_and_update();
@@ -112,7 +112,7 @@ impl MembershipDriver {
 
     /// Offers the state to the members that answer but do not list this node. Such a node has no map or an old one,
     /// and the `peers` of its configuration may all have been replaced.
-    pub(super) async fn run_state_offers(self: Arc<Self>) {
+    pub(crate) async fn run_state_offers(self: Arc<Self>) {
         loop {
             tokio::time::sleep(OFFER_INTERVAL).await;
             let view = self.context.membership.view.load_full();
@@ -137,7 +137,7 @@ impl MembershipDriver {
 
     /// Adopts the values that the local system replica has committed, because their proposer may have failed
     /// before it told anyone.
-    pub(super) async fn run_register_polls(self: Arc<Self>) {
+    pub(crate) async fn run_register_polls(self: Arc<Self>) {
         let mut adopted_digest = None;
         loop {
             tokio::time::sleep(REGISTER_POLL_INTERVAL).await;
@@ -176,7 +176,7 @@ impl MembershipDriver {
     /// absent, or that is older because a recovery has lost or bypassed a change.
     ///
     /// `T` retains its unknown fields, and a value that has any is not replaced.
-    pub(super) async fn update_system_register<T: Serialize + DeserializeOwned>(
+    pub(crate) async fn update_system_register<T: Serialize + DeserializeOwned>(
         self: &Arc<Self>,
         name: &str,
         adopted: Arc<T>,
@@ -206,7 +206,7 @@ impl MembershipDriver {
     }
 
     /// Commits the result of `edit`, unless that is `None`, and returns the version of the committed map.
-    pub(super) async fn update_map(
+    pub(crate) async fn update_map(
         self: &Arc<Self>,
         edit: impl Fn(&ClusterMap) -> Result<Option<ClusterMap>>,
     ) -> Result<u64> {
@@ -224,7 +224,7 @@ impl MembershipDriver {
     }
 
     /// Returns once this node and the responsive peers have adopted the committed values.
-    pub(super) async fn broadcast_update(
+    pub(crate) async fn broadcast_update(
         self: &Arc<Self>,
         map: Option<Arc<ClusterMap>>,
         revocations: Option<Arc<Revocations>>,

@@ -9,8 +9,8 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
 use crate::Cluster;
+use crate::maintenance::audit::count_unclonable_repositories;
 use crate::replica_host::list_diverged_repositories;
-use crate::repository::audit::count_unclonable_repositories;
 
 struct ClusterCollector(Arc<Cluster>);
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::fetch::Purpose;
 use super::{ObjectTransfer, TransferTarget};
 use crate::environment::TaskHandle;
-use crate::repository::erasure::read_collected_count;
+use crate::maintenance::erasure::read_collected_count;
 use crate::rpc::{Rpc, RpcResult, Service, read_value};
 
 pub(super) const PACK_FILES_PATH: &str = "/pack-files";

@@ -21,8 +21,8 @@ use super::records::{encode_records, index_divergence};
 use super::register_space::RegisterChange;
 use crate::context::{BALLOT_CEILING_KEY, NodeContext};
 use crate::encoding::encode_value;
+use crate::maintenance::erasure::update_insertion_gate;
 use crate::object_transfer::TransferTarget;
-use crate::repository::erasure::update_insertion_gate;
 use crate::repository::history::fallback_values::record_fallback_values;
 use crate::repository::history::{HORIZON_NAME, Horizon, KnownPurgeCount, record_history};
 

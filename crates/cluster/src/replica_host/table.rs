@@ -22,8 +22,8 @@ use super::records::load_state;
 use super::revocation::Confirmation;
 use crate::admission::Admission;
 use crate::environment::BlockingPool;
+use crate::maintenance::erasure::update_insertion_gate;
 use crate::object_transfer::TransferTarget;
-use crate::repository::erasure::update_insertion_gate;
 use crate::repository::history::KnownPurgeCount;
 use crate::rpc::RpcResult;
 

@@ -1,30 +1,24 @@
 //! What clients do with repositories: the catalog, reads, updates, receipts, history and collection.
 
 mod access;
-pub(crate) mod audit;
 pub(crate) mod catalog;
 pub(crate) mod claims;
 mod clone_tips;
-mod collection;
-mod damaged_garbage;
-pub(crate) mod erasure;
 mod group_query;
 pub(crate) mod history;
 mod inspection;
 mod listing;
-mod packing;
-mod push;
 mod reads;
 pub(crate) mod receipt_archive;
 mod receipts;
 mod snapshot;
 mod unshallowed_commits;
+mod update;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 pub use self::access::TokenCheck;
-pub use self::audit::UnclonableRef;
 use self::catalog::NameCache;
 pub use self::catalog::renamed::RenamedPage;
 pub use self::catalog::{MutableSettings, PurgeScope, RepositorySettings};
@@ -32,33 +26,34 @@ use self::claims::Claims;
 pub use self::claims::ProxiedWrite;
 use self::clone_tips::CloneTips;
 pub use self::clone_tips::ReceivedTip;
-pub(crate) use self::collection::Collector;
-pub use self::erasure::ReplicaErasure;
 pub use self::history::{HistoryCursor, HistoryPage, RefChange};
 pub use self::inspection::{ReplicaDescription, ReplicaState};
 pub use self::listing::RepositoryPage;
-pub use self::push::{MAX_INLINE_PACK_SIZE, RefError, RefUpdate};
 pub use self::reads::Repository;
 pub use self::receipts::{Receipt, RequestDigest};
 pub use self::snapshot::RefSnapshot;
 use self::unshallowed_commits::UnshallowedCommits;
+pub use self::update::{MAX_INLINE_PACK_SIZE, RefError, RefUpdate};
 use crate::NodeContext;
+pub use crate::maintenance::audit::UnclonableRef;
+pub(crate) use crate::maintenance::collection::Collector;
+pub use crate::maintenance::erasure::ReplicaErasure;
 use crate::object_transfer::ObjectTransfer;
 use crate::replica_host::ReplicaHost;
 use crate::rpc::{Router, Service};
 
 /// Creates, finds and lists repositories.
 pub struct Repositories {
-    context: Arc<NodeContext>,
+    pub(crate) context: Arc<NodeContext>,
     transfer: Arc<ObjectTransfer>,
     pub(crate) replicas: Arc<ReplicaHost>,
     pub(crate) claims: Arc<Claims>,
-    collector: Arc<Collector>,
+    pub(crate) collector: Arc<Collector>,
     names: NameCache,
     clone_tips: CloneTips,
     unshallowed_commits: UnshallowedCommits,
     large_update_bytes: tokio::sync::Semaphore,
-    observed_locks: push::ObservedLocks,
+    observed_locks: update::ObservedLocks,
     /// Set by the server while one repository has hot writes and another one has requests.
     pub has_contention: Arc<AtomicBool>,
 }
@@ -94,8 +89,8 @@ impl Repositories {
             claims: Arc::new(Claims::new(replicas.clone())),
             collector: Arc::new(Collector::new(replicas.clone())),
             names: NameCache::default(),
-            large_update_bytes: tokio::sync::Semaphore::new(push::MAX_LARGE_SIZE_IN_FLIGHT),
-            observed_locks: push::ObservedLocks::default(),
+            large_update_bytes: tokio::sync::Semaphore::new(update::MAX_LARGE_SIZE_IN_FLIGHT),
+            observed_locks: update::ObservedLocks::default(),
             clone_tips: CloneTips::default(),
             unshallowed_commits: UnshallowedCommits::default(),
             has_contention: Arc::default(),

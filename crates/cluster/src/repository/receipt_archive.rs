@@ -110,7 +110,7 @@ impl Rpc for FindReceipt {
 
 impl Repository {
     /// Finds the receipt of `digest` if a transaction that had committed before the call has evicted it.
-    pub(super) async fn find_archived_receipt(&self, digest: RequestDigest) -> Result<Option<Receipt>> {
+    pub(crate) async fn find_archived_receipt(&self, digest: RequestDigest) -> Result<Option<Receipt>> {
         let (repositories, context) = (&self.repositories, &self.repositories.context);
         let request = FindReceipt { repository: self.handle.id.clone(), digest };
         let local_response = request.clone().execute(repositories, context.node_id).await.ok();
@@ -133,7 +133,7 @@ impl Repository {
 
 impl Collector {
     /// Deletes the expired entries, or with `is_deleted` all. Blocks.
-    pub(super) fn prune_receipt_archive(
+    pub(crate) fn prune_receipt_archive(
         &self,
         repository: &RepositoryId,
         is_deleted: bool,

@@ -22,11 +22,11 @@ use refquorum_types::{GroupId, NodeId, RefName};
 
 use self::entries::{HistoryEntry, build_key, encode_entry};
 pub(crate) use self::entries::{is_expired, prune_history, visit_history_oids};
-pub(super) use self::failed_votes::FindAbsentEntries;
-pub(super) use self::listing::ListEntries;
+pub(crate) use self::failed_votes::FindAbsentEntries;
+pub(crate) use self::listing::ListEntries;
 pub use self::listing::{HistoryCursor, HistoryPage, RefChange};
-pub(super) use self::majority_read::ReadDurably;
-pub(super) use self::objects::{FindObjects, SearchScope};
+pub(crate) use self::majority_read::ReadDurably;
+pub(crate) use self::objects::{FindObjects, SearchScope};
 pub(crate) use self::purge::{HORIZON_NAME, Horizon, KnownPurgeCount};
 use super::Repositories;
 use crate::NodeContext;
@@ -80,7 +80,7 @@ pub(crate) fn record_history(
 impl Repositories {
     /// Returns the responses of the other voters of `group` as they arrive. It omits a voter that fails or becomes
     /// unresponsive.
-    pub(super) fn call_voters<R: Rpc<Service = Self> + Clone + Sync>(
+    pub(crate) fn call_voters<R: Rpc<Service = Self> + Clone + Sync>(
         self: &Arc<Self>,
         group: GroupId,
         request: R,

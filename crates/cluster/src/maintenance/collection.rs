@@ -10,11 +10,11 @@ use refquorum_storage::{DueCollection, RootSource, RootVisitor, StateBatch, Stor
 use refquorum_types::{ObjectId, RepositoryId};
 use tokio::time::Instant;
 
-use super::catalog::expiry::read_expiry_time;
-use super::catalog::{ROOT_NAME, is_deletion_marker};
-use super::history::{is_expired, prune_history, visit_history_oids};
 use crate::environment::BlockingPool;
 use crate::replica_host::{ReplicaHandle, ReplicaHost, read_stored_value};
+use crate::repository::catalog::expiry::read_expiry_time;
+use crate::repository::catalog::{ROOT_NAME, is_deletion_marker};
+use crate::repository::history::{is_expired, prune_history, visit_history_oids};
 use crate::{Error, NodeContext, Repositories, Repository, Result};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -37,10 +37,10 @@ const MIN_OVERDUE_TIME: Duration = Duration::from_secs(10);
 /// may have begun to measure the retention days later.
 const EXPIRY_POLL_DURATION: Duration = Duration::from_secs(30);
 /// How long an exhaustive collection waits for the requests that use unreachable objects.
-pub(super) const PIN_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const PIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy)]
-pub(super) enum CollectionMode {
+pub(crate) enum CollectionMode {
     /// Leaves the space of the removed objects to the background compaction.
     Background,
     /// Frees most of that space before it returns.
@@ -100,7 +100,7 @@ impl Collector {
     }
 
     /// `retention` can only extend the configured one. A shorter one takes effect through the horizon.
-    pub(super) async fn collect_garbage(
+    pub(crate) async fn collect_garbage(
         self: &Arc<Self>,
         handle: Arc<ReplicaHandle>,
         retention: Option<Duration>,
@@ -135,7 +135,7 @@ impl Collector {
         self.context.run_in_pool(BlockingPool::NormalPriority, collect).await
     }
 
-    pub(super) fn schedule_collection(&self, repository: &RepositoryId, due_time: SystemTime) {
+    pub(crate) fn schedule_collection(&self, repository: &RepositoryId, due_time: SystemTime) {
         let mut batch = StateBatch::new();
         batch.schedule_collection(due_time);
         self.context.storage.append_batch(repository, batch);

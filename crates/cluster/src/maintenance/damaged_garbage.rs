@@ -16,7 +16,7 @@ const MAX_DELAY: Duration = Duration::from_secs(30);
 const PAUSE_FACTOR: u32 = 10;
 
 impl Collector {
-    pub(super) async fn run_damage_collections(self: Arc<Self>) {
+    pub(crate) async fn run_damage_collections(self: Arc<Self>) {
         let mut attempts = BTreeMap::<RepositoryId, (Instant, Duration)>::new();
         loop {
             let repositories = self.replicas.transfer.repairs.wait_for_unrepaired_repositories().await;

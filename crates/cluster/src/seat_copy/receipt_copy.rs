@@ -10,8 +10,8 @@ use refquorum_storage::StateBatch;
 use refquorum_types::{NodeId, RepositoryId};
 use serde::{Deserialize, Serialize};
 
-use super::MembershipDriver;
 use super::history_copy::Snapshots;
+use crate::membership::MembershipDriver;
 use crate::repository::receipt_archive::{ArchiveEntry, ArchivePosition};
 use crate::rpc::{Rpc, RpcResult, Service};
 
@@ -75,7 +75,7 @@ fn list_ranges((handle, copies): Snapshots<'_>, is_incremental: bool) -> Vec<Arc
 
 impl MembershipDriver {
     /// Like [`Self::copy_history`], this must precede the import of the snapshots.
-    pub(super) async fn copy_receipts(
+    pub(crate) async fn copy_receipts(
         self: &Arc<Self>,
         sources: &[(NodeId, SourceClaim)],
         repositories: &[Snapshots<'_>],

@@ -15,9 +15,9 @@ use refquorum_replication::SeatCopy;
 use refquorum_types::{NodeId, RepositoryId, RepositoryKey};
 use tokio::time::Instant;
 
-use super::MembershipDriver;
-use super::seat_export::{DigestPage, Export, ExportSeat, ListDigests};
-use super::seat_import::{Copies, Importer};
+use super::export::{DigestPage, Export, ExportSeat, ListDigests};
+use super::import::{Copies, Importer};
+use crate::membership::MembershipDriver;
 use crate::object_transfer::ROUND_TRIP_RESOLUTION;
 use crate::object_transfer::disk_space::is_storage_full;
 use crate::rpc::{Rpc, RpcResult, Service};
@@ -45,7 +45,7 @@ struct SeatCopier<'a> {
 
 impl MembershipDriver {
     /// Prefers near voters, and lists the nearest source first.
-    pub(super) fn select_sources(&self, task: &CopyTask) -> Option<Sources> {
+    pub(crate) fn select_sources(&self, task: &CopyTask) -> Option<Sources> {
         let get_distance = |node: NodeId| {
             let round_trip = self.context.transport.get_round_trip(node);
             round_trip.map(|time| time.as_micros() / ROUND_TRIP_RESOLUTION.as_micros())
@@ -60,7 +60,7 @@ impl MembershipDriver {
         Some(sources)
     }
 
-    pub(super) async fn copy_group(self: &Arc<Self>, task: CopyTask) -> RpcResult<()> {
+    pub(crate) async fn copy_group(self: &Arc<Self>, task: CopyTask) -> RpcResult<()> {
         let mut copier = SeatCopier { driver: self, task, busy_repositories: Vec::new() };
         let is_retry = copier.task.kind == CopyKind::MissingRepositories;
         if is_retry {
@@ -112,7 +112,7 @@ impl MembershipDriver {
     }
 
     /// Returns the snapshots of at least the first of `repositories`. `None` means that too many sources lack one.
-    pub(super) async fn fetch_snapshots(
+    pub(crate) async fn fetch_snapshots(
         self: &Arc<Self>,
         sources: &Sources,
         repositories: &[RepositoryId],

@@ -9,9 +9,9 @@ use refquorum_placement::ClusterMap;
 use refquorum_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::administration::find_node;
 use super::unreadable_refs::DamageReport;
-use super::{MembershipDriver, RelatedRef, UnreadableRef};
+use crate::membership::administration::find_node;
+use crate::membership::{MembershipDriver, RelatedRef, UnreadableRef};
 use crate::rpc::{Rpc, RpcResult, Service};
 use crate::{Error, RelatedRefsAction, Result};
 
@@ -46,7 +46,7 @@ impl Rpc for ListOccupancies {
 }
 
 impl MembershipDriver {
-    pub(super) fn build_inventory(&self) -> Inventory {
+    pub(crate) fn build_inventory(&self) -> Inventory {
         let state = &self.context.membership.view.load().state;
         Inventory::new(state, self.build_registration(state))
     }

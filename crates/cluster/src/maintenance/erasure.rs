@@ -18,16 +18,16 @@ use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 use tokio::time::Instant;
 
-use super::catalog::{ROOT_NAME, is_deletion_marker};
 use super::collection::{CollectionMode, Collector, PIN_TIMEOUT};
-use super::history::fallback_values::FindRetainedValues;
-use super::history::{FindAbsentEntries, HORIZON_NAME, Horizon};
 use crate::context::write_metadata;
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::BlockingPool;
 use crate::membership::{build_bundle_directory, list_quarantine_directories};
 use crate::object_transfer::insertion_gate::InsertionGate;
 use crate::replica_host::{ReadOptions, ReplicaHandle, read_stored_value};
+use crate::repository::catalog::{ROOT_NAME, is_deletion_marker};
+use crate::repository::history::fallback_values::FindRetainedValues;
+use crate::repository::history::{FindAbsentEntries, HORIZON_NAME, Horizon};
 use crate::rpc::{Router, Rpc, RpcResult, Service};
 use crate::{Error, NodeContext, Repository, Result};
 
@@ -75,7 +75,7 @@ pub struct ReplicaErasure {
 
 /// The names of the nodes that may still hold the bytes, each with the reason.
 #[derive(Debug)]
-pub(super) struct ErasureFailures(Vec<(String, String)>);
+pub(crate) struct ErasureFailures(Vec<(String, String)>);
 
 impl fmt::Display for ErasureFailures {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -138,7 +138,7 @@ impl Repository {
 
     /// Delays a pin of unreachable objects whose pins an erasure waits for, until its next collection has ended.
     /// Repeated requests could otherwise keep them forever.
-    pub(super) async fn wait_for_erasure_pass(&self, oids: &[ObjectId]) {
+    pub(crate) async fn wait_for_erasure_pass(&self, oids: &[ObjectId]) {
         let objects = &self.handle.objects;
         let Some(garbage) = objects.get_awaited_garbage() else { return };
         if oids.iter().any(|oid| garbage.contains(oid)) {
@@ -153,7 +153,7 @@ impl Collector {
     /// Asks every node of the cluster, because the map records neither the former occupants of a seat nor the
     /// destinations of cancelled moves, which can have bytes in their files.
     /// The erasure continues if the client disconnects.
-    pub(super) async fn erase_garbage(
+    pub(crate) async fn erase_garbage(
         self: &Arc<Self>,
         repositories: Vec<RepositoryId>,
         retention: Option<Duration>,
@@ -329,7 +329,7 @@ impl Collector {
     }
 
     /// Completes an erasure whose coordinator has not reached this replica. Returns whether there was one.
-    pub(super) async fn complete_missed_erasure(
+    pub(crate) async fn complete_missed_erasure(
         self: &Arc<Self>,
         handle: &Arc<ReplicaHandle>,
     ) -> io::Result<bool> {
@@ -347,7 +347,7 @@ impl Collector {
 
     /// Erases the purged repositories again, once per storage. Up to version 0.5.0, a recovery could copy their objects
     /// from a backup to a replica that had completed the erasure.
-    pub(super) async fn repeat_earlier_purges(self: Arc<Self>) {
+    pub(crate) async fn repeat_earlier_purges(self: Arc<Self>) {
         while let Err(error) = self.try_repeat_earlier_purges().await {
             tracing::warn!(%error, "cannot repeat the erasure of the purged repositories yet");
             tokio::time::sleep(PURGE_RETRY_DELAY).await;
@@ -415,13 +415,13 @@ impl Collector {
     }
 
     /// Returns whether the replica has removed the objects of its erasures, and of the first `min_count`.
-    pub(super) fn has_collected(&self, handle: &ReplicaHandle, min_count: u64) -> io::Result<bool> {
+    pub(crate) fn has_collected(&self, handle: &ReplicaHandle, min_count: u64) -> io::Result<bool> {
         let erasure_count = handle.transfer.gate.get_erasure_count().max(min_count);
         Ok(erasure_count == 0 || self.read_count(&handle.id, COLLECTED_COUNT_KEY)? >= erasure_count)
     }
 
     /// Waits until [`Self::has_collected`] holds. Starts the collection unless one is in progress.
-    pub(super) async fn wait_until_collected(
+    pub(crate) async fn wait_until_collected(
         self: &Arc<Self>,
         handle: &Arc<ReplicaHandle>,
         min_count: u64,

@@ -10,11 +10,11 @@ use refquorum_replication::SeatCopy;
 use refquorum_storage::Pin;
 use refquorum_types::{NodeId, ObjectId, RepositoryId};
 
-use super::MembershipDriver;
+use super::export::ExportPacks;
 use super::history_copy::get_horizon;
-use super::seat_export::ExportPacks;
 use crate::NodeContext;
 use crate::divergence::record_unattributed_writes;
+use crate::membership::MembershipDriver;
 use crate::object_transfer::division::remove_duplicates;
 use crate::object_transfer::fetch::{Boundary, PackRequest, Purpose};
 use crate::replica_host::register_space::RegisterChange;
@@ -30,7 +30,7 @@ const MAX_SNAPSHOT_COUNT: usize = 16;
 const UNRELATED_HAVE_COUNT: usize = 256;
 
 /// One for each source.
-pub(super) type Copies = Vec<SeatCopy>;
+pub(crate) type Copies = Vec<SeatCopy>;
 
 /// The snapshots of a repository, and the objects that their import needs.
 struct Import {
@@ -42,7 +42,7 @@ struct Import {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Importer<'a> {
+pub(crate) struct Importer<'a> {
     pub driver: &'a Arc<MembershipDriver>,
     pub sources: &'a Sources,
     pub kind: CopyKind,
@@ -268,7 +268,7 @@ fn check_import_space(context: &NodeContext, handle: &ReplicaHandle, copies: &[S
 
 /// Returns local values that the objects of `copies` probably build on. A restored disk, an earlier occupancy or a
 /// pending move may have left a part of the repository.
-pub(super) fn list_haves(handle: &ReplicaHandle, copies: &[SeatCopy]) -> Vec<ObjectId> {
+pub(crate) fn list_haves(handle: &ReplicaHandle, copies: &[SeatCopy]) -> Vec<ObjectId> {
     let registers = handle.get_registers();
     let mut haves = list_common_tips(handle);
     haves.extend(

@@ -72,7 +72,7 @@ impl Repository {
     }
 
     /// Needs no audit if a stored finding is still current.
-    pub(super) async fn has_unclonable_ref(&self) -> Result<bool> {
+    pub(crate) async fn has_unclonable_ref(&self) -> Result<bool> {
         let value = self.repositories.context.storage.get_metadata(&build_findings_key(&self.handle.id))?;
         let findings: Vec<UnclonableRef> =
             value.map(|value| decode_value(&value)).transpose()?.unwrap_or_default();
@@ -182,7 +182,7 @@ impl Repositories {
         self.audit_refs(self.replicas.open_replica(repository).await?).await.map(drop)
     }
 
-    pub(super) async fn run_audits(self: Arc<Self>) {
+    pub(crate) async fn run_audits(self: Arc<Self>) {
         loop {
             match self.run_audit_round().await {
                 Ok(true) => continue,

@@ -10,8 +10,8 @@ use refquorum_membership::{Occupancy, SeatTask, View};
 use refquorum_types::GroupId;
 use tokio::time::Instant;
 
-use super::MembershipDriver;
-use super::data_directory::list_quarantine_directories;
+use crate::membership::MembershipDriver;
+use crate::membership::data_directory::list_quarantine_directories;
 use crate::rpc::RpcResult;
 
 /// A small group spends most of its copy on round trips and syncs, and `copy_rate` limits the large ones.
@@ -30,7 +30,7 @@ const MIN_FREE_SPACE_DIVISOR: u64 = 4;
 
 impl MembershipDriver {
     /// Runs at most one task per group at a time, so that a removal never overlaps a copy.
-    pub(super) async fn run_seat_tasks(self: Arc<Self>) {
+    pub(crate) async fn run_seat_tasks(self: Arc<Self>) {
         let membership = &self.context.membership;
         let mut view_changes = membership.view_changes.subscribe();
         let mut tasks = FuturesUnordered::new();
@@ -106,7 +106,7 @@ impl MembershipDriver {
 
     /// Removes the data that `expected` describes. It fails before it removes anything while a request still uses a
     /// replica of the group, or if it cannot save the refs that a recovery has excluded.
-    pub(super) async fn remove_group(
+    pub(crate) async fn remove_group(
         self: &Arc<Self>,
         group: GroupId,
         expected: Option<Occupancy>,
@@ -143,7 +143,7 @@ impl MembershipDriver {
         space.available_bytes < space.capacity_bytes / MIN_FREE_SPACE_DIVISOR
     }
 
-    pub(super) fn has_damaged_files(&self) -> bool {
+    pub(crate) fn has_damaged_files(&self) -> bool {
         !list_quarantine_directories(&self.context.config.data_directory).is_ok_and(|paths| paths.is_empty())
     }
 

@@ -12,14 +12,14 @@ use refquorum_storage::StateBatch;
 use refquorum_types::{NodeId, ObjectId, RefName, RepositoryId, iterate_ancestors};
 use serde::{Deserialize, Serialize};
 
-use super::MembershipDriver;
 use super::reverted_values::Findings;
+use crate::membership::MembershipDriver;
 use crate::repository::history::fallback_values::delete_fallback_value;
 use crate::rpc::{Rpc, RpcResult, Service};
 
 /// The newest state of a name that one source keeps. The default stands for none.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct KeptValue {
+pub(crate) struct KeptValue {
     pub version: u64,
     pub register: Option<Register>,
     /// `false` if the register is built from a history entry, which lacks the `transaction`. Beside the real register
@@ -62,14 +62,14 @@ struct SourceValues {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct ReversionPlan {
+pub(crate) struct ReversionPlan {
     pub values: BTreeMap<RefName, KeptValue>,
     pub lost_oids: BTreeSet<ObjectId>,
 }
 
 /// Asks for the current registers of names, whether or not the receiver votes.
 #[derive(Serialize, Deserialize)]
-pub(super) struct ReadKeptValues(RepositoryId, Vec<RefName>);
+pub(crate) struct ReadKeptValues(RepositoryId, Vec<RefName>);
 
 impl Rpc for ReadKeptValues {
     const PATH: &'static str = "/read-kept-values";
@@ -89,7 +89,7 @@ impl Rpc for ReadKeptValues {
 
 /// Returns the refs of `plan` to earlier values, and deletes the unreadable votes and history.
 #[derive(Serialize, Deserialize)]
-pub(super) struct RevertRefs {
+pub(crate) struct RevertRefs {
     repository: RepositoryId,
     plan: ReversionPlan,
     /// Has one element for each name of `plan`.
@@ -144,7 +144,7 @@ impl Rpc for RevertRefs {
 
 impl MembershipDriver {
     /// Applies the `plans` that some of the `sources` of `repository` have made.
-    pub(super) async fn apply_reversion_plans(
+    pub(crate) async fn apply_reversion_plans(
         self: &Arc<Self>,
         repository: &RepositoryId,
         sources: BTreeSet<NodeId>,

@@ -12,10 +12,10 @@ use refquorum_storage::Storage;
 use refquorum_types::{NodeId, ObjectId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 
-use super::MembershipDriver;
 use super::reversion_plans::{KeptValue, ReversionPlan};
 use super::reverted_values::{Findings, RefValue};
 use crate::RelatedRefsAction;
+use crate::membership::MembershipDriver;
 use crate::replica_host::ReplicaHandle;
 use crate::repository::catalog::find_stored_name;
 use crate::repository::history::entries::{HISTORY_PREFIX, build_key, decode_entry};
@@ -49,13 +49,13 @@ pub struct RelatedRef {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct DamageReport {
+pub(crate) struct DamageReport {
     pub unreadable_refs: Vec<UnreadableRef>,
     pub related_refs: Vec<RelatedRef>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct ListDamagedRepositories;
+pub(crate) struct ListDamagedRepositories;
 
 impl Rpc for ListDamagedRepositories {
     const PATH: &'static str = "/list-damaged-repositories";
@@ -71,7 +71,7 @@ impl Rpc for ListDamagedRepositories {
 
 /// Asks which of the objects the receiver can read with all that they reach. It verifies their hashes.
 #[derive(Serialize, Deserialize)]
-pub(super) struct FindReadableRoots(RepositoryId, Vec<ObjectId>);
+pub(crate) struct FindReadableRoots(RepositoryId, Vec<ObjectId>);
 
 impl Rpc for FindReadableRoots {
     const PATH: &'static str = "/find-readable-roots";
@@ -91,7 +91,7 @@ impl Rpc for FindReadableRoots {
 
 /// Verifies all objects of a source, repairs them from `peers`, and plans the reversion of the unreadable refs.
 #[derive(Serialize, Deserialize)]
-pub(super) struct CheckRefs {
+pub(crate) struct CheckRefs {
     repository: RepositoryId,
     peers: Vec<NodeId>,
     related_refs: Option<RelatedRefsAction>,
@@ -169,7 +169,7 @@ impl Rpc for CheckRefs {
 
 impl Findings {
     /// Leaves `lost_oids` and `remote_oids` empty. Blocks.
-    pub(super) fn load_replica(storage: &Storage, handle: &ReplicaHandle) -> io::Result<Self> {
+    pub(crate) fn load_replica(storage: &Storage, handle: &ReplicaHandle) -> io::Result<Self> {
         let registers = handle.lock_replica().get_registers().clone();
         storage.block_until_indexed(storage.get_last_position())?;
         let entries = storage.scan_state(&handle.id, HISTORY_PREFIX, None, usize::MAX)?.into_iter();
@@ -236,7 +236,7 @@ impl MembershipDriver {
     /// Lists the unreadable refs of the repositories that have no majority and a known damaged object. With
     /// `should_revert`, the sources then forget those values, unless they have related refs and `related_refs` is
     /// `None`. Returns `None` if there is no such repository.
-    pub(super) async fn check_recovery_sources(
+    pub(crate) async fn check_recovery_sources(
         self: &Arc<Self>,
         plan: &RecoveryPlan,
         should_revert: bool,

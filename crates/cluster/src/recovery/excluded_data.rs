@@ -18,8 +18,8 @@ use refquorum_types::{GroupId, NodeId, ObjectFormat, ObjectId, RepositoryId, Rep
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::MembershipDriver;
 use crate::encoding::encode_value;
+use crate::membership::MembershipDriver;
 use crate::repository::catalog::{find_stored_name, is_deletion_marker};
 use crate::repository::history::has_history;
 use crate::rpc::{Rpc, RpcResult, Service};
@@ -30,7 +30,7 @@ const CACHE_SIZE: u64 = 16 << 20;
 /// Matches no replica, so that [`CompareRefs`] returns only purged repositories.
 const UNMATCHED_HASH: u128 = 0;
 
-pub(super) type BundleRefs = Vec<(String, ObjectId)>;
+pub(crate) type BundleRefs = Vec<(String, ObjectId)>;
 
 /// Returns the directory for the bundles of `repository`, which may not exist.
 pub(crate) fn build_bundle_directory(data_directory: &Path, repository: &RepositoryId) -> PathBuf {
@@ -148,7 +148,7 @@ fn write_bundle(
 
 impl MembershipDriver {
     /// Writes a bundle for each repository of `group` whose refs differ from those of the generation in `map`.
-    pub(super) async fn save_excluded_refs(
+    pub(crate) async fn save_excluded_refs(
         self: &Arc<Self>,
         map: &ClusterMap,
         group: GroupId,

@@ -14,8 +14,8 @@ use refquorum_types::{GroupId, NodeId, RepositoryId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::MembershipDriver;
 use crate::encoding::encode_value;
+use crate::membership::MembershipDriver;
 use crate::object_transfer::fetch::PackRequest;
 use crate::replica_host::{list_seat_digests, read_stored_seat_copy};
 use crate::rpc::{Rpc, RpcResult};
@@ -125,7 +125,7 @@ impl Rpc for ExportSeat {
 /// Asks for small packs. The response may cover only a prefix of the requests, but at least one. `None`
 /// means that the caller has to fetch that repository by itself.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ExportPacks(pub(super) Vec<PackRequest>);
+pub(crate) struct ExportPacks(pub(crate) Vec<PackRequest>);
 
 impl Rpc for ExportPacks {
     const PATH: &'static str = "/export-packs";
@@ -159,7 +159,7 @@ impl Rpc for ExportPacks {
 
 impl MembershipDriver {
     /// Runs the blocking `read_data` if `claim` holds before and after it, and if the node has data that it may export.
-    pub(super) async fn export_data<T: Default + Send + 'static>(
+    pub(crate) async fn export_data<T: Default + Send + 'static>(
         self: &Arc<Self>,
         claim: SourceClaim,
         caller: NodeId,
@@ -204,7 +204,7 @@ impl MembershipDriver {
     }
 
     /// Blocks until a step of the replica that has already begun has ended.
-    pub(super) fn read_seat_copy(&self, repository: &RepositoryId) -> io::Result<SeatCopy> {
+    pub(crate) fn read_seat_copy(&self, repository: &RepositoryId) -> io::Result<SeatCopy> {
         match self.replicas.table.find_replica(repository) {
             Some(handle) => Ok(handle.lock_replica().export_seat_copy()),
             None => read_stored_seat_copy(&self.context.storage, repository),

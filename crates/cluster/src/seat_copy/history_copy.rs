@@ -11,8 +11,8 @@ use refquorum_storage::{Pin, SpaceUse, StateBatch, Storage};
 use refquorum_types::{NodeId, ObjectId, RefName, RepositoryId, RepositoryKey, iterate_ancestors};
 use serde::{Deserialize, Serialize};
 
-use super::MembershipDriver;
-use super::seat_import::list_haves;
+use super::import::list_haves;
+use crate::membership::MembershipDriver;
 use crate::object_transfer::fetch::Purpose;
 use crate::replica_host::ReplicaHandle;
 use crate::repository::catalog::{ROOT_NAME, is_deletion_marker};
@@ -108,7 +108,7 @@ impl Rpc for ExportHistory {
 }
 
 /// A repository with the snapshot of each source, including its votes.
-pub(super) type Snapshots<'a> = (&'a Arc<ReplicaHandle>, &'a [SeatCopy]);
+pub(crate) type Snapshots<'a> = (&'a Arc<ReplicaHandle>, &'a [SeatCopy]);
 
 fn find_register<'a>(copy: &'a SeatCopy, name: &str) -> Option<&'a Register> {
     let index = copy.registers.binary_search_by(|(other, _)| other.as_str().cmp(name)).ok()?;
@@ -121,7 +121,7 @@ fn get_version(copy: &SeatCopy, name: &RefName) -> u64 {
     names.filter_map(|name| Some(find_register(copy, name)?.version)).max().unwrap_or(0)
 }
 
-pub(super) fn get_horizon((handle, copies): Snapshots<'_>) -> Horizon {
+pub(crate) fn get_horizon((handle, copies): Snapshots<'_>) -> Horizon {
     let values = copies.iter().map(|copy| find_register(copy, HORIZON_NAME)?.value.as_ref());
     values
         .map(Horizon::from_value)
@@ -184,7 +184,7 @@ impl MembershipDriver {
     /// the registers of an interrupted copy are never newer than its history.
     ///
     /// With `is_incremental`, the local history is complete for this seat up to the local registers.
-    pub(super) async fn copy_history(
+    pub(crate) async fn copy_history(
         self: &Arc<Self>,
         sources: &[(NodeId, SourceClaim)],
         repositories: &[Snapshots<'_>],

@@ -6,15 +6,15 @@ use std::time::Duration;
 
 use refquorum_types::{ObjectId, RefName, RepositoryId};
 
-use super::catalog::{ROOT_NAME, find_changed_default_branch};
 use super::collection::Collector;
 use crate::environment::BlockingPool;
 use crate::replica_host::{ReplicaHandle, read_stored_value};
+use crate::repository::catalog::{ROOT_NAME, find_changed_default_branch};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Collector {
-    pub(super) async fn run_packing(self: Arc<Self>) {
+    pub(crate) async fn run_packing(self: Arc<Self>) {
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
             for repository in self.context.storage.list_due_packings() {
@@ -38,7 +38,7 @@ impl Collector {
 
     /// Returns the name and the indexed value of the default branch. The name is in the catalog, so it is a guess until
     /// this node has served a request for the repository. A wrong guess costs only time.
-    pub(super) fn find_default_branch(
+    pub(crate) fn find_default_branch(
         &self,
         repository: &RepositoryId,
     ) -> io::Result<Option<(RefName, ObjectId)>> {

@@ -24,15 +24,15 @@ enum Writer {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) struct RefValue {
+pub(crate) struct RefValue {
     pub oid: Option<ObjectId>,
     pub version: u64,
 }
 
 /// The value to which each ref returns, or `None` if its history does not show one.
-pub(super) type Reversions = BTreeMap<RefName, Option<RefValue>>;
+pub(crate) type Reversions = BTreeMap<RefName, Option<RefValue>>;
 
-pub(super) struct Findings {
+pub(crate) struct Findings {
     pub registers: Registers,
     /// Sorted by key, which lists the newest entry of a ref first.
     pub history: Vec<(Vec<u8>, HistoryEntry)>,

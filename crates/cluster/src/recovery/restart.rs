@@ -12,10 +12,10 @@ use refquorum_types::{NodeId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::MembershipDriver;
-use super::recovery::ListOccupancies;
-use super::synchronization::MAP_REGISTER;
+use super::command::ListOccupancies;
 use crate::encoding::{decode_for_update, decode_value, encode_value};
+use crate::membership::MembershipDriver;
+use crate::membership::synchronization::MAP_REGISTER;
 use crate::rpc::{Rpc, RpcResult, Service};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -74,7 +74,7 @@ impl Rpc for AcceptRestart {
 }
 
 impl MembershipDriver {
-    pub(super) async fn run_restarts(self: Arc<Self>) {
+    pub(crate) async fn run_restarts(self: Arc<Self>) {
         let mut warned_at = Instant::now();
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;

@@ -7,8 +7,8 @@ use std::time::Duration;
 use refquorum_types::{NodeId, RefName, RepositoryId};
 use serde::{Deserialize, Serialize};
 
-use super::MembershipDriver;
 use super::excluded_data::BundleRefs;
+use crate::membership::MembershipDriver;
 use crate::repository::history::entries::{
     HISTORY_PREFIX, HistoryEntry, decode_entry, decode_name, scan_entries,
 };
@@ -44,7 +44,7 @@ impl Rpc for FindKnownEntries {
 
 impl MembershipDriver {
     /// Returns a ref for each value in the local history that is within its retention, and that `member` lacks.
-    pub(super) async fn list_excluded_values(
+    pub(crate) async fn list_excluded_values(
         self: &Arc<Self>,
         repository: &RepositoryId,
         member: Option<NodeId>,

@@ -11,10 +11,10 @@ use std::time::Duration;
 use refquorum_membership::{SeatTask, View};
 use refquorum_types::GroupId;
 
-use super::MembershipDriver;
 use crate::context::write_metadata;
 use crate::encoding::{decode_value, encode_value};
 use crate::environment::BlockingPool;
+use crate::membership::MembershipDriver;
 
 const RECORD_KEY_PREFIX: &[u8] = b"removed_groups/";
 /// Exists once every removal has a record. Versions up to 0.4.0 wrote none.
@@ -31,7 +31,7 @@ fn build_key(removal: &Removal) -> Vec<u8> {
 
 impl MembershipDriver {
     /// Follows the removal of the data of `group`, and precedes that of its occupancy.
-    pub(super) async fn record_removal(&self, group: GroupId, storage_id: u64) {
+    pub(crate) async fn record_removal(&self, group: GroupId, storage_id: u64) {
         let (storage, removal) = (&self.context.storage, (group, storage_id));
         storage
             .wait_until_indexed(storage.put_metadata(&build_key(&removal), Some(&encode_value(&removal))))
@@ -63,11 +63,11 @@ impl MembershipDriver {
         Ok(removals)
     }
 
-    pub(super) fn list_unerased_groups(&self, view: &View) -> io::Result<BTreeSet<GroupId>> {
+    pub(crate) fn list_unerased_groups(&self, view: &View) -> io::Result<BTreeSet<GroupId>> {
         Ok(self.list_unverified_removals(view)?.into_iter().map(|(group, _)| group).collect())
     }
 
-    pub(super) async fn run_removed_group_erasures(self: Arc<Self>) {
+    pub(crate) async fn run_removed_group_erasures(self: Arc<Self>) {
         while let Err(error) = self.record_earlier_removals().await {
             tracing::warn!(%error, "cannot record the earlier removals of groups yet");
             tokio::time::sleep(RETRY_DELAY).await;
