@@ -1,7 +1,7 @@
 //! The clock, randomness and threads of a simulated node process, for the cluster layer and for the storage.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -19,20 +19,15 @@ use refquorum_transport::{Body, BoxFuture};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout_at};
 
+use crate::clocks::{read_clock, reset_clocks};
 use crate::coroutine::{self, run_coroutine};
-use crate::executor::{
-    ProcessId, get_current_process, get_elapsed_time, get_process_name, is_process_alive, spawn_task,
-};
+use crate::executor::{ProcessId, get_current_process, get_process_name, is_process_alive, spawn_task};
 use crate::random::{choose_item, sample_duration, sample_number};
 
-/// The Unix time at which every schedule begins.
-const START_TIME: Duration = Duration::from_secs(1_800_000_000);
 const DISK_BYTES: u64 = 1 << 40;
 
 thread_local! {
     static MAX_DISK_LATENCY: Cell<Duration> = const { Cell::new(Duration::ZERO) };
-    /// By node name.
-    static CLOCK_OFFSETS: RefCell<BTreeMap<&'static str, Duration>> = const { RefCell::new(BTreeMap::new()) };
     static EXITING_PROCESSES: RefCell<BTreeSet<ProcessId>> = const { RefCell::new(BTreeSet::new()) };
     static USES_SHARED_DATA_FILE: Cell<bool> = const { Cell::new(false) };
 }
@@ -44,7 +39,7 @@ pub struct SimulatedEnvironment;
 pub fn reset_environment(max_disk_latency: Duration) {
     set_virtual_scheduler(Some(Rc::new(SimulatedEnvironment)));
     MAX_DISK_LATENCY.set(max_disk_latency);
-    CLOCK_OFFSETS.take();
+    reset_clocks();
     EXITING_PROCESSES.take();
 }
 
@@ -54,11 +49,6 @@ pub fn run_with_shared_data_file(action: impl FnOnce()) {
     USES_SHARED_DATA_FILE.set(true);
     action();
     USES_SHARED_DATA_FILE.set(false);
-}
-
-/// Sets the time by which the time of day of a node is ahead.
-pub fn set_clock_offset(node_name: &'static str, offset: Duration) {
-    CLOCK_OFFSETS.with_borrow_mut(|offsets| offsets.insert(node_name, offset));
 }
 
 /// Returns whether the process has found its index damaged, after which a real one restarts.
@@ -76,9 +66,7 @@ impl io::Read for FailedBody {
 
 impl Environment for SimulatedEnvironment {
     fn get_system_time(&self) -> SystemTime {
-        let name = get_process_name(get_current_process());
-        let offset = CLOCK_OFFSETS.with_borrow(|offsets| offsets.get(name).copied().unwrap_or_default());
-        SystemTime::UNIX_EPOCH + START_TIME + get_elapsed_time() + offset
+        read_clock(get_process_name(get_current_process()))
     }
 
     fn generate_random(&self) -> u64 {

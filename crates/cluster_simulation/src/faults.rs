@@ -8,7 +8,7 @@ use refquorum_cluster::NodeCommand;
 use refquorum_simulation::Violation;
 use refquorum_types::{NodeId, QUORUM_SIZE, SEAT_COUNT};
 
-use crate::environment::set_clock_offset;
+use crate::clocks::set_clock_offset;
 use crate::executor::pause_process;
 use crate::machine::{Machine, Scope};
 use crate::random::{choose_item, sample_bool, sample_duration, sample_range, shuffle_items};

@@ -4,6 +4,7 @@
 //! storage on one thread in virtual time. One seed determines the requests, the faults, the operator's commands
 //! and the order of all tasks. The checker of `refquorum check` judges what the clients saw.
 
+mod clocks;
 mod coroutine;
 mod environment;
 mod episodes;
@@ -16,6 +17,7 @@ mod network;
 mod operator;
 mod random;
 mod recorder;
+mod retention_check;
 mod scenario;
 mod schedule;
 #[cfg(test)]
@@ -25,5 +27,5 @@ mod statistics;
 mod workload;
 
 pub use mutations::MUTATIONS;
-pub use schedule::run_schedule;
+pub use schedule::{FIRST_CLOCK_SEED, run_schedule};
 pub use statistics::Statistics;

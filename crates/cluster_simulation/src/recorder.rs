@@ -9,7 +9,7 @@ use refquorum_check::checker::check_history;
 use refquorum_check::history::{Operation, Record, Request, Response, Time};
 use refquorum_simulation::Violation;
 
-use crate::executor::get_elapsed_time;
+use crate::clocks::get_true_duration;
 
 #[derive(Default)]
 pub struct Recorder {
@@ -24,12 +24,17 @@ pub type OperationId = (usize, usize);
 impl Recorder {
     /// Each result is later than the previous one, because many events have the same virtual time.
     fn allocate_time(&mut self) -> Time {
-        self.last_time = (self.last_time + 1).max(get_elapsed_time().as_nanos() as Time);
+        self.last_time = (self.last_time + 1).max(get_true_duration().as_nanos() as Time);
         self.last_time
     }
 
     pub fn is_recording(&self) -> bool {
         self.is_recording
+    }
+
+    /// Returns `None` while the guarantees are suspended.
+    pub fn get_period_index(&self) -> Option<usize> {
+        self.periods.len().checked_sub(1).filter(|_| self.is_recording)
     }
 
     pub fn count_periods(&self) -> usize {
@@ -52,7 +57,7 @@ impl Recorder {
     }
 
     fn add_record(&mut self, record: Record) -> Option<OperationId> {
-        let period_index = self.periods.len().checked_sub(1).filter(|_| self.is_recording)?;
+        let period_index = self.get_period_index()?;
         self.periods[period_index].push(record);
         Some((period_index, self.periods[period_index].len() - 1))
     }

@@ -26,6 +26,8 @@ pub struct Scenario {
     pub fault_count: usize,
     pub max_fault_interval: Duration,
     pub fault_weights: Vec<(Fault, u32)>,
+    /// Whether any set of clocks jumps, stops or misses a suspension.
+    pub has_clock_faults: bool,
 }
 
 impl Scenario {
@@ -58,6 +60,7 @@ impl Scenario {
             fault_count: sample_range(5..=30),
             max_fault_interval: choose_milliseconds(&[500, 2000, 4000]),
             fault_weights: FAULT_WEIGHTS.iter().map(scale_weight).collect(),
+            has_clock_faults: false,
         }
     }
 }

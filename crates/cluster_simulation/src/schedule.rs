@@ -34,12 +34,16 @@ const MEMORY_DIRECTORY: &str = "/dev/shm";
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// Applies to each request and to the convergence of each repository, in a settled cluster without faults.
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(30);
+/// This seed and every second one after it have clock faults.
+pub const FIRST_CLOCK_SEED: u64 = 10_000;
+/// Lets the background collections run that a clock fault has made due.
+const COLLECTION_DELAY: Duration = Duration::from_secs(15);
 
 /// Runs the schedule of `seed`. With `is_traced`, it prints every event and the nodes' logs, as `RUST_LOG` selects.
 pub fn run_schedule(seed: u64, is_traced: bool) -> Result<Statistics, Violation> {
-    run_simulation(seed, is_traced, Scenario::generate_scenario, async |simulation| {
-        simulation.run_steps().await
-    })
+    let has_clock_faults = seed >= FIRST_CLOCK_SEED && seed.is_multiple_of(2);
+    let create_scenario = move || Scenario { has_clock_faults, ..Scenario::generate_scenario() };
+    run_simulation(seed, is_traced, create_scenario, async |simulation| simulation.run_steps().await)
 }
 
 /// Runs `run_steps` on a new cluster, and checks the history of its clients.
@@ -72,6 +76,7 @@ pub fn run_simulation(
         let simulation = Rc::new(Simulation::new(scenario, &path));
         let liveness = run_steps(&simulation).await;
         simulation.recorder.borrow_mut().end_period();
+        simulation.violation.take().map_or(Ok(()), Err)?;
         simulation.recorder.borrow().check_periods().and(liveness)?;
         simulation.statistics.borrow_mut().add_count("seconds", get_elapsed_time().as_secs());
         Ok(simulation.statistics.take())
@@ -92,6 +97,10 @@ impl Simulation {
         self.create_cluster();
         self.settle_cluster().await?;
         self.create_images();
+        if self.scenario.has_clock_faults {
+            spawn_task(CONTROL_PROCESS, self.clone().run_clock_faults());
+            spawn_task(CONTROL_PROCESS, self.clone().run_retention_client());
+        }
         for _ in 0..self.scenario.fault_count {
             self.wait_for_next_fault().await;
             self.inject_fault(choose_weighted(&self.scenario.fault_weights)).await?;
@@ -99,6 +108,10 @@ impl Simulation {
         self.wait_for_next_fault().await;
         self.end_faults().await?;
         self.stop_clients().await;
+        if self.scenario.has_clock_faults {
+            sleep(COLLECTION_DELAY).await;
+            self.check_retained_items().await;
+        }
         self.read_final_state().await
     }
 
@@ -171,7 +184,8 @@ impl Simulation {
         }
         self.workload.acknowledged_oids.take();
         let recorder = &mut self.recorder.borrow_mut();
-        recorder.begin_period(self.scenario.retention.saturating_sub(MAX_CLOCK_OFFSET));
+        let tolerance = if self.scenario.has_clock_faults { Duration::ZERO } else { MAX_CLOCK_OFFSET };
+        recorder.begin_period(self.scenario.retention.saturating_sub(tolerance));
         for (repository, transaction) in transactions {
             let id = recorder.start_operation("recovery", repository, Request::UpdateRefs(transaction));
             recorder.finish_operation(id, Response::Success);

@@ -5,11 +5,14 @@ use std::path::Path;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use refquorum_simulation::Violation;
+
 use crate::faults::FaultState;
 use crate::machine::Machine;
 use crate::network::Network;
 use crate::random::choose_item;
 use crate::recorder::Recorder;
+use crate::retention_check::RetentionCheck;
 use crate::scenario::Scenario;
 use crate::statistics::Statistics;
 use crate::workload::Workload;
@@ -22,6 +25,9 @@ pub struct Simulation {
     pub faults: RefCell<FaultState>,
     pub recorder: RefCell<Recorder>,
     pub statistics: RefCell<Statistics>,
+    pub retention_check: RetentionCheck,
+    /// The first one that a client has found itself.
+    pub violation: RefCell<Option<Violation>>,
 }
 
 impl Simulation {
@@ -29,8 +35,18 @@ impl Simulation {
         let network = Arc::new(Network::default());
         let create_machine = |name| Rc::new(Machine::new(name, directory, &scenario, network.clone()));
         let machines = scenario.node_names.iter().copied().map(create_machine).collect();
-        let (workload, faults, recorder, statistics) = Default::default();
-        Self { scenario, network, machines, workload, faults, recorder, statistics }
+        let (workload, faults, recorder, statistics, retention_check, violation) = Default::default();
+        Self {
+            scenario,
+            network,
+            machines,
+            workload,
+            faults,
+            recorder,
+            statistics,
+            retention_check,
+            violation,
+        }
     }
 
     pub fn choose_machine(&self) -> Rc<Machine> {
@@ -39,6 +55,11 @@ impl Simulation {
 
     pub fn get_machine(&self, name: &str) -> &Rc<Machine> {
         self.machines.iter().find(|machine| machine.name == name).expect("every node has a machine")
+    }
+
+    pub fn report_violation(&self, message: String) {
+        tracing::error!(message);
+        self.violation.borrow_mut().get_or_insert(Violation(message));
     }
 
     pub fn count_event(&self, name: impl Into<String>) {

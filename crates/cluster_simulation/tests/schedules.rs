@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use refquorum_cluster_simulation::{MUTATIONS, Statistics, run_schedule};
+use refquorum_cluster_simulation::{FIRST_CLOCK_SEED, MUTATIONS, Statistics, run_schedule};
 use refquorum_simulation::mutation::check_substitutions;
 
 fn run_seed(seed: u64) -> Statistics {
@@ -42,6 +42,24 @@ fn satisfies_the_guarantees_in_the_first_seed_range() {
 #[test]
 fn satisfies_the_guarantees_in_the_second_seed_range() {
     run_seeds(20..40);
+}
+
+#[test]
+fn satisfies_the_guarantees_with_clock_faults() {
+    let mut total = Statistics::default();
+    (FIRST_CLOCK_SEED..).step_by(2).take(12).for_each(|seed| total += run_seed(seed));
+    let events = [
+        "clock JumpAhead",
+        "clock JumpBack",
+        "clock Stop",
+        "clock Suspension",
+        "retained DeletedRepository",
+        "retained Receipt",
+        "retained ReplacedValue",
+    ];
+    for event in events {
+        assert!(total.counts.contains_key(event), "no schedule has the event {event:?}: {total:?}");
+    }
 }
 
 #[test]

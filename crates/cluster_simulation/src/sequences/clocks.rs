@@ -7,7 +7,7 @@ use refquorum_replication::Message;
 use refquorum_types::RefName;
 
 use super::*;
-use crate::environment::set_clock_offset;
+use crate::clocks::set_clock_offset;
 
 #[test]
 fn node_sends_no_accept_before_it_has_measured_the_clocks() {
