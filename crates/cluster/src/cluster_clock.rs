@@ -1,16 +1,28 @@
 //! The time of day according to most of five nodes, so that no single clock dates or deletes replicated data.
 
+mod estimated_expiry;
+mod fresh_clocks;
+mod readings;
+mod settled_time;
+mod token_expiry;
+mod version_6;
+
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::join_all;
 use parking_lot::RwLock;
+use refquorum_storage::Storage;
 use refquorum_types::{NodeId, QUORUM_SIZE, SEAT_COUNT};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use self::fresh_clocks::FreshClocks;
+use self::settled_time::{SETTLED_TIME_KEY, SettledState};
+pub use self::token_expiry::ExpiryRule;
+use crate::context::read_metadata;
 use crate::rpc::{Router, Rpc, RpcResult, Service};
 use crate::{NodeContext, Result};
 
@@ -19,8 +31,6 @@ const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// Limits the wait of a request for a measurement.
 const MEASUREMENT_TIMEOUT: Duration = Duration::from_millis(1500);
-/// The API reports the expiry of a token in this unit.
-const EXPIRY_RESOLUTION: Duration = Duration::from_secs(1);
 /// A larger jump of the local clock may be a suspension, which the peers do not reveal if they were suspended too.
 const MAX_IGNORED_JUMP: Duration = Duration::from_secs(1);
 
@@ -33,6 +43,15 @@ pub(crate) struct ClusterClock {
     /// Held by a request that takes a measurement.
     measurement_lock: tokio::sync::Mutex<()>,
     peer_times: RwLock<PeerClocks>,
+    fresh_clocks: FreshClocks,
+    settled_state: RwLock<Option<SettledState>>,
+}
+
+impl ClusterClock {
+    pub fn load_stored(storage: &Storage) -> io::Result<Self> {
+        let settled_state = read_metadata(storage, SETTLED_TIME_KEY)?.map(SettledState::from_stored);
+        Ok(Self { settled_state: RwLock::new(settled_state), ..Self::default() })
+    }
 }
 
 /// The cluster times that one peer has sent, each less the monotonic time since the start of this node. Such a time
@@ -203,19 +222,6 @@ impl NodeContext {
         self.cluster_clock.measurement.read().map(|(bounds, at)| bounds.announced_time + at.elapsed())
     }
 
-    /// A token has expired if the start of this range has reached its expiry, and is valid if the end has not.
-    /// In between, the clocks disagree.
-    pub fn get_token_time_range(&self) -> RangeInclusive<SystemTime> {
-        // The end is read first, so that the time between both reads does not widen the range.
-        let max_time = self.estimate_cluster_time();
-        let measurement = *self.cluster_clock.measurement.read();
-        let min_time = measurement.map_or(SystemTime::UNIX_EPOCH, |(bounds, measured_at)| {
-            let elapsed = measured_at.elapsed();
-            self.get_system_time().clamp(bounds.min_median + elapsed, bounds.max_lower_median + elapsed)
-        });
-        min_time..=max_time.max(min_time)
-    }
-
     /// Returns how much more the local clock has advanced than the monotonic one since the latest measurement started.
     fn get_clock_jump(&self) -> Duration {
         let Some((start_time, started_at)) = *self.cluster_clock.measurement_start.read() else {
@@ -224,34 +230,12 @@ impl NodeContext {
         self.get_system_time().duration_since(start_time + started_at.elapsed()).unwrap_or_default()
     }
 
-    /// Returns whether `time` follows the latest measurement, but two peers or a jump of the local clock have passed it.
-    /// Only another measurement tells a suspension of this node from wrong clocks.
-    pub fn may_have_skipped_time(&self, time: SystemTime) -> bool {
-        let jump = self.get_clock_jump();
-        let Some((bounds, measured_at)) = *self.cluster_clock.measurement.read() else { return false };
-        let (local_time, measured_time) = (self.get_system_time(), bounds.max_median + measured_at.elapsed());
-        measured_time < time && time <= local_time.min(measured_time + jump).max(self.estimate_cluster_time())
-    }
-
-    /// Returns the start time of a new token. Must follow a barrier.
-    pub async fn measure_token_time(self: &Arc<Self>) -> SystemTime {
-        if self.get_clock_jump() > MAX_IGNORED_JUMP
-            || self.may_have_skipped_time(self.estimate_cluster_time() - EXPIRY_RESOLUTION)
-        {
-            // A failure leaves the times of the barrier, which suffice if the clocks are correct.
-            self.require_new_measurement().await.ok();
-        }
-        self.get_token_time()
-    }
-
-    /// Returns the cluster time, with the local clock as the default, or a later one that both the local clock and two
-    /// peers have reached, as after a suspension. Two peers with wrong clocks therefore date no token.
-    fn get_token_time(&self) -> SystemTime {
-        let local_time = self.get_system_time();
-        match self.get_cluster_time() {
-            Some(time) if time < local_time => self.estimate_cluster_time().min(local_time),
-            time => time.unwrap_or(local_time),
-        }
+    /// Returns whether the local clock has fallen behind the monotonic one since the latest measurement started.
+    fn has_clock_jumped_back(&self) -> bool {
+        let start = *self.cluster_clock.measurement_start.read();
+        start.is_some_and(|(time, started_at)| {
+            time + started_at.elapsed() > self.get_system_time() + MAX_IGNORED_JUMP
+        })
     }
 
     /// Returns the cluster time, with the local clock as the default, or a later one that two peers have sent.
@@ -304,6 +288,7 @@ impl NodeContext {
             *self.cluster_clock.measurement.write() = Some((bounds, now));
             let max_time = bounds.max_time - (now - self.started_at);
             self.cluster_clock.peer_times.write().start_interval(&snapshot, max_time);
+            self.update_settled_time(bounds.confirmed_time);
         }
         true
     }
@@ -342,16 +327,6 @@ impl NodeContext {
         result.map_err(|_| self.build_no_quorum_error("fewer than three nodes have reported their clocks"))
     }
 
-    /// Like [`Self::get_confirmed_time`], but waits as [`Self::require_cluster_time`] does.
-    pub(crate) async fn require_confirmed_time(self: &Arc<Self>) -> Result<SystemTime> {
-        self.require_cluster_time().await.map(|_| self.get_confirmed_time())
-    }
-
-    /// Until this holds, the node must date nothing that is replicated.
-    pub(crate) fn has_cluster_time(&self) -> bool {
-        self.cluster_clock.measurement.read().is_some()
-    }
-
     /// Waits until the local clock jumps, or the selection changes to five clocks. A change to four is ignored, because
     /// two wrong clocks of four could replace a correct median of three.
     async fn wait_for_clock_change(&self, mut previous_nodes: Vec<NodeId>) {
@@ -360,6 +335,7 @@ impl NodeContext {
             let nodes = self.select_responsive_clocks();
             if (nodes.len() == SEAT_COUNT && nodes != previous_nodes)
                 || self.get_clock_jump() > MAX_IGNORED_JUMP
+                || self.has_clock_jumped_back()
             {
                 return;
             }
@@ -368,6 +344,7 @@ impl NodeContext {
     }
 
     pub(crate) async fn run_clock_measurements(self: Arc<Self>) {
+        self.spawn_task(self.clone().run_clock_queries());
         loop {
             let nodes = self.select_responsive_clocks();
             let interval = if self.measure_clocks().await { MEASUREMENT_INTERVAL } else { RETRY_INTERVAL };

@@ -59,6 +59,7 @@ struct ClockState {
     /// By node name.
     clocks: BTreeMap<&'static str, Clock>,
     suspended_duration: Duration,
+    change_count: u64,
 }
 
 thread_local! {
@@ -85,9 +86,20 @@ pub fn read_clock(node_name: &str) -> SystemTime {
     clock.time + clock.set_at.map_or(Duration::ZERO, |set_at| get_elapsed_time() - set_at)
 }
 
+fn replace_clock(node_name: &'static str, clock: Clock) {
+    STATE.with_borrow_mut(|state| {
+        state.clocks.insert(node_name, clock);
+        state.change_count += 1;
+    });
+}
+
+pub fn count_clock_changes() -> u64 {
+    STATE.with_borrow(|state| state.change_count)
+}
+
 pub fn set_clock(node_name: &'static str, time: SystemTime) {
     let clock = Clock { time, set_at: Some(get_elapsed_time()) };
-    STATE.with_borrow_mut(|state| state.clocks.insert(node_name, clock));
+    replace_clock(node_name, clock);
 }
 
 /// Sets the duration by which the time of day of a node is ahead.
@@ -97,7 +109,7 @@ pub fn set_clock_offset(node_name: &'static str, offset: Duration) {
 
 fn stop_clock(node_name: &'static str) {
     let clock = Clock { time: read_clock(node_name), set_at: None };
-    STATE.with_borrow_mut(|state| state.clocks.insert(node_name, clock));
+    replace_clock(node_name, clock);
 }
 
 impl Simulation {

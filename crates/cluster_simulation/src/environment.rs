@@ -69,6 +69,12 @@ impl Environment for SimulatedEnvironment {
         read_clock(get_process_name(get_current_process()))
     }
 
+    fn get_vm_generation(&self) -> u64 {
+        0
+    }
+
+    fn exit_if_resumed(&self) {}
+
     fn generate_random(&self) -> u64 {
         sample_number()
     }

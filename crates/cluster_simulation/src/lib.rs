@@ -24,6 +24,7 @@ mod schedule;
 mod sequences;
 mod simulation;
 mod statistics;
+mod token_check;
 mod workload;
 
 pub use mutations::MUTATIONS;

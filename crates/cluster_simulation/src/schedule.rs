@@ -100,6 +100,7 @@ impl Simulation {
         if self.scenario.has_clock_faults {
             spawn_task(CONTROL_PROCESS, self.clone().run_clock_faults());
             spawn_task(CONTROL_PROCESS, self.clone().run_retention_client());
+            spawn_task(CONTROL_PROCESS, self.clone().run_token_client());
         }
         for _ in 0..self.scenario.fault_count {
             self.wait_for_next_fault().await;

@@ -15,6 +15,7 @@ use crate::recorder::Recorder;
 use crate::retention_check::RetentionCheck;
 use crate::scenario::Scenario;
 use crate::statistics::Statistics;
+use crate::token_check::TokenCheck;
 use crate::workload::Workload;
 
 pub struct Simulation {
@@ -26,6 +27,7 @@ pub struct Simulation {
     pub recorder: RefCell<Recorder>,
     pub statistics: RefCell<Statistics>,
     pub retention_check: RetentionCheck,
+    pub token_check: TokenCheck,
     /// The first one that a client has found itself.
     pub violation: RefCell<Option<Violation>>,
 }
@@ -35,7 +37,8 @@ impl Simulation {
         let network = Arc::new(Network::default());
         let create_machine = |name| Rc::new(Machine::new(name, directory, &scenario, network.clone()));
         let machines = scenario.node_names.iter().copied().map(create_machine).collect();
-        let (workload, faults, recorder, statistics, retention_check, violation) = Default::default();
+        let (workload, faults, recorder, statistics, retention_check, token_check, violation) =
+            Default::default();
         Self {
             scenario,
             network,
@@ -45,6 +48,7 @@ impl Simulation {
             recorder,
             statistics,
             retention_check,
+            token_check,
             violation,
         }
     }

@@ -56,6 +56,11 @@ fn satisfies_the_guarantees_with_clock_faults() {
         "retained DeletedRepository",
         "retained Receipt",
         "retained ReplacedValue",
+        "token accepted",
+        "token issued",
+        "token refused",
+        "token rejected",
+        "token revocations checked",
     ];
     for event in events {
         assert!(total.counts.contains_key(event), "no schedule has the event {event:?}: {total:?}");

@@ -6,6 +6,7 @@ mod keepalive;
 mod peer_network;
 mod runtimes;
 mod system;
+mod vm_generation;
 
 use std::io::{self, BufRead, Write};
 use std::pin::Pin;
@@ -22,6 +23,7 @@ pub(crate) use keepalive::TRANSFER_IDLE_TIMEOUT;
 pub use peer_network::PeerNetwork;
 pub use runtimes::BackgroundRuntime;
 pub(crate) use system::SystemEnvironment;
+pub(crate) use vm_generation::VmGeneration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Executor {
@@ -48,6 +50,12 @@ pub type BodyConsumer = Box<dyn FnOnce(&mut dyn BufRead) + Send>;
 /// The clock, the randomness and the threads of one node. No method runs its task before it returns.
 pub trait Environment: Send + Sync {
     fn get_system_time(&self) -> SystemTime;
+
+    /// Returns the generation counter of the virtual machine at the start of the process, or 0 without one.
+    fn get_vm_generation(&self) -> u64;
+
+    /// Ends the process if the generation counter has changed, because its memory may be that of an older snapshot.
+    fn exit_if_resumed(&self);
 
     fn generate_random(&self) -> u64;
 

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::keepalive::{KeepaliveReader, add_keepalives};
 use super::{
     BackgroundRuntime, BlockingPool, BodyConsumer, BodyProducer, Environment, Executor, TimerCallback,
-    TimerWaker,
+    TimerWaker, VmGeneration,
 };
 
 const WORKERS_PER_FRAME_THREAD: usize = 3;
@@ -24,6 +24,7 @@ pub(crate) struct SystemEnvironment {
     blocking_runtime: BackgroundRuntime,
     /// Its threads wait for peers, so that a slow peer takes none from the clients.
     transfer_runtime: BackgroundRuntime,
+    pub vm_generation: Option<VmGeneration>,
 }
 
 impl SystemEnvironment {
@@ -36,6 +37,7 @@ impl SystemEnvironment {
             )?,
             blocking_runtime: BackgroundRuntime::new_for_blocking()?,
             transfer_runtime: BackgroundRuntime::new_for_blocking()?,
+            vm_generation: None,
         })
     }
 
@@ -51,6 +53,19 @@ impl SystemEnvironment {
 impl Environment for SystemEnvironment {
     fn get_system_time(&self) -> SystemTime {
         SystemTime::now()
+    }
+
+    fn get_vm_generation(&self) -> u64 {
+        self.vm_generation.as_ref().map_or(0, |generation| generation.start_value)
+    }
+
+    fn exit_if_resumed(&self) {
+        if self.vm_generation.as_ref().is_some_and(VmGeneration::has_changed) {
+            tracing::error!(
+                "the virtual machine has resumed from a snapshot; the next start merges from the peers"
+            );
+            std::process::exit(1);
+        }
     }
 
     fn generate_random(&self) -> u64 {
