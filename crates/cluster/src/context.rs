@@ -97,6 +97,7 @@ impl NodeContext {
             memory_budget: MemoryBudget::new(config.limits.memory_budget),
             diverged_names: DivergedNames::load_stored(&storage)?,
             incomplete_replicas: IncompleteReplicas::load_stored(storage.clone())?,
+            cluster_clock: ClusterClock::load_stored(&storage)?,
             config,
             node_id,
             environment,
@@ -104,7 +105,6 @@ impl NodeContext {
             transport,
             membership,
             peer_connectivity: PeerConnectivity::default(),
-            cluster_clock: ClusterClock::default(),
             log_progress: LogProgress::default(),
             counters: Counters::default(),
             started_at: Instant::now(),
@@ -118,6 +118,11 @@ impl NodeContext {
             generation: self.generation,
             counter: self.sequence_counter.fetch_add(1, Ordering::Relaxed),
         }
+    }
+
+    /// Returns a sequence that exceeds all that are allocated, and none that is allocated later.
+    pub(crate) fn peek_sequence(&self) -> Sequence {
+        Sequence { generation: self.generation, counter: self.sequence_counter.load(Ordering::Relaxed) }
     }
 
     /// Returns the time of day, which may jump.

@@ -29,6 +29,7 @@ mod test_network;
 #[cfg(test)]
 mod test_node;
 
+pub use cluster_clock::ExpiryRule;
 pub use context::NodeContext;
 pub use divergence::{
     DivergedReplica, DivergenceDescription, Divergences, RelatedRefsAction, ResolutionReport,

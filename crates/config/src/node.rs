@@ -30,6 +30,9 @@ pub struct NodeConfig {
     /// restore it. The default is a file in `/dev/shm` whose name depends on `name` and `data_directory`.
     #[serde(default)]
     pub witness_file: PathBuf,
+    /// The vmclock device, whose generation counter reveals a resumed memory snapshot. If set, the node does not start
+    /// without that counter. The default is `/dev/vmclock0` if that has one.
+    pub vmclock_file: Option<PathBuf>,
     /// See [`TokenKeys`](crate::TokenKeys).
     pub token_key_file: PathBuf,
     /// Capacity relative to the other nodes of the site.
@@ -314,7 +317,7 @@ impl NodeConfig {
             &mut self.peer_network.certificate_file,
             &mut self.peer_network.key_file,
         ];
-        for path in paths.into_iter().chain(https_paths) {
+        for path in paths.into_iter().chain(https_paths).chain(&mut self.vmclock_file) {
             *path = base_directory.join(&path);
         }
     }

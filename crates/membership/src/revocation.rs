@@ -29,14 +29,18 @@ pub struct Revocations {
     unknown_fields: UnknownFields,
 }
 
-/// Counts the entries whose expiry time is known, or those whose expiry time is not.
-fn count_entries(expiry_times: &BTreeMap<u128, u64>, has_expiry: bool) -> usize {
-    expiry_times.values().filter(|time| (**time != UNKNOWN_EXPIRY) == has_expiry).count()
+/// Counts the entries whose expiry time is known and at least `min_time`, or those whose expiry time is unknown.
+fn count_entries(expiry_times: &BTreeMap<u128, u64>, has_expiry: bool, min_time: u64) -> usize {
+    expiry_times
+        .values()
+        .filter(|time| (**time != UNKNOWN_EXPIRY) == has_expiry && **time >= min_time)
+        .count()
 }
 
 impl Revocations {
     /// Returns the list that replaces this one in the register, or `None` if that needs no change. It includes
-    /// `adopted` and `tokens`, ids with their expiry times, and omits the entries that have expired at `now`.
+    /// `adopted` and `tokens`, ids with their expiry times, and omits the entries that have expired at `pruning_time`.
+    /// Those that have expired only at `now` count towards `MAX_RESTORED_REVOCATION_COUNT` alone.
     /// Its version exceeds `bypass_version`, so that no version from before a bypass of the register is used again.
     /// With `is_restore`, `tokens` are from an export, and the limit is `MAX_RESTORED_REVOCATION_COUNT`.
     pub fn build_next_version(
@@ -44,6 +48,7 @@ impl Revocations {
         adopted: &Self,
         tokens: impl IntoIterator<Item = (u128, u64)>,
         now: u64,
+        pruning_time: u64,
         bypass_version: u64,
         is_restore: bool,
     ) -> Result<Option<Self>> {
@@ -58,12 +63,13 @@ impl Revocations {
         for (id, expires_at) in tokens.iter().copied() {
             expiry_times.entry(id).and_modify(|time| *time = expires_at.max(*time)).or_insert(expires_at);
         }
-        let is_full = count_entries(&expiry_times, true) > MAX_REVOCATION_COUNT;
+        let is_full = count_entries(&expiry_times, true, 0) > MAX_REVOCATION_COUNT;
         let margin = if is_full { 0 } else { EXPIRY_MARGIN_SECONDS };
-        let pruned_entries = expiry_times.extract_if(.., |_, time| time.saturating_add(margin) < now);
+        let pruned_entries =
+            expiry_times.extract_if(.., |_, time| time.saturating_add(margin) < pruning_time);
         let pruned_until = pruned_entries.map(|(_, time)| time).fold(pruned_until, u64::max);
         let has_added_entry = tokens.iter().any(|(id, _)| expiry_times.contains_key(id));
-        if is_restore && has_added_entry && expiry_times.len() > MAX_RESTORED_REVOCATION_COUNT {
+        if has_added_entry && expiry_times.len() > MAX_RESTORED_REVOCATION_COUNT {
             return Err(MembershipError::Invalid(format!(
                 "more than {MAX_RESTORED_REVOCATION_COUNT} unexpired tokens would be revoked; rotate the token key instead"
             )));
@@ -73,7 +79,9 @@ impl Revocations {
             (false, "ids are already revoked without an expiry; pass expires_at, or the token itself"),
         ] {
             let has_new_entry = tokens.iter().any(|(_, time)| (*time != UNKNOWN_EXPIRY) == has_expiry);
-            if !is_restore && has_new_entry && count_entries(&expiry_times, has_expiry) > MAX_REVOCATION_COUNT
+            if !is_restore
+                && has_new_entry
+                && count_entries(&expiry_times, has_expiry, now) > MAX_REVOCATION_COUNT
             {
                 return Err(MembershipError::Invalid(format!("{MAX_REVOCATION_COUNT} {explanation}")));
             }
@@ -123,7 +131,7 @@ mod tests {
     use super::*;
 
     fn add_token(list: &Revocations, id: u128, expires_at: u64, now: u64) -> Option<Revocations> {
-        list.build_next_version(list, Some((id, expires_at)), now, 0, false).unwrap()
+        list.build_next_version(list, Some((id, expires_at)), now, now, 0, false).unwrap()
     }
 
     #[test]
@@ -148,7 +156,8 @@ mod tests {
         ] {
             let tokens: Vec<_> = (1..=MAX_REVOCATION_COUNT as u128).map(|id| (id, stored_expiry)).collect();
             let list = Revocations::from_tokens(&tokens);
-            let next = list.build_next_version(&list, Some((0, new_expiry)), now, 0, false).ok().flatten();
+            let next =
+                list.build_next_version(&list, Some((0, new_expiry)), now, now, 0, false).ok().flatten();
             assert_eq!(next.is_some(), expected, "stored_expiry={stored_expiry}, now={now}");
             assert!(
                 next.is_none_or(|next| next.contains_token(1, stored_expiry) && next.contains_token(0, 200))
@@ -163,10 +172,22 @@ mod tests {
     }
 
     #[test]
+    fn full_list_accepts_a_token_before_its_expired_entries_are_pruned() {
+        let tokens: Vec<_> = (1..=MAX_REVOCATION_COUNT as u128).map(|id| (id, 200)).collect();
+        let list = Revocations::from_tokens(&tokens);
+        let next = list.build_next_version(&list, Some((0, 9500)), 9000, 100, 0, false).unwrap().unwrap();
+        assert!(
+            next.contains_token(0, 9500)
+                && next.contains_token(1, 200)
+                && !next.contains_token(u128::MAX, 200)
+        );
+    }
+
+    #[test]
     fn restore_has_its_own_limit() {
         let tokens: Vec<_> = (1..MAX_RESTORED_REVOCATION_COUNT as u128).map(|id| (id, 200)).collect();
         let restore_token = |list: &Revocations, token| {
-            list.build_next_version(list, Some(token), 101, 0, true).ok().flatten()
+            list.build_next_version(list, Some(token), 101, 101, 0, true).ok().flatten()
         };
         let full_list = restore_token(&Revocations::from_tokens(&tokens), (0, 200)).unwrap();
         for (expires_at, expected) in [(100, true), (200, false), (UNKNOWN_EXPIRY, false)] {
@@ -180,9 +201,9 @@ mod tests {
         let [left, right] = [1, 2].map(|id| add_token(&Revocations::default(), id, 100, 0).unwrap());
         let adopted = left.merge_list(&right).unwrap();
         assert!(adopted.has_uncommitted_entries);
-        let next = left.build_next_version(&adopted, None, 0, 50, false).unwrap().unwrap();
+        let next = left.build_next_version(&adopted, None, 0, 0, 50, false).unwrap().unwrap();
         assert!(next.contains_token(1, 100) && next.contains_token(2, 100));
         assert_eq!((next.version, next.has_uncommitted_entries), (51, false));
-        assert!(next.build_next_version(&adopted, None, 0, 50, false).unwrap().is_none());
+        assert!(next.build_next_version(&adopted, None, 0, 0, 50, false).unwrap().is_none());
     }
 }

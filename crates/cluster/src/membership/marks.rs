@@ -16,6 +16,7 @@ use super::state::put_value;
 use super::witness::Witness;
 use crate::StartError;
 use crate::context::read_metadata;
+use crate::environment::Environment;
 
 const HISTORY_KEY: &[u8] = b"run_history";
 
@@ -45,7 +46,7 @@ impl Marks {
         config: &NodeConfig,
         storage: &Storage,
         storage_id: u64,
-        run_id: u64,
+        environment: &dyn Environment,
     ) -> Result<(Self, Continuity), StartError> {
         let path = &config.mark_file;
         let open_file = || {
@@ -54,13 +55,13 @@ impl Marks {
             Ok(file)
         };
         let file = open_file().map_err(|source| StartError::File { path: path.into(), source })?;
-        let witness = Witness::open_file(&config.witness_file)
+        let witness = Witness::open_file(&config.witness_file, environment.get_vm_generation())
             .map_err(|source| StartError::File { path: config.witness_file.clone(), source })?;
         let mut history: RunHistory = read_metadata(storage, HISTORY_KEY)?.unwrap_or_default();
         let position = storage.get_recovered_position();
         let continuity =
             history.classify_start(storage_id, position, witness.read_mark(), read_mark_file(path));
-        history.add_run(run_id, position);
+        history.add_run(environment.generate_random(), position);
         put_value(storage, HISTORY_KEY, Some(&history));
         let marks = Self {
             history,

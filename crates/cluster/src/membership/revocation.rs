@@ -63,15 +63,18 @@ impl MembershipDriver {
     /// Adds this node's entries and `tokens` to the register, broadcasts the list, and returns its version.
     async fn commit_revocations(self: &Arc<Self>, tokens: &[(u128, u64)], is_restore: bool) -> Result<u64> {
         let adopted = self.context.membership.view.load().state.revocations.clone();
-        let now = self
-            .context
-            .get_confirmed_time()
-            .duration_since(SystemTime::UNIX_EPOCH)
-            .unwrap_or_default()
-            .as_secs();
+        let [now, pruning_time] = [self.context.get_confirmed_time(), self.context.get_pruning_time()]
+            .map(|time| time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs());
         let bypass_version = self.context.require_map()?.bypass_version;
         let edit_list = |list: &Revocations| {
-            Ok(list.build_next_version(&adopted, tokens.iter().copied(), now, bypass_version, is_restore)?)
+            Ok(list.build_next_version(
+                &adopted,
+                tokens.iter().copied(),
+                now,
+                pruning_time,
+                bypass_version,
+                is_restore,
+            )?)
         };
         let revocations = self
             .update_system_register(REVOCATION_REGISTER, adopted.clone(), |list| list.version, edit_list)

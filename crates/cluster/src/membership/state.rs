@@ -104,8 +104,7 @@ impl Membership {
     ) -> Result<Self, StartError> {
         let stored_state = load_state(storage)?;
         let mut state = stored_state.clone();
-        let (marks, continuity) =
-            Marks::begin_run(config, storage, state.identity.storage_id, environment.generate_random())?;
+        let (marks, continuity) = Marks::begin_run(config, storage, state.identity.storage_id, environment)?;
         match continuity {
             _ if state.map.is_none() => tracing::info!("the data directory is new; waiting for the peers"),
             Continuity::Verified => {}

@@ -19,10 +19,12 @@ pub(super) struct Witness {
 }
 
 impl Witness {
-    /// Discards the mark of an earlier boot.
-    pub fn open_file(path: &Path) -> io::Result<Self> {
+    /// Discards the mark of an earlier boot, or of another `vm_generation`.
+    pub fn open_file(path: &Path, vm_generation: u64) -> io::Result<Self> {
         let boot_id = fs::read(BOOT_ID_FILE)
             .map_err(|error| io::Error::new(error.kind(), format!("cannot read {BOOT_ID_FILE}: {error}")))?;
+        let generation_prefix = if vm_generation == 0 { String::new() } else { format!("{vm_generation}:") };
+        let boot_id = [generation_prefix.into_bytes(), boot_id].concat();
         // The default directory is writable for all users.
         let flags = OFlags::RDWR | OFlags::CREATE | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         let file = File::from(rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR)?);
@@ -63,14 +65,14 @@ mod tests {
         let (directory, mut history) = (tempfile::tempdir().unwrap(), RunHistory::default());
         history.add_run(1, LogPosition(0));
         let (path, mark) = (directory.path().join("witness"), history.create_mark(2, LogPosition(3)));
-        Witness::open_file(&path).unwrap().write_mark(&mark);
-        let witness = Witness::open_file(&path).unwrap();
+        Witness::open_file(&path, 0).unwrap().write_mark(&mark);
+        let witness = Witness::open_file(&path, 0).unwrap();
         assert_eq!(witness.read_mark(), Some(mark));
         witness.file.write_all_at(b"other", 0).unwrap();
         for _ in 0..2 {
-            assert_eq!(Witness::open_file(&path).unwrap().read_mark(), None);
+            assert_eq!(Witness::open_file(&path, 0).unwrap().read_mark(), None);
         }
         std::os::unix::fs::symlink(&path, directory.path().join("link")).unwrap();
-        assert!(Witness::open_file(&directory.path().join("link")).is_err());
+        assert!(Witness::open_file(&directory.path().join("link"), 0).is_err());
     }
 }

@@ -13,7 +13,7 @@ use refquorum_transport::{Credentials, Transport, TransportOptions};
 
 use self::peer::PeerEndpoint;
 use crate::anti_entropy::AntiEntropy;
-use crate::environment::{Environment, PeerNetwork, SystemEnvironment};
+use crate::environment::{Environment, PeerNetwork, SystemEnvironment, VmGeneration};
 use crate::membership::open_storage;
 use crate::object_transfer::ObjectTransfer;
 use crate::object_transfer::repair::RepairQueue;
@@ -64,7 +64,9 @@ pub(crate) fn read_credentials(config: &NodeConfig) -> Result<Credentials, Start
 impl Cluster {
     /// Opens the storage and connects to the peers. [`NodeContext::is_ready`] tells when the node votes.
     pub async fn start_node(config: NodeConfig) -> Result<Arc<Self>, StartError> {
-        let environment = Arc::new(SystemEnvironment::start_threads(config.worker_threads)?);
+        let vm_generation = VmGeneration::open_configured(config.vmclock_file.as_deref())?;
+        let mut environment = SystemEnvironment::start_threads(config.worker_threads)?;
+        environment.vm_generation = vm_generation;
         let options = TransportOptions {
             frame_runtime: Some(environment.frame_runtime.clone()),
             ..TransportOptions::new(
@@ -74,7 +76,7 @@ impl Cluster {
             )
         };
         let transport = Arc::new(Transport::bind_listener(options).await?);
-        Self::start_in_environment(config, environment, transport).await
+        Self::start_in_environment(config, Arc::new(environment), transport).await
     }
 
     /// Like [`Self::start_node`], with the given clock, threads and peers.

@@ -46,6 +46,7 @@ impl PeerHandler for PeerEndpoint {
 
     fn build_heartbeat(&self, receiver: NodeId) -> Bytes {
         let context = &self.0.context;
+        context.environment.exit_if_resumed();
         let heartbeat = Heartbeat {
             ballot_round: context.ballot_clock.get_round(),
             indexed_position: context.storage.get_indexed_position(),
@@ -81,6 +82,7 @@ impl PeerHandler for PeerEndpoint {
 
     fn handle_request(&self, caller: NodeId, request: Request<Body>) -> BoxFuture<'static, Response<Body>> {
         let cluster = self.0.clone();
+        cluster.context.environment.exit_if_resumed();
         if cluster.membership.is_foreign_caller(caller) {
             return Box::pin(async { build_response(Err("the caller belongs to another cluster".into())) });
         }

@@ -440,6 +440,7 @@ impl ReplicaHost {
     }
 
     fn perform_effect(self: &Arc<Self>, handle: &Arc<ReplicaHandle>, effect: Effect) {
+        self.context.environment.exit_if_resumed();
         match effect {
             Effect::Send { peers, epoch, message, attachment } => {
                 self.send_message(handle, &peers, epoch, message, attachment)

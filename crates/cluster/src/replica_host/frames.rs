@@ -36,6 +36,9 @@ pub(crate) struct Envelope {
     /// That of the sender's replica. A coordinator whose Accept is refused for its count learns the new one here.
     #[serde(with = "refquorum_types::added_field")]
     pub purge_count: u128,
+    /// The sender's time of day, in a barrier reply from version 7 on.
+    #[serde(with = "refquorum_types::added_field")]
+    pub clock_reading: Option<SystemTime>,
 }
 
 impl ReplicaHost {
@@ -46,7 +49,9 @@ impl ReplicaHost {
         let (repository, revocation_version) = (handle.id.clone(), membership.get_revocation_version());
         let erasure_count = handle.transfer.gate.get_erasure_count();
         let purge_count = handle.purge_count.get_count();
+        let is_reply = matches!(message, Message::BarrierReply(_));
         encode_value(&Envelope {
+            clock_reading: is_reply.then(|| self.context.build_clock_reading()).flatten(),
             repository,
             epoch,
             message,
@@ -125,6 +130,9 @@ impl ReplicaHost {
     ) {
         handle.purge_count.raise_count(envelope.purge_count);
         self.context.observe_peer_time(sender, envelope.cluster_time);
+        if let (Message::BarrierReply(reply), Some(time)) = (&envelope.message, envelope.clock_reading) {
+            self.context.record_clock_reading(sender, reply.id, time);
+        }
         let Envelope { epoch, message, revocation_version, erasure_count, .. } = envelope;
         self.observe_revocation_version(sender, revocation_version);
         // Each Accept has the cluster time of its coordinator, and needs promises, which it requests again.
