@@ -10,7 +10,7 @@ use refquorum_types::RepositoryName;
 use crate::call::{Call, parse_repository_name};
 use crate::error::{Error, Result};
 use crate::node::Server;
-use crate::route::AdminRoute;
+use crate::route::AdminScope;
 use crate::token::Claims;
 
 /// Checks the token against this node's keys, cluster time and revocation list. After a read, that list is current.
@@ -84,43 +84,18 @@ impl Call<'_> {
         result.map_err(|reason| Error::from_forbidden(format_args!("header {SIGNATURE_HEADER}: {reason}")))
     }
 
-    /// Asks a majority that `route` needs anyway whether the token is revoked.
-    pub async fn confirm_admin_token(&self, route: AdminRoute<'_>) -> Result<()> {
-        let name = match route {
-            // These open the repository, which reads it.
-            AdminRoute::IssueToken | AdminRoute::ListUnclonableRefs(_) | AdminRoute::CollectGarbage(_) => {
-                return Ok(());
+    /// Asks a majority that a route with `scope` needs anyway whether the token is revoked.
+    pub async fn confirm_admin_token(&self, scope: AdminScope<'_>) -> Result<()> {
+        match scope {
+            AdminScope::CalledNode | AdminScope::SystemRepair | AdminScope::OpenedRepository => Ok(()),
+            AdminScope::System => self.confirm_token(None).await,
+            AdminScope::DivergedSystem => match self.confirm_token(None).await {
+                Err(Error::Cluster(error)) if error.is_divergence() => Ok(()),
+                result => result,
+            },
+            AdminScope::Catalog(name) => {
+                self.confirm_token(name.and_then(|name| parse_repository_name(name).ok()).as_ref()).await
             }
-            // These must work without a majority. See `check_signature`.
-            AdminRoute::DescribeCluster | AdminRoute::DeclareNodeLost(_) | AdminRoute::RecoverGroups => {
-                return Ok(());
-            }
-            // The check depends on the `id` in the body.
-            AdminRoute::ResolveDivergence => return Ok(()),
-            AdminRoute::CreateRepository(name)
-            | AdminRoute::UpdateRepository(name)
-            | AdminRoute::DeleteRepository(name)
-            | AdminRoute::UndeleteRepository(name)
-            | AdminRoute::RenameRepository(name) => parse_repository_name(name).ok(),
-            AdminRoute::ListAllRepositories
-            | AdminRoute::ListRepositories { .. }
-            | AdminRoute::RevokeToken
-            | AdminRoute::ListRevocations
-            | AdminRoute::DrainNode(_)
-            | AdminRoute::ReplaceNode(_)
-            | AdminRoute::ActivateNode(_)
-            | AdminRoute::RemoveNode(_)
-            | AdminRoute::CreateDedication(_)
-            | AdminRoute::ListDivergences
-            | AdminRoute::DeleteGroupDedication(_)
-            | AdminRoute::DeleteDedication(_) => None,
-        };
-        match self.confirm_token(name.as_ref()).await {
-            // The listing must show a divergence of the system registers, which then have no majority.
-            Err(Error::Cluster(error)) if route == AdminRoute::ListDivergences && error.is_divergence() => {
-                Ok(())
-            }
-            result => result,
         }
     }
 

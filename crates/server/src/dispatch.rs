@@ -17,12 +17,14 @@ use crate::api::{audit, cluster, commits, contents, divergences, openapi, refs, 
 use crate::body::RequestBody;
 use crate::call::{Call, Origin, RequestId, confirm_answer, parse_repository_name};
 use crate::error::{Error, Result};
-use crate::metrics::RouteClass;
 use crate::node::Server;
 use crate::proxy::{forward_route, is_long_poll};
 use crate::read_batch::ReadBatch;
 use crate::response::{Response, TEXT_TYPE, build_error_response, build_ok_response, disable_keep_alive};
-use crate::route::{API_PREFIX, AdminRoute, PublicRoute, RepositoryRoute, Route, find_parameter};
+use crate::route::{
+    API_PREFIX, Access, AdminRoute, AdminScope, BodyUse, PublicRoute, RepositoryRoute, Route, RouteClass,
+    find_parameter,
+};
 use crate::smart_http::{advertisement, fetch, get_protocol_version, push};
 
 pub(crate) const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-request-id");
@@ -58,7 +60,7 @@ pub(crate) async fn handle_request(
     let known_route = route.as_ref().ok().copied();
     let (class, result) = match route {
         Ok(route) => {
-            (route.get_class(), serve_route(server, route, &head, &mut body, origin, request_id).await)
+            (route.get_spec().class, serve_route(server, route, &head, &mut body, origin, request_id).await)
         }
         Err(error) => (RouteClass::Other, Err(error)),
     };
@@ -91,20 +93,16 @@ async fn serve_route(
 ) -> Result<Response> {
     let hop_count = if let Origin::Peer { hop_count } = origin { hop_count } else { 0 };
     let checks_expiry = hop_count == 0;
-    let authenticate = async || {
-        admit_request(server, route, origin)?;
-        let claims = server.tokens.verify_header(head.headers.get(AUTHORIZATION))?;
-        check_arriving_token(server, &claims, checks_expiry).await.map(|()| claims)
-    };
-    let (claims, name) = match route {
-        Route::Public(route) => return serve_public_route(server, route),
-        Route::Admin(_) => (authenticate().await?, None),
-        Route::Repository(name, _) | Route::Push(name) => {
-            (authenticate().await?, Some(parse_repository_name(name)?))
-        }
-    };
+    if let Route::Public(route) = route {
+        return serve_public_route(server, route);
+    }
+    admit_request(server, route, origin)?;
+    let claims = server.tokens.verify_header(head.headers.get(AUTHORIZATION))?;
+    check_arriving_token(server, &claims, checks_expiry).await?;
+    let (spec, name) =
+        (route.get_spec(), route.get_repository_name().map(parse_repository_name).transpose()?);
     name.as_ref().map_or_else(|| claims.check_admin(), |name| claims.check_repository(name))?;
-    route.check_parameters(head.uri.query())?;
+    spec.parameters.check_query(head.uri.query())?;
     body.select_encoding(&head.headers)?;
     let is_read = route.is_read();
     let is_hot =
@@ -139,10 +137,10 @@ async fn serve_route(
         }
         (result, _) => result?,
     };
-    if !route.has_body() && !call.body.is_empty() {
+    if spec.body == BodyUse::Empty && !call.body.is_empty() {
         Box::pin(call.check_empty_body()).await?;
     }
-    if route.is_write() || route.has_body() {
+    if route.is_write() || spec.body != BodyUse::Empty {
         call.check_arriving_token().await?;
     }
     if let (Origin::Client(connection), Route::Repository(_, RepositoryRoute::ReadRef { .. })) =
@@ -164,22 +162,21 @@ async fn serve_route(
 }
 
 async fn serve_call(call: &Call<'_>, route: Route<'_>, name: Option<RepositoryName>) -> Result<Response> {
-    if let Route::Admin(route) = route {
+    if let Access::Admin(scope) = route.get_spec().access {
         call.check_token()?;
-        // The cluster status is the view of the called node.
-        if route != AdminRoute::DescribeCluster
+        if scope != AdminScope::CalledNode
             && let Err(ClusterError::Elsewhere(relays)) =
                 call.server.cluster.context.check_system_connectivity(call.hop_count)
         {
-            return Box::pin(forward_route(call, &relays, Route::Admin(route))).await;
+            return Box::pin(forward_route(call, &relays, route)).await;
         }
-        if route.uses_catalog()
+        if matches!(scope, AdminScope::Catalog(_))
             && let Err(ClusterError::Elsewhere(relays)) =
                 call.server.cluster.context.check_catalog_connectivity(call.hop_count)
         {
-            return Box::pin(forward_route(call, &relays, Route::Admin(route))).await;
+            return Box::pin(forward_route(call, &relays, route)).await;
         }
-        Box::pin(call.confirm_admin_token(route)).await?;
+        Box::pin(call.confirm_admin_token(scope)).await?;
     }
     let is_read = route.is_read();
     let (mut attempt_index, mut is_first_attempt) = (0, true);

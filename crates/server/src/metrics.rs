@@ -14,21 +14,10 @@ use refquorum_cluster::Cluster;
 
 use crate::node::Budgets;
 use crate::response::{Response, build_ok_response};
+use crate::route::RouteClass;
 
 const CONTENT_TYPE: HeaderValue =
     HeaderValue::from_static("application/openmetrics-text; version=1.0.0; charset=utf-8");
-
-/// The `route` label. The values index `ROUTE_LABELS`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum RouteClass {
-    FetchDiscovery,
-    UploadPack,
-    PushDiscovery,
-    ReceivePack,
-    Ref,
-    Api,
-    Other,
-}
 
 const ROUTE_LABELS: [&str; 7] =
     ["fetch_discovery", "upload_pack", "push_discovery", "receive_pack", "ref", "api", "other"];

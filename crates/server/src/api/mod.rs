@@ -1,6 +1,7 @@
 //! The JSON API. Each handler carries its part of the OpenAPI document.
 //!
-//! A new route needs a variant in `route.rs`, an arm in `dispatch.rs`, and an entry in `openapi.rs`.
+//! A new route needs a variant in `route/mod.rs`, an arm in `route/spec.rs` and in `dispatch.rs`, and an entry in
+//! `openapi.rs`.
 
 pub(crate) mod audit;
 pub(crate) mod cluster;

@@ -1,10 +1,11 @@
 //! Maps the method and path of a request to a route. Parts of a route are still percent-encoded.
 
+mod spec;
+
 use http::{Method, StatusCode};
 
+pub(crate) use self::spec::{Access, AdminScope, BodyUse, RouteClass};
 use crate::error::{Error, Result};
-use crate::metrics::RouteClass;
-use crate::token::redact_tokens;
 
 pub(crate) const API_PREFIX: &str = "/api/v1/";
 
@@ -57,22 +58,6 @@ pub(crate) enum AdminRoute<'a> {
     DeleteGroupDedication(&'a str),
 }
 
-impl AdminRoute<'_> {
-    /// Returns whether the route reads or writes the registers of repository names, and has the same effect on any node.
-    pub fn uses_catalog(self) -> bool {
-        matches!(
-            self,
-            Self::ListAllRepositories
-                | Self::ListRepositories { .. }
-                | Self::CreateRepository(_)
-                | Self::DeleteRepository(_)
-                | Self::UndeleteRepository(_)
-                | Self::UpdateRepository(_)
-                | Self::RenameRepository(_)
-        )
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RepositoryRoute<'a> {
     FetchDiscovery,
@@ -109,113 +94,6 @@ impl<'a> Route<'a> {
             Err(Error::from_not_found("route_not_found", message))
         } else {
             Err(Error::from_not_found("route_not_found", "no route matches the path"))
-        }
-    }
-
-    /// Returns the name of the repository whose token the route needs.
-    pub fn get_repository_name(self) -> Option<&'a str> {
-        match self {
-            Self::Repository(name, _) | Self::Push(name) => Some(name),
-            Self::Public(_) | Self::Admin(_) => None,
-        }
-    }
-
-    /// Returns whether the request can change stored state. It is then never repeated after an unknown outcome, and
-    /// its success is never replaced by an error.
-    pub fn is_write(self) -> bool {
-        match self {
-            Self::Public(_) => false,
-            Self::Admin(route) => !matches!(
-                route,
-                AdminRoute::IssueToken
-                    | AdminRoute::ListAllRepositories
-                    | AdminRoute::ListRepositories { .. }
-                    | AdminRoute::ListUnclonableRefs(_)
-                    | AdminRoute::DescribeCluster
-                    | AdminRoute::ListDivergences
-                    | AdminRoute::ListRevocations
-            ),
-            Self::Repository(_, route) => {
-                matches!(route, RepositoryRoute::UpdateRefs | RepositoryRoute::CreateCommit)
-            }
-            Self::Push(_) => true,
-        }
-    }
-
-    /// Returns whether the request reads a repository, other than as the first step of a push.
-    pub fn is_read(self) -> bool {
-        matches!(self, Self::Repository(_, route) if route != RepositoryRoute::PushDiscovery)
-            && !self.is_write()
-    }
-
-    /// Returns whether the handler reads the body. A route that does not list itself here rejects one.
-    pub fn has_body(self) -> bool {
-        use {AdminRoute::*, RepositoryRoute::*};
-        matches!(
-            self,
-            Self::Push(_)
-                | Self::Repository(_, UploadPack | UpdateRefs | CreateCommit)
-                | Self::Admin(
-                    IssueToken
-                        | RevokeToken
-                        | CreateRepository(_)
-                        | UpdateRepository(_)
-                        | RenameRepository(_)
-                        | CollectGarbage(_)
-                        | DeclareNodeLost(_)
-                        | RecoverGroups
-                        | ResolveDivergence
-                        | CreateDedication(_)
-                )
-        )
-    }
-
-    /// Rejects a query parameter that a JSON route does not have or that is repeated, so that none is ignored.
-    pub fn check_parameters(self, query: Option<&str>) -> Result<()> {
-        use RepositoryRoute::*;
-        let expected_names: &[&str] = match self {
-            Self::Public(_)
-            | Self::Push(_)
-            | Self::Repository(_, FetchDiscovery | PushDiscovery | UploadPack) => {
-                return Ok(());
-            }
-            Self::Admin(AdminRoute::ListAllRepositories | AdminRoute::ListRepositories { .. }) => {
-                &["limit", "renamed", "start_after"]
-            }
-            Self::Admin(AdminRoute::DeleteRepository(_)) => &["deleted_only", "purge"],
-            Self::Admin(AdminRoute::ListUnclonableRefs(_)) => &["audit"],
-            Self::Repository(_, ListRefs) => &["prefix"],
-            Self::Repository(_, ReadRef { .. }) => &["known_oid", "wait_seconds"],
-            Self::Repository(_, ListHistory { .. }) => &["limit", "cursor"],
-            Self::Repository(_, ReadTree { .. } | ReadFile { .. }) => &["revision"],
-            Self::Admin(_) | Self::Repository(..) => &[],
-        };
-        let mut pairs = query.into_iter().flat_map(|query| query.split('&')).filter(|pair| !pair.is_empty());
-        let mut seen_names = smallvec::SmallVec::<[&str; 2]>::new();
-        pairs.try_for_each(|pair| match pair.split_once('=') {
-            Some((name, _)) if seen_names.contains(&name) => {
-                Err(Error::from_invalid(format_args!("query parameter {name} is repeated")))
-            }
-            Some((name, _)) if expected_names.contains(&name) => {
-                seen_names.push(name);
-                Ok(())
-            }
-            parts => Err(Error::from_invalid(format_args!(
-                "unknown query parameter {:?}, expected NAME=VALUE with a name in {expected_names:?}",
-                redact_tokens(parts.map_or(pair, |(name, _)| name))
-            ))),
-        })
-    }
-
-    pub fn get_class(self) -> RouteClass {
-        match self {
-            Self::Public(_) => RouteClass::Other,
-            Self::Push(_) => RouteClass::ReceivePack,
-            Self::Repository(_, RepositoryRoute::FetchDiscovery) => RouteClass::FetchDiscovery,
-            Self::Repository(_, RepositoryRoute::PushDiscovery) => RouteClass::PushDiscovery,
-            Self::Repository(_, RepositoryRoute::UploadPack) => RouteClass::UploadPack,
-            Self::Repository(_, RepositoryRoute::ReadRef { .. }) => RouteClass::Ref,
-            Self::Admin(_) | Self::Repository(..) => RouteClass::Api,
         }
     }
 }
